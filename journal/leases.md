@@ -50,5 +50,5 @@ a successor loses them. An old agent never confirms: it counts as silent, and it
 - A restart revokes a second of windows, not 50 ms.
 - The first command in a movable window may wait an epoch and a trip to the cluster.
 - A command that is running when news stops goes on, at most to its window's end. So does a free-running device.
-- A journal that loses committed entries, by `--accept-loss` or a restore, also forgets what it announced.
+- A journal that loses committed entries, by `--accept-loss` or a restore, also forgets what it announced. So the jobs that it sets back [get no more device time](bugs/command-runs-again-after-a-recovery.md).
 - A process that was replaced before the switch, and is still cut off, keeps its old windows.

@@ -9,10 +9,9 @@ clients what it waits for. The code is in `internal/history/archive/restore`.
 The lowest recovering node plans, once every other that answers says that it expects so. A node that still runs with a log holds
 the plan up, unless every lane has a leader: then there is no loss, and the flag does nothing.
 
-A silent node may be lost, or late with the best log. Waiting for all would be simplest, but the manual has always asked only for a
-majority of each lane. So the plan goes on after 20 s, but only if each of that node's lanes has some log, and either a majority of logs, which hold all
-that was committed, or no lane could have lost a majority unless that node is lost. So if a majority of disks is really gone, a survivor that matters
-is waited for however late it is. If the operator was wrong about that, a node that comes later with a better log stops, and keeps it.
+A silent node may be lost, or late with the best log, and the logs of the others may be old copies. Nothing tells those apart, so the plan waits for
+every journal node. The operator accounts for a lost one by starting it with an empty folder, or by naming it in another's `--lost`. A majority of each lane must
+still be started. A node that was named in error, and comes later with a better log, stops and keeps it.
 
 ## Where the lanes are cut
 
@@ -23,18 +22,17 @@ be hours. The plan instead takes each lane's best log, and cuts only what rests 
 |---|---|
 | A marker | Its seal, with the same time |
 | Hashes, and a seal's `settled` | Every lane's digests, and stamps that balance the crossings in them |
-| A stamp | Its epoch in the sender's lane |
+| A stamp | The inputs in the sender's lane that caused it |
 
 That goes round until nothing moves, and leaves logs that a crash could have left. If a lane then ends before the archive's cut,
 the whole cluster goes back to that. If a lane has no log and there is no archive, every node refuses, since the cut would be at that lane's birth.
 
-No log shows whether its last epoch holds the cause of a crossing that another lane has stamped. Running the cells would, at the cost of
-a replay inside the recovery. The stamp is kept if nothing else needs a cut. If that was wrong, the epoch does not balance, which is
-recorded as a divergence, and the cell's next crossing to that lane passes for a repeat.
+No log shows whether its last epoch holds the cause of a crossing that another lane has stamped. So the node with that log
+[runs the senders](bugs/crossing-outlives-its-cause.md), and leaves the epoch open: what they send then, they send whatever follows.
 
 ## Carrying it out
 
-A node that holds a lane's last kept entry appends one of the plan's term, with the lane's voters, and in lane 0 the next topology. No log
+A node that holds a lane's last kept entry appends one of the plan's term, with the lane's voters, and in lane 0 the next topology and [word of the loss](bugs/command-runs-again-after-a-recovery.md). No log
 that was given up can win an election against that, and no replica goes on from less. The new log is built beside the old from hard links,
 and installed by renames that the next start finishes. The plan itself is only in memory: if all restart half-way, they plan again from what they hold.
 

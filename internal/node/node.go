@@ -39,6 +39,8 @@ type Options struct {
 	Dial map[model.NodeID]string
 	// AcceptLoss lets a journal node vote although its peers cannot show its disk to be current.
 	AcceptLoss bool
+	// Lost are the journal nodes that it then need not wait for, since their disks are gone.
+	Lost []model.NodeID
 	// SlowDiskFile, if set, names a file while whose existence the node's disk is slowed.
 	SlowDiskFile string
 	// Skew, if set, is added to the wall clock that the node's actors see.

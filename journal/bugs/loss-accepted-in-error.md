@@ -1,10 +1,12 @@
-# A loss that is accepted in error may leave the best log out
+# A loss that was accepted in error could leave the best log out
 
-**Open.**
+**How it showed.** One disk of three is lost, and one is behind or an old copy. Those two nodes were started with `--accept-loss`, and the third over 20 s later. The cluster
+went on from the log that was behind.
 
-**How it shows.** One disk of three is lost, and one is behind or an old copy. Those two nodes are started with `--accept-loss`, and the third over 20 s later. The cluster
-goes on from the log that is behind. The third node then stops, and keeps its log.
+**Cause.** That looks just like two lost disks, so the plan did without a silent node after 20 s. It did the same beside a majority of logs, though one of those may be an old copy.
 
-**Cause.** That looks just like two lost disks, of which one was replaced, which the manual has always allowed. Waiting for every node would close it, and break those steps.
+**Fix.** No time writes a node off. The plan waits for every journal node in the topology or the configuration, unless some node was started with `--lost` and its name.
 
-**Test.** `TestALossThatIsAcceptedInErrorWaitsForTheBestLog` is expected to fail.
+**Test.** `TestALossThatIsAcceptedInErrorWaitsForTheBestLog`; `TestNoOrderOfStartingLetsEmptyNodesDecide` for every set of started nodes; `TestOnlyTheOperatorWritesANodeOff`.
+
+**Cost.** The released steps, which started only a majority, now wait and say for whom.

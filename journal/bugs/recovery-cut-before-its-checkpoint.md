@@ -6,6 +6,6 @@
 
 **Fix.** Such a cut counts as one in the part that was let go, so the cluster goes back to its archive.
 
-**Test.** Only that one, which shows it by chance. Its failing case, ended at the first answer and run 36 at once, hung in 16 runs of 223 before the fix, and in none of 337 after. A certain test is still to be written.
+**Test.** `TestNoLaneIsCutBeforeTheCheckpointThatItStartsFrom`.
 
 **Cost.** In that case the recovery also gives up what the archive lacks.

@@ -2,6 +2,7 @@ package commands
 
 import (
 	"context"
+	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -16,6 +17,7 @@ func newNodeCommand() *cobra.Command {
 		options       = node.Options{Dial: map[model.NodeID]string{}}
 		path, skew    string
 		dial          map[string]string
+		lost          []string
 		stopWithStdin bool
 	)
 	command := &cobra.Command{
@@ -36,6 +38,15 @@ func newNodeCommand() *cobra.Command {
 					return err
 				}
 				options.Dial[id] = address
+			}
+			for _, name := range lost {
+				id, err := model.ParseNode(name)
+				if err != nil {
+					return err
+				} else if !options.AcceptLoss || id.Role() != model.Journal || id == options.ID {
+					return fmt.Errorf("--lost %s: it goes with --accept-loss, and names another journal node whose disk is gone", name)
+				}
+				options.Lost = append(options.Lost, id)
 			}
 			options.Log, options.Release = node.NewLog(command.ErrOrStderr(), options.ID), version()
 			ctx, stop := context.WithCancel(command.Context())
@@ -62,6 +73,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringToStringVar(&dial, "dial", nil, "reach a journal node through a proxy, as `NAME=HOST:PORT`")
 	flags.BoolVar(&options.AcceptLoss, "accept-loss", false,
 		"after a lost majority, go on from the logs that are left; give it to every journal node. Confirmed inputs may be lost")
+	flags.StringSliceVar(&lost, "lost", nil, "with --accept-loss, do not wait for the journal node `NAME`, whose disk is gone and which cannot be started")
 	flags.StringVar(&options.SlowDiskFile, "slow-disk-while", "", "to rehearse a failing disk, allow only 20 writes and syncs a second while `FILE` exists")
 	flags.StringVar(&skew, "skew-clock-by", "", "to rehearse a wrong clock, add the duration in `FILE`, such as -1h, to this node's")
 	flags.BoolVar(&stopWithStdin, "stop-with-stdin", false, "stop when standard input closes")

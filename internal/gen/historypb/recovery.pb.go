@@ -75,7 +75,9 @@ type StandResponse struct {
 	// Every lane has had a leader since that plan.
 	Fulfilled bool `protobuf:"varint,8,opt,name=fulfilled,proto3" json:"fulfilled,omitempty"`
 	// Why it has found that no plan can be made.
-	Refusal       string `protobuf:"bytes,9,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal string `protobuf:"bytes,9,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The nodes whose disks its operator has declared gone.
+	Lost          []uint32 `protobuf:"varint,10,rep,packed,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +175,13 @@ func (x *StandResponse) GetRefusal() string {
 	return ""
 }
 
+func (x *StandResponse) GetLost() []uint32 {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
 type EntryId struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -231,7 +240,9 @@ type LaneStanding struct {
 	// Only from a recovering node: how far the last seal or marker says that hashes reach.
 	Chained uint64 `protobuf:"varint,2,opt,name=chained,proto3" json:"chained,omitempty"`
 	// Only from a running node.
-	Leads         bool `protobuf:"varint,3,opt,name=leads,proto3" json:"leads,omitempty"`
+	Leads bool `protobuf:"varint,3,opt,name=leads,proto3" json:"leads,omitempty"`
+	// Only from a recovering node: an entry that it knows to have been committed.
+	Commit        uint64 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +296,13 @@ func (x *LaneStanding) GetLeads() bool {
 		return x.Leads
 	}
 	return false
+}
+
+func (x *LaneStanding) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
 }
 
 // Where every lane goes on from.
@@ -361,9 +379,11 @@ func (x *RecoveryPlan) GetArchived() *Origin {
 type LanePlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The end of the best log that was seen, and the last entry of it that is kept.
-	Best          *EntryId `protobuf:"bytes,1,opt,name=best,proto3" json:"best,omitempty"`
-	Kept          *EntryId `protobuf:"bytes,2,opt,name=kept,proto3" json:"kept,omitempty"`
-	Voters        []uint32 `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Best   *EntryId `protobuf:"bytes,1,opt,name=best,proto3" json:"best,omitempty"`
+	Kept   *EntryId `protobuf:"bytes,2,opt,name=kept,proto3" json:"kept,omitempty"`
+	Voters []uint32 `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	// It may go on without entries that were committed.
+	SetBack       bool `protobuf:"varint,4,opt,name=set_back,json=setBack,proto3" json:"set_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +439,13 @@ func (x *LanePlan) GetVoters() []uint32 {
 	return nil
 }
 
+func (x *LanePlan) GetSetBack() bool {
+	if x != nil {
+		return x.SetBack
+	}
+	return false
+}
+
 // Asks for the longest start of a lane's log that rests on nothing beyond some limits.
 type ReachRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -428,10 +455,12 @@ type ReachRequest struct {
 	Whole uint64 `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
 	// The limits, on the epochs of seals or markers, on those that are called settled or hashed,
 	// and for each lane, on those of the crossings that it sent.
-	Epoch         uint64   `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Settled       uint64   `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"`
-	Chained       uint64   `protobuf:"varint,6,opt,name=chained,proto3" json:"chained,omitempty"`
-	Sent          []uint64 `protobuf:"varint,7,rep,packed,name=sent,proto3" json:"sent,omitempty"`
+	Epoch   uint64   `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Settled uint64   `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"`
+	Chained uint64   `protobuf:"varint,6,opt,name=chained,proto3" json:"chained,omitempty"`
+	Sent    []uint64 `protobuf:"varint,7,rep,packed,name=sent,proto3" json:"sent,omitempty"`
+	// The marks of crossings within those limits that their senders no longer send.
+	Orphans       []uint64 `protobuf:"fixed64,8,rep,packed,name=orphans,proto3" json:"orphans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +544,13 @@ func (x *ReachRequest) GetSent() []uint64 {
 	return nil
 }
 
+func (x *ReachRequest) GetOrphans() []uint64 {
+	if x != nil {
+		return x.Orphans
+	}
+	return nil
+}
+
 type ReachResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Last  *EntryId               `protobuf:"bytes,1,opt,name=last,proto3" json:"last,omitempty"`
@@ -530,7 +566,9 @@ type ReachResponse struct {
 	// The epochs that are on record as not balancing.
 	Unbalanced []*journalpb.Divergence `protobuf:"bytes,9,rep,name=unbalanced,proto3" json:"unbalanced,omitempty"`
 	// The last among the entries that were read.
-	Topology      *journalpb.Topology `protobuf:"bytes,10,opt,name=topology,proto3" json:"topology,omitempty"`
+	Topology *journalpb.Topology `protobuf:"bytes,10,opt,name=topology,proto3" json:"topology,omitempty"`
+	// Packed: its stamps from other lanes that are of the last epoch that the limits allow.
+	Edge          []byte `protobuf:"bytes,11,opt,name=edge,proto3" json:"edge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,12 +673,151 @@ func (x *ReachResponse) GetTopology() *journalpb.Topology {
 	return nil
 }
 
+func (x *ReachResponse) GetEdge() []byte {
+	if x != nil {
+		return x.Edge
+	}
+	return nil
+}
+
+type ExamineRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	Lane  uint32                 `protobuf:"varint,2,opt,name=lane,proto3" json:"lane,omitempty"`
+	Last  uint64                 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	// Packed: stamps that other lanes hold, of crossings from the epoch in which that entry lies.
+	Stamps        []byte `protobuf:"bytes,4,opt,name=stamps,proto3" json:"stamps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExamineRequest) Reset() {
+	*x = ExamineRequest{}
+	mi := &file_reprise_history_v1_recovery_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExamineRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExamineRequest) ProtoMessage() {}
+
+func (x *ExamineRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_history_v1_recovery_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExamineRequest.ProtoReflect.Descriptor instead.
+func (*ExamineRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_history_v1_recovery_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ExamineRequest) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *ExamineRequest) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
+}
+
+func (x *ExamineRequest) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *ExamineRequest) GetStamps() []byte {
+	if x != nil {
+		return x.Stamps
+	}
+	return nil
+}
+
+type ExamineResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Some shard would have no checkpoint to start from.
+	Stranded bool `protobuf:"varint,1,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	// The marks of the stamps whose crossings the lane's cells have not been shown to send.
+	Orphans []uint64 `protobuf:"fixed64,2,rep,packed,name=orphans,proto3" json:"orphans,omitempty"`
+	// Why some of those cells could not be run.
+	Trouble       string `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExamineResponse) Reset() {
+	*x = ExamineResponse{}
+	mi := &file_reprise_history_v1_recovery_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExamineResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExamineResponse) ProtoMessage() {}
+
+func (x *ExamineResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_history_v1_recovery_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExamineResponse.ProtoReflect.Descriptor instead.
+func (*ExamineResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_history_v1_recovery_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ExamineResponse) GetStranded() bool {
+	if x != nil {
+		return x.Stranded
+	}
+	return false
+}
+
+func (x *ExamineResponse) GetOrphans() []uint64 {
+	if x != nil {
+		return x.Orphans
+	}
+	return nil
+}
+
+func (x *ExamineResponse) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
 var File_reprise_history_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"!reprise/history/v1/recovery.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/archive.proto\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\"\x0e\n" +
-	"\fStandRequest\"\xab\x03\n" +
+	"\fStandRequest\"\xbf\x03\n" +
 	"\rStandResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x128\n" +
@@ -650,27 +827,31 @@ const file_reprise_history_v1_recovery_proto_rawDesc = "" +
 	"\afollows\x18\x06 \x01(\rR\afollows\x124\n" +
 	"\x04plan\x18\a \x01(\v2 .reprise.history.v1.RecoveryPlanR\x04plan\x12\x1c\n" +
 	"\tfulfilled\x18\b \x01(\bR\tfulfilled\x12\x18\n" +
-	"\arefusal\x18\t \x01(\tR\arefusal\x1aZ\n" +
+	"\arefusal\x18\t \x01(\tR\arefusal\x12\x12\n" +
+	"\x04lost\x18\n" +
+	" \x03(\rR\x04lost\x1aZ\n" +
 	"\n" +
 	"LanesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x126\n" +
 	"\x05value\x18\x02 \x01(\v2 .reprise.history.v1.LaneStandingR\x05value:\x028\x01\"3\n" +
 	"\aEntryId\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"o\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x87\x01\n" +
 	"\fLaneStanding\x12/\n" +
 	"\x04last\x18\x01 \x01(\v2\x1b.reprise.history.v1.EntryIdR\x04last\x12\x18\n" +
 	"\achained\x18\x02 \x01(\x04R\achained\x12\x14\n" +
-	"\x05leads\x18\x03 \x01(\bR\x05leads\"\xc8\x01\n" +
+	"\x05leads\x18\x03 \x01(\bR\x05leads\x12\x16\n" +
+	"\x06commit\x18\x04 \x01(\x04R\x06commit\"\xc8\x01\n" +
 	"\fRecoveryPlan\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x128\n" +
 	"\btopology\x18\x02 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x122\n" +
 	"\x05lanes\x18\x03 \x03(\v2\x1c.reprise.history.v1.LanePlanR\x05lanes\x126\n" +
-	"\barchived\x18\x04 \x01(\v2\x1a.reprise.history.v1.OriginR\barchived\"\x84\x01\n" +
+	"\barchived\x18\x04 \x01(\v2\x1a.reprise.history.v1.OriginR\barchived\"\x9f\x01\n" +
 	"\bLanePlan\x12/\n" +
 	"\x04best\x18\x01 \x01(\v2\x1b.reprise.history.v1.EntryIdR\x04best\x12/\n" +
 	"\x04kept\x18\x02 \x01(\v2\x1b.reprise.history.v1.EntryIdR\x04kept\x12\x16\n" +
-	"\x06voters\x18\x03 \x03(\rR\x06voters\"\xa8\x01\n" +
+	"\x06voters\x18\x03 \x03(\rR\x06voters\x12\x19\n" +
+	"\bset_back\x18\x04 \x01(\bR\asetBack\"\xc2\x01\n" +
 	"\fReachRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x14\n" +
@@ -678,7 +859,8 @@ const file_reprise_history_v1_recovery_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\asettled\x18\x05 \x01(\x04R\asettled\x12\x18\n" +
 	"\achained\x18\x06 \x01(\x04R\achained\x12\x12\n" +
-	"\x04sent\x18\a \x03(\x04R\x04sent\"\xe2\x02\n" +
+	"\x04sent\x18\a \x03(\x04R\x04sent\x12\x18\n" +
+	"\aorphans\x18\b \x03(\x06R\aorphans\"\xf6\x02\n" +
 	"\rReachResponse\x12/\n" +
 	"\x04last\x18\x01 \x01(\v2\x1b.reprise.history.v1.EntryIdR\x04last\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\bR\x04gone\x12\x14\n" +
@@ -692,10 +874,21 @@ const file_reprise_history_v1_recovery_proto_rawDesc = "" +
 	"unbalanced\x18\t \x03(\v2\x1e.reprise.journal.v1.DivergenceR\n" +
 	"unbalanced\x128\n" +
 	"\btopology\x18\n" +
-	" \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology2\xad\x01\n" +
+	" \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x12\x12\n" +
+	"\x04edge\x18\v \x01(\fR\x04edge\"b\n" +
+	"\x0eExamineRequest\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
+	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x04R\x04last\x12\x16\n" +
+	"\x06stamps\x18\x04 \x01(\fR\x06stamps\"a\n" +
+	"\x0fExamineResponse\x12\x1a\n" +
+	"\bstranded\x18\x01 \x01(\bR\bstranded\x12\x18\n" +
+	"\aorphans\x18\x02 \x03(\x06R\aorphans\x12\x18\n" +
+	"\atrouble\x18\x03 \x01(\tR\atrouble2\x81\x02\n" +
 	"\x0fRecoveryService\x12L\n" +
 	"\x05Stand\x12 .reprise.history.v1.StandRequest\x1a!.reprise.history.v1.StandResponse\x12L\n" +
-	"\x05Reach\x12 .reprise.history.v1.ReachRequest\x1a!.reprise.history.v1.ReachResponseB8Z6github.com/reprise-grid/reprise/internal/gen/historypbb\x06proto3"
+	"\x05Reach\x12 .reprise.history.v1.ReachRequest\x1a!.reprise.history.v1.ReachResponse\x12R\n" +
+	"\aExamine\x12\".reprise.history.v1.ExamineRequest\x1a#.reprise.history.v1.ExamineResponseB8Z6github.com/reprise-grid/reprise/internal/gen/historypbb\x06proto3"
 
 var (
 	file_reprise_history_v1_recovery_proto_rawDescOnce sync.Once
@@ -709,7 +902,7 @@ func file_reprise_history_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_reprise_history_v1_recovery_proto_rawDescData
 }
 
-var file_reprise_history_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_reprise_history_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_reprise_history_v1_recovery_proto_goTypes = []any{
 	(*StandRequest)(nil),         // 0: reprise.history.v1.StandRequest
 	(*StandResponse)(nil),        // 1: reprise.history.v1.StandResponse
@@ -719,31 +912,35 @@ var file_reprise_history_v1_recovery_proto_goTypes = []any{
 	(*LanePlan)(nil),             // 5: reprise.history.v1.LanePlan
 	(*ReachRequest)(nil),         // 6: reprise.history.v1.ReachRequest
 	(*ReachResponse)(nil),        // 7: reprise.history.v1.ReachResponse
-	nil,                          // 8: reprise.history.v1.StandResponse.LanesEntry
-	(*journalpb.Topology)(nil),   // 9: reprise.journal.v1.Topology
-	(*Origin)(nil),               // 10: reprise.history.v1.Origin
-	(*journalpb.Divergence)(nil), // 11: reprise.journal.v1.Divergence
+	(*ExamineRequest)(nil),       // 8: reprise.history.v1.ExamineRequest
+	(*ExamineResponse)(nil),      // 9: reprise.history.v1.ExamineResponse
+	nil,                          // 10: reprise.history.v1.StandResponse.LanesEntry
+	(*journalpb.Topology)(nil),   // 11: reprise.journal.v1.Topology
+	(*Origin)(nil),               // 12: reprise.history.v1.Origin
+	(*journalpb.Divergence)(nil), // 13: reprise.journal.v1.Divergence
 }
 var file_reprise_history_v1_recovery_proto_depIdxs = []int32{
-	9,  // 0: reprise.history.v1.StandResponse.topology:type_name -> reprise.journal.v1.Topology
-	8,  // 1: reprise.history.v1.StandResponse.lanes:type_name -> reprise.history.v1.StandResponse.LanesEntry
+	11, // 0: reprise.history.v1.StandResponse.topology:type_name -> reprise.journal.v1.Topology
+	10, // 1: reprise.history.v1.StandResponse.lanes:type_name -> reprise.history.v1.StandResponse.LanesEntry
 	4,  // 2: reprise.history.v1.StandResponse.plan:type_name -> reprise.history.v1.RecoveryPlan
 	2,  // 3: reprise.history.v1.LaneStanding.last:type_name -> reprise.history.v1.EntryId
-	9,  // 4: reprise.history.v1.RecoveryPlan.topology:type_name -> reprise.journal.v1.Topology
+	11, // 4: reprise.history.v1.RecoveryPlan.topology:type_name -> reprise.journal.v1.Topology
 	5,  // 5: reprise.history.v1.RecoveryPlan.lanes:type_name -> reprise.history.v1.LanePlan
-	10, // 6: reprise.history.v1.RecoveryPlan.archived:type_name -> reprise.history.v1.Origin
+	12, // 6: reprise.history.v1.RecoveryPlan.archived:type_name -> reprise.history.v1.Origin
 	2,  // 7: reprise.history.v1.LanePlan.best:type_name -> reprise.history.v1.EntryId
 	2,  // 8: reprise.history.v1.LanePlan.kept:type_name -> reprise.history.v1.EntryId
 	2,  // 9: reprise.history.v1.ReachResponse.last:type_name -> reprise.history.v1.EntryId
-	11, // 10: reprise.history.v1.ReachResponse.unbalanced:type_name -> reprise.journal.v1.Divergence
-	9,  // 11: reprise.history.v1.ReachResponse.topology:type_name -> reprise.journal.v1.Topology
+	13, // 10: reprise.history.v1.ReachResponse.unbalanced:type_name -> reprise.journal.v1.Divergence
+	11, // 11: reprise.history.v1.ReachResponse.topology:type_name -> reprise.journal.v1.Topology
 	3,  // 12: reprise.history.v1.StandResponse.LanesEntry.value:type_name -> reprise.history.v1.LaneStanding
 	0,  // 13: reprise.history.v1.RecoveryService.Stand:input_type -> reprise.history.v1.StandRequest
 	6,  // 14: reprise.history.v1.RecoveryService.Reach:input_type -> reprise.history.v1.ReachRequest
-	1,  // 15: reprise.history.v1.RecoveryService.Stand:output_type -> reprise.history.v1.StandResponse
-	7,  // 16: reprise.history.v1.RecoveryService.Reach:output_type -> reprise.history.v1.ReachResponse
-	15, // [15:17] is the sub-list for method output_type
-	13, // [13:15] is the sub-list for method input_type
+	8,  // 15: reprise.history.v1.RecoveryService.Examine:input_type -> reprise.history.v1.ExamineRequest
+	1,  // 16: reprise.history.v1.RecoveryService.Stand:output_type -> reprise.history.v1.StandResponse
+	7,  // 17: reprise.history.v1.RecoveryService.Reach:output_type -> reprise.history.v1.ReachResponse
+	9,  // 18: reprise.history.v1.RecoveryService.Examine:output_type -> reprise.history.v1.ExamineResponse
+	16, // [16:19] is the sub-list for method output_type
+	13, // [13:16] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
 	13, // [13:13] is the sub-list for extension extendee
 	0,  // [0:13] is the sub-list for field type_name
@@ -761,7 +958,7 @@ func file_reprise_history_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_history_v1_recovery_proto_rawDesc), len(file_reprise_history_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

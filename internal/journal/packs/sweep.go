@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 )
@@ -64,9 +63,6 @@ func (s *Store) archived() func(ID) bool {
 	return func(id ID) bool { return id.Epoch <= books.Checkpoints[id.Shard].GetEpoch() && !inherited[id] }
 }
 
-// searchBytes of the log are read at once.
-const searchBytes = 4 << 20
-
 // fallback returns the latest checkpoint of a shard before an epoch that this replica can serve by itself, or nil
 // for the start of the lane. A copy asks once it has failed to get the lane's latest from anyone.
 func (s *Store) fallback(number int, before uint64) *journalpb.CheckpointRef {
@@ -84,23 +80,12 @@ func (s *Store) fallback(number int, before uint64) *journalpb.CheckpointRef {
 
 // searchLog finds a shard's last whole checkpoint the slow way, which a restart or damage may leave as the only one.
 func (s *Store) searchLog(number int, before uint64) {
-	lane, shard := s.files.Lane, &s.shards[number]
+	shard := &s.shards[number]
 	shard.whole = nil
-	snapshot := s.log.Snapshot(lane)
-	books, err := ledger.Load(lane, snapshot.Data)
-	for next, end := snapshot.Index+1, slices.Max(shard.latest.Indexes)+1; err == nil && next < end; {
-		entries, err := s.log.Entries(lane, next, end, searchBytes)
-		if err != nil {
-			return
+	// What lies before damage in the log still counts.
+	_, _ = Named(s.log, s.files.Lane, slices.Max(shard.latest.Indexes), func(books *ledger.Ledger) {
+		if ref := books.Checkpoints[number]; ref.GetEpoch() < before && s.isWhole(ref) {
+			shard.whole = ref
 		}
-		for _, e := range entries {
-			for in, packed := range model.Inputs(e.Data) {
-				if in.Kind == model.KindChunk && books.Apply(e.Index, packed) == nil &&
-					books.Checkpoints[number].GetEpoch() < before && s.isWhole(books.Checkpoints[number]) {
-					shard.whole = books.Checkpoints[number]
-				}
-			}
-			next = e.Index + 1
-		}
-	}
+	})
 }

@@ -25,8 +25,9 @@ type Cluster struct {
 	*config.Cluster
 	// Client is an operator's.
 	Client *client.Client
-	// AcceptLoss is given to the nodes that start while it is set.
+	// AcceptLoss and Lost are given to the nodes that start while they are set.
 	AcceptLoss bool
+	Lost       []model.NodeID
 
 	t     testing.TB
 	stops map[model.NodeID]func()
@@ -57,7 +58,7 @@ func (c *Cluster) Start(ids ...model.NodeID) {
 	for _, id := range ids {
 		ctx, cancel := context.WithCancel(context.Background())
 		log := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", id.String())
-		done, options := make(chan struct{}), node.Options{Cluster: c.Cluster, ID: id, Log: log, AcceptLoss: c.AcceptLoss}
+		done, options := make(chan struct{}), node.Options{Cluster: c.Cluster, ID: id, Log: log, AcceptLoss: c.AcceptLoss, Lost: c.Lost}
 		go func() {
 			defer close(done)
 			if err := node.Run(ctx, options); err != nil {

@@ -37,6 +37,8 @@ const (
 	RecoveryServiceStandProcedure = "/reprise.history.v1.RecoveryService/Stand"
 	// RecoveryServiceReachProcedure is the fully-qualified name of the RecoveryService's Reach RPC.
 	RecoveryServiceReachProcedure = "/reprise.history.v1.RecoveryService/Reach"
+	// RecoveryServiceExamineProcedure is the fully-qualified name of the RecoveryService's Examine RPC.
+	RecoveryServiceExamineProcedure = "/reprise.history.v1.RecoveryService/Examine"
 )
 
 // RecoveryServiceClient is a client for the reprise.history.v1.RecoveryService service.
@@ -45,6 +47,8 @@ type RecoveryServiceClient interface {
 	Stand(context.Context, *connect.Request[historypb.StandRequest]) (*connect.Response[historypb.StandResponse], error)
 	// Reads the end of a recovering node's log.
 	Reach(context.Context, *connect.Request[historypb.ReachRequest]) (*connect.Response[historypb.ReachResponse], error)
+	// Says what a lane of a recovering node would be if its log ended at some entry.
+	Examine(context.Context, *connect.Request[historypb.ExamineRequest]) (*connect.Response[historypb.ExamineResponse], error)
 }
 
 // NewRecoveryServiceClient constructs a client for the reprise.history.v1.RecoveryService service.
@@ -70,13 +74,20 @@ func NewRecoveryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(recoveryServiceMethods.ByName("Reach")),
 			connect.WithClientOptions(opts...),
 		),
+		examine: connect.NewClient[historypb.ExamineRequest, historypb.ExamineResponse](
+			httpClient,
+			baseURL+RecoveryServiceExamineProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("Examine")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // recoveryServiceClient implements RecoveryServiceClient.
 type recoveryServiceClient struct {
-	stand *connect.Client[historypb.StandRequest, historypb.StandResponse]
-	reach *connect.Client[historypb.ReachRequest, historypb.ReachResponse]
+	stand   *connect.Client[historypb.StandRequest, historypb.StandResponse]
+	reach   *connect.Client[historypb.ReachRequest, historypb.ReachResponse]
+	examine *connect.Client[historypb.ExamineRequest, historypb.ExamineResponse]
 }
 
 // Stand calls reprise.history.v1.RecoveryService.Stand.
@@ -89,12 +100,19 @@ func (c *recoveryServiceClient) Reach(ctx context.Context, req *connect.Request[
 	return c.reach.CallUnary(ctx, req)
 }
 
+// Examine calls reprise.history.v1.RecoveryService.Examine.
+func (c *recoveryServiceClient) Examine(ctx context.Context, req *connect.Request[historypb.ExamineRequest]) (*connect.Response[historypb.ExamineResponse], error) {
+	return c.examine.CallUnary(ctx, req)
+}
+
 // RecoveryServiceHandler is an implementation of the reprise.history.v1.RecoveryService service.
 type RecoveryServiceHandler interface {
 	// Every journal node answers this, whether it is recovering or running.
 	Stand(context.Context, *connect.Request[historypb.StandRequest]) (*connect.Response[historypb.StandResponse], error)
 	// Reads the end of a recovering node's log.
 	Reach(context.Context, *connect.Request[historypb.ReachRequest]) (*connect.Response[historypb.ReachResponse], error)
+	// Says what a lane of a recovering node would be if its log ended at some entry.
+	Examine(context.Context, *connect.Request[historypb.ExamineRequest]) (*connect.Response[historypb.ExamineResponse], error)
 }
 
 // NewRecoveryServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -116,12 +134,20 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 		connect.WithSchema(recoveryServiceMethods.ByName("Reach")),
 		connect.WithHandlerOptions(opts...),
 	)
+	recoveryServiceExamineHandler := connect.NewUnaryHandler(
+		RecoveryServiceExamineProcedure,
+		svc.Examine,
+		connect.WithSchema(recoveryServiceMethods.ByName("Examine")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/reprise.history.v1.RecoveryService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case RecoveryServiceStandProcedure:
 			recoveryServiceStandHandler.ServeHTTP(w, r)
 		case RecoveryServiceReachProcedure:
 			recoveryServiceReachHandler.ServeHTTP(w, r)
+		case RecoveryServiceExamineProcedure:
+			recoveryServiceExamineHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -137,4 +163,8 @@ func (UnimplementedRecoveryServiceHandler) Stand(context.Context, *connect.Reque
 
 func (UnimplementedRecoveryServiceHandler) Reach(context.Context, *connect.Request[historypb.ReachRequest]) (*connect.Response[historypb.ReachResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.history.v1.RecoveryService.Reach is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) Examine(context.Context, *connect.Request[historypb.ExamineRequest]) (*connect.Response[historypb.ExamineResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.history.v1.RecoveryService.Examine is not implemented"))
 }

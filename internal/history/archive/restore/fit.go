@@ -17,15 +17,18 @@ import (
 // errLetGo says that the lanes fit together only at a place that some log has left to the archive.
 var errLetGo = errors.New("the logs that are left fit together only at an epoch that some have let go")
 
-// reacher reads the best log of a lane.
-type reacher func(context.Context, *historypb.ReachRequest) (*historypb.ReachResponse, error)
+// bestLogs reads the best log of each lane.
+type bestLogs interface {
+	reach(context.Context, *historypb.ReachRequest) (*historypb.ReachResponse, error)
+	examine(context.Context, *historypb.ExamineRequest) (*historypb.ExamineResponse, error)
+}
 
 // fit returns the longest starts of the lanes' logs that a crash of the whole cluster could have left.
 //
 // A marker rests on its seal, a hash on every lane's digests, a settled epoch on the stamps of all its crossings,
-// and a stamp on the epoch of its sender. Cutting what rests on a lost entry may take the ground from
+// and a stamp on the inputs that made its sender send it. Cutting what rests on a lost entry may take the ground from
 // under more, so it goes round until nothing moves. Logs that fit as they are lose nothing.
-func fit(ctx context.Context, topology *journalpb.Topology, whole uint64, read reacher) ([]*historypb.ReachResponse, error) {
+func fit(ctx context.Context, topology *journalpb.Topology, whole uint64, logs bestLogs) ([]*historypb.ReachResponse, error) {
 	const none = math.MaxUint64
 	limits := make([]*historypb.ReachRequest, len(topology.Lanes))
 	for lane := range limits {
@@ -34,25 +37,33 @@ func fit(ctx context.Context, topology *journalpb.Topology, whole uint64, read r
 		}
 	}
 	var before []*historypb.ReachResponse
+	// examined has where each lane ended when its crossings were last looked at. Until it is cut again, no more can become orphans.
+	examined := make([]*historypb.EntryId, len(limits))
 	for {
-		ends, err := reachAll(ctx, limits, read)
+		ends, err := reachAll(ctx, limits, logs)
 		if err != nil {
 			return nil, err
 		}
 		if slices.EqualFunc(before, ends, func(a, b *historypb.ReachResponse) bool { return proto.Equal(a.Last, b.Last) }) {
-			return ends, nil
+			orphans, err := examineAll(ctx, ends, examined, logs)
+			if err != nil || len(orphans) == 0 {
+				return ends, err
+			}
+			for _, l := range limits {
+				l.Orphans = append(l.Orphans, orphans...)
+			}
 		}
-		tighten(limits, ends, topology, before != nil)
+		tighten(limits, ends, topology)
 		before = ends
 	}
 }
 
-func reachAll(ctx context.Context, limits []*historypb.ReachRequest, read reacher) ([]*historypb.ReachResponse, error) {
+func reachAll(ctx context.Context, limits []*historypb.ReachRequest, logs bestLogs) ([]*historypb.ReachResponse, error) {
 	ends := make([]*historypb.ReachResponse, len(limits))
 	reading, ctx := errgroup.WithContext(ctx)
 	for lane := range limits {
 		reading.Go(func() (err error) {
-			if ends[lane], err = read(ctx, limits[lane]); ends[lane].GetGone() {
+			if ends[lane], err = logs.reach(ctx, limits[lane]); ends[lane].GetGone() {
 				return errLetGo
 			}
 			return err
@@ -61,19 +72,43 @@ func reachAll(ctx context.Context, limits []*historypb.ReachRequest, read reache
 	return ends, reading.Wait()
 }
 
+// examineAll returns the marks of the stamps whose causes are not kept. No log shows which input of an
+// epoch caused a crossing, so for the last epoch of each lane it has the senders run again.
+func examineAll(ctx context.Context, ends []*historypb.ReachResponse, examined []*historypb.EntryId, logs bestLogs) ([]uint64, error) {
+	stamps, orphans := make([][]byte, len(ends)), make([][]uint64, len(ends))
+	for _, end := range ends {
+		for in, packed := range model.Inputs(end.Edge) {
+			from := model.CellID(in.Source).Lane()
+			stamps[from] = append(stamps[from], packed...)
+		}
+	}
+	reading, ctx := errgroup.WithContext(ctx)
+	for lane, end := range ends {
+		if proto.Equal(examined[lane], end.Last) {
+			continue
+		}
+		examined[lane] = end.Last
+		reading.Go(func() error {
+			answer, err := logs.examine(ctx, &historypb.ExamineRequest{Lane: uint32(lane), Last: end.Last.Index, Stamps: stamps[lane]})
+			if orphans[lane] = answer.GetOrphans(); answer.GetStranded() {
+				return errLetGo
+			}
+			return err
+		})
+	}
+	err := reading.Wait()
+	return slices.Concat(orphans...), err
+}
+
 // tighten lowers each lane's limits to what the others hold.
-func tighten(limits []*historypb.ReachRequest, ends []*historypb.ReachResponse, topology *journalpb.Topology, cutting bool) {
+func tighten(limits []*historypb.ReachRequest, ends []*historypb.ReachResponse, topology *journalpb.Topology) {
 	control := ends[model.ControlLane]
 	verified, sent := uint64(math.MaxUint64), make([]uint64, len(ends))
 	for lane, end := range ends {
 		if lane != int(model.ControlLane) {
 			verified = min(verified, max(end.Verified, topology.Lanes[lane].AfterEpoch))
 		}
-		// No log shows whether its last epoch holds the cause of a crossing. That is taken on trust only while
-		// nothing is known to be lost, and the balance of the epoch then exposes a mistake.
-		if sent[lane] = end.Epoch; cutting {
-			sent[lane] = max(end.Epoch, 1) - 1
-		}
+		sent[lane] = end.Epoch
 	}
 	balanced := balancedThrough(ends, min(verified, control.Settled))
 	for lane, l := range limits {

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
@@ -131,14 +132,27 @@ func opening(plan *historypb.RecoveryPlan, id model.LaneID, state wal.State) *wa
 	next := plan.Lanes[id].Kept.GetIndex() + 1
 	entries := []wal.Entry{{Index: next, Term: plan.Term, Members: &journalpb.Members{Voters: plan.Lanes[id].Voters}}}
 	if id == model.ControlLane {
-		entries = append(entries, wal.Entry{Index: next + 1, Term: plan.Term, Data: topologyEntry(plan.Topology)})
+		var setBack []uint32
+		for lane, planned := range plan.Lanes {
+			if planned.SetBack {
+				setBack = append(setBack, uint32(lane))
+			}
+		}
+		entries = append(entries, wal.Entry{Index: next + 1, Term: plan.Term, Data: lossEntry(plan.Topology, setBack...)})
 	}
 	state.Term, state.Vote, state.Commit = plan.Term, 0, entries[len(entries)-1].Index
 	return &wal.Write{Lane: id, Entries: entries, State: &state}
 }
 
-func topologyEntry(topology *journalpb.Topology) []byte {
-	return (&model.Input{Kind: model.KindTopology, Body: model.Marshal(topology)}).Append(nil)
+// lossEntry is the first in the control lane after a loss. It has the next topology, and tells the grid which lanes are set back.
+func lossEntry(topology *journalpb.Topology, setBack ...uint32) []byte {
+	entry := (&model.Input{Kind: model.KindTopology, Body: model.Marshal(topology)}).Append(nil)
+	if next, err := rules.For(topology.Semantics); err != nil || !next.StopsRepeats() {
+		return entry
+	}
+	loss := &journalpb.Control{Kind: &journalpb.Control_Loss{Loss: &journalpb.Loss{Lanes: setBack}}}
+	source := model.SourceOf(model.NodeID(topology.Lanes[model.ControlLane].Replicas[0]), 0)
+	return (&model.Input{Kind: model.KindControl, Source: source, Body: model.Marshal(loss)}).Append(entry)
 }
 
 // Finish installs the log that a recovery has left ready in a node's folder, if it has. It comes before every start.

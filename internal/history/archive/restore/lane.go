@@ -106,7 +106,7 @@ func (r *restorer) writeLane(ctx context.Context, log *wal.Log, plan lanePlan) e
 		return err
 	}
 	if id == model.ControlLane {
-		add(topologyEntry(r.topology))
+		add(lossEntry(r.topology, uint32(model.ControlLane)))
 	}
 	batch.State = &wal.State{Term: r.term, Commit: last}
 	return log.Seed(batch)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -72,14 +73,7 @@ func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryP
 	} else if err != nil {
 		return nil, err
 	}
-	ends, err := fit(ctx, s.topology, whole, func(ctx context.Context, limits *historypb.ReachRequest) (*historypb.ReachResponse, error) {
-		best := s.best(int(limits.Lane))
-		if best == nil {
-			return &historypb.ReachResponse{Last: new(historypb.EntryId), First: whole + 1}, nil
-		}
-		limits.Run = best.Run
-		return r.reachAt(ctx, s.topology, best.Node, limits)
-	})
+	ends, err := fit(ctx, s.topology, whole, surveyed{r, s})
 	switch {
 	case errors.Is(err, errLetGo) && b.at != nil:
 		return r.planReturn(ctx, s, b, plan)
@@ -93,6 +87,7 @@ func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryP
 			return r.planReturn(ctx, s, b, plan)
 		}
 	}
+	s.markSetBack(plan)
 	control := ends[model.ControlLane]
 	plan.Topology = proto.CloneOf(later(s.topology, control.Topology))
 	if plan.Topology.Version += topologyLeap; len(plan.Topology.Lanes) != len(plan.Lanes) {
@@ -108,6 +103,41 @@ func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryP
 		config.Recoveries = append(config.Recoveries, &journalpb.Kept{Term: plan.Term, Index: ends[lane].Last.Index})
 	}
 	return plan, nil
+}
+
+// surveyed is the best logs of a survey, on the nodes that hold them.
+type surveyed struct {
+	*Recovery
+	s survey
+}
+
+func (l surveyed) reach(ctx context.Context, limits *historypb.ReachRequest) (*historypb.ReachResponse, error) {
+	best := l.s.best(int(limits.Lane))
+	if best == nil {
+		return &historypb.ReachResponse{Last: new(historypb.EntryId), First: limits.Whole + 1}, nil
+	}
+	limits.Run = best.Run
+	return answerOf(l.clientOf(l.s, best).Reach(ctx, connect.NewRequest(limits)))
+}
+
+func (l surveyed) examine(ctx context.Context, request *historypb.ExamineRequest) (*historypb.ExamineResponse, error) {
+	lane := int(request.Lane)
+	best := l.s.best(lane)
+	uncut := request.Last == best.GetLanes()[request.Lane].GetLast().GetIndex()
+	if best == nil || uncut && len(request.Stamps) == 0 {
+		return new(historypb.ExamineResponse), nil
+	}
+	request.Run = best.Run
+	answer, err := answerOf(l.clientOf(l.s, best).Examine(ctx, connect.NewRequest(request)))
+	if answer.GetTrouble() == "" {
+		return answer, err
+	}
+	if uncut && l.s.sound(lane) {
+		answer.Orphans = nil
+	} else {
+		l.Log.Warn("some messages of a lane's last epoch cannot be checked, and count as lost", "lane", lane, "reason", answer.Trouble)
+	}
+	return answer, nil
 }
 
 // draft begins a plan with the best logs, and returns an epoch through which they are all whole.
@@ -177,8 +207,8 @@ func (r *Recovery) checkContinues(ctx context.Context, s survey, b backup) error
 	}
 	const none = math.MaxUint64
 	hashed := min(best.Lanes[uint32(model.ControlLane)].Chained, b.at.Epoch)
-	end, err := r.reachAt(ctx, s.topology, best.Node, &historypb.ReachRequest{
-		Run: best.Run, Whole: max(hashed, 1) - 1, Epoch: hashed, Settled: none, Chained: none,
+	end, err := surveyed{r, s}.reach(ctx, &historypb.ReachRequest{
+		Whole: max(hashed, 1) - 1, Epoch: hashed, Settled: none, Chained: none,
 	})
 	if err != nil || end.Gone || len(end.Times) == 0 || end.Times[0] == 0 {
 		return err

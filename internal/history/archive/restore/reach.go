@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history/index"
+	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 )
@@ -92,57 +93,27 @@ func (l laneLog) reach(ctx context.Context, limits *historypb.ReachRequest) (*hi
 	if err != nil {
 		return nil, err
 	}
-	r.Gone = uint64(hashed) > limits.Chained || r.Epoch > limits.Epoch || r.Settled > limits.Settled
-	for end := l.Last(l.lane); !r.Gone && r.Last.Index < end && ctx.Err() == nil; {
-		entries, err := l.Entries(l.lane, r.Last.Index+1, end+1, batchBytes)
-		if err != nil {
+	if r.Gone = uint64(hashed) > limits.Chained || r.Epoch > limits.Epoch || r.Settled > limits.Settled; r.Gone {
+		return r, nil
+	}
+	orphans := map[uint64]bool{}
+	for _, mark := range limits.Orphans {
+		orphans[mark] = true
+	}
+	for entry, err := range l.Range(l.lane, r.Last.Index+1, l.Last(l.lane)+1) {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		for _, entry := range entries {
-			step, err := readStep(entry.Data, limits)
-			if err != nil {
-				return nil, fmt.Errorf("lane %d, entry %d: %w", l.lane, entry.Index, err)
-			}
-			if step.beyond && len(limits.Sent) > 0 { // Only those who are going to cut the log there limit its crossings.
-				r.Gone, err = l.strands(r.Last.Index)
-			}
-			if step.beyond {
-				return r, err
-			}
-			step.addTo(r)
-			r.Last.Term, r.Last.Index = entry.Term, entry.Index
-		}
-	}
-	return r, ctx.Err()
-}
-
-// strands reports whether a cut after an index would leave a shard nothing to start from. The log was let go
-// as far as the lasting checkpoints allowed, and the packs of the passing ones before those are deleted.
-func (l laneLog) strands(last uint64) (bool, error) {
-	snapshot := l.Snapshot(l.lane)
-	if snapshot.Index == 0 {
-		return false, nil
-	}
-	books, err := ledger.Load(l.lane, snapshot.Data)
-	if err != nil {
-		return false, err
-	}
-	for next := snapshot.Index + 1; index.ResumeIndex(books.Lasting) <= snapshot.Index; {
-		if next > last {
-			return true, nil
-		}
-		entries, err := l.Entries(l.lane, next, last+1, batchBytes)
+		step, err := readStep(entry.Data, limits, orphans)
 		if err != nil {
-			return false, err
+			return nil, fmt.Errorf("lane %d, entry %d: %w", l.lane, entry.Index, err)
+		} else if step.beyond {
+			break
 		}
-		for _, entry := range entries {
-			if err := books.Apply(entry.Index, entry.Data); err != nil {
-				return false, err
-			}
-			next = entry.Index + 1
-		}
+		step.addTo(r)
+		r.Last.Term, r.Last.Index = entry.Term, entry.Index
 	}
-	return false, nil
+	return r, nil
 }
 
 // step is what one entry has to do with other lanes.
@@ -152,21 +123,26 @@ type step struct {
 	seal       model.Seal
 	verified   uint64
 	marks      []mark
+	edge       []byte
 	unbalanced []*journalpb.Divergence
 	topology   *journalpb.Topology
 }
 
 type mark struct{ epoch, amount uint64 }
 
-func readStep(entry []byte, limits *historypb.ReachRequest) (s step, err error) {
+func readStep(entry []byte, limits *historypb.ReachRequest, orphans map[uint64]bool) (s step, err error) {
 	for in := range model.Inputs(entry) {
 		switch in.Kind {
 		case model.KindSeal, model.KindMarker:
 			s.seal, err = in.Seal()
 			s.beyond = s.beyond || uint64(s.seal.Epoch) > limits.Epoch || uint64(s.seal.Settled) > limits.Settled
 		case model.KindCrossing:
-			from := int(model.CellID(in.Source).Lane())
-			s.beyond = s.beyond || from != int(limits.Lane) && from < len(limits.Sent) && uint64(in.Epoch) > limits.Sent[from]
+			if from := int(model.CellID(in.Source).Lane()); from != int(limits.Lane) && from < len(limits.Sent) {
+				s.beyond = s.beyond || uint64(in.Epoch) > limits.Sent[from] || orphans[in.Mark()]
+				if uint64(in.Epoch) == limits.Sent[from] {
+					s.edge = history.AppendWithBody(s.edge, in, nil)
+				}
+			}
 			s.marks = append(s.marks, mark{uint64(in.Epoch), -in.Mark()})
 		case model.KindDigests:
 			var digests journalpb.Digests
@@ -209,6 +185,7 @@ func (s *step) addTo(r *historypb.ReachResponse) {
 		}
 	}
 	r.Verified, r.Unbalanced = max(r.Verified, s.verified), append(slices.Clip(r.Unbalanced), s.unbalanced...)
+	r.Edge = append(r.Edge, s.edge...)
 	if s.topology != nil {
 		r.Topology = s.topology
 	}

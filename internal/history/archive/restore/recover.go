@@ -28,8 +28,6 @@ import (
 const (
 	askEvery     = 100 * time.Millisecond
 	answerWithin = 2 * time.Second
-	// patience is how long a plan waits for a silent node that it can do without.
-	patience = 20 * time.Second
 )
 
 // Recovery is one journal node's part in going on after a lost majority, which is one decision for the whole cluster.
@@ -43,6 +41,8 @@ type Recovery struct {
 	// Topology is the latest that the node knows, and Configured has the API addresses in its configuration.
 	Topology   *journalpb.Topology
 	Configured map[model.NodeID]string
+	// Lost are the nodes whose disks the operator has declared gone. The plan waits for every other.
+	Lost []model.NodeID
 	// Dir is the node's data folder, and FS is that folder.
 	Dir string
 	FS  disk.FS
@@ -74,17 +74,26 @@ func (s service) Stand(ctx context.Context, _ *connect.Request[historypb.StandRe
 }
 
 func (s service) Reach(ctx context.Context, request *connect.Request[historypb.ReachRequest]) (*connect.Response[historypb.ReachResponse], error) {
+	return read(s, request.Msg.Run, request.Msg.Lane, func(l laneLog) (*historypb.ReachResponse, error) { return l.reach(ctx, request.Msg) })
+}
+
+func (s service) Examine(ctx context.Context, request *connect.Request[historypb.ExamineRequest]) (*connect.Response[historypb.ExamineResponse], error) {
+	return read(s, request.Msg.Run, request.Msg.Lane, func(l laneLog) (*historypb.ExamineResponse, error) { return l.examine(ctx, s.FS, request.Msg) })
+}
+
+// read answers from a lane's log, if that stands still for the recovery that is meant.
+func read[A any](s service, run uint64, lane uint32, use func(laneLog) (*A, error)) (*connect.Response[A], error) {
 	s.mu.Lock()
 	own, log := s.own, s.still
 	s.mu.Unlock()
-	if !undecided(own) || own.Run != request.Msg.Run || request.Msg.Lane > model.MaxLanes {
+	if !undecided(own) || own.Run != run || lane > model.MaxLanes {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s is not in that recovery", s.Node))
 	}
-	end, err := laneLog{log, model.LaneID(request.Msg.Lane)}.reach(ctx, request.Msg)
+	answer, err := use(laneLog{log, model.LaneID(lane)})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", s.Node, err)
 	}
-	return connect.NewResponse(end), nil
+	return connect.NewResponse(answer), nil
 }
 
 func (r *Recovery) stand(ctx context.Context) *historypb.StandResponse {
@@ -137,8 +146,7 @@ func (r *Recovery) Run(ctx context.Context, listen func(address string) error) (
 		return nil, err
 	}
 	defer r.still.Close()
-	var heard []uint32
-	for heardAt, listening := time.Now(), false; ctx.Err() == nil; history.Sleep(ctx, askEvery) {
+	for listening := false; ctx.Err() == nil; history.Sleep(ctx, askEvery) {
 		if address := r.addresses(r.Topology)[r.Node]; !listening && address != "" {
 			if err := listen(address); err != nil {
 				return nil, err
@@ -164,10 +172,7 @@ func (r *Recovery) Run(ctx context.Context, listen func(address string) error) (
 			r.Log.Warn("every lane has a leader, so there is no loss to accept")
 			return nil, nil //nolint:nilnil // No lane waits.
 		}
-		if now := slices.Sorted(maps.Keys(s.answers)); !slices.Equal(now, heard) {
-			heard, heardAt = now, time.Now()
-		}
-		if !r.mayPlan(s, time.Since(heardAt)) {
+		if !r.mayPlan(s) {
 			continue
 		}
 		plan, err := r.makePlan(ctx, s)
@@ -196,12 +201,15 @@ func (r *Recovery) open(ctx context.Context) error {
 	r.Topology, r.voidBelow = later(r.Topology, b.topology), recoveryTerm(b.recoveries)
 	own := Standing(log, r.Topology)
 	own.Node, own.Run = uint32(r.Node), rand.Uint64()|1
+	for _, node := range r.Lost {
+		own.Lost = append(own.Lost, uint32(node))
+	}
 	for id, lane := range own.Lanes {
 		seal, err := laneLog{log, model.LaneID(id)}.sealThrough(lane.Last.Index)
 		if err != nil {
 			return err
 		}
-		lane.Chained = uint64(seal.Chained)
+		lane.Chained, lane.Commit = uint64(seal.Chained), log.State(model.LaneID(id)).Commit
 		// A log from before a return to the archive is given up whatever it holds.
 		if lane.Last.Term < r.voidBelow {
 			delete(own.Lanes, id)
@@ -224,15 +232,11 @@ func Standing(log *wal.Log, topology *journalpb.Topology) *historypb.StandRespon
 	return own
 }
 
-// mayPlan reports whether this node is to make the plan now, when the same nodes have answered for so long.
-func (r *Recovery) mayPlan(s survey, steadyFor time.Duration) bool {
+// mayPlan reports whether this node is to make the plan now.
+func (r *Recovery) mayPlan(s survey) bool {
 	planner := s.those(undecided)[0]
 	r.change(func(own *historypb.StandResponse) { own.Follows = planner })
-	obstacle, silent := s.obstacle()
-	if len(silent) > 0 && steadyFor < patience {
-		obstacle = fmt.Sprintf("going on without %s in %s; start any whose disk is left, with --accept-loss", names(silent), patience)
-	}
-	if obstacle != "" {
+	if obstacle := s.obstacle(); obstacle != "" {
 		r.wait(obstacle)
 		return false
 	}
@@ -303,8 +307,11 @@ func (r *Recovery) client(address string) historypbconnect.RecoveryServiceClient
 	return historypbconnect.NewRecoveryServiceClient(r.Client, "https://"+address)
 }
 
-func (r *Recovery) reachAt(ctx context.Context, topology *journalpb.Topology, node uint32, limits *historypb.ReachRequest) (*historypb.ReachResponse, error) {
-	answer, err := r.client(r.addresses(topology)[model.NodeID(node)]).Reach(ctx, connect.NewRequest(limits))
+func (r *Recovery) clientOf(s survey, node *historypb.StandResponse) historypbconnect.RecoveryServiceClient {
+	return r.client(r.addresses(s.topology)[model.NodeID(node.Node)])
+}
+
+func answerOf[A any](answer *connect.Response[A], err error) (*A, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -324,6 +331,7 @@ func (r *Recovery) survey(ctx context.Context, topology *journalpb.Topology) sur
 		if node == r.Node || slices.Contains(topology.Removed, uint32(node)) {
 			continue
 		}
+		s.asked = append(s.asked, uint32(node))
 		asking.Go(func() {
 			answer, err := r.client(address).Stand(ctx, connect.NewRequest(new(historypb.StandRequest)))
 			mu.Lock()

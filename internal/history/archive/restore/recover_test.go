@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
@@ -182,4 +183,24 @@ func TestWorkersThatRunOnThroughARecoveryBringNothingThatWasGivenUp(t *testing.T
 	c.Start(journals...)
 	awaitHashed(t, c, c.Wait(running).EndEpoch)
 	wantReplay(t, c.History())
+}
+
+func TestOnlyTheOperatorWritesANodeOff(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, local.Shape{Workers: 2})
+	c.Start(c.Nodes()...)
+	kept, journals := c.Wait(c.Submit(relay, relayOf(4))), nodesOf(c, model.Journal)
+	awaitHashed(t, c, kept.EndEpoch+20)
+	destroy(t, c, journals[:2]...)
+
+	c.AcceptLoss = true
+	c.Start(c.Nodes()[1:]...)
+	historytest.Eventually(t, "word of who is waited for", func() bool {
+		_, err := client.Call(t.Context(), c.Client.RetryingFor(time.Millisecond), client.API.ListJobs, &reprisev1.ListJobsRequest{})
+		return err != nil && strings.Contains(err.Error(), "waiting for journal-1, which may hold the best log")
+	})
+	c.Stop(journals[2])
+	c.Lost = journals[:1]
+	c.Start(journals[2])
+	c.Wait(c.Submit(relay, relayOf(4)))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/archive"
 )
 
 // survey is what the journal nodes answered at one time.
@@ -17,6 +18,8 @@ type survey struct {
 	// topology is the latest that any of them knows.
 	topology *journalpb.Topology
 	answers  map[uint32]*historypb.StandResponse
+	// asked may include nodes that only the configuration names.
+	asked []uint32
 }
 
 func compareEntries(a, b *historypb.EntryId) int {
@@ -82,60 +85,65 @@ func (s survey) plan() (plan *historypb.RecoveryPlan, fulfilled bool) {
 	return plan, fulfilled
 }
 
-// obstacle says why no plan can be made from these answers. If there is none, silent lists the replicas that it would do without.
+// obstacle says why no plan can be made from these answers, if none can.
 //
-// A silent node may be lost, or only late with the best log. The others go on without it only if each of its lanes has a
-// log left, and either enough to hold all that was committed, or no majority would be lost if that node were not.
-func (s survey) obstacle() (obstacle string, silent []uint32) {
+// A silent node may be lost, or only late with the best log, and the logs of the others may be old copies. So only the operator can write it off.
+func (s survey) obstacle() string {
 	if running := s.those(func(a *historypb.StandResponse) bool { return !undecided(a) && len(a.Lanes) > 0 }); len(running) > 0 {
-		return fmt.Sprintf("%s must stop before the lanes can be made to fit; restart each with --accept-loss", names(running)), nil
+		return fmt.Sprintf("%s must stop before the lanes can be made to fit; restart each with --accept-loss", names(running))
 	}
-	var needed, doubtful []uint32
+	if silent := s.unaccounted(); len(silent) > 0 {
+		return fmt.Sprintf("waiting for %s, which may hold the best log; start each with --accept-loss, and with an empty folder only if its disk is gone. "+
+			"If a disk is gone and its node cannot be started, restart any other with --accept-loss --lost NAME", names(silent))
+	}
+	var needed []uint32
 	for lane := range s.topology.Lanes {
 		voters := s.voters(lane)
-		var unheard, apart []uint32
-		logs := 0
-		for _, node := range voters {
-			a := s.answers[node]
-			if a == nil {
-				unheard = append(unheard, node)
-			} else if a.Lanes[uint32(lane)] != nil {
-				logs++
-			}
-			if !undecided(a) {
-				apart = append(apart, node)
-			}
-		}
-		switch {
-		case len(voters)-len(apart) < majority(voters):
+		if apart := slices.DeleteFunc(slices.Clone(voters), func(node uint32) bool { return undecided(s.answers[node]) }); len(voters)-len(apart) < majority(voters) {
 			needed = append(needed, apart...)
-		case logs == 0:
-			needed = append(needed, unheard...)
-		case logs <= len(voters)-majority(voters):
-			doubtful = append(doubtful, unheard...)
-		}
-		silent = append(silent, unheard...)
-	}
-	for _, node := range doubtful {
-		if s.maySurvive(node) {
-			needed = append(needed, node)
 		}
 	}
 	if len(needed) > 0 {
-		return fmt.Sprintf("waiting for %s, which may hold the best log; start each with --accept-loss, and with an empty folder only if its disk is gone", names(needed)), nil
+		return fmt.Sprintf("waiting for a majority of each lane; start enough of %s with --accept-loss, and with an empty folder if its disk is gone", names(needed))
 	}
-	return "", silent
+	return ""
 }
 
-// maySurvive reports whether some lane may have lost half its disks although a silent node has kept its own.
-func (s survey) maySurvive(silent uint32) bool {
-	for lane, config := range s.topology.Lanes {
-		lost := slices.DeleteFunc(s.voters(lane), func(node uint32) bool { return node == silent || s.answers[node].GetLanes()[uint32(lane)] != nil })
-		if 2*len(lost) >= len(config.Replicas) {
-			return true
-		}
+// unaccounted lists the nodes that neither answer nor are declared lost.
+func (s survey) unaccounted() []uint32 {
+	all := slices.Clone(s.asked)
+	for _, node := range s.topology.Nodes {
+		all = append(all, node.Id)
 	}
-	return false
+	return slices.DeleteFunc(all, func(node uint32) bool {
+		declares := func(a *historypb.StandResponse) bool { return slices.Contains(a.Lost, node) }
+		return s.answers[node] != nil || slices.Contains(s.topology.Removed, node) || len(s.those(declares)) > 0
+	})
+}
+
+// sound reports whether a lane shows no sign of a loss: a majority still holds all that any replica knows to have been committed.
+func (s survey) sound(lane int) bool {
+	commit := uint64(1)
+	for _, a := range s.answers {
+		commit = max(commit, a.Lanes[uint32(lane)].GetCommit())
+	}
+	holders := s.those(func(a *historypb.StandResponse) bool { return a.Lanes[uint32(lane)].GetLast().GetIndex() >= commit })
+	return len(holders) >= majority(s.voters(lane))
+}
+
+// markSetBack says which lanes may go on without entries that were committed.
+func (s survey) markSetBack(plan *historypb.RecoveryPlan) {
+	shown := false
+	for i, lane := range plan.Lanes {
+		// A plan that was given up half-way may have cut a lane, and left no word of that in the control lane.
+		cutBefore := archive.EraOf(lane.Best.GetTerm()) > archive.EraOf(plan.Lanes[model.ControlLane].Best.GetTerm())
+		lane.SetBack = !s.sound(i) || cutBefore || lane.Kept.GetIndex() < lane.Best.GetIndex()
+		shown = shown || !s.sound(i)
+	}
+	// Disks that all went back to one moment look sound. The operator knows of a loss, so if none shows, it may be anywhere.
+	if !shown {
+		plan.Lanes[model.ControlLane].SetBack = true
+	}
 }
 
 func names(nodes []uint32) string {

@@ -1,0 +1,154 @@
+package restore
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/shard"
+	"github.com/reprise-grid/reprise/internal/core/stored"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/index"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/journal/packs"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
+)
+
+// examine says what the lane would be if its log ended at some entry.
+func (l laneLog) examine(ctx context.Context, files disk.FS, request *historypb.ExamineRequest) (*historypb.ExamineResponse, error) {
+	books, err := packs.Named(l.Log, l.lane, request.Last, nil)
+	if err != nil {
+		return nil, err
+	}
+	// The log was let go as far as the lasting checkpoints allowed, and the packs of the passing ones before those are deleted.
+	if letGo := l.First(l.lane) - 1; letGo > 0 && request.Last < l.Last(l.lane) && index.ResumeIndex(books.Lasting) <= letGo {
+		return &historypb.ExamineResponse{Stranded: true}, nil
+	}
+	senders := map[int]map[model.CellID]bool{}
+	for in := range model.Inputs(request.Stamps) {
+		from := model.CellID(in.Source)
+		if senders[from.Shard()] == nil {
+			senders[from.Shard()] = map[model.CellID]bool{}
+		}
+		senders[from.Shard()][from] = true
+	}
+	answer, sent := new(historypb.ExamineResponse), sentMarks{}
+	for number, cells := range senders {
+		run := rerun{l, packs.Files{FS: files, Lane: l.lane}, number, cells, request.Last, sent}
+		err := run.from(ctx, books.Checkpoints[number])
+		if err != nil && books.Lasting[number] != books.Checkpoints[number] {
+			err = run.from(ctx, books.Lasting[number])
+		}
+		if err != nil {
+			answer.Trouble = fmt.Sprintf("shard %d: %v", number, err)
+		}
+	}
+	for in := range model.Inputs(request.Stamps) {
+		if !sent[in.Mark()] {
+			answer.Orphans = append(answer.Orphans, in.Mark())
+		}
+	}
+	return answer, ctx.Err()
+}
+
+// sentMarks is a sink that keeps the marks of crossings.
+type sentMarks map[uint64]bool
+
+func (s sentMarks) Crossing(in *model.Input, _ bool) { s[in.Mark()] = true }
+
+func (sentMarks) Output(*meshpb.Output)               {}
+func (sentMarks) Block(model.CellDigest, []byte)      {}
+func (sentMarks) Checkpoint(model.Epoch, shard.State) {}
+
+// rerun runs some cells of one shard through an entry. It leaves the last epoch open, so they send only what they will whatever follows.
+type rerun struct {
+	log   laneLog
+	packs packs.Files
+	shard int
+	cells map[model.CellID]bool
+	last  uint64
+	sent  sentMarks
+}
+
+// from starts at a checkpoint, or with nil, at the start of the lane.
+func (r rerun) from(ctx context.Context, ref *journalpb.CheckpointRef) error {
+	set, err := r.load(ref)
+	if err != nil {
+		return err
+	}
+	set.SkipCheckpoints()
+	run := func() error { return set.RunAll(func(int64) error { return ctx.Err() }) }
+	undecided := false
+	for entry, err := range r.log.Range(r.log.lane, max(ref.GetResumeIndex(), 1), r.last+1) {
+		if err != nil {
+			return err
+		}
+		for in := range model.Inputs(entry.Data) {
+			switch {
+			case in.Kind == model.KindMarker:
+				if err = run(); err == nil {
+					err = set.Push(in)
+				}
+			case in.Kind == model.KindPiece:
+				undecided = in.Cell != 0
+			case r.cells[in.Cell]:
+				err = set.Push(in)
+			case in.Cell.Shard() == r.shard:
+				set.Overhear(in)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	if undecided {
+		return nil
+	}
+	return run()
+}
+
+// load takes only the cells that are to run from a checkpoint.
+func (r rerun) load(ref *journalpb.CheckpointRef) (*shard.Set, error) {
+	whole, err := r.open(ref)
+	if err != nil {
+		return nil, err
+	}
+	const stateField = 1
+	var state []byte
+	states, err := stored.UnmarshalAround(whole, stateField, new(journalpb.ShardCheckpoint))
+	if err == nil && len(states) > 0 {
+		state, err = history.KeepCells(states[len(states)-1], func(id model.CellID) bool { return r.cells[id] })
+	}
+	if err != nil {
+		return nil, err
+	}
+	return shard.Load(state, new(cell.Programs), r.sent)
+}
+
+// open returns a checkpoint from its packs, or from the log if it has none.
+func (r rerun) open(ref *journalpb.CheckpointRef) (stored.Bytes, error) {
+	if ref.GetLayout() != nil {
+		return packs.Open(ref.Layout, r.packs.Read), nil
+	}
+	var whole stored.Memory
+	for i, at := range ref.GetIndexes() {
+		entries, err := r.log.Entries(r.log.lane, at, at+1, 1)
+		if err != nil {
+			return nil, err
+		}
+		for in := range model.Inputs(entries[0].Data) {
+			if in.Kind == model.KindChunk && in.Source == ref.Source && in.Seq == uint64(i+1) {
+				chunk, err := ledger.ReadChunk(in.Body)
+				if err != nil {
+					return nil, err
+				}
+				whole = append(whole, chunk.Data...)
+			}
+		}
+	}
+	return whole, nil
+}

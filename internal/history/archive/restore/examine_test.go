@@ -1,0 +1,122 @@
+package restore_test
+
+import (
+	"cmp"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/history/archive/restore"
+	"github.com/reprise-grid/reprise/internal/history/historytest"
+	"github.com/reprise-grid/reprise/internal/journal/packs"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/internal/node/local"
+	"github.com/reprise-grid/reprise/internal/node/nodetest"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
+)
+
+// rally has each part answer the other's message at once, for ever.
+const rally = `
+def main(args):
+    ballast = [str(random.word()) for _ in range(args["ballast"])]
+    if part() == 0:
+        send(pid(1, 0), 0)
+    while True:
+        send(pid(1 - part(), 0), recv().value + len(ballast))
+`
+
+func TestSendersAreRunAgainFromTheirCheckpoints(t *testing.T) {
+	t.Parallel()
+	for name, ballast := range map[string]int{"in the log": 0, "in packs": 20_000} {
+		t.Run(name, func(t *testing.T) { examineRally(t, ballast) })
+	}
+}
+
+func examineRally(t *testing.T, ballast int) {
+	t.Parallel()
+	c := newCluster(t, local.Shape{Journals: 1, Replicas: 1, Workers: 2})
+	c.Start(c.Nodes()...)
+	sender := model.CellOf(model.JobID(c.Submit(rally, &reprisev1.JobSpec{Parts: 2, ArgsJson: fmt.Sprintf(`{"ballast": %d}`, ballast)}).Id), 1, 2)
+	awaitRally(t, c, sender.Job())
+	taken, err := client.CallSlow(t.Context(), c.Client, time.Second, client.API.Checkpoint, &reprisev1.CheckpointRequest{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	historytest.Eventually(t, "the checkpoint", func() bool {
+		epoch, _, err := c.History().Checkpoint(t.Context(), sender.Lane(), sender.Shard(), model.Epoch(taken.Epoch))
+		return err == nil && uint64(epoch) == taken.Epoch
+	})
+	awaitRally(t, c, sender.Job())
+	c.Stop(c.Nodes()...)
+
+	files, err := disk.OpenDir(c.DataDir(nodesOf(c, model.Journal)[0]))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer files.Close()
+	log, err := wal.Open(files, wal.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	// The sender's n-th message to the other part answers the n-th that it got.
+	answer, _ := lastStamp(t, log, model.CellOf(sender.Job(), 0, 2), 0)
+	_, cause := lastStamp(t, log, sender, answer.Seq)
+	books, err := packs.Named(log, sender.Lane(), cause-1, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if ref := books.Checkpoints[sender.Shard()]; ref == nil || (ref.Layout != nil) != (ballast > 0) {
+		t.Fatalf("the checkpoint before entry %d is %v", cause, ref)
+	}
+	for last, orphans := range map[uint64]int{cause - 1: 1, endOf(t, log, sender.Lane(), answer.Epoch): 0} {
+		request := &historypb.ExamineRequest{Lane: uint32(sender.Lane()), Last: last, Stamps: answer.Append(nil)}
+		if got, err := restore.Examine(t.Context(), log, files, request); err != nil || got.Trouble != "" || len(got.Orphans) != orphans {
+			t.Errorf("with the cause in entry %d and the log through %d: %v, %v", cause, last, got, err)
+		}
+	}
+}
+
+// awaitRally waits until both parts have sent several messages from now on.
+func awaitRally(t *testing.T, c *nodetest.Cluster, job model.JobID) {
+	seen := func() (values int) {
+		for _, block := range c.Logs(&reprisev1.LogsRequest{Job: uint64(job)}) {
+			values += len(block.Records)
+		}
+		return values
+	}
+	awaitHashed(t, c, c.Wait(c.Submit(relay, relayOf(1))).EndEpoch)
+	before := seen()
+	historytest.Eventually(t, "the rally", func() bool { return seen() > before+20 })
+}
+
+// lastStamp returns that of a cell's last crossing, or of the one with a number, and its entry.
+func lastStamp(t *testing.T, log *wal.Log, to model.CellID, seq uint64) (stamp model.Input, index uint64) {
+	return lastInput(t, log, to.Lane(), func(in *model.Input) bool {
+		return in.Kind == model.KindCrossing && in.Cell == to && (seq == 0 || in.Seq == seq)
+	})
+}
+
+// endOf returns the last entry of an epoch.
+func endOf(t *testing.T, log *wal.Log, lane model.LaneID, epoch model.Epoch) uint64 {
+	_, next := lastInput(t, log, lane, func(in *model.Input) bool { return in.Kind == model.KindMarker && in.Epoch == epoch+1 })
+	return cmp.Or(next, log.Last(lane)+1) - 1
+}
+
+func lastInput(t *testing.T, log *wal.Log, lane model.LaneID, wanted func(*model.Input) bool) (last model.Input, index uint64) {
+	for entry, err := range log.Range(lane, 1, log.Last(lane)+1) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		for in := range model.Inputs(entry.Data) {
+			if wanted(in) {
+				last, index = *in, entry.Index
+			}
+		}
+	}
+	return last, index
+}

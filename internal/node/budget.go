@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"log/slog"
 	"math"
 	"os"
 	"runtime"
@@ -12,7 +13,10 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"github.com/reprise-grid/reprise/internal/core/stored"
+	"github.com/reprise-grid/reprise/internal/exec/worker/spill"
 	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
 // leastLocalBudget keeps a local cluster of many nodes usable: they are seldom all full.
@@ -101,4 +105,10 @@ func replayRoom(budget int64) func(allocating int64) error {
 		}
 		return nil
 	}
+}
+
+// rerunFiles makes the files for parts that a rerun has no room for. They leave the journal much of its disk.
+func rerunFiles(fs disk.FS) func(bytes int64) (stored.File, error) {
+	const reserve = 4 << 30
+	return spill.New(fs, reserve, slog.New(slog.DiscardHandler)).Create
 }

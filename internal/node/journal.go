@@ -109,6 +109,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	}
 	defer stopFollowing()
 	api.Remember(told)
+	api.KeepPartsIn(rerunFiles(fs))
 	api.MountInternal(history.Handler())
 	recovery.Running(func(ctx context.Context) *historypb.StandResponse { return standing(ctx, mesh, journal) })
 	api.MountInternal(recovery.Handler())

@@ -11,5 +11,7 @@ A query of the log that finds no room derives one shard at a time.
 
 **Cost.** Such a replay uses fewer cores, and such a query starts from a checkpoint for each turn.
 
-**Open.** A rerun runs all parts at once, as they talk to each other. One that does not fit is refused, and can be run on an evidence file on a larger machine.
-`TestAJobRerunsWhereItReplays` is expected to fail.
+**Reruns.** A rerun's parts talk to each other, so they cannot take turns, and such a rerun was refused. Now, when the node finds no room, parts that are not running go to its disk, even within an epoch.
+`TestAJobRerunsWhereItReplays` and `TestPartsOnTheDiskChangeNothing` show it, and the memory test in `test/e2e` reruns 16 parts of 100 MiB on a node of 1 GiB.
+
+A part is written and read again each time that it runs. So a rerun is still refused once it has written 64 GiB, if under 4 GiB of the disk would stay free, or if about four times one part does not fit. Its evidence file can then be rerun on a larger machine.

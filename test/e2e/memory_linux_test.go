@@ -194,6 +194,9 @@ func TestJobsThatOutgrowTheWorkersAllFinishAndNoNodeDies(t *testing.T) {
 	if verdict := must(c.api.ReplayJob(ctx, wide.Id, nil))(t); len(verdict.Divergences) > 0 {
 		t.Errorf("the replay of the wide job differs: %v", verdict)
 	}
+	if got := must(c.api.Rerun(ctx, &reprisev1.RerunRequest{Job: wide.Id, Source: hoarder}, nil))(t); got.Result.GetJson() != strconv.Itoa(pieces[wide.Id]) {
+		t.Errorf("the rerun of the wide job gives %v", got)
+	}
 	if faults := must(client.Call(ctx, c.api, client.API.ListFaults, &reprisev1.ListFaultsRequest{}))(t).Faults; len(faults) > 0 {
 		t.Errorf("unexpected faults: %v", faults)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/history/records"
 	"github.com/reprise-grid/reprise/internal/replay"
@@ -29,6 +30,7 @@ type recordReaders struct {
 	// whatIfs has one turn, since each runs every job.
 	whatIfs *semaphore.Weighted
 	room    func(allocating int64) error
+	files   func(bytes int64) (stored.File, error)
 }
 
 func newRecordReaders(history records.Source, room func(int64) error) *recordReaders {

@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/core/vm"
 	"github.com/reprise-grid/reprise/internal/replay/debugger"
 	"github.com/reprise-grid/reprise/internal/replay/rerun"
@@ -94,6 +95,9 @@ func (g *Gateway) ListCommands(ctx context.Context, r *connect.Request[reprisev1
 	return stream.Send(page)
 }
 
+// KeepPartsIn sets the Files of each rerun.Recording. Call it before Serve.
+func (g *Gateway) KeepPartsIn(files func(bytes int64) (stored.File, error)) { g.records.files = files }
+
 // Rerun runs another program against a job's recorded results.
 func (g *Gateway) Rerun(ctx context.Context, r *connect.Request[reprisev1.RerunRequest], stream *connect.ServerStream[reprisev1.RerunResponse]) error {
 	recorder, program, err := g.prepareRerun(ctx, r.Msg)
@@ -120,6 +124,7 @@ func (r *recorder) rerun(ctx context.Context, program rerun.Program) (rerun.Resu
 	if err := r.record(ctx); err != nil {
 		return rerun.Result{}, err
 	}
+	r.Files = r.g.records.files
 	result, err := r.Run(ctx, program)
 	if _, uncompiled := errors.AsType[*vm.CompileError](err); uncompiled {
 		err = badRequest{err}

@@ -25,6 +25,8 @@ type DealingSink interface {
 	Drew(id model.CellID, pid uint64)
 	// Booked is called whenever a booking has a record.
 	Booked(model.CellID, Booking)
+	// Reloaded says that Unshelve has changed a Booking.Call.
+	Reloaded(id model.CellID, was, is any)
 	Issued(id model.CellID, command, process uint64)
 	// Settled tells of an outcome as it comes. Its record waits until the process takes it, which may be never.
 	Settled(id model.CellID, command uint64, failure reprisev1.Reason)

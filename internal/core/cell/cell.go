@@ -114,6 +114,7 @@ type job struct {
 	outbox
 	drain
 	ending *ending
+	shelf  *shelf
 }
 
 // settings are what a cell keeps of its Start decision.
@@ -205,6 +206,9 @@ func (c *Cell) Close() {
 // Wake returns the earliest time at which a settled cell has something to do
 // without an input, or 0 if there is none.
 func (c *Cell) Wake() model.Time {
+	if c.shelf != nil {
+		return c.shelf.wake
+	}
 	wake := c.timers.next()
 	sooner := func(t model.Time) { wake = min(t, cmp.Or(wake, t)) }
 	if call := c.calls.first(); call != nil {

@@ -43,6 +43,11 @@ func (c *Cell) waitOf(p *process) Wait {
 // Waits yields those that end by a time, in no order.
 func (c *Cell) Waits(by model.Time) iter.Seq[Wait] {
 	return func(yield func(Wait) bool) {
+		for _, w := range c.shelvedWaits() {
+			if w.Until <= by && !yield(w) {
+				return
+			}
+		}
 		for left := []int{0}; len(left) > 0; {
 			i := left[len(left)-1]
 			if left = left[:len(left)-1]; i >= len(c.timers.heap) || c.timers.heap[i].alarm().at > by {
@@ -58,6 +63,11 @@ func (c *Cell) Waits(by model.Time) iter.Seq[Wait] {
 
 // ListenersWaits yields those of the processes that listen.
 func (c *Cell) ListenersWaits(yield func(Wait) bool) {
+	for _, w := range c.shelvedWaits() {
+		if w.Listens && !yield(w) {
+			return
+		}
+	}
 	for key := range max(1, len(c.listeners)) {
 		if p := c.processes.get(pick(c.listeners, uint64(key), c.mainPID())); p != nil && p.order != 0 && !yield(c.waitOf(p)) {
 			return

@@ -77,15 +77,22 @@ func (s *Saver) spill(e *vm.Encoder) {
 
 // Load restores a cell from the pieces of a Saver, joined.
 func Load(id model.CellID, program *Program, state []byte, env *Env) (*Cell, error) {
+	c := New(id, env)
+	if err := c.load(program, state); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cell) load(program *Program, state []byte) error {
 	memoryMiB, n := binary.Uvarint(state)
 	if n <= 0 || memoryMiB == 0 || memoryMiB > MaxMemoryMiB {
-		return nil, errInconsistent
+		return errInconsistent
 	}
-	c := New(id, env)
-	c.live, c.program, c.memoryMiB = true, program, int64(memoryMiB)
+	c.job = job{live: true, program: program, settings: settings{memoryMiB: int64(memoryMiB)}}
 	decoder, err := vm.NewDecoder(program.compiled, c.machineConfig(), state[n:])
 	if err != nil {
-		return nil, err
+		return err
 	}
 	c.m = decoder.Machine()
 	k := &codec{decoder: decoder}
@@ -96,15 +103,15 @@ func Load(id model.CellID, program *Program, state []byte, env *Env) (*Cell, err
 	})
 	c.walkSchedule(k)
 	if k.invalid {
-		return nil, cmp.Or(decoder.Err(), errInconsistent)
+		return cmp.Or(decoder.Err(), errInconsistent)
 	}
 	if err := decoder.Finish(); err != nil {
-		return nil, err
+		return err
 	}
 	if !c.consistent() {
-		return nil, errInconsistent
+		return errInconsistent
 	}
-	return c, nil
+	return nil
 }
 
 // walkShared covers what comes before the processes.

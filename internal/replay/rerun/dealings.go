@@ -90,6 +90,15 @@ func (w *world) Booked(id model.CellID, b cell.Booking) {
 	booking.device, d.byWindow[b.ID] = cmp.Or(booking.device, device{b.Device, b.Domain}), booking
 }
 
+// Reloaded implements cell.DealingSink.
+func (w *world) Reloaded(id model.CellID, was, is any) {
+	d := &w.parts[id.Part()].dealt
+	if booking := d.bookings[was]; booking != nil {
+		delete(d.bookings, was)
+		d.bookings[is] = booking
+	}
+}
+
 // answered notes that a command in a window is answered as a recorded one was.
 func (d *dealings) answered(id, window uint64, recorded *command) {
 	dealt := d.commands[id]

@@ -21,21 +21,22 @@ type verdict struct {
 	result  *reprisev1.Payload
 	failure string
 	in      model.Epoch
+	rank    int
 }
 
 // recordedEnd is how one part of the job ended.
 type recordedEnd struct {
 	state reprisev1.JobState
 	in    model.Epoch
-	// reason is that of its own failure, if it failed.
-	reason reprisev1.Reason
+	// failure is nil unless it failed by its own fault.
+	failure *journalpb.Escalate
 }
 
 func (e *recordedEnd) note(r *journalpb.Request, epoch model.Epoch) {
 	if ended := r.GetEnded(); ended != nil {
 		e.state, e.in = ended.State, epoch
 	}
-	e.reason = cmp.Or(e.reason, r.GetEscalate().GetReason())
+	e.failure = cmp.Or(e.failure, r.GetEscalate())
 }
 
 func (w *world) done() bool { return w.result.State != "" }
@@ -67,13 +68,13 @@ func (p *part) end(ended *journalpb.Ended) {
 	if p.over = true; p.done() {
 		return
 	}
-	v := &verdict{state: ended.State, result: ended.Result, failure: p.failure, in: p.seal.Epoch}
+	v := &verdict{state: ended.State, result: ended.Result, failure: p.failure, in: p.seal.Epoch, rank: p.rank(ended.State)}
 	if v.state == reprisev1.JobState_JOB_STATE_TERMINATED {
 		v.failure = "a recorded fault terminates it, as it did the job"
 	}
 	if v.failure != "" || p.id.Part() == 0 && v.state == reprisev1.JobState_JOB_STATE_SUCCEEDED {
 		first := p.verdict == nil
-		if first || p.outranks(v, p.verdict) {
+		if first || v.rank > p.verdict.rank {
 			p.verdict = v
 		}
 		if first && (v.state != p.recorded.end.state || p.taped != p.recorded.end.in) {
@@ -85,27 +86,24 @@ func (p *part) end(ended *journalpb.Ended) {
 	}
 }
 
-// outranks chooses between the ends of two parts. No tape says which of them the grid heard of first, but the job's own state and error do.
-func (w *world) outranks(later, earlier *verdict) bool {
-	likeness := func(v *verdict) (n int) {
-		if v.state == reprisev1.JobState_JOB_STATE_SUCCEEDED {
-			return len(w.job.GetError()) + 2
-		} else if v.state != w.job.GetState() {
-			return 0
-		}
-		for n < min(len(v.failure), len(w.job.Error)) && v.failure[n] == w.job.Error[n] {
-			n++
-		}
-		return n + 1
+// rank orders the ends of several parts. No tape says which of them the grid heard of first, but the job's own state and error do.
+func (p *part) rank(state reprisev1.JobState) int {
+	switch {
+	case state == reprisev1.JobState_JOB_STATE_SUCCEEDED:
+		return 3
+	case state != p.job.GetState():
+		return 0
+	case strings.HasPrefix(p.recorded.end.failure.GetError(), p.job.Error):
+		return 2
 	}
-	return likeness(later) > likeness(earlier)
+	return 1
 }
 
 // followsOwnEnd reports whether a recorded decision only passes on that one of the job's parts had ended it.
 func (w *world) followsOwnEnd(d *journalpb.Decision) bool {
 	fault := d.GetFault()
 	return d.GetStop() != 0 || fault.GetAction() == reprisev1.Action_ACTION_TERMINATE &&
-		slices.ContainsFunc(w.parts, func(p *part) bool { return p.recorded.end.reason == fault.Reason })
+		slices.ContainsFunc(w.parts, func(p *part) bool { return p.recorded.end.failure.GetReason() == fault.Reason })
 }
 
 // windUp tells the parts that are left that the job has ended, since they may emit as they exit.

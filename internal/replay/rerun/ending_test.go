@@ -30,7 +30,7 @@ def main(args):
 func TestOfSeveralFailuresARerunShowsTheJobs(t *testing.T) {
 	const source = `
 def main(args):
-    sleep(0.1 + 0.01 * ((part() + job()) % 3))
+    sleep(0.1 + 0.01 * ((part() + job()) % 3 // 2))
     fail("in part %d" % part())
 `
 	underAllRules(t, func(l lab) {

@@ -17,6 +17,9 @@ type part struct {
 	recorded *recordedPart
 	start    *journalpb.Start
 	set      *shard.Set
+	// roused says that its cell has something to run, and ranIn is the count of runs at its last.
+	roused bool
+	ranIn  uint64
 	// decisions are for the next marker.
 	decisions []*journalpb.Decision
 	// idle says that it is finishing, and has nothing to do.

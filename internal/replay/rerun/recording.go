@@ -16,6 +16,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/replay"
 )
 
@@ -31,6 +32,8 @@ type Recording struct {
 	CommandsOnly bool
 	// Through, if set, is the last epoch that Record reads.
 	Through model.Epoch
+	// Files, if set, makes a file for about that many bytes. Run then keeps parts there when the context's check finds no room.
+	Files func(bytes int64) (stored.File, error)
 
 	job   *reprisev1.Job
 	parts []*recordedPart

@@ -56,6 +56,7 @@ type world struct {
 	job    *reprisev1.Job
 	parts  []*part
 	result Result
+	shelving
 	// verdict is set once a part has ended the job. The result has it when the others have heard.
 	verdict *verdict
 
@@ -91,7 +92,7 @@ func (r *Recording) Run(ctx context.Context, program Program) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	w := &world{job: r.job, rules: later, drainsLater: true, result: Result{Rerun: &reprisev1.Rerun{RerunOf: uint64(r.parts[0].id.Job()), ProgramHash: hash}}}
+	w := &world{job: r.job, shelving: shelving{files: r.Files}, rules: later, drainsLater: true, result: Result{Rerun: &reprisev1.Rerun{RerunOf: uint64(r.parts[0].id.Job()), ProgramHash: hash}}}
 	programs := new(cell.Programs)
 	for _, recorded := range r.parts {
 		start := proto.CloneOf(recorded.start)

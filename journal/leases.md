@@ -19,11 +19,11 @@ The second spans an idle epoch and an election. A longer one would cost more com
 ## Only inside the window
 
 An agent opens no window and starts no command once the horizon of its latest schedule has passed. That bounds old news, and three
-rules deal with the second that is left.
+rules deal with the time that is left. Four seconds later it [lets go of its devices](bugs/command-runs-on-without-news.md), and a successor waits for that.
 
 | Change | Rule | Rejected |
 |---|---|---|
-| A window is given up with commands open | Its cell says so. Its time within the second stays closed until the agent confirms, or after a restart, until the old lease is over. | Closing every released window: each loop of book, run and release would wait a second. |
+| A window is given up with commands open, or after results without one | Its cell says so. Its time within five seconds stays closed until the agent confirms. | Closing every released window: each loop of book, run and release would wait a second. |
 | A movable window moves | The agent starts commands in it only on a schedule from when it can no longer move. | Recalling it first, which doubles the idle time of free-running devices. |
 | Any other window moves | Only before it is announced. Such moves gain a second or more anyway. | |
 
@@ -47,8 +47,8 @@ a successor loses them. An old agent never confirms: it counts as silent, and it
 ## Costs and limits
 
 - Devices start nothing once the control lane has been down for a second.
-- A restart revokes a second of windows, not 50 ms.
+- A restart revokes a second of windows, not 50 ms, and closes a device with a long window open for five.
 - The first command in a movable window may wait an epoch and a trip to the cluster.
-- A command that is running when news stops goes on, at most to its window's end. So does a free-running device.
+- A running command is lost once the control lane has been down for five seconds.
 - A journal that loses committed entries, by `--accept-loss` or a restore, also forgets what it announced. So the jobs that it sets back [get no more device time](bugs/command-runs-again-after-a-recovery.md).
 - A process that was replaced before the switch, and is still cut off, keeps its old windows.

@@ -20,7 +20,7 @@ None of the first three was built; they were rejected on the reasons given.
 Cells never had a limit of their own on a result, in either release; the agent had. An outcome may now fill an input, 15 of its
 16 MiB, so a program gets the 10.7 MB of that example in one value. Past that, a program streams, and a session splits.
 
-- A command is measured against the whole window and not what is left. Programs that loop until `window_ended` keep working.
+- A command that fits the whole window, but [not what is left](bugs/shots-that-fit.md), gets `window_ended` at once. Programs that loop until that keep working.
 - A streamed command is not refused for its length, since its shots are kept. The session asks for the rest.
 - Counts cannot be bounded usefully in advance: a million shots of a 100-bit GHZ state have few outcomes. So the device watches for repeats.
 - A piece is an eighth of what fits, which bounds what is lost at each window's end.

@@ -53,7 +53,7 @@ func (c *Command) Circuit() (*Circuit, error) { return c.circuit() }
 func (c *Command) Fits(shotSeconds float64) error { return c.task.CheckLength(c.together, shotSeconds) }
 
 // LongestShot is the most seconds that [Command.Fits] accepts.
-func (c *Command) LongestShot() float64 { return c.task.WindowLength().Seconds() / float64(c.together) }
+func (c *Command) LongestShot() float64 { return c.task.Room().Seconds() / float64(c.together) }
 
 // Shot reports the next shot, if the command is streamed. A quantum device's has the key "bits", and an analog one's "phases".
 // It waits while the journal is behind, and returns an error once the window is over. It is not safe for concurrent use.

@@ -1,9 +1,19 @@
-# A command runs on without news (open)
+# A command ran on without news
 
-**How it shows.** An agent is cut off. It starts nothing after a second, but a running command, or a device that runs freely, goes on to its window's end. A successor may use the same equipment meanwhile.
+**How it showed.** An agent was cut off. It started nothing after a second, but a running command, or a device that runs freely, went on to its window's end. A successor could use the same equipment meanwhile.
 
-**Cause.** The lease bounds only starts.
+**Cause.** The lease bounded only starts. An agent cannot tell a cut from an election, and to stop at the lease's end would lose every long command to a pause of the control lane.
 
-**State.** Open. An agent cannot tell a cut from an election, and to stop at the lease's end would lose every long command to a pause of the control lane. Equipment that two agents can reach must refuse an old fence.
+**Fix.** There is a second bound, 4 s past the lease.
 
-**Test.** `TestADeviceIsLeftAloneAfterALongTimeWithoutNews`, expected to fail.
+- The agent then releases each open window at its driver. A running command gets `device_timeout`, which sessions retry. When news comes, the same window is acquired again, its queued commands run, and the lapse is refunded.
+- A new incarnation closes each device for as long as the one before could use it: to the end of the windows that it was told of, held or given up, and at most to that bound. Windows in that time are revoked, and come back after it.
+- Time that is given up with commands open, or after results without a command, stays closed to that bound too, unless the agent confirms.
+
+**Tests.** `TestADeviceIsLeftAloneAfterALongTimeWithoutNews`, `TestAWindowGoesOnWhenNewsComesAfterItsDeviceWasLeftAlone`, `TestASuccessorWaitsUntilItsPredecessorHasLeftTheDevice`, and the grid's `run_on.txt`.
+The simulator checks on every seed that no two incarnations hold one device.
+
+**Cost.** A running command is lost if the control lane is down for 5 s. After an agent's restart, a device with a long window open stands idle for up to 5 s, and that time is refunded.
+
+**Limits.** An agent whose process is frozen cannot stop its equipment, which must still refuse an old fence. If a window is released before its cell has had any result of a device that runs freely,
+its time is handed on at once. An agent that is cut off just then never opens the next job's window, which is refunded.

@@ -8,6 +8,18 @@ Devices and quotas pass such changes on too, but they are on the documented expo
 
 **Who meets it.** Only a job that is at its owner's limit in one of the two runs. The workloads stay far from that (see `../grid-room.md`).
 
-**What would fix it.** A fixed share for each owner confines it to one owner's jobs, but bounds no sum. Otherwise the room must become an exposure path.
+**Why no rule closes it.** Let a fault end job A, and let job B, which shares nothing with A, book later. Without the fault A might have booked nothing more, or all that it may.
+The grid's inputs in the run with the fault are the same in both cases, so it must treat B alike in both. Unless it lists B, B must get the same answer whatever A holds. That leaves these:
 
-**Test.** `TestAFullRoomCarriesNoFaultToOtherDevices` is expected to fail.
+| Rule | Why not |
+|---|---|
+| List B | That is every job that books after any fault that ended a job, however empty the room. A scope would say nothing. |
+| Set aside, for each job, the most that it may ask for | A bound on the sum then allows each job the room divided by the most jobs. That is under a hundred windows for 8,000 jobs in 512 MiB, and two windows a day for a season are more. |
+| A fixed share for each owner | It bounds no sum, and A and B may have one owner. |
+| No bound | One owner can then take the journal nodes down, which is worse. |
+| Let a node journal "this owner is full", and refuse by that input | Both tests would pass, since they keep inputs as recorded. But the fault would change B just as now, with no heir listed, and the bound would lag by some epochs. |
+| Make B's request wait | It waits for as long as A's windows last, and B's releases wait behind it. |
+
+These were weighed on paper. What would work is a change for users: a job that wants many windows states how many when it is submitted. Even then its admission depends on which jobs have ended.
+
+**Tests.** `TestAFullRoomCarriesNoFaultToOtherDevices` and `TestARoomThatWouldHaveFilledCarriesNoFaultToOtherDevices` are expected to fail. In the second, the room is under 1% full in the run that happened.

@@ -1,10 +1,16 @@
-# A long stall of a lane costs windows, with no fault (open)
+# A long stall of a lane cost windows, with no fault
 
-**How it shows.** Workers hear nothing of a data lane for 9.5 s, while the grid and the agent are well. A window that begins 8 s into the stall passes without the command
-that was queued for it. No fault is logged, so the time is not refunded.
+**How it showed.** Workers heard nothing of a data lane for 9.5 s, while the grid and the agent were well. A window that began 8 s into the stall passed without the command
+that was queued for it. No fault was logged, so the time was not refunded.
 
-**Cause.** A copy sends a window's commands once it is near, and [adds at most 5 s](stalled-lane-withheld-commands.md) to the time of its latest marker. The agent cannot tell such a window from one that its job leaves idle.
+**Cause.** A copy sends a window's commands once it is near, and [adds at most 5 s](stalled-lane-withheld-commands.md) to the time of its latest marker. The agent could not tell such a window from one that its job left idle.
 
-**What would fix it.** The grid could log a fault for windows that pass while their job's lane is that far behind. That needs a new input and a new rule.
+**Fix.** Each side knows half. The item that closes a window now says which command the device was waiting for, and since when. If the cell had sent that command, and has had commands
+out since a second before the end, it tells the grid (`Starved`). The grid logs a fault that acts on no process, and refunds the time. This holds whatever kept the command away, also with both copies down.
 
-**Test.** `TestAWindowThatALongStallOfItsLaneCostsIsAFault` is expected to fail.
+**Rejected.** Judging by how far a lane's hashes lag would refund windows that ran. Sending commands through any stall helps only while a copy lives and reaches a relay.
+
+**Tests.** `TestAWindowThatALongStallOfItsLaneCostsIsAFault`, and the grid's `run_on.txt`.
+
+**Cost and limits.** The grid may have forgotten the window's payment, so the refund goes to the quota's present period. A wait in the middle of a window, after which its commands run, counts as delay.
+So does a command that was sent in a window's last second. A cell forgets a window ten minutes after its commands have had their outcomes, and a close that is saved later reports nothing.

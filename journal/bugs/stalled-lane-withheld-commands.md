@@ -8,4 +8,4 @@
 
 **Test.** `TestQueuedCommandsKeepTheirWindowsWhileTheirLaneStalls`.
 
-**Limit.** After a longer stall, or with both copies down, the commands fail with `window_ended` and the time is not refunded. That is [still open](long-stall-costs-windows.md).
+**Limit.** After a longer stall, or with both copies down, the commands fail with `window_ended`, and [a fault refunds the time](long-stall-costs-windows.md).

@@ -28,11 +28,31 @@ def test_a_command_longer_than_its_booking_is_refused_and_spends_nothing(client,
     assert (len(granted(booking.job)), events(booking.job, "retry")) == (1, [])
 
 
-@pytest.mark.known_bug("DeviceError: the command failed")
 def test_a_command_longer_than_the_rest_of_its_booking_spends_nothing(client, slow):
     with client.book(slow, 4) as booking:
         booking.submit([reprise.Command(BELL, shots=500), reprise.Command(BELL, shots=3800)])
         booking.run(BELL, shots=10, timeout=90)
+
+
+LATE = """
+def work(args):
+    window = book(args["device"], 60.0)
+    sleep(window.start + 6.5 - now())
+    long = run(window, args["program"], shots = 59000)
+    return [long.error, long.value, run(window, args["program"], shots = 10).error]
+
+def main(args):
+    spawn(work, args, domain = "quantum", watch = True)
+    return recv(kind = "exit").value
+"""
+
+
+def test_a_program_hears_at_once_that_its_command_would_meet_the_windows_end(client, slow):
+    job = client.submit(source=LATE, args={"program": BELL, "device": slow})
+    error, cause, next_error = job.result(50)
+    assert (error, next_error) == ("window_ended", None)
+    assert cause.startswith("the command needs 59 s, and its window has ")
+    assert job.replay().identical
 
 
 @pytest.mark.parametrize("stream", [False, True])

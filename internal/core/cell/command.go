@@ -100,6 +100,7 @@ func (c *Cell) dispatch(r *reservation, cmd *command) {
 		return
 	}
 	r.dispatched++
+	c.noteBusy(r)
 	cmd.number, cmd.epoch = r.dispatched, c.epoch
 	c.spend(fuelOutput)
 	c.sentBytes += len(cmd.json)
@@ -151,7 +152,7 @@ func (c *Cell) takeResult(agent model.NodeID, item *model.Item) {
 	}
 	if item.Flags&model.FlagClosed != 0 {
 		if r != nil {
-			c.closed(r)
+			c.closed(r, item)
 		} else if former != nil {
 			former.expire(c)
 		}
@@ -184,6 +185,8 @@ func (c *Cell) takeResult(agent model.NodeID, item *model.Item) {
 			c.takeOutcome(r, i, m, item.Payload, format)
 			return
 		}
+	default:
+		c.noteBusy(r)
 	}
 	receiver := c.mainPID()
 	if r != nil {
@@ -216,7 +219,9 @@ func (c *Cell) takeOutcome(r *reservation, index int, m *message, content []byte
 	cmd, flying := r.commands[index], len(r.flight())
 	copy(r.commands[1:], r.commands[:index]) // it is nearly always the first
 	r.commands[0], r.commands = nil, r.commands[1:]
-	c.openCommands--
+	if c.openCommands--; len(r.commands) == 0 {
+		r.busySince = 0
+	}
 	c.refillFlight(r, flying-1)
 	m.handle, m.last = r.handle, true
 	if refusal := c.fill(m, content, format); refusal != noReason {

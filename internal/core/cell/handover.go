@@ -10,11 +10,19 @@ import (
 )
 
 // leaveUnanswered comes before a window is given up. An agent that has yet to hear
-// of that may still start its commands, so the grid must not hand the time on at once.
+// of that may still run its commands, or leave its device running, so the grid must not hand the time on at once.
 func (c *Cell) leaveUnanswered(r *reservation) {
 	sent := func(cmd *command) bool { return cmd.number != 0 }
-	if c.rules.LeasesWindows() && r.state != over && slices.ContainsFunc(r.commands, sent) {
+	if c.rules.LeasesWindows() && r.state != over && (r.busySince != 0 || slices.ContainsFunc(r.commands, sent)) {
+		r.busySince = 0
 		c.tell(&journalpb.Request{Kind: &journalpb.Request_Unanswered{Unanswered: r.id}})
+	}
+}
+
+// noteBusy follows a command that is sent, or a result that answers none.
+func (c *Cell) noteBusy(r *reservation) {
+	if r.busySince == 0 && r.state == granted && c.rules.LeasesWindows() {
+		r.busySince = c.now
 	}
 }
 
@@ -43,4 +51,16 @@ func (c *Cell) missed(id uint64) {
 	if r := c.current(id); r != nil && r.state >= granted {
 		c.failCommands(r, reprisev1.Reason_REASON_WINDOW_ENDED)
 	}
+}
+
+// reportStarved takes an agent's word that a device has waited for a command from some time to its window's end. If that had long been
+// sent, the cluster has cost the job that time. The program is told only that the window has ended.
+func (c *Cell) reportStarved(r *reservation, idle model.Idleness) {
+	lost := r.window.end - min(max(idle.Since, r.busySince, r.window.start), r.window.end)
+	if r.busySince == 0 || r.busySince+model.Lease > r.window.end || idle.Command > r.dispatched || lost == 0 {
+		return
+	}
+	c.flushRequests(false)
+	c.tell(&journalpb.Request{Kind: &journalpb.Request_Starved{Starved: &journalpb.Starved{Device: r.window.device, Lost: int64(lost)}}})
+	c.flushRequests(false)
 }

@@ -39,6 +39,8 @@ type reservation struct {
 
 	commands   []*command // without an outcome, oldest first
 	dispatched uint64
+	// busySince is the time since when it has always had a command at its agent, or has had results without one, or 0.
+	busySince model.Time
 
 	standing
 }
@@ -173,7 +175,7 @@ func (c *Cell) request(r *reservation) {
 		r.awaited = !r.blocking && c.mayAdvance(r) // its program never sees the times
 		c.ask(r, c.spendCredit(&r.want), c.inheritPlace(r))
 	case c.phase == accepting && r.party.first == r.handle:
-		c.askTogether(c.partyOf(r))
+		c.askTogether(c.partyOf(r), nil)
 	case c.phase != accepting:
 		c.logReservation(reprisev1.ReservationEvent_KIND_REFUSED, r, reprisev1.Reason_REASON_JOB_ENDED, 0)
 		if p := c.waiter(r.holder, waitBooking, r.handle); p != nil {
@@ -215,10 +217,14 @@ func (c *Cell) askAgain(r *reservation, claim bool) {
 		return
 	}
 	members := c.partyOf(r)
+	var earlier []uint64
 	for _, member := range members {
+		if c.resumesTogether(r) {
+			earlier = append(earlier, member.id)
+		}
 		c.renumber(member)
 	}
-	c.askTogether(members)
+	c.askTogether(members, earlier)
 }
 
 func (c *Cell) askInstead(r *reservation, claim bool, resume *journalpb.Resume) {
@@ -299,6 +305,9 @@ func (c *Cell) refused(refusal *journalpb.Refused) {
 	if missed {
 		c.earnCredit(r.want.target())
 		c.forfeit(r.id) // what is left of the window can be lent
+		if c.resumesTogether(r) {
+			c.forfeitOthers(r)
+		}
 	}
 	switch w := &r.want; {
 	case r.restOnly():
@@ -407,9 +416,12 @@ func (r *reservation) expire(c *Cell) {
 }
 
 // closed handles the agent's word that a window has produced all that it will.
-func (c *Cell) closed(r *reservation) {
+func (c *Cell) closed(r *reservation, item *model.Item) {
 	if r.loss == kept || r.loss == leaving {
 		return
+	}
+	if idle, said := model.IdlenessOf(item.Payload); said {
+		c.reportStarved(r, idle)
 	}
 	c.failCommands(r, reprisev1.Reason_REASON_WINDOW_ENDED)
 	if r.state == granted {

@@ -239,7 +239,14 @@ func (c *Cell) walkState(k *codec, r *reservation) {
 	if r.refunded { // The second rules had no room for this flag.
 		state += hasStanding
 	}
-	bounded(k, &state, drafted, revoked+2*hasStanding)
+	const isBusy = 3 * hasStanding
+	if r.busySince != 0 {
+		state += isBusy
+	}
+	if bounded(k, &state, drafted, revoked+2*hasStanding+isBusy); state >= isBusy {
+		state -= isBusy
+		bounded(k, &r.busySince, 1, math.MaxInt64)
+	}
 	if r.state, r.refunded = state%hasStanding, state >= 2*hasStanding; state < hasStanding {
 		return
 	}

@@ -27,7 +27,21 @@ func (c *Cell) partyOf(r *reservation) (members []*reservation) {
 	return members
 }
 
-func (c *Cell) askTogether(members []*reservation) {
+// resumesTogether reports whether each request of a party has the first call on the windows of the one before.
+func (c *Cell) resumesTogether(r *reservation) bool {
+	return r.party.size > 0 && r.want.at != 0 && c.rules.WeighsDodging()
+}
+
+func (c *Cell) forfeitOthers(r *reservation) {
+	for _, other := range c.partyOf(r) {
+		if other != r {
+			c.forfeit(other.id)
+		}
+	}
+}
+
+// askTogether makes a party's request, in place of the earlier ones if those are given.
+func (c *Cell) askTogether(members []*reservation, earlier []uint64) {
 	together := new(journalpb.Together)
 	for _, r := range members {
 		if r.state == drafted {
@@ -35,6 +49,9 @@ func (c *Cell) askTogether(members []*reservation) {
 		}
 		r.state = booking
 		together.Books = append(together.Books, r.book())
+	}
+	for i, id := range earlier {
+		together.Books[i].Resume = &journalpb.Resume{Id: id}
 	}
 	c.tell(&journalpb.Request{Kind: &journalpb.Request_Together{Together: together}})
 }

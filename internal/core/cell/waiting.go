@@ -18,10 +18,8 @@ func (c *Cell) waiting(notice *journalpb.Waiting) {
 	}
 	r.window.device = notice.Device
 	c.logReservation(reprisev1.ReservationEvent_KIND_WAITING, r, noReason, notice.Fault)
-	for _, other := range c.partyOf(r) {
-		if other != r {
-			c.forfeit(other.id)
-		}
+	if !notice.HoldTogether {
+		c.forfeitOthers(r)
 	}
 	w, follows := &r.want, c.rules.FollowsOutages()
 	anyDevice := w.device == "" && !r.restOnly()
@@ -41,7 +39,11 @@ func (c *Cell) waiting(notice *journalpb.Waiting) {
 		return
 	}
 	if r.stalled = r.party.size > 0; notice.Paid {
-		c.keep(r.id)
+		for _, member := range c.partyOf(r) {
+			if member == r || notice.HoldTogether {
+				c.keep(member.id)
+			}
+		}
 		r.refunded = c.rules.PaysForKeptWindows()
 	}
 	if anyDevice && w.at == 0 { // another device may come back first
@@ -51,7 +53,7 @@ func (c *Cell) waiting(notice *journalpb.Waiting) {
 
 // dodgesInPlace reports whether a request keeps its window while it tries other devices.
 func (c *Cell) dodgesInPlace(r *reservation) bool {
-	return r.takesRest || r.want.at != 0 && r.party.size == 0 && c.rules.WeighsDodging()
+	return r.takesRest || r.want.at != 0 && c.rules.WeighsDodging()
 }
 
 func (c *Cell) dodge(r *reservation, notice *journalpb.Waiting) {
@@ -65,7 +67,7 @@ func (c *Cell) dodge(r *reservation, notice *journalpb.Waiting) {
 		member.want.avoid = append(member.want.avoid, down...)
 		member.want.dodged += len(down)
 	}
-	if c.dodgesInPlace(r) && !r.takesRest {
+	if c.dodgesInPlace(r) && !r.takesRest && r.party.size == 0 {
 		c.askInstead(r, false, &journalpb.Resume{Id: r.id})
 	} else {
 		c.askAgain(r, false)
@@ -116,7 +118,7 @@ func (c *Cell) stopDodging(r *reservation, patient bool) {
 
 // retry starts afresh with a request that has waited for a device.
 func (c *Cell) retry(r *reservation) {
-	if c.resumption(r) == nil {
+	if c.resumption(r) == nil && !c.resumesTogether(r) {
 		c.forfeit(r.id)
 	}
 	c.stopDodging(r, false)

@@ -193,6 +193,9 @@ func (g *Grid) startAgent(in *input, start *journalpb.AgentStart) reprisev1.Reas
 		g.agents.Set(node, a)
 	}
 	succeeds := g.succeed(a, start.Provider)
+	if a.incarnation != in.source {
+		g.outwait(a)
+	}
 	if losses := g.unaccounted(in.ordinal, a); in.ordinal != g.omitted {
 		g.revokeAtRestart(in, a, start, losses)
 	}
@@ -258,7 +261,7 @@ func (g *Grid) revokeAtRestart(in *input, a *agent, start *journalpb.AgentStart,
 		case !kept:
 			more = g.beginOutage(d, &outage{fault: in.ordinal, until: never, over: true})
 		case a.incarnation != in.source:
-			more = d.appendStarting(nil, 0, g.mayHaveRun(a))
+			more = d.appendStarting(nil, 0, g.mayHaveRun(d))
 			if len(more) > 0 && g.Rules().FollowsOutages() {
 				g.addOutage(d, &outage{fault: in.ordinal, over: true})
 			}

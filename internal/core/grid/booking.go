@@ -37,7 +37,7 @@ func (g *Grid) reserve(in *input, p *part, book *journalpb.Book, claim bool) {
 	g.occupy(r)
 	if stopped {
 		r.delayed = g.Rules().FollowsOutages()
-		g.withhold(r, book)
+		g.withhold(r, book, false)
 	} else {
 		g.grant(r)
 	}

@@ -110,11 +110,14 @@ func randomLane(seed uint64) []epoch {
 	return lane
 }
 
-// addLeaseInputs leaves commands unanswered, and has agents confirm, lapse and fall silent.
+// addLeaseInputs leaves commands unanswered or undelivered, and has agents confirm, lapse and fall silent.
 func (g *generator) addLeaseInputs(inputs []model.Input, sealed uint64) []model.Input {
 	r := g.leases
 	cell := model.CellOf(model.JobID(max(g.jobs-r.IntN(14), 1)), 0, lanes)
 	inputs = slices.Insert(inputs, 0, requests(cell, &journalpb.Request{Kind: &journalpb.Request_Unanswered{Unanswered: g.lastID[cell] - r.Uint64N(2)}}))
+	if sealed%16 == 0 {
+		inputs = append(inputs, requests(cell, &journalpb.Request{Kind: &journalpb.Request_Starved{Starved: &journalpb.Starved{Device: "p0/0", Lost: int64(50 * ms)}}}))
+	}
 	provider, ago := r.IntN(providerCount), g.now-model.Time(r.IntN(2000))*ms
 	heard := &journalpb.Heard{Epoch: sealed - r.Uint64N(2)}
 	switch n := r.IntN(100); {
@@ -217,7 +220,11 @@ func (g *generator) laterRequest(cell model.CellID, id uint64) *journalpb.Reques
 	case n < 6:
 		return &journalpb.Request{Kind: &journalpb.Request_Advance{Advance: id}}
 	case n < 8:
-		return &journalpb.Request{Kind: &journalpb.Request_Together{Together: &journalpb.Together{Books: []*journalpb.Book{g.book(cell), g.book(cell)}}}}
+		books := []*journalpb.Book{g.book(cell), g.book(cell)}
+		if g.leases != nil && n == 7 {
+			books[0].Resume, books[1].Resume = &journalpb.Resume{Id: id - 1}, &journalpb.Resume{Id: id}
+		}
+		return &journalpb.Request{Kind: &journalpb.Request_Together{Together: &journalpb.Together{Books: books}}}
 	}
 	b := g.book(cell)
 	b.Resume, b.Avoid = &journalpb.Resume{Id: id, RestOnly: g.IntN(2) == 0}, []string{g.device(0)}

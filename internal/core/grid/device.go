@@ -35,6 +35,8 @@ type device struct {
 	lookAt model.Time
 	left   spans.Span
 	doubt  doubt
+	// Its agent may use windows that have left their places until vacatedUntil, and an earlier incarnation any until closedUntil.
+	vacatedUntil, closedUntil model.Time
 	// past has the windows that ended last, in order.
 	past []pastWindow
 

@@ -144,7 +144,26 @@ func (g *Grid) lapsed(id uint64, a *agent, lapse *journalpb.Lapse) {
 	g.record(f.record())
 }
 
-// IsLapse reports whether a fault only logs device time that was lost for want of news. Any stall of a second can cause one.
+// starved raises the fault of a window whose commands never reached its agent. A stall can outlast
+// the grid's memory of that window and its payment, so the refund goes to the present period.
+func (g *Grid) starved(id uint64, j *job, s *journalpb.Starved) {
+	lost := min(max(model.Time(s.Lost), 0), MaxWindow)
+	if project := g.projectOf(j); project != nil {
+		_, since := g.usage(project)
+		g.refundInName(id, j, payment{int64(lost), since}, lost)
+	}
+	if id == g.omitted {
+		return
+	}
+	device := shorten(s.Device, maxName)
+	f := g.newFault(id, reprisev1.Reason_REASON_AGENT_SILENT, fmt.Sprintf(
+		"a command did not reach %s in the last %d ms of its window; that time is refunded", device, lost/model.Time(time.Millisecond)))
+	f.info.Devices, f.info.Affected = []string{device}, []*reprisev1.Affected{{Job: uint64(j.id)}}
+	g.enterScope(f, j)
+	g.record(f.record())
+}
+
+// IsLapse reports whether a fault only logs device time that was lost for want of news or commands. Any stall of a second can cause one.
 func IsLapse(f *reprisev1.Fault) bool {
 	acts := slices.ContainsFunc(f.Affected, func(a *reprisev1.Affected) bool { return a.Action != reprisev1.Action_ACTION_UNSPECIFIED })
 	return f.Reason == reprisev1.Reason_REASON_AGENT_SILENT && len(f.Affected) > 0 && !acts

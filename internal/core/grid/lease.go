@@ -10,16 +10,15 @@ import (
 // A command belongs to one window id, an agent runs only the windows that its schedule has had, and a new incarnation
 // revokes all those that were announced before it. So no two incarnations can run one command, whatever their clocks say.
 //
-// An agent may still act on a schedule until that seal's lease ends. Time in which it could then start a command that has been
-// given up is in doubt: it stays closed until the agent confirms that it has heard, or until the lease is over.
+// An agent may still start commands on a schedule until that seal's lease ends, and leave them running for model.RunOn more. Time in which
+// it could so run a command that has been given up is in doubt: it stays closed until the agent confirms that it has heard, or until that is over.
+// An incarnation that has been replaced confirms nothing, so its successor waits for all the time in which it could use a device.
 
 // tenure is what the grid knows of the schedules that an agent's incarnations hold. It is blind state.
 type tenure struct {
 	// switched is the epoch in which leases began, until the incarnation confirms it. Earlier rules have told it of the windows before toldUntil.
 	switched  model.Epoch
 	toldUntil model.Time
-	// earlierLease is when the incarnations before this one, which can confirm nothing, start no more commands.
-	earlierLease model.Time
 	// madeGood is the time before which every window has been run or refunded.
 	madeGood model.Time
 	// stoppedAt is when its lease ran out for want of a seal. It counts until that has been made good.
@@ -29,7 +28,7 @@ type tenure struct {
 // doubt is time on a device that is closed to new windows. It is blind state.
 type doubt struct {
 	spans.Span
-	// epoch is the one whose confirmation opens it, or 0 if only its end does.
+	// epoch is the one whose confirmation opens it.
 	epoch model.Epoch
 }
 
@@ -46,18 +45,49 @@ func (g *Grid) beginLeases() {
 	}
 }
 
-// mayHaveRun returns the time before which an earlier incarnation than one that starts now may have opened any window.
-func (g *Grid) mayHaveRun(a *agent) model.Time {
+// mayHaveRun returns the time before which an earlier incarnation than one that starts now may have opened any window of a device, or may still use it.
+func (g *Grid) mayHaveRun(d *device) model.Time {
 	if !g.Rules().LeasesWindows() {
 		return g.now() + Lead + 1
 	}
-	return max(g.now()+Lead+1, g.announced, a.toldUntil)
+	return max(g.now()+Lead+1, g.announced, d.agent.toldUntil, d.closedUntil)
+}
+
+// usableUntil returns until when an agent that hears nothing more may use a window, or 0 if it knows nothing of it.
+func (g *Grid) usableUntil(r *reservation) model.Time {
+	if r.Start >= g.announced || !g.Rules().LeasesWindows() {
+		return 0
+	}
+	return min(r.End, g.announced+model.RunOn)
+}
+
+// vacate comes before a window leaves its place.
+func (g *Grid) vacate(r *reservation) {
+	r.device.vacatedUntil = max(r.device.vacatedUntil, g.usableUntil(r))
+}
+
+// outwait closes the devices of an incarnation that is being replaced, for as long as it may use them.
+func (g *Grid) outwait(a *agent) {
+	if !g.Rules().LeasesWindows() {
+		return
+	}
+	for _, d := range a.devices {
+		d.closedUntil = max(d.closedUntil, d.vacatedUntil)
+		for _, r := range d.appendStarting(nil, 0, g.announced) {
+			d.closedUntil = max(d.closedUntil, g.usableUntil(r))
+		}
+	}
+}
+
+// soonest returns the earliest start that a window can have on a device.
+func (g *Grid) soonest(r *reservation, d *device) model.Time {
+	return max(g.now()+r.lead(), d.closedUntil)
 }
 
 // renewTenure follows the start of a new incarnation.
 func (g *Grid) renewTenure(a *agent) {
 	if g.Rules().LeasesWindows() && len(a.devices) > 0 {
-		a.tenure = tenure{earlierLease: g.announced, madeGood: a.madeGood}
+		a.tenure = tenure{madeGood: a.madeGood}
 	} else {
 		a.tenure = tenure{}
 	}
@@ -72,7 +102,7 @@ func (*Grid) unanswered(p *part, id uint64) {
 
 // castDoubt closes as much of a window that is given up as its agent could use on old news.
 func (g *Grid) castDoubt(r *reservation) {
-	d, span := r.device, r.Within(spans.Span{Start: g.now(), End: g.announced})
+	d, span := r.device, r.Within(spans.Span{Start: g.now(), End: g.usableUntil(r)})
 	if !r.unanswered || span.Length() == 0 {
 		return
 	}
@@ -108,12 +138,8 @@ func (g *Grid) heard(id uint64, a *agent, heard *journalpb.Heard) reprisev1.Reas
 		a.switched, a.toldUntil = 0, 0
 	}
 	for _, d := range a.devices {
-		if d.doubt.epoch == 0 || epoch < d.doubt.epoch {
-			continue
-		}
-		left := d.doubt.Within(spans.Span{Start: g.now(), End: a.earlierLease})
-		if d.doubt, d.lookAt = (doubt{}), 0; left.Length() > 0 {
-			d.doubt.Span = left
+		if d.doubt.epoch != 0 && epoch >= d.doubt.epoch {
+			d.doubt, d.lookAt = doubt{}, 0
 		}
 	}
 	if heard.Lapse != nil {
@@ -129,6 +155,9 @@ func (d *device) closedSpans(yield func(spans.Span) bool) {
 		if !yield(spanOf(m)) {
 			return
 		}
+	}
+	if d.closedUntil > 0 && !yield(spans.Span{End: d.closedUntil}) {
+		return
 	}
 	if d.doubt.Length() > 0 {
 		yield(d.doubt.Span)

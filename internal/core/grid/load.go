@@ -98,7 +98,7 @@ func (g *Grid) loadDevices(state *journalpb.GridState) error {
 	for _, a := range state.Agents {
 		node := model.NodeID(a.Node)
 		g.agents.Set(node, &agent{node: node, incarnation: a.Incarnation, appliedSeq: a.AppliedSeq, provider: a.Provider, tenure: tenure{
-			switched: model.Epoch(a.Switched), toldUntil: model.Time(a.ToldUntil), earlierLease: model.Time(a.EarlierLease), madeGood: model.Time(a.MadeGood),
+			switched: model.Epoch(a.Switched), toldUntil: model.Time(a.ToldUntil), madeGood: model.Time(a.MadeGood),
 			stoppedAt: model.Time(a.StoppedAt),
 		}})
 	}
@@ -112,6 +112,7 @@ func (g *Grid) loadDevices(state *journalpb.GridState) error {
 			down: saved.Down, maintenance: saved.Maintenance,
 			freeTime: freeTime{calendar: unpackSpans(saved.Calendar), spare: unpackSpans(saved.Spare), voided: unpackSpans(saved.Voided)},
 			lookAt:   model.Time(saved.LookAt), left: spanBetween(saved.LeftStart, saved.LeftEnd),
+			vacatedUntil: model.Time(saved.VacatedUntil), closedUntil: model.Time(saved.ClosedUntil),
 		}
 		if err := errors.Join(d.spare.Unpack(saved.PackedSpare), d.voided.Unpack(saved.PackedVoided)); err != nil {
 			return err

@@ -133,6 +133,7 @@ func (g *Grid) move(r *reservation, start model.Time) {
 		d.calendar.Remove(to)
 		d.spare.Remove(to)
 	}
+	g.vacate(r)
 	r.unhold()
 	if r.status == withheld {
 		d.withheld.Delete(r.Start)

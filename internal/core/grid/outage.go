@@ -133,11 +133,11 @@ func (g *Grid) meetOutages(r *reservation) (stopped bool) {
 }
 
 // withhold makes a new window wait for its device.
-func (g *Grid) withhold(r *reservation, book *journalpb.Book) {
+func (g *Grid) withhold(r *reservation, book *journalpb.Book, holdTogether bool) {
 	g.keepFault(r.fault, r.End)
 	r.withhold()
 	g.recordReservation(reprisev1.ReservationEvent_KIND_WAITING, r, accepted)
-	waiting := &journalpb.Waiting{Id: r.id, Device: r.device.name, Fault: r.fault}
+	waiting := &journalpb.Waiting{Id: r.id, Device: r.device.name, Fault: r.fault, HoldTogether: holdTogether}
 	if g.Rules().FollowsOutages() {
 		waiting.Paid = r.charged > 0
 		bytes := 0
@@ -219,7 +219,7 @@ func (d *device) lapsed(now model.Time) (windows []*reservation) {
 // One that has only waited, and is whole, loses its label. That must not follow from its status, which other faults may have changed.
 func (g *Grid) restore(r *reservation) {
 	g.preserve(r.part)
-	was, whole := r.status, r.Start >= g.now()+r.lead()
+	was, whole := r.status, r.Start >= g.soonest(r, r.device)
 	if r.delayed && whole && !r.kept {
 		r.fault = 0
 	}

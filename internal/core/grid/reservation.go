@@ -142,6 +142,7 @@ func (g *Grid) giveUp(p *part, ids []uint64, dispose func(*reservation)) {
 			g.unshare(r, false)
 			g.takeBack(r)
 			g.castDoubt(r)
+			g.vacate(r)
 			r.unhold()
 			r.device.lookAt = 0
 			dispose(r)

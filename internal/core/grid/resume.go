@@ -29,20 +29,14 @@ func (g *Grid) keep(p *part, ids []uint64) {
 
 // resume places a reservation instead of an earlier one. All that it does not take of that one is forfeited.
 func (g *Grid) resume(r *reservation, book *journalpb.Book) reprisev1.Reason {
-	old, held := r.part.held.Get(book.Resume.Id)
-	g.giveUp(r.part, []uint64{book.Resume.Id}, func(*reservation) {})
+	old := g.reopen(r.part, book.Resume.Id)
 	switch {
-	case !held && book.Resume.RestOnly:
+	case old == nil && book.Resume.RestOnly:
 		return reprisev1.Reason_REASON_LATE
-	case !held:
+	case old == nil:
 		return g.place(r, book)
 	}
-	old.fault = cmp.Or(old.fault, r.part.job.firstTerminator())
-	g.refundForFault(old)
-	g.recordReservation(reprisev1.ReservationEvent_KIND_FORFEITED, old, accepted)
 	freed := old.After(g.now() + Handover)
-	old.device.giveBack(freed)
-
 	reason := g.searchAround(r, old, book)
 	if reason == accepted {
 		// What an earlier period paid for could not be refunded, and is not charged again.
@@ -64,9 +58,23 @@ func (g *Grid) resume(r *reservation, book *journalpb.Book) reprisev1.Reason {
 	return reason
 }
 
+// reopen takes a window from its part, and frees its time for the booking that resumes it. The caller
+// must make spare what that leaves. It returns nil if the part does not hold the window.
+func (g *Grid) reopen(p *part, id uint64) *reservation {
+	old, held := p.held.Get(id)
+	if g.giveUp(p, []uint64{id}, func(*reservation) {}); !held {
+		return nil
+	}
+	old.fault = cmp.Or(old.fault, p.job.firstTerminator())
+	g.refundForFault(old)
+	g.recordReservation(reprisev1.ReservationEvent_KIND_FORFEITED, old, accepted)
+	old.device.giveBack(old.After(g.now() + Handover))
+	return old
+}
+
 // searchAround is search for a booking that has the first call on what is left of an old window.
 func (g *Grid) searchAround(r, old *reservation, book *journalpb.Book) reprisev1.Reason {
-	d, rest, length := old.device, old.After(g.now()+r.lead()), model.Time(book.Duration)
+	d, rest, length := old.device, old.After(g.soonest(r, old.device)), model.Time(book.Duration)
 	allowed := !d.retired && (book.Device == d.name || book.Device == "" && book.Domain == d.domain)
 	takeRest := func() reprisev1.Reason {
 		r.device, r.Span = d, rest
@@ -79,7 +87,7 @@ func (g *Grid) searchAround(r, old *reservation, book *journalpb.Book) reprisev1
 		return takeRest()
 	}
 	if at := model.Time(book.At); at > 0 && length > 0 && length <= MaxWindow && at <= g.now()+Horizon {
-		wanted := spans.Span{Start: at, End: at + length}.After(g.now() + r.lead())
+		wanted := spans.Span{Start: at, End: at + length}.After(g.soonest(r, d))
 		if wanted.Length() < max(model.Time(book.AtLeast), 1) {
 			return reprisev1.Reason_REASON_LATE
 		}

@@ -43,6 +43,6 @@ func (g *Grid) offerAgain(offered []*reprisev1.Device) {
 
 func (g *Grid) forgettable(d *device) bool {
 	toCome := func(m *journalpb.Maintenance) bool { return spanOf(m).End > g.now() }
-	return d.retired && d.firstHeld() == nil && d.withheld.Len()+len(d.outages) == 0 && d.doubt.End <= g.now() &&
+	return d.retired && d.firstHeld() == nil && d.withheld.Len()+len(d.outages) == 0 && max(d.doubt.End, d.closedUntil) <= g.now() &&
 		d.voided.Next(g.now()) == never && !slices.ContainsFunc(d.maintenance, toCome)
 }

@@ -32,7 +32,7 @@ func (g *Grid) piecesButJobs() (pieces []func() []byte) {
 	for _, a := range g.agents.Values() {
 		head.Agents = append(head.Agents, &journalpb.GridAgent{
 			Node: uint32(a.node), Incarnation: a.incarnation, AppliedSeq: a.appliedSeq, Provider: a.provider,
-			Switched: uint64(a.switched), ToldUntil: int64(a.toldUntil), EarlierLease: int64(a.earlierLease), MadeGood: int64(a.madeGood),
+			Switched: uint64(a.switched), ToldUntil: int64(a.toldUntil), MadeGood: int64(a.madeGood),
 			StoppedAt: int64(a.stoppedAt),
 		})
 	}
@@ -114,6 +114,7 @@ func (d *device) save(set rules.Set) *journalpb.GridDevice {
 		Name: d.name, Domain: d.domain, Size: d.size, Agent: uint32(d.agent.node), Retired: d.retired, Down: d.down,
 		Maintenance: slices.Clone(d.maintenance),
 		LookAt:      int64(d.lookAt), LeftStart: int64(d.left.Start), LeftEnd: int64(d.left.End), OfferWithheld: d.offerWithheld,
+		VacatedUntil: int64(d.vacatedUntil), ClosedUntil: int64(d.closedUntil),
 	}
 	if !set.SharesFreedTime() {
 		saved.Calendar, saved.Spare, saved.Voided = packSpans(&d.calendar), packSpans(&d.spare), packSpans(&d.voided)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -41,16 +42,26 @@ func (g *Grid) reserveTogether(in *input, p *part, books []*journalpb.Book) {
 		g.reject(in, reprisev1.Reason_REASON_MALFORMED)
 		return
 	}
-	group := make([]*reservation, len(books))
+	// A job that takes no freed time could not have its windows again, once it had forfeited them.
+	holds := books[0].At != 0 && p.job.apart && g.Rules().WeighsDodging()
+	group, earlier := make([]*reservation, len(books)), g.reopenTogether(p, books)
 	for i, book := range books {
 		book.Duration, book.At, book.AtLeast, book.Movable, book.Awaited = books[0].Duration, books[0].At, 0, false, false
 		group[i] = g.draft(p, book, false)
-		// To try other devices it would forfeit these windows, which a job that takes no freed time could not have again.
-		group[i].stated = group[i].stated || book.At != 0 && p.job.apart && g.Rules().WeighsDodging()
+		group[i].stated = group[i].stated || holds
 	}
 	reason := g.searchTogether(group, books)
+	if noOther := reason == reprisev1.Reason_REASON_TIME_TAKEN || reason == reprisev1.Reason_REASON_NO_SUCH_DEVICE; noOther && g.retake(group, earlier, books[0]) {
+		reason = accepted
+	}
 	if reason == accepted && !g.affords(p.job, group[0].Length()*model.Time(len(group))) {
 		reason = reprisev1.Reason_REASON_QUOTA
+	}
+	for _, old := range earlier {
+		retaken := func(r *reservation) bool { return r.device == old.device && r.Span == old.Span }
+		if reason != accepted || !slices.ContainsFunc(group, retaken) {
+			g.makeSpare(old, old.After(g.now()+Handover))
+		}
 	}
 	if p.job.refusal = reason; reason != accepted {
 		g.refuse(group[0], books[0], reason)
@@ -68,12 +79,40 @@ func (g *Grid) reserveTogether(in *input, p *part, books []*journalpb.Book) {
 		case stopped < 0:
 			g.grant(r)
 		case i == stopped:
-			g.withhold(r, books[i])
+			g.withhold(r, books[i], holds)
 		default:
 			r.fault = group[stopped].fault
 			g.recordReservation(reprisev1.ReservationEvent_KIND_WAITING, r, accepted) // It holds its time, so others must be able to see why.
 		}
 	}
+}
+
+// reopenTogether returns the windows that a joint booking resumes, as far as they are held.
+func (g *Grid) reopenTogether(p *part, books []*journalpb.Book) (earlier []*reservation) {
+	for _, book := range books {
+		if book.Resume == nil || !g.Rules().WeighsDodging() {
+			continue
+		}
+		if old := g.reopen(p, book.Resume.Id); old != nil {
+			earlier = append(earlier, old)
+		}
+	}
+	return earlier
+}
+
+// retake gives a joint booking for which no other devices are free all the windows that it had, and reports whether it could.
+func (g *Grid) retake(group, earlier []*reservation, book *journalpb.Book) bool {
+	wanted := spans.Span{Start: model.Time(book.At), End: model.Time(book.At + book.Duration)}
+	gone := func(old *reservation) bool {
+		return old.Span != wanted || old.device.retired || old.Start < g.soonest(group[0], old.device)
+	}
+	if len(earlier) < len(group) || slices.ContainsFunc(earlier, gone) {
+		return false
+	}
+	for i, r := range group {
+		r.device, r.Span = earlier[i].device, wanted
+	}
+	return true
 }
 
 func wellFormed(p *part, books []*journalpb.Book) bool {

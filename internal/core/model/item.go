@@ -20,9 +20,12 @@ const (
 	// FlagLast marks the outcome of a command. Items before it are streamed results.
 	FlagLast
 	// FlagClosed is the last item of a window, and no result itself. Commands
-	// without an outcome by then did not finish.
+	// without an outcome by then did not finish. Its payload is empty, or an Idleness.
 	FlagClosed
 )
+
+// NoTimeLeft begins the error of a command that was not started, because it would have met its window's end.
+const NoTimeLeft = "window_ended: "
 
 // MaxPayload is the largest client message, or result that is not an outcome.
 const MaxPayload = 4 << 20

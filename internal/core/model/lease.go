@@ -6,6 +6,8 @@ import "time"
 const (
 	// Lease is the longest that an agent may act on the schedule of one seal. It spans an idle epoch and an election.
 	Lease = Time(time.Second)
+	// RunOn is how long after its lease an agent may leave a device at work, so that a pause of the control lane costs no running command.
+	RunOn = 4 * Lease
 	// leaseStep spares agents a change of schedule in every epoch.
 	leaseStep = Lease / 10
 )

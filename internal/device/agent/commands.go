@@ -61,7 +61,9 @@ func (a *Agent) receiveOutput(output *meshpb.Output) {
 	if w == nil || w.until <= w.Start || number < w.nextCommand || number-w.nextCommand >= maxCommandsAhead || w.queued[number] != nil {
 		return
 	}
-	command := &Command{Window: &w.Window, Number: number, Tag: output.GetTag(), Payload: output.GetPayload(), startBy: &a.lease.startBy}
+	command := &Command{
+		Window: &w.Window, Number: number, Tag: output.GetTag(), Payload: output.GetPayload(), MayEndEarly: a.lease.inForce, startBy: &a.lease.startBy,
+	}
 	d := a.devices[w.Device]
 	urgent := number == w.nextCommand && (w == d.acquired || w == d.next())
 	if !urgent && !a.pool.fits(command) {
@@ -83,7 +85,7 @@ func (c *Command) size() int {
 
 // ready returns the command whose turn it is, if it has arrived.
 func (w *window) ready() *Command {
-	if w.running != nil {
+	if w.running != nil || w.suspended {
 		return nil
 	}
 	return w.queued[w.nextCommand]

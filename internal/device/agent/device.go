@@ -26,7 +26,7 @@ type device struct {
 	begun    []*window
 	// fedStart is the start of the latest window that has had a result.
 	fedStart model.Time
-	// acquired is the window that the driver has open, if any.
+	// acquired is the window that the driver has open, or will have again when news comes, if any.
 	acquired *window
 	// active says that it is among the agent's active devices.
 	active bool
@@ -58,10 +58,15 @@ type window struct {
 	opened, runsFreely, removed bool
 	// movable says that the grid may move it until just before its start, and heldBack that its first command has had to wait for that.
 	movable, heldBack bool
+	// suspended says that the driver has had to release it for want of news, which last happened at suspendedAt.
+	suspended   bool
+	suspendedAt model.Time
 
 	nextCommand uint64
 	queued      map[uint64]*Command // by number
 	running     *Command
+	// answeredAt is the time of the latest outcome.
+	answeredAt model.Time
 
 	// outlets has one entry for each part of the job if results are spread, and otherwise only the holder's.
 	outlets []outlet
@@ -123,7 +128,7 @@ func (a *Agent) rests(d *device) bool {
 	if w == nil {
 		return len(d.begun) == 0
 	}
-	return len(d.begun) == 1 && a.runnable(d) && w.ready() == nil && !slices.ContainsFunc(w.outlets, func(out outlet) bool { return len(out.batch) > 0 })
+	return len(d.begun) == 1 && a.runnable(d) && !w.suspended && w.ready() == nil && !slices.ContainsFunc(w.outlets, func(out outlet) bool { return len(out.batch) > 0 })
 }
 
 // runDevices brings every device up to the present, and sets the next alarm.
@@ -152,9 +157,12 @@ func (a *Agent) runDevices() {
 		wake = min(wake, progress.Next)
 	}
 	a.active = slices.DeleteFunc(a.active, func(d *device) bool {
+		a.failSuspended(d.acquired, progress.Through)
 		a.offerResults(d, min(progress.Through, now))
 		if w := d.acquired; w != nil {
-			a.restUntil = min(a.restUntil, w.until)
+			if a.restUntil = min(a.restUntil, w.until); !w.suspended {
+				a.restUntil = min(a.restUntil, now+model.Time(a.holdLeft()))
+			}
 			if starting && w.ready() != nil && w.contains(now) && !a.outbox.backedUp(w) && a.stays(w) {
 				wake = now
 			}
@@ -173,6 +181,7 @@ func (a *Agent) switchWindows(now model.Time, d *device) {
 	if w := d.acquired; w != nil && (now >= w.until || !a.runnable(d)) {
 		a.release(now, d)
 	}
+	a.suspendOrResume(now, d.acquired)
 	for w := d.next(); w != nil && w.Start <= now && a.runnable(d) && a.current(now); w = d.next() {
 		d.upcoming.Delete(w)
 		d.begin(w)
@@ -200,8 +209,9 @@ func (a *Agent) offerJobsResults(windows []*window, job model.JobID) {
 func (a *Agent) release(now model.Time, d *device) {
 	if w := d.acquired; w != nil {
 		d.acquired = nil
-		w.cutShort(now)
-		a.driver.Release(now, &w.Window)
+		if w.cutShort(now); !w.suspended {
+			a.driver.Release(now, &w.Window)
+		}
 	}
 }
 
@@ -244,7 +254,11 @@ func (a *Agent) offerResults(d *device, through model.Time) {
 		}
 		for i := range w.outlets {
 			out := &w.outlets[i]
-			out.batch = (&model.Item{Flags: model.FlagClosed, Reservation: out.reservation}).Append(out.batch)
+			closed := model.Item{Flags: model.FlagClosed, Reservation: out.reservation}
+			if since, idle := a.idleToItsEnd(w); idle && out.cell == w.Cell {
+				closed.Payload = model.Idleness{Command: w.nextCommand, Since: since}.Pack()
+			}
+			out.batch = closed.Append(out.batch)
 		}
 		a.outbox.results(w)
 		if !early {

@@ -19,7 +19,8 @@ type Driver interface {
 	// Acquire opens a window. A device has at most one open.
 	Acquire(now model.Time, window *Window)
 	// Release ends the open window, on time or early. The driver abandons a
-	// command that is still running in it.
+	// command that is still running in it. A window that was released for want
+	// of news from the cluster is acquired again if news comes before its end.
 	Release(now model.Time, window *Window)
 	// Start runs a command in its open window. The window's next command starts
 	// only after this one has been answered with model.FlagLast.
@@ -120,6 +121,8 @@ type Command struct {
 	// Tag is the program's label, which its answers carry back.
 	Tag     int64
 	Payload *reprisev1.Payload
+	// MayEndEarly says that the rules in force know an error that begins with model.NoTimeLeft.
+	MayEndEarly bool
 
 	startBy *atomic.Int64
 }

@@ -28,10 +28,14 @@ type lease struct {
 	seq uint64
 	// lapsedAt is the time of the last schedule before a lapse that is yet to be reported, or 0.
 	lapsedAt model.Time
+	// recoveredAt is the end of the latest lapse that has been reported.
+	recoveredAt model.Time
 	// awaiting is the first movable window whose command waits for news, or nil.
 	awaiting *window
 	// lastEnd is the end of the latest window that has run its time, and accounted how far the grid has been told of those.
 	lastEnd, accounted model.Time
+	// holdsUntil is the uptime at which it lets go of its devices, unless news comes. No step of logical time changes that.
+	holdsUntil time.Duration
 	// startBy is currentUntil for the driver's goroutines, as of the last schedule that the devices have followed.
 	startBy atomic.Int64
 }
@@ -49,6 +53,14 @@ func (a *Agent) currentUntil() model.Time {
 	return math.MaxInt64
 }
 
+// holdLeft returns for how much longer its devices may stay at work without news.
+func (a *Agent) holdLeft() time.Duration {
+	if !a.lease.inForce {
+		return time.Duration(model.RunOn)
+	}
+	return a.lease.holdsUntil - a.env.Uptime()
+}
+
 // noteNews comes before an update is applied.
 func (a *Agent) noteNews(update *meshpb.ScheduleUpdate) {
 	a.catchUp(model.Time(update.GetTime()))
@@ -64,6 +76,7 @@ func (a *Agent) noteNews(update *meshpb.ScheduleUpdate) {
 		a.forgetFrom(model.LeaseEnd(sealed), sealed)
 		a.lease.inForce, a.gridTime = true, sealed
 	}
+	a.lease.holdsUntil = a.env.Uptime() + time.Duration(model.LeaseEnd(model.Time(update.GetTime()))+model.RunOn-now)
 	a.lease.wanted = max(a.lease.wanted, model.Epoch(schedule.GetConfirm()))
 	late := func(w *journalpb.Window) bool {
 		known := a.windows[idOf(w)]
@@ -96,7 +109,7 @@ func (a *Agent) forgetFrom(start, sealed model.Time) {
 func (a *Agent) confirm() {
 	var lapse *journalpb.Lapse
 	if now := a.now(); a.lease.lapsedAt != 0 && a.current(now) && a.epoch >= a.newest {
-		lapse, a.lease.lapsedAt = a.describeLapse(now), 0
+		lapse, a.lease.lapsedAt, a.lease.recoveredAt = a.describeLapse(now), 0, now
 	}
 	if a.inCharge && (lapse != nil || a.lease.wanted > a.lease.confirmed) {
 		a.sendHeard(lapse)
@@ -130,7 +143,7 @@ func (a *Agent) describeLapse(now model.Time) *journalpb.Lapse {
 			continue
 		}
 		opened := &journalpb.Lapse_Opened{Cell: uint64(w.Cell), Id: w.Reservation}
-		// A device that runs freely, or is still at work on a command, has lost nothing. Any other's commands may not even have come.
+		// A device that runs freely, or is still at work on a command, has lost nothing until it was let go. Any other's commands may not even have come.
 		if since := model.LeaseEnd(a.lease.lapsedAt); !w.runsFreely && w.running == nil {
 			switch {
 			case w.nextCommand > 1:
@@ -140,10 +153,21 @@ func (a *Agent) describeLapse(now model.Time) *journalpb.Lapse {
 				since = max(w.Start, a.lease.lapsedAt)
 			}
 			opened.Lost = int64(max(0, min(now, w.End)-since))
+		} else if w.suspendedAt > a.lease.lapsedAt {
+			opened.Lost = int64(max(0, min(now, w.End)-w.suspendedAt))
 		}
 		lapse.Opened = append(lapse.Opened, opened)
 	}
 	return lapse
+}
+
+// idleToItsEnd returns since when a window that has run its time had no command to run, unless a lapse accounts for that.
+// Only its cell knows whether one was due.
+func (a *Agent) idleToItsEnd(w *window) (since model.Time, idle bool) {
+	since = max(w.Start, w.answeredAt, a.lease.recoveredAt)
+	worked := !w.opened || w.until < w.End || w.runsFreely || w.running != nil
+	heard := a.lease.inForce && a.lease.lapsedAt == 0 && w.End <= model.LeaseEnd(a.gridTime)
+	return since, !worked && heard && (since == w.Start || since+lateNews <= w.End)
 }
 
 // fixedAt reports whether no seal after one of that time can move the window.

@@ -13,7 +13,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func (w *world) lapses() (lapses []*journalpb.Lapse) {
@@ -275,9 +274,37 @@ func TestACommandThatWaitsInARunnerStartsOnlyOnceNewsComes(t *testing.T) {
 
 // By then the grid may have revoked the window, and given its time to a job that a successor serves.
 func TestADeviceIsLeftAloneAfterALongTimeWithoutNews(t *testing.T) {
-	knownbug.Fails(t, `is still open`)
 	if w := withoutNews(t); w.driver.open[0] != nil {
 		t.Error("the window is still open, and its command runs on")
+	}
+}
+
+func TestAWindowGoesOnWhenNewsComesAfterItsDeviceWasLeftAlone(t *testing.T) {
+	w := newWorld(t, 1)
+	w.schedule.Leased, w.driver.holding = true, true
+	w.grant(1, 0, 100*ms, time.Hour)
+	w.runTo(110 * ms)
+	w.command(1, 1, 2)
+	w.runTo(205 * ms)
+	w.frozen = true
+	if w.runTo(5195 * ms); w.driver.open[0] == nil {
+		t.Fatal("it gave up early")
+	}
+	if w.runTo(5205 * ms); w.driver.open[0] != nil {
+		t.Fatal("it has kept the device for too long")
+	}
+	w.driver.running, w.driver.holding = nil, false
+	w.runTo(8 * time.Second)
+	w.checkStarted("1:1")
+	w.frozen = false
+	w.runTo(8500 * ms)
+	w.checkStarted("1:1", "1:2")
+	var flags []model.Flags
+	for _, item := range w.items {
+		flags = append(flags, item.Flags)
+	}
+	if !slices.Equal(flags, []model.Flags{model.FlagLast | model.FlagTimeout, model.FlagLast}) || w.lostBy()[1] < 6*time.Second {
+		t.Errorf("the outcomes have the flags %v, and the window lost %v", flags, w.lostBy())
 	}
 }
 

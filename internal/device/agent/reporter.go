@@ -40,7 +40,7 @@ func (r reporter) Answer(command *Command, result *Result) {
 	}
 	r.add(w, command.Number, command.Tag, result)
 	if result.Flags&model.FlagLast != 0 {
-		w.running = nil
+		w.running, w.answeredAt = nil, result.At
 	}
 }
 

@@ -30,23 +30,50 @@ func TooLarge(fit int) error {
 // A command starts a little into its window, so advice leaves a tenth of that spare.
 const advisedTenths = 9
 
-// CheckLength refuses shots that take longer than the whole window, at so many seconds each.
-func (t *Task) CheckLength(shots int, each float64) error {
-	window := t.length.Seconds()
-	if need := float64(shots) * each; need > window {
-		fit := int(window/each) * advisedTenths / 10
-		if each < window {
-			fit = max(fit, 1)
-		}
-		return misfit(fit, fmt.Sprintf("the command needs %.7g s, and its window is %.7g s long", need, window))
+// worthSaving is the shortest rest of a window that is kept from a command which would use it up in vain.
+const worthSaving = time.Second
+
+// lateness returns how far into its window the command got its device, and whether it so has nearly all of that.
+func (t *Task) lateness() (late time.Duration, slight bool) {
+	late = time.Duration(t.startAt-t.Command.Window.Start) + max(time.Duration(t.waited.Load()), 0)
+	return late, late <= t.length/10
+}
+
+// Room is the longest that the command may need.
+func (t *Task) Room() time.Duration {
+	if late, _ := t.lateness(); t.Command.MayEndEarly && t.length-late >= worthSaving {
+		return t.length - late
 	}
-	return nil
+	return t.length
+}
+
+// CheckLength refuses shots that take longer than the command has room for, at so many seconds each.
+func (t *Task) CheckLength(shots int, each float64) error {
+	need, window, room := float64(shots)*each, t.length.Seconds(), t.Room().Seconds()
+	if need <= room {
+		return nil
+	}
+	fitting := func(seconds float64) int {
+		if each >= seconds {
+			return 0
+		}
+		return max(int(seconds/each)*advisedTenths/10, 1)
+	}
+	if need > window {
+		return misfit(fitting(window), fmt.Sprintf("the command needs %.7g s, and its window is %.7g s long", need, window))
+	}
+	cause := fmt.Sprintf("the command needs %.7g s, and its window has %.3f s left", need, room)
+	if _, slight := t.lateness(); !slight {
+		// Another window would do, and programs that run commands until this one ends expect to hear just that.
+		cause = model.NoTimeLeft + cause
+	}
+	return misfit(fitting(room), cause)
 }
 
 // failIfOverlong names the cause when a command has had nearly all of a window, so that nobody tries it again as it is.
 func (t *Task) failIfOverlong(now model.Time) {
-	window, shots, waited := t.Command.Window, int(t.Shots.Load()), time.Duration(t.waited.Load())
-	if now < window.End || waited < 0 || time.Duration(t.startAt-window.Start)+waited > t.length/10 || !t.Whole.Load() && shots > 0 {
+	window, shots := t.Command.Window, int(t.Shots.Load())
+	if _, slight := t.lateness(); now < window.End || t.waited.Load() < 0 || !slight || !t.Whole.Load() && shots > 0 {
 		return
 	}
 	cause := fmt.Sprintf("the command needs more than its window of %.4g s", t.length.Seconds())

@@ -84,6 +84,7 @@ type Request struct {
 	//	*Request_Advance
 	//	*Request_Together
 	//	*Request_Unanswered
+	//	*Request_Starved
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -243,6 +244,15 @@ func (x *Request) GetUnanswered() uint64 {
 	return 0
 }
 
+func (x *Request) GetStarved() *Starved {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Starved); ok {
+			return x.Starved
+		}
+	}
+	return nil
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -308,6 +318,11 @@ type Request_Unanswered struct {
 	Unanswered uint64 `protobuf:"varint,13,opt,name=unanswered,proto3,oneof"`
 }
 
+type Request_Starved struct {
+	// It is the only request of its crossing, which gives the fault its id. Since semantics 3.
+	Starved *Starved `protobuf:"bytes,14,opt,name=starved,proto3,oneof"`
+}
+
 func (*Request_Book) isRequest_Kind() {}
 
 func (*Request_Claim) isRequest_Kind() {}
@@ -334,6 +349,62 @@ func (*Request_Together) isRequest_Kind() {}
 
 func (*Request_Unanswered) isRequest_Kind() {}
 
+func (*Request_Starved) isRequest_Kind() {}
+
+// A device has stood idle to the end of a window, although the cell had long sent the next command.
+type Starved struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Device string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
+	// In nanoseconds.
+	Lost          int64 `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Starved) Reset() {
+	*x = Starved{}
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Starved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Starved) ProtoMessage() {}
+
+func (x *Starved) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Starved.ProtoReflect.Descriptor instead.
+func (*Starved) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Starved) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
+func (x *Starved) GetLost() int64 {
+	if x != nil {
+		return x.Lost
+	}
+	return 0
+}
+
 // Books different devices for the same time, all or none. The first gives the time for all.
 type Together struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -344,7 +415,7 @@ type Together struct {
 
 func (x *Together) Reset() {
 	*x = Together{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +427,7 @@ func (x *Together) String() string {
 func (*Together) ProtoMessage() {}
 
 func (x *Together) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +440,7 @@ func (x *Together) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Together.ProtoReflect.Descriptor instead.
 func (*Together) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Together) GetBooks() []*Book {
@@ -407,7 +478,7 @@ type Book struct {
 
 func (x *Book) Reset() {
 	*x = Book{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +490,7 @@ func (x *Book) String() string {
 func (*Book) ProtoMessage() {}
 
 func (x *Book) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +503,7 @@ func (x *Book) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Book.ProtoReflect.Descriptor instead.
 func (*Book) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Book) GetId() uint64 {
@@ -533,7 +604,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +616,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +629,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Resume) GetId() uint64 {
@@ -593,7 +664,7 @@ type ReservationSet struct {
 
 func (x *ReservationSet) Reset() {
 	*x = ReservationSet{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +676,7 @@ func (x *ReservationSet) String() string {
 func (*ReservationSet) ProtoMessage() {}
 
 func (x *ReservationSet) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +689,7 @@ func (x *ReservationSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationSet.ProtoReflect.Descriptor instead.
 func (*ReservationSet) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReservationSet) GetIds() []uint64 {
@@ -647,7 +718,7 @@ type Escalate struct {
 
 func (x *Escalate) Reset() {
 	*x = Escalate{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +730,7 @@ func (x *Escalate) String() string {
 func (*Escalate) ProtoMessage() {}
 
 func (x *Escalate) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +743,7 @@ func (x *Escalate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escalate.ProtoReflect.Descriptor instead.
 func (*Escalate) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Escalate) GetProcess() uint64 {
@@ -707,7 +778,7 @@ type Idle struct {
 
 func (x *Idle) Reset() {
 	*x = Idle{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +790,7 @@ func (x *Idle) String() string {
 func (*Idle) ProtoMessage() {}
 
 func (x *Idle) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +803,7 @@ func (x *Idle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Idle.ProtoReflect.Descriptor instead.
 func (*Idle) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Idle) GetSent() []uint64 {
@@ -760,7 +831,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +843,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +856,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ended) GetState() reprisev1.JobState {
@@ -812,7 +883,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +895,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +908,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Decisions) GetDecisions() []*Decision {
@@ -876,7 +947,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +959,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +972,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Decision) GetKind() isDecision_Kind {
@@ -1206,7 +1277,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1289,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1302,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Succession) GetProvider() string {
@@ -1260,7 +1331,7 @@ type Slow struct {
 
 func (x *Slow) Reset() {
 	*x = Slow{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1343,7 @@ func (x *Slow) String() string {
 func (*Slow) ProtoMessage() {}
 
 func (x *Slow) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1356,7 @@ func (x *Slow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slow.ProtoReflect.Descriptor instead.
 func (*Slow) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Slow) GetWorker() uint32 {
@@ -1325,7 +1396,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1408,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1421,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Start) GetOwner() string {
@@ -1440,7 +1511,7 @@ type StartRef struct {
 
 func (x *StartRef) Reset() {
 	*x = StartRef{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1523,7 @@ func (x *StartRef) String() string {
 func (*StartRef) ProtoMessage() {}
 
 func (x *StartRef) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1536,7 @@ func (x *StartRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRef.ProtoReflect.Descriptor instead.
 func (*StartRef) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StartRef) GetCell() uint64 {
@@ -1494,7 +1565,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1577,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1590,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Link) GetName() string {
@@ -1566,7 +1637,7 @@ type Granted struct {
 
 func (x *Granted) Reset() {
 	*x = Granted{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1649,7 @@ func (x *Granted) String() string {
 func (*Granted) ProtoMessage() {}
 
 func (x *Granted) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1662,7 @@ func (x *Granted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Granted.ProtoReflect.Descriptor instead.
 func (*Granted) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Granted) GetId() uint64 {
@@ -1655,7 +1726,7 @@ type Moved struct {
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1738,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1751,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Moved) GetId() uint64 {
@@ -1720,7 +1791,7 @@ type Shared struct {
 
 func (x *Shared) Reset() {
 	*x = Shared{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1803,7 @@ func (x *Shared) String() string {
 func (*Shared) ProtoMessage() {}
 
 func (x *Shared) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1816,7 @@ func (x *Shared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shared.ProtoReflect.Descriptor instead.
 func (*Shared) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Shared) GetId() uint64 {
@@ -1786,7 +1857,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1869,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1882,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Refused) GetId() uint64 {
@@ -1837,14 +1908,16 @@ type Waiting struct {
 	// For a request that any device of a domain would serve: the others that this fault keeps down.
 	AlsoDown []string `protobuf:"bytes,4,rep,name=also_down,json=alsoDown,proto3" json:"also_down,omitempty"`
 	// A quota has paid for the window, so the cell should ask to keep it.
-	Paid          bool `protobuf:"varint,5,opt,name=paid,proto3" json:"paid,omitempty"`
+	Paid bool `protobuf:"varint,5,opt,name=paid,proto3" json:"paid,omitempty"`
+	// The job could not have the other windows of its joint booking again, so the cell should not give them up. Since semantics 3.
+	HoldTogether  bool `protobuf:"varint,6,opt,name=hold_together,json=holdTogether,proto3" json:"hold_together,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1929,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1942,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{20}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Waiting) GetId() uint64 {
@@ -1907,6 +1980,13 @@ func (x *Waiting) GetPaid() bool {
 	return false
 }
 
+func (x *Waiting) GetHoldTogether() bool {
+	if x != nil {
+		return x.HoldTogether
+	}
+	return false
+}
+
 type FaultNotice struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Fault   uint64                 `protobuf:"varint,1,opt,name=fault,proto3" json:"fault,omitempty"`
@@ -1925,7 +2005,7 @@ type FaultNotice struct {
 
 func (x *FaultNotice) Reset() {
 	*x = FaultNotice{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2017,7 @@ func (x *FaultNotice) String() string {
 func (*FaultNotice) ProtoMessage() {}
 
 func (x *FaultNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2030,7 @@ func (x *FaultNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultNotice.ProtoReflect.Descriptor instead.
 func (*FaultNotice) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{21}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FaultNotice) GetFault() uint64 {
@@ -2023,7 +2103,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2115,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2128,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{22}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Window) GetCell() uint64 {
@@ -2138,7 +2218,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2230,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2243,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{23}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Schedule) GetAgent() uint32 {
@@ -2228,7 +2308,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"!reprise/journal/v1/decision.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x16reprise/v1/types.proto\"C\n" +
 	"\bRequests\x127\n" +
-	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xf8\x04\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xb1\x05\n" +
 	"\aRequest\x12.\n" +
 	"\x04book\x18\x01 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x04book\x120\n" +
 	"\x05claim\x18\x02 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x05claim\x12>\n" +
@@ -2245,8 +2325,12 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\btogether\x18\f \x01(\v2\x1c.reprise.journal.v1.TogetherH\x00R\btogether\x12 \n" +
 	"\n" +
 	"unanswered\x18\r \x01(\x04H\x00R\n" +
-	"unansweredB\x06\n" +
-	"\x04kind\":\n" +
+	"unanswered\x127\n" +
+	"\astarved\x18\x0e \x01(\v2\x1b.reprise.journal.v1.StarvedH\x00R\astarvedB\x06\n" +
+	"\x04kind\"5\n" +
+	"\aStarved\x12\x16\n" +
+	"\x06device\x18\x01 \x01(\tR\x06device\x12\x12\n" +
+	"\x04lost\x18\x02 \x01(\x03R\x04lost\":\n" +
 	"\bTogether\x12.\n" +
 	"\x05books\x18\x01 \x03(\v2\x18.reprise.journal.v1.BookR\x05books\"\xd7\x02\n" +
 	"\x04Book\x12\x0e\n" +
@@ -2356,13 +2440,14 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\arevoked\x18\x04 \x01(\bR\arevoked\"E\n" +
 	"\aRefused\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\"x\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\"\x9d\x01\n" +
 	"\aWaiting\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12\x14\n" +
 	"\x05fault\x18\x03 \x01(\x04R\x05fault\x12\x1b\n" +
 	"\talso_down\x18\x04 \x03(\tR\balsoDown\x12\x12\n" +
-	"\x04paid\x18\x05 \x01(\bR\x04paid\"\xe0\x01\n" +
+	"\x04paid\x18\x05 \x01(\bR\x04paid\x12#\n" +
+	"\rhold_together\x18\x06 \x01(\bR\fholdTogether\"\xe0\x01\n" +
 	"\vFaultNotice\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\x12*\n" +
@@ -2404,85 +2489,87 @@ func file_reprise_journal_v1_decision_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_decision_proto_rawDescData
 }
 
-var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*Requests)(nil),          // 0: reprise.journal.v1.Requests
 	(*Request)(nil),           // 1: reprise.journal.v1.Request
-	(*Together)(nil),          // 2: reprise.journal.v1.Together
-	(*Book)(nil),              // 3: reprise.journal.v1.Book
-	(*Resume)(nil),            // 4: reprise.journal.v1.Resume
-	(*ReservationSet)(nil),    // 5: reprise.journal.v1.ReservationSet
-	(*Escalate)(nil),          // 6: reprise.journal.v1.Escalate
-	(*Idle)(nil),              // 7: reprise.journal.v1.Idle
-	(*Ended)(nil),             // 8: reprise.journal.v1.Ended
-	(*Decisions)(nil),         // 9: reprise.journal.v1.Decisions
-	(*Decision)(nil),          // 10: reprise.journal.v1.Decision
-	(*Succession)(nil),        // 11: reprise.journal.v1.Succession
-	(*Slow)(nil),              // 12: reprise.journal.v1.Slow
-	(*Start)(nil),             // 13: reprise.journal.v1.Start
-	(*StartRef)(nil),          // 14: reprise.journal.v1.StartRef
-	(*Link)(nil),              // 15: reprise.journal.v1.Link
-	(*Granted)(nil),           // 16: reprise.journal.v1.Granted
-	(*Moved)(nil),             // 17: reprise.journal.v1.Moved
-	(*Shared)(nil),            // 18: reprise.journal.v1.Shared
-	(*Refused)(nil),           // 19: reprise.journal.v1.Refused
-	(*Waiting)(nil),           // 20: reprise.journal.v1.Waiting
-	(*FaultNotice)(nil),       // 21: reprise.journal.v1.FaultNotice
-	(*Window)(nil),            // 22: reprise.journal.v1.Window
-	(*Schedule)(nil),          // 23: reprise.journal.v1.Schedule
-	(reprisev1.Domain)(0),     // 24: reprise.v1.Domain
-	(reprisev1.Reason)(0),     // 25: reprise.v1.Reason
-	(reprisev1.JobState)(0),   // 26: reprise.v1.JobState
-	(*reprisev1.Payload)(nil), // 27: reprise.v1.Payload
-	(*reprisev1.JobSpec)(nil), // 28: reprise.v1.JobSpec
-	(*Program)(nil),           // 29: reprise.journal.v1.Program
-	(*Loan)(nil),              // 30: reprise.journal.v1.Loan
-	(reprisev1.Action)(0),     // 31: reprise.v1.Action
+	(*Starved)(nil),           // 2: reprise.journal.v1.Starved
+	(*Together)(nil),          // 3: reprise.journal.v1.Together
+	(*Book)(nil),              // 4: reprise.journal.v1.Book
+	(*Resume)(nil),            // 5: reprise.journal.v1.Resume
+	(*ReservationSet)(nil),    // 6: reprise.journal.v1.ReservationSet
+	(*Escalate)(nil),          // 7: reprise.journal.v1.Escalate
+	(*Idle)(nil),              // 8: reprise.journal.v1.Idle
+	(*Ended)(nil),             // 9: reprise.journal.v1.Ended
+	(*Decisions)(nil),         // 10: reprise.journal.v1.Decisions
+	(*Decision)(nil),          // 11: reprise.journal.v1.Decision
+	(*Succession)(nil),        // 12: reprise.journal.v1.Succession
+	(*Slow)(nil),              // 13: reprise.journal.v1.Slow
+	(*Start)(nil),             // 14: reprise.journal.v1.Start
+	(*StartRef)(nil),          // 15: reprise.journal.v1.StartRef
+	(*Link)(nil),              // 16: reprise.journal.v1.Link
+	(*Granted)(nil),           // 17: reprise.journal.v1.Granted
+	(*Moved)(nil),             // 18: reprise.journal.v1.Moved
+	(*Shared)(nil),            // 19: reprise.journal.v1.Shared
+	(*Refused)(nil),           // 20: reprise.journal.v1.Refused
+	(*Waiting)(nil),           // 21: reprise.journal.v1.Waiting
+	(*FaultNotice)(nil),       // 22: reprise.journal.v1.FaultNotice
+	(*Window)(nil),            // 23: reprise.journal.v1.Window
+	(*Schedule)(nil),          // 24: reprise.journal.v1.Schedule
+	(reprisev1.Domain)(0),     // 25: reprise.v1.Domain
+	(reprisev1.Reason)(0),     // 26: reprise.v1.Reason
+	(reprisev1.JobState)(0),   // 27: reprise.v1.JobState
+	(*reprisev1.Payload)(nil), // 28: reprise.v1.Payload
+	(*reprisev1.JobSpec)(nil), // 29: reprise.v1.JobSpec
+	(*Program)(nil),           // 30: reprise.journal.v1.Program
+	(*Loan)(nil),              // 31: reprise.journal.v1.Loan
+	(reprisev1.Action)(0),     // 32: reprise.v1.Action
 }
 var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Requests.requests:type_name -> reprise.journal.v1.Request
-	3,  // 1: reprise.journal.v1.Request.book:type_name -> reprise.journal.v1.Book
-	3,  // 2: reprise.journal.v1.Request.claim:type_name -> reprise.journal.v1.Book
-	5,  // 3: reprise.journal.v1.Request.release:type_name -> reprise.journal.v1.ReservationSet
-	5,  // 4: reprise.journal.v1.Request.forfeit:type_name -> reprise.journal.v1.ReservationSet
-	6,  // 5: reprise.journal.v1.Request.escalate:type_name -> reprise.journal.v1.Escalate
-	7,  // 6: reprise.journal.v1.Request.idle:type_name -> reprise.journal.v1.Idle
-	8,  // 7: reprise.journal.v1.Request.ended:type_name -> reprise.journal.v1.Ended
-	5,  // 8: reprise.journal.v1.Request.keep:type_name -> reprise.journal.v1.ReservationSet
-	2,  // 9: reprise.journal.v1.Request.together:type_name -> reprise.journal.v1.Together
-	3,  // 10: reprise.journal.v1.Together.books:type_name -> reprise.journal.v1.Book
-	24, // 11: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
-	4,  // 12: reprise.journal.v1.Book.resume:type_name -> reprise.journal.v1.Resume
-	25, // 13: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
-	26, // 14: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
-	27, // 15: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
-	10, // 16: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
-	13, // 17: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
-	16, // 18: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
-	19, // 19: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
-	20, // 20: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
-	21, // 21: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
-	26, // 22: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
-	17, // 23: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
-	18, // 24: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
-	11, // 25: reprise.journal.v1.Decision.succession:type_name -> reprise.journal.v1.Succession
-	12, // 26: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
-	28, // 27: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
-	29, // 28: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
-	15, // 29: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
-	14, // 30: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
-	30, // 31: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
-	24, // 32: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
-	25, // 33: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
-	25, // 34: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
-	31, // 35: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
-	22, // 36: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
-	22, // 37: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	4,  // 1: reprise.journal.v1.Request.book:type_name -> reprise.journal.v1.Book
+	4,  // 2: reprise.journal.v1.Request.claim:type_name -> reprise.journal.v1.Book
+	6,  // 3: reprise.journal.v1.Request.release:type_name -> reprise.journal.v1.ReservationSet
+	6,  // 4: reprise.journal.v1.Request.forfeit:type_name -> reprise.journal.v1.ReservationSet
+	7,  // 5: reprise.journal.v1.Request.escalate:type_name -> reprise.journal.v1.Escalate
+	8,  // 6: reprise.journal.v1.Request.idle:type_name -> reprise.journal.v1.Idle
+	9,  // 7: reprise.journal.v1.Request.ended:type_name -> reprise.journal.v1.Ended
+	6,  // 8: reprise.journal.v1.Request.keep:type_name -> reprise.journal.v1.ReservationSet
+	3,  // 9: reprise.journal.v1.Request.together:type_name -> reprise.journal.v1.Together
+	2,  // 10: reprise.journal.v1.Request.starved:type_name -> reprise.journal.v1.Starved
+	4,  // 11: reprise.journal.v1.Together.books:type_name -> reprise.journal.v1.Book
+	25, // 12: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
+	5,  // 13: reprise.journal.v1.Book.resume:type_name -> reprise.journal.v1.Resume
+	26, // 14: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
+	27, // 15: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
+	28, // 16: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
+	11, // 17: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
+	14, // 18: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
+	17, // 19: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
+	20, // 20: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
+	21, // 21: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
+	22, // 22: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
+	27, // 23: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
+	18, // 24: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
+	19, // 25: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
+	12, // 26: reprise.journal.v1.Decision.succession:type_name -> reprise.journal.v1.Succession
+	13, // 27: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
+	29, // 28: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
+	30, // 29: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
+	16, // 30: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
+	15, // 31: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
+	31, // 32: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
+	25, // 33: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
+	26, // 34: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
+	26, // 35: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
+	32, // 36: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
+	23, // 37: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
+	23, // 38: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_decision_proto_init() }
@@ -2505,8 +2592,9 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Request_Advance)(nil),
 		(*Request_Together)(nil),
 		(*Request_Unanswered)(nil),
+		(*Request_Starved)(nil),
 	}
-	file_reprise_journal_v1_decision_proto_msgTypes[10].OneofWrappers = []any{
+	file_reprise_journal_v1_decision_proto_msgTypes[11].OneofWrappers = []any{
 		(*Decision_Start)(nil),
 		(*Decision_Granted)(nil),
 		(*Decision_Refused)(nil),
@@ -2532,7 +2620,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_decision_proto_rawDesc), len(file_reprise_journal_v1_decision_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -281,8 +281,6 @@ type GridAgent struct {
 	Switched uint64 `protobuf:"varint,5,opt,name=switched,proto3" json:"switched,omitempty"`
 	// Since semantics 3.
 	ToldUntil int64 `protobuf:"varint,6,opt,name=told_until,json=toldUntil,proto3" json:"told_until,omitempty"`
-	// When the lease of the incarnation before ends at the latest. Since semantics 3.
-	EarlierLease int64 `protobuf:"varint,7,opt,name=earlier_lease,json=earlierLease,proto3" json:"earlier_lease,omitempty"`
 	// Its lapses before this time have been made good. Since semantics 3.
 	MadeGood int64 `protobuf:"varint,8,opt,name=made_good,json=madeGood,proto3" json:"made_good,omitempty"`
 	// When its lease ran out for want of a seal. It counts only if it is after made_good. Since semantics 3.
@@ -363,13 +361,6 @@ func (x *GridAgent) GetToldUntil() int64 {
 	return 0
 }
 
-func (x *GridAgent) GetEarlierLease() int64 {
-	if x != nil {
-		return x.EarlierLease
-	}
-	return 0
-}
-
 func (x *GridAgent) GetMadeGood() int64 {
 	if x != nil {
 		return x.MadeGood
@@ -412,7 +403,11 @@ type GridDevice struct {
 	// Since semantics 3.
 	Doubt *GridDoubt `protobuf:"bytes,19,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// Since semantics 3.
-	Past          []*GridPastWindow `protobuf:"bytes,20,rep,name=past,proto3" json:"past,omitempty"`
+	Past []*GridPastWindow `protobuf:"bytes,20,rep,name=past,proto3" json:"past,omitempty"`
+	// Until when its agent may use windows that have been given up or moved. Since semantics 3.
+	VacatedUntil int64 `protobuf:"varint,21,opt,name=vacated_until,json=vacatedUntil,proto3" json:"vacated_until,omitempty"`
+	// Until when an earlier incarnation of its agent may use it. Since semantics 3.
+	ClosedUntil   int64 `protobuf:"varint,22,opt,name=closed_until,json=closedUntil,proto3" json:"closed_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -585,6 +580,20 @@ func (x *GridDevice) GetPast() []*GridPastWindow {
 		return x.Past
 	}
 	return nil
+}
+
+func (x *GridDevice) GetVacatedUntil() int64 {
+	if x != nil {
+		return x.VacatedUntil
+	}
+	return 0
+}
+
+func (x *GridDevice) GetClosedUntil() int64 {
+	if x != nil {
+		return x.ClosedUntil
+	}
+	return 0
 }
 
 // Time that is closed until the device's agent confirms an epoch.
@@ -1484,7 +1493,7 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x1e\n" +
 	"\n" +
 	"millicores\x18\x03 \x01(\rR\n" +
-	"millicores\"\x9a\x02\n" +
+	"millicores\"\xf5\x01\n" +
 	"\tGridAgent\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1f\n" +
@@ -1493,11 +1502,10 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\bprovider\x18\x04 \x01(\tR\bprovider\x12\x1a\n" +
 	"\bswitched\x18\x05 \x01(\x04R\bswitched\x12\x1d\n" +
 	"\n" +
-	"told_until\x18\x06 \x01(\x03R\ttoldUntil\x12#\n" +
-	"\rearlier_lease\x18\a \x01(\x03R\fearlierLease\x12\x1b\n" +
+	"told_until\x18\x06 \x01(\x03R\ttoldUntil\x12\x1b\n" +
 	"\tmade_good\x18\b \x01(\x03R\bmadeGood\x12\x1d\n" +
 	"\n" +
-	"stopped_at\x18\t \x01(\x03R\tstoppedAt\"\xb4\x05\n" +
+	"stopped_at\x18\t \x01(\x03R\tstoppedAt\"\xfc\x05\n" +
 	"\n" +
 	"GridDevice\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
@@ -1521,7 +1529,9 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\fpacked_spare\x18\x11 \x01(\fR\vpackedSpare\x12#\n" +
 	"\rpacked_voided\x18\x12 \x01(\fR\fpackedVoided\x123\n" +
 	"\x05doubt\x18\x13 \x01(\v2\x1d.reprise.journal.v1.GridDoubtR\x05doubt\x126\n" +
-	"\x04past\x18\x14 \x03(\v2\".reprise.journal.v1.GridPastWindowR\x04past\"I\n" +
+	"\x04past\x18\x14 \x03(\v2\".reprise.journal.v1.GridPastWindowR\x04past\x12#\n" +
+	"\rvacated_until\x18\x15 \x01(\x03R\fvacatedUntil\x12!\n" +
+	"\fclosed_until\x18\x16 \x01(\x03R\vclosedUntil\"I\n" +
 	"\tGridDoubt\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +

@@ -20,3 +20,15 @@ func TestAFullRoomCarriesNoFaultToOtherDevices(t *testing.T) {
 		s.pass(3)
 	})
 }
+
+// The grid is all but empty in the run with the fault, and sees nothing in it that it would not see if the first job were harmless.
+func TestARoomThatWouldHaveFilledCarriesNoFaultToOtherDevices(t *testing.T) {
+	knownbug.Fails(t, `test 2 without .* breaches \[\{2 `)
+	tell(t, present, func(s *story) {
+		s.Control(&journalpb.Control{Kind: &journalpb.Control_Room{Room: 1 << 20}})
+		s.start("ada", "book('p/0', 60)\nsleep(1)\nfor _ in range(700): book('p/0', 60, wait=False)"+stay, aborts)
+		s.start("ada", "sleep(3)\nbook('q/0', 60)"+stay, nil)
+		s.Fail("p/0")
+		s.pass(4)
+	})
+}

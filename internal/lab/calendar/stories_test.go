@@ -321,14 +321,14 @@ func TestADomainRequestTakesTheFirstDeviceToReturn(t *testing.T) {
 	})
 }
 
-func TestAnAgentRestartCostsAWindowOnlyAMoment(t *testing.T) {
+func TestAnAgentRestartCostsAWindowOnlyTheTimeThatItsPredecessorMayUse(t *testing.T) {
 	tell(t, present, func(s *story) {
 		s.start("ada", "book('p/0', 60)"+stay, nil)
 		s.start("bob", "run(book('p/0', 20), 'x')"+stay, nil)
 		s.pass(10)
 		s.StartAgent("p", reprisev1.Domain_DOMAIN_QUANTUM, 2)
 		s.pass(0.3)
-		s.wantCalendar("p/0", "granted 1 10-60", "granted 2 60-80")
+		s.wantCalendar("p/0", "freed 0 10-15", "granted 1 15-60", "granted 2 60-80")
 	})
 }
 

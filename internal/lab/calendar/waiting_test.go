@@ -7,7 +7,6 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // The device comes back while the cell's request to keep its place is on its way.
@@ -61,16 +60,49 @@ func TestAJointBookingThatTakesNoFreedTimeGetsAFarTimeOnADeviceThatIsDown(t *tes
 	})
 }
 
-// It forfeits the analog window along with the one that is down, and may not take that time again.
+// If it forfeited the analog window along with the one that is down, it could not take that time again.
 func TestAJointBookingThatTakesNoFreedTimeDodgesAnOutageThatCoversItsTime(t *testing.T) {
-	knownbug.Fails(t, `\[time_taken time_taken\]`)
-	tell(t, present, func(s *story) {
-		s.failFor(2*86400, "p/0")
-		s.pass(0.1)
-		job := s.start("ada", "return [w.error or w.device for w in book(['quantum', 'analog'], 600, at=AT(86400))]", &reprisev1.JobSpec{NoFreedTime: true})
-		s.pass(1)
-		s.wantResult(job, "[q/0 a/0]")
-	})
+	for want, down := range map[string][]string{"[p/1 a/0]": {"p/0"}, "[q/0 a/0]": {"p/0", "p/1"}} {
+		t.Run(fmt.Sprint(len(down)), func(t *testing.T) {
+			tell(t, present, func(s *story) {
+				for _, device := range down {
+					s.failFor(2*86400, device)
+				}
+				s.pass(0.1)
+				job := s.start("ada", "return [w.error or w.device for w in book(['quantum', 'analog'], 600, at=AT(86400))]", &reprisev1.JobSpec{NoFreedTime: true})
+				s.pass(1)
+				s.wantResult(job, want)
+				s.wantHeirs()
+			})
+		})
+	}
+}
+
+func TestAJointBookingThatTakesNoFreedTimeWaitsForItsDevicesFreeOfCharge(t *testing.T) {
+	for _, device := range []string{"quantum", "p/0"} {
+		for back, want := range map[float64]string{10: "[p/0 a/0]", 40: "[window_missed window_missed]"} {
+			t.Run(fmt.Sprint(device, back), func(t *testing.T) {
+				tell(t, present, func(s *story) {
+					s.setQuota(40)
+					s.start("cy", "book(['p/1', 'q/0'], 100, at=AT(20))"+stay, nil)
+					s.failFor(1000, "p/0")
+					s.pass(0.1)
+					job := s.start("ada", "w = book(['"+device+"', 'analog'], 20, at=AT(30))\nsleep(1)\nreturn [w.error or w.device for w in w]",
+						&reprisev1.JobSpec{Project: "lab", NoFreedTime: true})
+					s.pass(back)
+					s.wantUsed(0)
+					s.Restore("p/0")
+					if s.pass(0.5); back == 10 {
+						s.wantUsed(40)
+					}
+					s.pass(2)
+					s.wantResult(job, want)
+					s.wantUsed(0)
+					s.wantHeirs()
+				})
+			})
+		}
+	}
 }
 
 func TestADomainWaitsForADeviceThatIsDownInProportionToTheOthersQueues(t *testing.T) {

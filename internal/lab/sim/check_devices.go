@@ -30,7 +30,38 @@ func (w *world) noteOpened(window *agent.Window) {
 	w.devices.fences[id] = window.Fence
 }
 
-// noteStarted does the same for a command.
+// takenWindow is a window with the incarnation that has opened it.
+type takenWindow struct {
+	*agent.Window
+	incarnation int
+}
+
+func (d *driver) noteTaken(window *agent.Window) {
+	log, name := &d.world.devices, deviceName(d.provider, window.Device)
+	if log.taken == nil {
+		log.taken = map[string]takenWindow{}
+	}
+	if before := log.taken[name]; before.incarnation < d.incarnation {
+		log.taken[name] = takenWindow{window, d.incarnation}
+	}
+}
+
+// checkAlone demands that an incarnation has let go of a device by the start of a later one's first window on it.
+func (d *driver) checkAlone(now model.Time) {
+	for device := range d.world.devicesEach() {
+		own := d.open[device]
+		if own == nil {
+			continue
+		}
+		name := deviceName(d.provider, device)
+		if other := d.world.devices.taken[name]; other.incarnation > d.incarnation && other.Start+grid.Lead < now {
+			d.world.violated(Containment, "%s is still at work for reservation %d of %s, %v into reservation %d of %s under a successor",
+				name, own.Reservation, own.Cell, time.Duration(now-other.Start), other.Reservation, other.Cell)
+		}
+	}
+}
+
+// noteStarted counts a command at its device.
 func (w *world) noteStarted(now model.Time, command *agent.Command) {
 	log, id := &w.devices, commandID{command.Window.Cell, command.Window.Reservation, command.Number}
 	if log.started[id] {

@@ -21,9 +21,9 @@ type clocks struct {
 	frozen int
 	// skipped is time that a test has let pass without simulating it.
 	skipped time.Duration
-	// restarted says that a journal node has been started again, and endJump ends a jump of an hour, if there is one.
-	restarted bool
-	endJump   func()
+	// restarts counts those of journal nodes, and believable says that their clocks have been an hour ahead.
+	restarts   int
+	believable bool
 }
 
 func (w *world) trueTime() model.Time {
@@ -37,26 +37,23 @@ func (w *world) setClocks(skew time.Duration, nodes []*simnet.Node) {
 }
 
 // jumpClocks steps every clock, or those of the journal nodes or of the agents. A new cluster has nothing but those clocks to go by,
-// so they jump only once it runs. One that restarts takes an hour for a stop, which outlasts the request ids of the simulated
-// client, so the journal nodes' clocks are an hour ahead only until one of them restarts.
+// so they jump only once it runs.
 func (w *world) jumpClocks() (model.NodeID, func()) {
 	nodes := pick(w.rand, w.machines(), w.machines()[:len(w.journals)], w.agents)
 	skew := pick(w.rand, time.Hour, year) * pick[time.Duration](w.rand, 1, -1)
-	believable := skew == time.Hour && nodes[0] == w.journals[0].Node
-	if w.clocks.last == 0 || w.clocks.endJump != nil || believable && w.clocks.restarted {
+	if w.clocks.last == 0 {
 		return 0, func() {}
 	}
 	w.setClocks(skew, nodes)
-	end := func() { w.setClocks(0, nodes) }
-	if believable {
-		w.clocks.endJump = end
-	}
-	return 0, end
+	w.clocks.believable = w.clocks.believable || skew == time.Hour && nodes[0] == w.journals[0].Node
+	return 0, func() { w.setClocks(0, nodes) }
 }
 
-func (c *clocks) noteRestart() {
-	if c.restarted = true; c.endJump != nil {
-		c.endJump()
+// allowStop takes a time that is an hour ahead for true from then on, if a majority may have started afresh with such clocks. It cannot tell them from a stop.
+func (w *world) allowStop(now model.Time) {
+	c := &w.clocks
+	if c.believable && c.skipped == 0 && 2*c.restarts > w.replicas && (time.Duration(now-w.trueTime())-time.Hour).Abs() <= mostAhead {
+		c.skipped = time.Hour
 	}
 }
 
@@ -69,6 +66,7 @@ func (w *world) checkTime(sealed model.Time) {
 	if c.last = sealed; c.frozen >= frozenSeals {
 		w.violated(Progress, "logical time stands still at %v", w.net.Now())
 	}
+	w.allowStop(sealed)
 	if ahead := time.Duration(sealed - w.trueTime()); ahead > mostAhead {
 		w.violated(Progress, "logical time has jumped %v ahead", ahead)
 	}
@@ -76,6 +74,7 @@ func (w *world) checkTime(sealed model.Time) {
 
 // checkAgentTime is given the time by which an agent runs its devices. It may be behind only while it has yet to hear of a step.
 func (w *world) checkAgentTime(now model.Time) {
+	w.allowStop(now)
 	if ahead := time.Duration(now - w.trueTime()); ahead > mostAhead || w.calm && -ahead > mostAhead {
 		w.violated(Progress, "an agent runs its devices by a clock that is %v ahead", ahead)
 	}

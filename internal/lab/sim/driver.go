@@ -36,7 +36,9 @@ type deviceLog struct {
 	opened []commandID
 	// fences has the incarnation that opened each.
 	fences map[commandID]uint64
-	runs   []run
+	// taken has the window that each device was first given by its latest incarnation.
+	taken map[string]takenWindow
+	runs  []run
 	// incarnations counts each provider's.
 	incarnations map[int]int
 }
@@ -52,6 +54,10 @@ type driver struct {
 	provider int
 	rand     *rand.Rand
 
+	// incarnation counts among its provider's. open has each device's window, and released the one before.
+	incarnation    int
+	open, released map[int]*agent.Window
+
 	nextPoll model.Time
 	commands []*agent.Command
 	unsaved  map[*agent.Window][]int64
@@ -66,7 +72,10 @@ func newDriver(w *world, provider int, r *rand.Rand) *driver {
 	w.devices.incarnations[provider]++
 	heard := &w.heard[provider]
 	*heard = heardReplies{replies: map[outputID]bool{}, excused: heard.replies != nil}
-	return &driver{world: w, provider: provider, rand: r, unsaved: map[*agent.Window][]int64{}}
+	return &driver{
+		world: w, provider: provider, rand: r, unsaved: map[*agent.Window][]int64{},
+		incarnation: w.devices.incarnations[provider], open: map[int]*agent.Window{}, released: map[int]*agent.Window{},
+	}
 }
 
 func (d *driver) Describe() (provider string, devices []*reprisev1.Device) {
@@ -76,9 +85,18 @@ func (d *driver) Describe() (provider string, devices []*reprisev1.Device) {
 	return fmt.Sprintf("p%d", d.provider), devices
 }
 
-func (d *driver) Acquire(_ model.Time, window *agent.Window) { d.world.noteOpened(window) }
+func (d *driver) Acquire(now model.Time, window *agent.Window) {
+	if resumed := d.released[window.Device] == window && now < window.End; !resumed {
+		d.world.noteOpened(window)
+	}
+	d.open[window.Device] = window
+	d.noteTaken(window)
+}
 
-func (*driver) Release(model.Time, *agent.Window) {}
+func (d *driver) Release(_ model.Time, window *agent.Window) {
+	delete(d.open, window.Device)
+	d.released[window.Device] = window
+}
 
 func (d *driver) Reply(_ model.Time, reply agent.Reply) {
 	d.world.heard[d.provider].replies[outputID{cell: uint64(reply.Cell), number: reply.Number}] = true
@@ -97,6 +115,7 @@ func (d *driver) Start(now model.Time, command *agent.Command) {
 
 func (d *driver) Poll(now model.Time, report agent.Reporter) agent.Progress {
 	d.world.checkAgentTime(now)
+	d.checkAlone(now)
 	if now < d.nextPoll && now >= d.nextPoll-pollEvery {
 		return agent.Progress{Through: now, Next: d.nextPoll}
 	}

@@ -26,6 +26,9 @@ def operate(role):
         window = book("p0/q1", 1.5)
         sleep(1)
         release(window)
+    elif role == "holds on":
+        book("p0/q1", 20)
+        sleep(8)
     elif role == "sleeps first":
         sleep(1)
         run(book("p0/q1", 0.2), "once")
@@ -103,6 +106,15 @@ func TestFarCommandsOutliveTheirAgentAndNoneRunsTwice(t *testing.T) {
 				t.Errorf("after a cut of %v, the command of window %d never ran", cut, id)
 			}
 		}
+	}
+}
+
+func TestASuccessorWaitsUntilItsPredecessorHasLeftTheDevice(t *testing.T) {
+	t.Parallel()
+	w := cast(0, map[time.Duration]string{500: "holds on"})
+	w.net.After(2*time.Second, func() { w.replaceAgent(0, 100*time.Millisecond, 7*time.Second) })
+	if mustKeepPromises(t, w); w.devices.taken["p0/q1"].incarnation < 2 {
+		t.Error("no successor has opened the window")
 	}
 }
 

@@ -1,14 +1,15 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 var farCommandsJob = compiled("far.star", []byte(`
@@ -24,7 +25,6 @@ def main(args):
 
 // The first window begins 2 s into the stall, and the second 8 s.
 func TestAWindowThatALongStallOfItsLaneCostsIsAFault(t *testing.T) {
-	knownbug.Fails(t, `1 of 2 commands ran, and no fault says so`)
 	w := cast(0, nil)
 	w.net.After(500*time.Millisecond, func() {
 		w.client.submitProgram(farCommandsJob(), new(reprisev1.JobSpec))
@@ -34,7 +34,13 @@ func TestAWindowThatALongStallOfItsLaneCostsIsAFault(t *testing.T) {
 		_, feed := msg.(*meshpb.Feed)
 		return !feed || to.Node.Role() != model.Worker || w.net.Now() < 1500*time.Millisecond || w.net.Now() >= 11*time.Second
 	})
-	if p := mustKeepPromises(t, w); len(w.devices.runs) != 2 && len(p.faults) == 0 {
+	p := mustKeepPromises(t, w)
+	if len(w.devices.runs) != 2 && len(p.faults) == 0 {
 		t.Errorf("%d of 2 commands ran, and no fault says so", len(w.devices.runs))
+	}
+	for _, f := range p.faults {
+		if len(p.faults) > 1 || !grid.IsLapse(f) || !strings.Contains(f.Detail, "p0/q1 in the last 200 ms") {
+			t.Errorf("of %d faults, one is %v", len(p.faults), f)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 var bookingJob = compiled("booking.star", []byte(`
@@ -51,5 +52,44 @@ func TestNoCommandIsLeftWaitingAfterALongStop(t *testing.T) {
 				t.Errorf("the job is %v, and %d commands ran; violations: %v", state, len(w.devices.runs), w.result.Violations)
 			}
 		})
+	}
+}
+
+// ranAhead returns how many commands run in the first seconds after a start with clocks that are ten days ahead. Whether those are right reaches no node.
+func ranAhead(trueStop bool) int {
+	w := restartedAhead(map[time.Duration]string{500: "queues"}, trueStop)
+	w.start()
+	w.net.Run(4 * time.Second)
+	return len(w.devices.runs)
+}
+
+func TestWindowsRunWhileAStartsClocksAreStillWrong(t *testing.T) {
+	t.Parallel()
+	if ranAhead(false) == 0 {
+		t.Error("no command ran")
+	}
+}
+
+func TestNoWindowRunsLateAfterATrueStop(t *testing.T) {
+	knownbug.Fails(t, `commands ran ten days late`)
+	if ran := ranAhead(true); ran > 0 {
+		t.Errorf("%d commands ran ten days late", ran)
+	}
+}
+
+func TestPromisesHoldThroughAPowerCutWithClocksAnHourAhead(t *testing.T) {
+	t.Parallel()
+	for seed, at := range []time.Duration{150 * time.Millisecond, time.Second} {
+		w := newWorld(uint64(seed), nil)
+		w.calm, w.faultsEnd, w.clocks.believable = true, 4*time.Second, true
+		w.net.After(at, func() {
+			_, restore := w.powerCut()
+			w.setClocks(time.Hour, w.machines())
+			w.net.After(100*time.Millisecond, restore)
+		})
+		w.net.After(4*time.Second, func() { w.setClocks(0, w.machines()) })
+		if mustKeepPromises(t, w); seed == 0 && w.clocks.skipped == 0 {
+			t.Error("nothing was booked yet, and still the clocks were not believed")
+		}
 	}
 }

@@ -182,7 +182,7 @@ func (w *world) addJournal(cfg server.Config) {
 	w.journals = append(w.journals, m)
 	m.Node = w.net.Add(cfg.ID, func(n *simnet.Node) {
 		if cfg.Disk = n.Disk(); m.running != nil {
-			w.clocks.noteRestart()
+			w.clocks.restarts++
 		}
 		cfg.Configured = w.growth.configuredNodes()
 		running, err := server.Open(cfg)

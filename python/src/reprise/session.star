@@ -236,7 +236,7 @@ def split(args, request, task, error):
 
 def take_outcome(args, request, task, m, error, counts):
     """Answers a task, or returns True if it is to run again."""
-    wanted, value = task["command"]["shots"], m.value
+    wanted, value = task["command"]["shots"], None if m.error else m.value
     task["noisy"] = task["noisy"] or m.noisy
     if request.value["stream"]:
         if type(value) == "dict" and "counts" in value and task["done"]:
@@ -338,6 +338,8 @@ def run_round(state, args, request, tasks):
             error = "device_timeout" if m.kind == "timeout" else m.error
             if is_remnant and error and "its window" in error:
                 error = "window_ended"
+            elif m.error == "window_ended" and m.value and not args["renew"] and "then" not in request.value:
+                error = "device_error: " + m.value  # it never began, and the booking goes on
 
             # The commands behind the one that met the window's end never began, and that one is not to blame if others had its time.
             spared = (lost and error in WINDOW_LOST) or (state["used"] and error == "window_ended")

@@ -38,8 +38,9 @@ func TestWorkersStayWithinTheirMemoryWhileNoLaneTakesABurst(t *testing.T) {
 				}
 			}
 		})
-		if mustKeepPromises(t, w); w.result.Coverage.Held < burstMemory/10 {
-			t.Errorf("no worker held over %d bytes", w.result.Coverage.Held)
+		mustKeepPromises(t, w)
+		if held := w.result.Coverage.Held; held < burstMemory/10 || held > burstMemory/2 {
+			t.Errorf("with full disks (%v), a worker held up to %d KiB", full, held>>10)
 		}
 	}
 }

@@ -43,7 +43,9 @@ type Message struct {
 	// Key picks one of the part's listening processes.
 	Key uint64
 	// Tag is logged with the delivery, and a reply usually repeats it.
-	Tag       int64
+	Tag int64
+	// WantReply gives the job an address to answer. It is off, as many messages need no answer: set it to get one. Gain not measured
+	// (journal/replies.md).
 	WantReply bool
 	Payload   *reprisev1.Payload
 }

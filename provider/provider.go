@@ -46,6 +46,8 @@ type Device struct {
 	// not answered by then may still be under way during later ones.
 	Check func(context.Context) (Status, error)
 	// Streams says that Run reports shots as it takes them. A streamed command then runs if one shot fits its window.
+	// It is off, as a Run that reports only at its end would lose every shot at the window's end: set it if yours reports as it goes.
+	// Gain not measured (journal/long-commands.md).
 	Streams bool
 }
 

@@ -141,6 +141,7 @@ type GetJobRequest struct {
 	// Wait up to this long for a final state.
 	WaitMs uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Ask the workers whether the job keeps up, and set its behind.
+	// It is off, as each call then goes to the workers: set it when a job seems slow. Gain not measured (journal/busy-neighbours.md).
 	CheckPace     bool `protobuf:"varint,3,opt,name=check_pace,json=checkPace,proto3" json:"check_pace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -242,9 +243,11 @@ func (x *GetJobResponse) GetJob() *Job {
 }
 
 type ListJobsRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Owner    string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
-	LiveOnly bool                   `protobuf:"varint,2,opt,name=live_only,json=liveOnly,proto3" json:"live_only,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Leave out the jobs that have ended. It is off, so that no result is hidden: set it to see what still runs. Gain not measured, and
+	// no journal entry covers it.
+	LiveOnly bool `protobuf:"varint,2,opt,name=live_only,json=liveOnly,proto3" json:"live_only,omitempty"`
 	// Newest first, from the job below this id. 0 starts at the newest.
 	Before        uint64 `protobuf:"varint,3,opt,name=before,proto3" json:"before,omitempty"`
 	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
@@ -742,8 +745,10 @@ type ClientMessage struct {
 	// The highest seq of that stream that has been acknowledged.
 	Acknowledged uint64 `protobuf:"varint,4,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// Picks one of the part's listening processes.
-	Key       uint64   `protobuf:"varint,5,opt,name=key,proto3" json:"key,omitempty"`
-	Tag       int64    `protobuf:"varint,6,opt,name=tag,proto3" json:"tag,omitempty"`
+	Key uint64 `protobuf:"varint,5,opt,name=key,proto3" json:"key,omitempty"`
+	Tag int64  `protobuf:"varint,6,opt,name=tag,proto3" json:"tag,omitempty"`
+	// Give the job an address to answer. It is off, as many messages need no answer: set it to get one. Gain not measured
+	// (journal/replies.md).
 	WantReply bool     `protobuf:"varint,7,opt,name=want_reply,json=wantReply,proto3" json:"want_reply,omitempty"`
 	Payload   *Payload `protobuf:"bytes,8,opt,name=payload,proto3" json:"payload,omitempty"`
 	// For a message that is repeated beside newer ones: the after_epoch of its first request.
@@ -1180,9 +1185,12 @@ type LogsRequest struct {
 	// 0 means the latest verified epoch, or with follow, the job's end.
 	ThroughEpoch uint64 `protobuf:"varint,3,opt,name=through_epoch,json=throughEpoch,proto3" json:"through_epoch,omitempty"`
 	// Names of Record fields, such as "telemetry". Empty means all.
-	Kinds  []string `protobuf:"bytes,4,rep,name=kinds,proto3" json:"kinds,omitempty"`
-	Follow bool     `protobuf:"varint,5,opt,name=follow,proto3" json:"follow,omitempty"`
+	Kinds []string `protobuf:"bytes,4,rep,name=kinds,proto3" json:"kinds,omitempty"`
+	// Send records as they come. It is off, so that the stream ends by itself: set it to watch a running job. Gain not measured, and no
+	// journal entry covers it.
+	Follow bool `protobuf:"varint,5,opt,name=follow,proto3" json:"follow,omitempty"`
 	// With job 0: only the grid's own records.
+	// It is off, so that the log is whole: set it to study bookings and faults. Gain not measured, and no journal entry covers it.
 	GridOnly      bool `protobuf:"varint,6,opt,name=grid_only,json=gridOnly,proto3" json:"grid_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1498,6 +1506,8 @@ type ControlDeviceRequest struct {
 	// With "set": the simulator's settings, such as "readout_error".
 	Settings map[string]float64 `protobuf:"bytes,4,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// With "fail": revoke every window of these devices, however far away, and give none back.
+	// Holders can then book elsewhere at once. It is off, as a short outage would destroy far bookings: set it for a device that will
+	// not return. Gain not measured (journal/freed-time.md).
 	ForGood bool `protobuf:"varint,5,opt,name=for_good,json=forGood,proto3" json:"for_good,omitempty"`
 	// The epoch that ListDevices gave just before the first attempt. With it, no late attempt can undo a later change.
 	SeenEpoch     uint64 `protobuf:"varint,6,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
@@ -2350,6 +2360,8 @@ func (x *CheckpointResponse) GetEpoch() uint64 {
 type GetClusterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also ask every node about itself. Operators only.
+	// That shows each node's problems. It is off, as it costs a call to each: set it to find a cause. Gain not measured, and no journal
+	// entry covers it.
 	WithNodes     bool `protobuf:"varint,1,opt,name=with_nodes,json=withNodes,proto3" json:"with_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -485,6 +485,8 @@ type JobSpec struct {
 	// A terminated job of the same owner, whose place this job takes. That makes it an heir of the fault.
 	Replaces uint64 `protobuf:"varint,10,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// Semantics 1: take time that faults have freed. Since semantics 2, every job does unless no_freed_time is set.
+	// It gives earlier windows, and is off as the job joins that fault's scope: set it only under semantics 1. Gain not measured
+	// (journal/lending.md).
 	SpareTime bool `protobuf:"varint,11,opt,name=spare_time,json=spareTime,proto3" json:"spare_time,omitempty"`
 	// Seeds the processes' random streams. 0 means the job's id.
 	Seed uint64 `protobuf:"varint,12,opt,name=seed,proto3" json:"seed,omitempty"`
@@ -495,6 +497,8 @@ type JobSpec struct {
 	// Memory per part. 0 means the default.
 	MemoryMib uint32 `protobuf:"varint,15,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
 	// Take no time or quota that a fault has freed, and so never be an heir of others' faults.
+	// It is off, as devices would stand idle while jobs wait: set it when isolation matters more than an early window. Gain not measured
+	// (journal/freed-time.md).
 	NoFreedTime bool `protobuf:"varint,16,opt,name=no_freed_time,json=noFreedTime,proto3" json:"no_freed_time,omitempty"`
 	// The job whose recorded outcomes this one may borrow. Only Continue sets it.
 	Continues uint64 `protobuf:"varint,20,opt,name=continues,proto3" json:"continues,omitempty"`

@@ -18,6 +18,8 @@ import (
 	"github.com/reprise-grid/reprise/test/golden/tape"
 )
 
+// Shows where a tape differs. Off, as it prints every record: set it to compare two builds. Gain not measured
+// (journal/changing-rules.md).
 var showRecords = flag.Bool("records", false, "print the records of each tape that TestCorpus plays")
 
 const corpusFolder = "testdata/corpus"

@@ -22,6 +22,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
 )
 
+// Saves writing the expected output by hand. Off, as it would accept any bug: set it after an intended change, and read the
+// difference. Gain not measured, and no journal entry covers it.
 var update = flag.Bool("update", false, "record the fixture of the present semantics version on a new cluster")
 
 // TestRecord runs first, by its file's name, so the other tests check what it has recorded.

@@ -80,6 +80,7 @@ func newAuditCommand() *cobra.Command {
 	flags.StringVar(&options.Cluster, "cluster", "", "load the running cluster whose reprise.toml, client.json and credentials are in `DIR`, and inject nothing")
 	flags.StringVar(&options.Dir, "dir", "", "keep the history and the new cluster in `DIR` (default: a temporary folder, kept if a check fails)")
 	flags.StringVar(&history, "history", "", "judge the history in `FILE` again, and run nothing")
+	// For scripts, and off for people. Gain not measured (journal/cli.md).
 	flags.BoolVar(&asJSON, "json", false, "print the report as one JSON object")
 	flags.IntVar(&options.Shape.Replicas, "replicas", 0, "journal nodes, which each hold every lane (default 3)")
 	flags.IntVar(&options.Shape.Lanes, "lanes", 0, "data lanes (default 2)")

@@ -63,8 +63,12 @@ func newBenchCommand() *cobra.Command {
 	flags.Float64Var(&scale, "scale", 1, "multiply the researchers, jobs, devices and client messages by `K`")
 	flags.Float64Var(&duration, "duration", 0, "run for so many `seconds`, with the events moved in proportion (default: as in the file)")
 	flags.Uint64Var(&seed, "seed", 0, "seed the generator (default: as in the file)")
+	// Measures failover. Off, so that the figures are a healthy cluster's: set it to check a change to failover. It gains no speed:
+	// corvane's route p99 went from about 17 ms to 22 to 42 (journal/cost-of-correctness.md).
 	flags.BoolVar(&options.NodeFaults, "node-faults", false, "inject the file's node faults")
 	flags.DurationVar(&options.SlowBy, "slow-by", 0, "what a slow node adds to all that it sends, such as 20ms (default 200ms)")
+	// Keeps faults that you cause from failing the checks. Off, as it would excuse idle devices in a healthy run: set it when you fail
+	// nodes yourself. Gain not measured (journal/scale.md).
 	flags.BoolVar(&options.OutsideFaults, "outside-faults", false, "nodes are being failed by other means, so allow idle device time")
 	flags.IntVar(&options.ReplayWorkers, "replay-workers", 0, "processes that replay the grid (default: this one, with a worker for each core)")
 	flags.IntVar(&options.Sites, "sites", 0, "run the providers on `N` other machines, each with reprise bench-site (default: in this process)")
@@ -78,6 +82,7 @@ func newBenchCommand() *cobra.Command {
 func addBenchFlags(command *cobra.Command, options *bench.Options, asJSON *bool) {
 	flags := command.Flags()
 	flags.DurationVar(&options.RoundTrip, "round-trip", 0, "add this round trip, such as 20ms, between all nodes, agents and clients, which then count as separate machines")
+	// For scripts, and off for people. Gain not measured (journal/cli.md).
 	flags.BoolVar(asJSON, "json", false, "print the report as one JSON object")
 	flags.StringVar(&options.Cluster, "cluster", "", "use the running cluster whose reprise.toml, client.json and credentials are in `DIR`")
 	flags.StringVar(&options.Dir, "dir", "", "keep the new cluster's files in `DIR` (default: a temporary folder)")

@@ -52,12 +52,15 @@ func newCircuitCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringArrayVar(&options.inputs, "input", nil, "a value for one of the circuit's inputs, as `NAME=VALUE`")
+	// Removes noise and sampling error. Off, as a device has both, and branches can grow exponentially: set it to check a small circuit.
+	// Gain not measured (journal/circuits.md).
 	flags.BoolVar(&options.exact, "exact", false, "compute noiseless probabilities instead of sampling")
 	flags.IntVar(&options.shots, "shots", 1024, "how many samples to draw")
 	flags.Uint64Var(&options.seed, "seed", 0, "repeat the samples of this seed (default: a new one each time)")
 	flags.Float64Var(&options.noise.OneQubit, "gate-error", 0, "the probability that a one-qubit gate fails")
 	flags.Float64Var(&options.noise.TwoQubit, "two-qubit-error", 0, "the probability that a controlled gate fails")
 	flags.Float64Var(&options.noise.Readout, "readout-error", 0, "the probability that a measurement is misread")
+	// For scripts, and off for people. Gain not measured (journal/cli.md).
 	flags.BoolVar(&options.json, "json", false, "print one JSON object")
 	for _, sampling := range []string{"shots", "seed", "gate-error", "two-qubit-error", "readout-error"} {
 		command.MarkFlagsMutuallyExclusive("exact", sampling)

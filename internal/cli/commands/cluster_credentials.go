@@ -68,6 +68,8 @@ func newRevokeCommand() *cobra.Command {
 		Example: "  reprise cluster revoke agent-2",
 		Args:    cobra.ExactArgs(1),
 	}
+	// Shuts a leaked key out sooner. Off, as the node is cut off until it has its new files: set it when the key is in use by others, or
+	// the node is down. Gain not measured (journal/credentials.md).
 	noWait := command.Flags().Bool("no-wait", false, "refuse them at once, which cuts the node off until it has its new files")
 	return withFolder(command, func(ctx context.Context, f folder, args []string) (string, error) {
 		id, err := f.member(args[0])
@@ -97,6 +99,8 @@ func newReplaceAuthorityCommand() *cobra.Command {
 			"Each step first waits until the nodes that are up have taken the one before.",
 		Args: cobra.NoArgs,
 	}
+	// Lets a step be taken with no node up. Off, as a node that lacks the step before would be cut off: set it when the cluster is down.
+	// Gain not measured (journal/credentials.md).
 	noWait := command.Flags().Bool("no-wait", false, "do not ask the nodes, as when the cluster is down")
 	return withFolder(command, func(ctx context.Context, f folder, _ []string) (string, error) {
 		step, name, err := f.NextAuthorityStep()

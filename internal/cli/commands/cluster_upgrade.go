@@ -23,6 +23,8 @@ func newMayStopCommand() *cobra.Command {
 		Example: "  reprise cluster may-stop journal-2 && ssh j2 sudo systemctl restart reprise@journal-2",
 		Args:    cobra.ExactArgs(1),
 	}
+	// Lets a small cluster be upgraded. Off, as inputs or hashes stop while the node is away: set it when such a cluster can bear the
+	// pause. Gain not measured (journal/bugs/may-stop-counted-nobody.md).
 	allowStall := command.Flags().Bool("allow-stall", false, "accept a stall while the node is away, in a cluster with under three replicas or workers")
 	return patient(command, func(ctx context.Context, cluster operator.Cluster, args []string) (string, error) {
 		id, err := model.ParseNode(args[0])

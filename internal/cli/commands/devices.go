@@ -51,6 +51,8 @@ func newDevicesCommand() *cobra.Command {
 		return r.controlDevices(ctx, &reprisev1.ControlDeviceRequest{Target: args[0], Action: "fail", ForMs: uint32(outage.Milliseconds()), ForGood: forGood})
 	})
 	fail.Flags().DurationVar(&outage, "for", 0, "come back after this long, and revoke that whole span at once (default: when restored)")
+	// Lets every holder book elsewhere at once. Off, as a short outage would destroy bookings that are days away: set it for a device
+	// that will not return. Gain not measured (journal/freed-time.md).
 	fail.Flags().BoolVar(&forGood, "for-good", false, "revoke every window, however far away, and give none back")
 	restore := connected(&cobra.Command{
 		Use:     "restore DEVICE|PROVIDER",

@@ -56,6 +56,8 @@ type outputFile struct {
 
 func (o *outputFile) addFlags(command *cobra.Command, usage string) {
 	command.Flags().StringVarP(&o.path, "out", "o", "", usage)
+	// Saves removing the old file. Off, so that a mistyped name destroys nothing: set it to refresh a file on purpose. Gain not measured,
+	// and no journal entry covers it.
 	command.Flags().BoolVar(&o.force, "force", false, "replace the file if it exists")
 }
 

@@ -33,6 +33,8 @@ func newStatusCommand() *cobra.Command {
 		}
 		return show(job)
 	}))
+	// Makes the exit code the job's. Off, as a job may run for days: set it when the next step needs its end. Gain not measured
+	// (journal/cli.md).
 	command.Flags().BoolVar(&wait, "wait", false, "wait for the job to end, and exit with 1 unless it succeeds")
 	return command
 }
@@ -78,6 +80,8 @@ func newJobsCommand() *cobra.Command {
 	})
 	flags := command.Flags()
 	flags.StringVar(&request.Owner, "owner", "", "only this researcher's jobs")
+	// Leaves out the jobs that have ended. Off, so that no result is hidden: set it to see what still runs. Gain not measured, and no
+	// journal entry covers it.
 	flags.BoolVar(&request.LiveOnly, "live", false, "only jobs that have not ended")
 	flags.Uint64Var(&request.Before, "before", 0, "start below this `job`")
 	flags.Uint32Var(&request.Limit, "limit", 100, "the most jobs to list")
@@ -105,6 +109,8 @@ func newFinishCommand() *cobra.Command {
 func endingCommand(command *cobra.Command, ask func(*client.Client, context.Context, uint64) (*reprisev1.Job, error), cancels bool) *cobra.Command {
 	var wait bool
 	command.Args = cobra.ExactArgs(1)
+	// Returns only once the job has ended. Off unless it is cancelled, as it may run on for long: set it when the next step needs its
+	// end. Gain not measured (journal/cli.md).
 	command.Flags().BoolVar(&wait, "wait", cancels, "wait for the job to end")
 	return connected(command, forJob(func(ctx context.Context, r remote, id uint64, _ []string) error {
 		job, err := ask(r.api, ctx, id)

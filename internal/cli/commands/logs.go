@@ -51,10 +51,14 @@ func newLogsCommand() *cobra.Command {
 		return err
 	})
 	flags := command.Flags()
+	// Shows records as they come. Off, so that the command ends by itself: set it to watch a running job. Gain not measured, and no
+	// journal entry covers it.
 	flags.BoolVarP(&request.Follow, "follow", "f", false, "keep listing until the job ends")
 	flags.StringSliceVar(&request.Kinds, "kind", nil, "only these `kinds`: "+strings.Join(recordKinds(), ", "))
 	flags.Uint64Var(&request.FromEpoch, "from", 0, "the first `epoch`")
 	flags.Uint64Var(&request.ThroughEpoch, "through", 0, "the last `epoch`")
+	// Leaves out the records of jobs' parts. Off, so that the log is whole: set it to study bookings and faults. Gain not measured, and
+	// no journal entry covers it.
 	flags.BoolVar(&request.GridOnly, "grid-only", false, "only the grid's own decisions")
 	return command
 }

@@ -71,11 +71,17 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&options.ListenHost, "listen", "", "the host that a journal node listens on (default: that of its address)")
 	flags.StringVar(&options.Metrics, "metrics", "", "serve metrics and health checks at `HOST:PORT` (default: as in the configuration)")
 	flags.StringToStringVar(&dial, "dial", nil, "reach a journal node through a proxy, as `NAME=HOST:PORT`")
+	// Brings back a cluster whose majority of disks is gone. Off, as it may lose confirmed inputs: set it for one start, when those disks
+	// cannot return. Gain not measured (journal/recovery.md).
 	flags.BoolVar(&options.AcceptLoss, "accept-loss", false,
 		"after a lost majority, go on from the logs that are left; give it to every journal node. Confirmed inputs may be lost")
 	flags.StringSliceVar(&lost, "lost", nil, "with --accept-loss, do not wait for the journal node `NAME`, whose disk is gone and which cannot be started")
+	// Rehearses a slow disk. Off, as it harms the node: set it only in a test cluster. It has no gain to measure (journal/bench.md).
 	flags.StringVar(&options.SlowDiskFile, "slow-disk-while", "", "to rehearse a failing disk, allow only 20 writes and syncs a second while `FILE` exists")
+	// Rehearses a wrong clock. Off, as it harms the node: set it only in a test cluster. It has no gain to measure (journal/clocks.md).
 	flags.StringVar(&skew, "skew-clock-by", "", "to rehearse a wrong clock, add the duration in `FILE`, such as -1h, to this node's")
+	// Leaves no node behind when its parent dies. Off, as a service has no standard input, and would stop at once: set it when a parent
+	// holds a pipe to it. Gain not measured, and no journal entry covers it.
 	flags.BoolVar(&stopWithStdin, "stop-with-stdin", false, "stop when standard input closes")
 	return command
 }

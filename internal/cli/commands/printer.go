@@ -23,6 +23,7 @@ type printer struct {
 
 // newPrinter gives a command the flag --json.
 func newPrinter(command *cobra.Command) *printer {
+	// Gives scripts fields that they can parse. Off, as people read tables: set it in a script. Gain not measured (journal/cli.md).
 	command.Flags().Bool("json", false, "print the result as JSON")
 	return &printer{command}
 }

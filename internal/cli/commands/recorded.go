@@ -24,6 +24,8 @@ func forRecording(command *cobra.Command, onCluster func(context.Context, remote
 	command.Args = cobra.ExactArgs(1)
 	online := connected(command, forJob(onCluster)).RunE
 	keyFlag(command)
+	// Gives the API's own encoding, which is off as it writes numbers as strings. Set it to decode with the API's types. Gain not
+	// measured (journal/cli.md).
 	command.Flags().Bool(apiJSONFlag, false, "print the API's own JSON")
 	_ = command.Flags().MarkHidden(apiJSONFlag) // The flag exists.
 	command.RunE = func(command *cobra.Command, args []string) error {

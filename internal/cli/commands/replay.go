@@ -76,8 +76,12 @@ func newReplayCommand() *cobra.Command {
 	flags.StringVar(&o.from, "from", "0", "the `checkpoint` to start at: its epoch, \"latest\", or 0 for the beginning")
 	flags.Uint64Var(&o.through, "through", 0, "the last `epoch` (default: the latest)")
 	flags.IntVar(&o.workers, "workers", 0, "share the jobs among `N` processes (default: among threads, one for each core)")
+	// Shows that the journal's inputs alone give every hash. Off, as the grid then cannot run ahead on predictions, which are checked
+	// anyway: set it for an audit. It is a check, with no gain to measure (journal/replay.md).
 	flags.BoolVar(&o.withoutCarried, "without-carried", false, "read no carried bytes, not even to run ahead")
 	flags.StringArrayVar(&o.on, "on", nil, "share the jobs among machines, each named by the `command` that runs reprise there; repeat it for each")
+	// Lets machines replay with no token and no route to the history: set it for those. Off, as all inputs then pass through this
+	// process, which took 22.5 s of CPU against 7.2 s for 45 s of corvane. That cost is measured, and no gain (journal/replay.md).
 	flags.BoolVar(&o.relay, "relay", false, "with --on, read the history here and pass it on, for machines that cannot reach it or must not get your token")
 	command.MarkFlagsMutuallyExclusive("on", "workers")
 	return command
@@ -249,6 +253,8 @@ func newCheckpointCommand() *cobra.Command {
 		}
 		return r.result(object("checkpoints", append([]model.Epoch{}, epochs...)), rows.String())
 	})
+	// Shows where a replay can start, and changes nothing. Off, as the command is for taking a checkpoint: set it to choose replay's
+	// --from. Gain not measured (journal/cli.md).
 	command.Flags().BoolVar(&list, "list", false, "list the checkpoints instead of taking one")
 	return command
 }

@@ -44,7 +44,11 @@ func newRerunCommand() *cobra.Command {
 	_ = command.MarkFlagRequired("program") // The flag exists.
 	flags.StringArrayVar(&o.args, "arg", nil, "change one argument of main, as `NAME=VALUE`; a value that is not JSON is a string")
 	flags.StringVar(&o.argsJSON, "args", "", "replace the arguments of main, as a `JSON` object or @FILE")
+	// Goes on past the record, and spends no device time on the outcomes that it borrows. Off, as it starts a job and uses quota: set it
+	// when a rerun stops for lack of outcomes. The time saved is not measured; borrowing 280 MiB took 11 s (journal/rerun.md).
 	flags.BoolVar(&o.continues, "continue", false, "start a new job that books real time where the record ends")
+	// Gives the result in the same command. Off, as a window may be days away: set it when the next step needs the result. Gain not
+	// measured (journal/cli.md).
 	flags.BoolVar(&o.wait, "wait", false, "with --continue, wait for that job to end, and print its result")
 	flags.StringVar(&o.requestID, "request-id", "", "with --continue, asking again with the same `ID` returns the same job")
 	return command

@@ -40,7 +40,10 @@ func newRestoreCommand() *cobra.Command {
 	flags.StringVar(&r.from, "from", "", "the old cluster's archive: a folder or an s3:// URL")
 	flags.StringVar(&r.dir, "dir", defaultClusterDir, "the new cluster's folder")
 	flags.StringVar(&r.data, "data", "", "the named node's data folder (default: as in the configuration)")
+	// For scripts, and off for people. Gain not measured (journal/cli.md).
 	flags.BoolVar(&r.asJSON, "json", false, "print the result as JSON")
+	// Restores an archive whose lanes end over three minutes apart. Off, as that may mean that objects are missing, and history would be
+	// dropped: set it once you know that nothing more can be found. Gain not measured (journal/bugs/missing-receipt-cut-the-archive.md).
 	flags.BoolVar(&r.partial, "partial", false, "restore even if some lane's archive ends minutes before the others")
 	flags.AddFlagSet(shapeFlags(&r.shape))
 	flags.Lookup("lanes").Usage = "data lanes (default: as many as the old cluster had)"

@@ -36,8 +36,12 @@ func newSendCommand() *cobra.Command {
 		Args:    cobra.RangeArgs(1, 2),
 	}, forJob(o.run))
 	flags := command.Flags()
+	// Gives the job's answer. Off, as many programs send none, and the command would wait in vain: set it for one that replies. Gain not
+	// measured (journal/client-messages.md).
 	flags.BoolVar(&o.message.WantReply, "reply", false, "wait for the job's reply, and print it")
 	flags.DurationVar(&o.timeout, "timeout", 30*time.Second, "how long to wait for the reply")
+	// Passes bytes on unchanged. Off, so that a mistake in JSON is refused here: set it for a program that expects bytes. Gain not
+	// measured, and no journal entry covers it.
 	flags.BoolVar(&o.raw, "raw", false, "send the value as bytes, not as JSON")
 	flags.Uint32Var(&o.message.Part, "part", 0, "the part of the job to send to")
 	flags.Uint64Var(&o.message.Key, "key", 0, "picks one of the part's listening processes")

@@ -56,7 +56,9 @@ func newSimCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.Uint64Var(&first, "first-seed", 1, "the first seed")
 	flags.IntVar(&count, "seeds", 100, "how many seeds to run")
+	// Shows what a seed did. Off, as a sweep would drown in logs: set it to study one seed. Gain not measured (journal/simulator.md).
 	flags.BoolVar(&verbose, "verbose", false, "show one seed's faults and its nodes' logs")
+	// For scripts, and off for people. Gain not measured (journal/cli.md).
 	flags.BoolVar(&asJSON, "json", false, "print one JSON object")
 	return command
 }

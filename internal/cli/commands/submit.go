@@ -39,6 +39,8 @@ func newSubmitCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}, o.run)
 	flags := command.Flags()
+	// Gives the result in the same command. Off, as a window may be days away: set it when the next step needs the result. Gain not
+	// measured (journal/cli.md).
 	flags.BoolVar(&o.wait, "wait", false, "wait for the job to end, and print its result")
 	flags.StringArrayVar(&o.args, "arg", nil, "one argument of main, as `NAME=VALUE`; a value that is not JSON is a string")
 	flags.StringVar(&o.argsJSON, "args", "", "the arguments of main, as a `JSON` object or @FILE")
@@ -52,7 +54,12 @@ func newSubmitCommand() *cobra.Command {
 	flags.StringSliceVar(&o.spec.Allow, "allow", nil, "the `researchers` who may link to it, or *")
 	flags.StringSliceVar(&o.spec.Links, "link", nil, "the `services` that the job may call")
 	flags.Uint64Var(&o.spec.Replaces, "replaces", 0, "a terminated `job` of yours, whose place this one takes")
+	// Keeps the job from inheriting others' faults. Off, as a working device stood idle for half of the time that a waiting job could
+	// have used, while freed time was closed to most: set it when isolation matters more than an early window. Gain not measured
+	// (journal/freed-time.md).
 	flags.BoolVar(&o.spec.NoFreedTime, "no-freed-time", false, "take no time or quota that faults free, and so stay out of their scopes")
+	// Gives earlier windows under semantics 1. Off, as the job joins the scope of the fault that freed them: set it only on such a
+	// cluster, since later rules give that time to all. Gain not measured (journal/lending.md).
 	flags.BoolVar(&o.spec.SpareTime, "spare-time", false, "take time that faults free, in a cluster that is still on semantics 1")
 	flags.Uint64Var(&o.spec.Seed, "seed", 0, "seed the random streams (default: the job's number)")
 	flags.StringSliceVar(&o.spec.SharedWith, "share", nil, "the `researchers` who may read, message, cancel and replay the job")

@@ -79,6 +79,8 @@ func newTokenCreateCommand() *cobra.Command {
 			fmt.Sprintf("Token %s of the %s %s is in %s.", created.Info.GetId(), role(isOperator), args[0], out.path))
 	})
 	out.addFlags(command, "the client configuration to write (default: USER.json)")
+	// Lets the user run the cluster. Off, as that also opens everyone's jobs: set it only for those who operate it. Gain not measured,
+	// and no journal entry covers it.
 	command.Flags().BoolVar(&isOperator, "operator", false, "give the user an operator's rights")
 	return command
 }

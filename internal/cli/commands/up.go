@@ -29,6 +29,8 @@ func shapeFlags(shape *local.Shape) *pflag.FlagSet {
 	flags.StringSliceVar(&shape.Providers, "providers", local.DefaultProviders, "providers of simulated devices")
 	flags.DurationVar(&shape.Epoch, "epoch", 0, "the length of an epoch (default 10ms)")
 	flags.DurationVar(&shape.CheckpointEvery, "checkpoint-every", 0, "the time between checkpoints (default 30s)")
+	// Gives a backup, and lets nodes drop old history. Off, as only the operator knows a place that outlives these disks: set it for any
+	// cluster that is to last. Without it, corvane's inputs add over a terabyte a day (journal/archive.md).
 	flags.StringVar(&shape.Archive, "archive", "", "an s3:// URL or a folder, relative to --dir, to archive the journal to")
 	return flags
 }
@@ -69,6 +71,8 @@ func newUpCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&dir, "dir", defaultClusterDir, "the cluster's folder")
+	// Frees the terminal. Off, so that no nodes are left running unnoticed: set it in scripts, and end with reprise down. Gain not
+	// measured, and no journal entry covers it.
 	command.Flags().BoolVar(&detach, "detach", false, "return once the cluster is ready, and leave it running")
 	command.Flags().AddFlagSet(sizing)
 	return command

@@ -32,9 +32,14 @@ var host = vm.NewHost(
 	borrowing(active("reply", "origin, value?, tag?", hostReply)),
 	borrowing(active("call", "link, value, key?, tag?, timeout?", hostCall)),
 	borrowing(active("request", "link, value, key?, tag?, origin?", hostRequest)),
+	// spread sends each result straight to its part, which saves one commit in four on a wide job's route. It is off, as every part must
+	// then listen, and the holder pays for telling each: set it in a job of several parts (journal/spread-results.md).
 	active("book", "device, seconds, at?, avoid?, to?, wait?, at_least?, movable?, spread?", hostBook),
 	active("release", "reservation", hostRelease),
 	active("refresh", "reservation", hostRefresh),
+	// stream keeps the shots that were taken before a window's end, and lifts the limit on a result's size. It is off, as the program
+	// must handle many messages: set it for long or large commands. It gains no speed: a million shots took 24.1 s against 18.8
+	// (journal/long-commands.md).
 	active("run", "reservation, command, shots?, inputs?, stream?, wait?", hostRun),
 )
 
@@ -104,6 +109,8 @@ func hostSpawn(c *Cell, a *arguments) (vm.Value, error) {
 			p.supervisor = c.supervisorArg(a, "supervisor", v)
 		case "name":
 			p.name = cmp.Or(a.name("name", v), p.name)
+		// Tells the parent of the child's end. Off, so that no mailbox fills with unread exits: a program sets it to join a child. Gain not
+		// measured, and no journal entry covers it.
 		case "watch":
 			p.watched = v.Truth()
 		default:

@@ -16,6 +16,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
+// Saves writing the expected output by hand. Off, as it would accept any bug: set it after an intended change, and read the
+// difference. Gain not measured, and no journal entry covers it.
 var update = flag.Bool("update", false, "rewrite the expected output of the scenarios")
 
 // TestScenarios runs the transcripts in testdata. A transcript holds programs,

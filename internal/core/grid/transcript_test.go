@@ -24,6 +24,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
+// Saves writing the expected output by hand. Off, as it would accept any bug: set it after an intended change, and read the
+// difference. Gain not measured, and no journal entry covers it.
 var update = flag.Bool("update", false, "rewrite the expected output of the transcripts")
 
 // TestTranscripts runs the files in testdata. A line that starts with ">" is one

@@ -31,6 +31,8 @@ type Config struct {
 	// TelemetryBytes bounds the cache of the grid's records; 0 means the default.
 	TelemetryBytes int64
 	// ContainsPanics keeps a panic in the grid from ending the node. A simulator wants it to show.
+	// So it is off there, and every real node sets it, to keep its lanes going. Gain not measured
+	// (journal/bugs/checkpoint-takes-every-worker-down.md).
 	ContainsPanics bool
 	// OnTopology, if set, is told of each topology that the node adopts. It must not block.
 	OnTopology func(*journalpb.Topology)

@@ -45,6 +45,8 @@ type Cluster struct {
 	// NodeMemoryMiB is what each node may use; 0 means a share of its machine.
 	NodeMemoryMiB int64 `toml:"node_memory_mib,omitempty"`
 	// Archive is a folder or a URL. Without one, the journal stays on the nodes' disks.
+	// It gives a backup, and bounds those disks, to which corvane adds over a terabyte a day. It is off, as only the operator knows a
+	// place that outlives them: set it for any cluster that is to last (journal/archive.md).
 	Archive string `toml:"archive,omitempty"`
 	// KeepLocal is how long journal nodes keep what is archived; 0 means the default.
 	KeepLocal Duration `toml:"keep_local,omitempty"`

@@ -20,6 +20,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/replay/journaltest"
 )
 
+// Saves writing the expected output by hand. Off, as it would accept any bug: set it after an intended change, and read the
+// difference. Gain not measured, and no journal entry covers it.
 var update = flag.Bool("update", false, "write the fixture of the present format again")
 
 var (

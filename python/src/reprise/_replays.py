@@ -129,6 +129,8 @@ class Replays:
             other._line.confirm()
         return fill(Comparison, comparison)
 
+    # overwrite saves removing the old file. Off, so that a mistyped name destroys nothing: set it to refresh a file
+    # on purpose. Gain not measured, and no journal entry covers it.
     def export(self, path: str | os.PathLike[str], *, overwrite: bool = False) -> Path:
         """Writes the job's signed evidence or, to a file named ``*.parquet``, its telemetry. No half file is left."""
         target = Path(path)

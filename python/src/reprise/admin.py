@@ -37,6 +37,8 @@ class Admin:
     def remove_maintenance(self, device: str, name: str) -> None:
         self._change("SetMaintenance", {"requestId": name, "device": device})
 
+    # for_good lets every holder book elsewhere at once. Off, as a short outage would destroy far bookings: set it for
+    # a device that will not return. Gain not measured (journal/freed-time.md).
     def fail(self, device: str, seconds: Seconds = 0, *, for_good: bool = False) -> None:
         """Takes a simulated device down for that long, or until it is restored.
 

@@ -123,6 +123,8 @@ class Client(Portable):
         """Finds a job again, running or long ended."""
         return Job(self._transport, Status._parse(self._transport.call("GetJob", {"job": id})["job"]))
 
+    # live_only leaves out jobs that have ended. Off, so that no result is hidden: set it to see what still runs. Gain
+    # not measured, and no journal entry covers it.
     def jobs(self, *, owner: str = "", live_only: bool = False) -> Iterator[Status]:
         """Yields the jobs that the caller may see, newest first."""
         for job in self._pages("ListJobs", "jobs", {"owner": owner, "liveOnly": live_only}):

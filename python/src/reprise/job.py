@@ -90,6 +90,8 @@ class Job(Replays, Portable):
         connection._channel.listen()
         return connection
 
+    # follow shows records as they come. Off, so that the loop ends by itself: set it to watch a running job. Gain not
+    # measured, and no journal entry covers it.
     def records(self, *kinds: str, follow: bool = False) -> Iterator[Record]:
         """Yields the job's records so far, of these kinds or all. With ``follow``, goes on until it ends."""
         for block in LogReader(self._line, self.id, kinds).blocks(follow=follow):

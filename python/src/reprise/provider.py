@@ -135,7 +135,11 @@ class Device(ABC):
         size: int,
         domain: Literal["quantum", "analog"] = "quantum",
         *,
+        # Lets a command longer than its window keep its shots. Off, as a run that reports only at its end would lose
+        # them all: set it if yours reports as it goes. Gain not measured (journal/long-commands.md).
         streams: bool = False,
+        # Keeps a run that never ends from holding up the provider. Off, as a fork would share or lose connections and
+        # threads: set it for a local simulator. Gain not measured (journal/isolated-simulators.md).
         isolated: bool = False,
     ) -> None:
         self.name, self.size, self.domain, self.streams, self.isolated = name, size, domain, streams, isolated

@@ -311,6 +311,8 @@ class Session(Portable):
         inputs: Mapping[str, float] | None = None,
         *,
         shots: int = 1024,
+        # Gives single shots in order, and keeps those taken before a window's end. Off, as counts are faster: 4.3 s
+        # against 4.8 for 1,000 circuits. Set it to see drift (journal/python-sessions.md).
         stream: bool = False,
         timeout: Seconds | None = None,
     ) -> Outcome:
@@ -322,6 +324,7 @@ class Session(Portable):
             raise DeviceError("the command failed", outcome.error)
         return outcome
 
+    # stream is as for run, which says when to set it (journal/python-sessions.md).
     def submit(self, commands: Iterable[Command | Program], *, shots: int = 1024, stream: bool = False) -> Batch:
         """Queues commands, and returns once the session has taken them. They run even if this process ends.
 

@@ -44,6 +44,7 @@ var survivors string
 func main() {
 	only := flag.String("only", "", "try only the numbers whose names match")
 	jobs := flag.Int("jobs", max(1, runtime.NumCPU()/2), "how many to try at once")
+	// Checks one mutant. Off, as a plain run makes the mutants, and sets this for each. Gain not measured (journal/changing-rules.md).
 	play := flag.Bool("play", false, "play the corpus with this build, and stop at the first difference")
 	flag.Parse()
 	log.SetFlags(0)

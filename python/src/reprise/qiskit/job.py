@@ -45,6 +45,8 @@ class RepriseJob(JobV1):
         return JobStatus.QUEUED if self.batch.session.job.status().waiting_for else JobStatus.RUNNING
 
     @as_qiskit()
+    # partial gives the finished circuits early. Off, as Qiskit's callers expect all: set it to look into a long
+    # batch. Gain not measured, and no journal entry covers it.
     def result(self, timeout: float | None = None, *, partial: bool = False) -> Result:
         """Waits for every circuit, or with ``partial``, for none.
 

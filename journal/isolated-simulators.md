@@ -17,11 +17,7 @@ or once it has computed for another quarter of a second, which the kernel times.
 ## Why not every backend
 
 A remote backend has open connections and background threads, which a fork would share or lose, and killing its process would not stop its
-job. So only Aer, `BasicSimulator`, Qiskit's fake backends, and backends that hold one of those are isolated unless the provider says
+job. So only Aer, `BasicSimulator` and Qiskit's fake backends, with their subclasses, are isolated unless the provider says
 otherwise. For the rest, the device is down while a command outstays its window, and a provider that is frozen for two minutes exits.
 
-## Backends that only seem to be simulators
-
-Beside other devices, a backend with no provider, no `status` and no calibration is forked too, if that cannot change what it does: the program has no other
-thread, and what the backend holds or its code names includes no lock, thread, file or connection, and nothing changeable that another device reaches.
-It may still be the front of something remote, so it is never killed for outstaying a window. Only if it is frozen for two minutes does its process exit.
+Two ways to guess that another backend is a simulator [were tried and withdrawn](bugs/a-backend-forked-unasked.md).

@@ -5,6 +5,8 @@ Their devices log each run to FOLDER/runs, wait while FOLDER/hold exists, and ar
 
 import ctypes
 import fcntl
+import math
+import signal
 import sys
 import time
 from pathlib import Path
@@ -82,18 +84,26 @@ def backends():
                 ctypes.PyDLL(None).flock(runs.fileno(), fcntl.LOCK_EX)
             return BasicSimulator().run(circuit, **options)
 
-    class Watched(Own):
-        """The same, with a status as equipment has."""
+    class Tuned(Own):
+        """Equipment whose every shot is 0 until SIGHUP tunes it, and then 1."""
 
-        def status(self):
-            return SimpleNamespace(operational=True)
+        def __init__(self, model=None):
+            super().__init__(backend_version="1")
+            self.model, self.angle = model, 0
+
+        def run(self, _, **options):
+            circuit = QuantumCircuit(1)
+            circuit.rx(self.angle, 0)
+            return BasicSimulator().run(circuit.measure_all(inplace=False), **options)
+
+    tuned = {"tuned": Tuned(), "modelled": Tuned(BasicSimulator())}
+    signal.signal(signal.SIGHUP, lambda *_: [setattr(each, "angle", math.pi) for each in tuned.values()])
 
     # A provider may have used its libraries, and so started their threads, before it serves.
     AerSimulator().run(transpile(QuantumCircuit(1).measure_all(inplace=False), AerSimulator())).result()
     pairs = [[0, 1], [1, 2], [2, 3], [3, 4]]
     line = Line(5, ["rz", "sx", "x", "ecr"], coupling_map=pairs, control_flow=True, seed=1)
-    own = {"own": Own(backend_version="1"), "watched": Watched(backend_version="1")}
-    return {"aer": Counted(), "line": line, "basic": BasicSimulator(), **own}
+    return {"aer": Counted(), "line": line, "basic": BasicSimulator(), "own": Own(backend_version="1"), **tuned}
 
 
 if kind == "dial":

@@ -209,13 +209,17 @@ def test_an_endless_circuit_fails_only_itself(client, lab):
         assert session.run(FLIP, shots=5, timeout=30).counts == {"01": 5}
 
 
-@pytest.mark.parametrize(
-    "device",
-    ["lab/own", pytest.param("lab/watched", marks=pytest.mark.known_bug("TimeoutError: session .* is still busy"))],
-)
-def test_a_simulator_of_the_providers_own_holds_up_no_other_device(client, lab, device):
+@pytest.mark.parametrize("device", ["lab/tuned", "lab/modelled"])
+def test_a_backend_of_the_providers_own_sees_what_its_program_changes(client, lab, device):
+    lab.process.send_signal(signal.SIGHUP)
+    with client.session(device) as session:
+        eventually(lambda: session.run("qubit q; bit c; c = measure q;", shots=5, timeout=30).counts == {"1": 5})
+
+
+@pytest.mark.known_bug("TimeoutError: session .* is still busy")
+def test_a_simulator_of_the_providers_own_holds_up_no_other_device(client, lab):
     before = len(lab.runs())
-    with client.session(device) as own, client.session("lab/basic") as other, (lab.folder / "runs").open() as runs:
+    with client.session("lab/own") as own, client.session("lab/basic") as other, (lab.folder / "runs").open() as runs:
         fcntl.flock(runs, fcntl.LOCK_EX)
         own.submit([FLIP], shots=1)
         eventually(lambda: len(lab.runs()) > before)

@@ -33,16 +33,12 @@ _controls: list[socket.socket] = []
 
 
 class Apart:
-    """One device's keeper and worker. Both end when this process does, however that ends.
+    """One device's keeper and worker. Both end when this process does, however that ends."""
 
-    Unless it ``kills``, an abandoned command is awaited for as long as it takes, since it may be running elsewhere.
-    """
-
-    def __init__(self, prepare: Callable[[], None], run: Run, kills: bool = True) -> None:
-        self._kills = kills
+    def __init__(self, prepare: Callable[[], None], run: Run) -> None:
         self._control, theirs = socket.socketpair()
         _controls.append(self._control)
-        self._keeper = _fork(lambda: _keep(theirs, prepare, run, kills))
+        self._keeper = _fork(lambda: _keep(theirs, prepare, run))
         theirs.close()
         self._worker: Connection | None = None
         self._worker_pid = 0
@@ -87,7 +83,7 @@ class Apart:
     def _relay(self, worker: Connection, call: Json, abandoned: threading.Event, write: Write) -> bytes:
         worker.send(call)
         kill_at = None
-        while kill_at is None or not self._kills or time.monotonic() < kill_at:
+        while kill_at is None or time.monotonic() < kill_at:
             if kill_at is None and abandoned.is_set():
                 worker.send(None)
                 kill_at = time.monotonic() + _HEARING_S
@@ -130,7 +126,7 @@ def _flush() -> None:
             stream.flush()
 
 
-def _keep(control: socket.socket, prepare: Callable[[], None], run: Run, kills: bool) -> None:
+def _keep(control: socket.socket, prepare: Callable[[], None], run: Run) -> None:
     """Replaces the worker whenever it is sent a socket for one."""
     for each in _controls:
         each.close()
@@ -144,7 +140,7 @@ def _keep(control: socket.socket, prepare: Callable[[], None], run: Run, kills: 
 
         def work(line: int = sockets[0]) -> None:
             control.close()
-            _work(Connection(line), run, kills)
+            _work(Connection(line), run)
 
         worker = _fork(work)
         with suppress(ProcessLookupError):
@@ -158,7 +154,7 @@ def _keep(control: socket.socket, prepare: Callable[[], None], run: Run, kills: 
             os.waitpid(worker, 0)
 
 
-def _work(server: Connection, run: Run, kills: bool) -> None:
+def _work(server: Connection, run: Run) -> None:
     # Simulators draw their seeds from NumPy's generator, of which every worker inherits the same state.
     if numpy_random := sys.modules.get("numpy.random"):
         numpy_random.seed()
@@ -181,6 +177,6 @@ def _work(server: Connection, run: Run, kills: bool) -> None:
             threading.Thread(target=answer, args=(call, abandoned), daemon=True).start()
         else:
             # The kernel ends this process, whoever holds the interpreter's lock by then.
-            signal.setitimer(signal.ITIMER_PROF, _COMPUTING_S if kills else 0)
+            signal.setitimer(signal.ITIMER_PROF, _COMPUTING_S)
             abandoned.set()
             tell("heard", latest)

@@ -155,10 +155,6 @@ class Device(ABC):
         """
         return Status()
 
-    def _may_move(self, others: Sequence["Device"]) -> bool:
-        """Says whether ``run`` would do the same in a process of its own, where it cannot hold up the others."""
-        return False
-
     def _forked(self) -> None:  # noqa: B027
         """Is called in an isolated device's process, before any command."""
 
@@ -174,10 +170,8 @@ def serve(devices: Iterable[Device], node: str, cluster: str | os.PathLike[str] 
     with ExitStack() as stack:
         apart = {}
         for device in devices:
-            others = [each for each in devices if each is not device]
-            if hasattr(os, "fork") and (device.isolated or (others and device._may_move(others))):
-                run = partial(_carry_out if device.isolated else _carry_out_unless_frozen, device)
-                apart[device.name] = Apart(device._forked, run, kills=device.isolated)
+            if device.isolated and hasattr(os, "fork"):
+                apart[device.name] = Apart(device._forked, partial(_carry_out, device))
                 stack.callback(apart[device.name].close)
         stack.enter_context(_exit_if_frozen())
         command = [binary, "agent", node, f"--cluster={os.fspath(cluster)}"]
@@ -201,17 +195,16 @@ def _exit_if_frozen() -> Iterator[None]:
     over = threading.Event()
 
     def postpone() -> None:
-        while not over.wait(1):
+        while True:
             faulthandler.dump_traceback_later(_FROZEN_S, file=2, exit=True)
-        faulthandler.cancel_dump_traceback_later()
+            if over.wait(1):
+                return faulthandler.cancel_dump_traceback_later()
 
-    faulthandler.dump_traceback_later(_FROZEN_S, file=2, exit=True)
-    (postponing := threading.Thread(target=postpone, daemon=True)).start()
+    threading.Thread(target=postpone, daemon=True).start()
     try:
         yield
     finally:
         over.set()
-        postponing.join()
 
 
 class _Server:
@@ -307,11 +300,6 @@ def _carry_out(device: Device, call: Json, abandoned: threading.Event, write: Wr
         return _done(call, {"outcome": _counted(command, outcome.shots) if isinstance(outcome, Sampled) else outcome})
 
     return _last_line(call, run)
-
-
-def _carry_out_unless_frozen(device: Device, call: Json, abandoned: threading.Event, write: Write) -> bytes:
-    with _exit_if_frozen():
-        return _carry_out(device, call, abandoned, write)
 
 
 def _counted(command: Command, shots: Sequence[str]) -> Json:

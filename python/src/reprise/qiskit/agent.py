@@ -14,7 +14,7 @@ import signal
 import sys
 import time
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any
@@ -25,7 +25,6 @@ from qiskit.providers import BackendV2, JobV1
 from qiskit.transpiler.passes import GatesInBasis
 
 from .. import provider
-from .._ties import stands_alone
 from .._wire import Json
 from ..errors import RepriseError
 from .listing import circuit_of, fenced, shot_reader, written_bits
@@ -48,7 +47,6 @@ class BackendDevice(provider.Device):
     ones. ``shot_seconds`` is what a shot takes besides its instructions; it defaults to the backend's repetition delay.
     ``qubits`` defaults to the backend's, or to 24 if it states none.
     ``isolated`` is as for :class:`reprise.provider.Device`, and defaults to whether the backend is a local simulator.
-    By that default, one that only seems to be a simulator also gets a process of its own, but is never killed.
     """
 
     def __init__(
@@ -63,20 +61,14 @@ class BackendDevice(provider.Device):
     ) -> None:
         if not isinstance(backend, BackendV2):
             raise TypeError(f"device {name} needs a BackendV2, not a {type(backend).__name__}")
-        self._undecided = isolated is None
         if isolated is None:
-            isolated = any(map(_is_local_simulator, [backend, *vars(backend).values()]))
+            isolated = _is_local_simulator(backend)
         super().__init__(name, qubits or backend.num_qubits or 24, isolated=isolated)
         self.backend, self._run_options = backend, run_options
         if shot_seconds is None:
             shot_seconds = getattr(backend, "default_rep_delay", None) or 0
         self._shot_seconds = shot_seconds
         self._status, self._described_at = provider.Status(), -math.inf
-
-    def _may_move(self, others: Sequence[provider.Device]) -> bool:
-        if not self._undecided or type(self) is not BackendDevice or _seems_real(self.backend):
-            return False
-        return stands_alone(self, others)
 
     def _forked(self) -> None:
         # If Qiskit or Aer had started their pools of threads, the fork has left those without any.
@@ -135,15 +127,9 @@ class BackendDevice(provider.Device):
             return 0
 
 
-def _is_local_simulator(candidate: object) -> bool:
-    return any(kind.__name__ in _LOCAL_SIMULATORS for kind in type(candidate).__mro__)
-
-
-def _seems_real(backend: BackendV2) -> bool:
-    """Equipment has an account, a status or a calibration."""
-    target = backend.target
-    measured = (each for name in target.operation_names for each in target[name].values() if each)
-    return bool(backend.provider or hasattr(backend, "status") or any(each.duration or each.error for each in measured))
+def _is_local_simulator(backend: BackendV2) -> bool:
+    """Goes by its class alone. Equipment may hold a simulator as its model, and would be cut off by a fork."""
+    return any(kind.__name__ in _LOCAL_SIMULATORS for kind in type(backend).__mro__)
 
 
 def _awaited(job: JobV1, command: provider.Command) -> Any:

@@ -211,8 +211,12 @@ func bitOf(v, index value) (value, error) {
 		return value{}, errors.New("only integers and bits can be indexed, and only by integers")
 	}
 	width := cmp.Or(v.width, MaxBits)
-	if i := index.asFloat(); i < -float64(width) || i >= float64(width) {
-		return value{}, fmt.Errorf("index %v is outside a register of size %d", i, width)
+	names := func(index value) bool { return index.asFloat() >= -float64(width) && index.asFloat() < float64(width) }
+	// A bit is read where the same index writes it. One that could not be written goes round.
+	if names(index.unwrapped()) {
+		index = index.unwrapped()
+	} else if !names(index) {
+		return value{}, fmt.Errorf("index %v is outside a register of size %d", index.asFloat(), width)
 	}
 	return boolValue(v.integer.Bit((int(index.integer.Int64())+width)%width) == 1), nil
 }

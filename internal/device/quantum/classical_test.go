@@ -63,6 +63,15 @@ func TestAnIntegerDoesNotWrapInARangeOrAQubitsIndex(t *testing.T) {
 	})
 }
 
+func TestABitIsReadWhereTheSameIndexWroteIt(t *testing.T) {
+	checkCertain(t, map[string]string{
+		"bit[5] d; for uint[2] i in [3:3] { d[i + 1] = 1; if (d[i + 1]) x q[0]; }": "10000 001",
+		"bit[5] d; for uint[2] i in [0:0] { d[i - 1] = 1; if (d[i - 1]) x q[0]; }": "10000 001",
+		"bit[4] d; d[0] = 1; for uint[2] i in [3:3] { if (d[i + 1]) x q[0]; }":     "0001 001",
+		"bit[5] d; d[0] = 1; uint[2] k = 3; if (d[uint[2](k + 1)]) x q[0];":        "00001 001",
+	})
+}
+
 func TestSignsAndWidthsMix(t *testing.T) {
 	checkCertain(t, map[string]string{
 		"uint[4] k = 1; int j = -k; if (j == -1 && -k < 0) x q[0];":                          "001",

@@ -71,6 +71,6 @@ back, and a window ran twice. Such a start now skips a second, which covers an i
 ## What remains
 
 Before [leases](leases.md), an agent that runs on for over a second after the last seal, and then restarts while logical time is behind what it had reached, can open a window again.
-After a true stop with bookings in it, [windows can run late](bugs/windows-run-late-after-a-stop.md).
+After a true stop with bookings in it, [devices idle until the jump](bugs/windows-run-late-after-a-stop.md).
 Clocks that are up to 30 days ahead at a start, or any amount at the founding, are believed. Logical time that is ahead comes back at only 1%,
 though timers go on and the cluster names it. The wait for a jump begins again with each leader.

@@ -9,7 +9,7 @@ the clocks as a running cluster does: it names them, and jumps after a hundredth
 
 **Tests.** `TestAStartWithClocksAheadSkipsNoBookedWindow`, `TestAStartThatSkipsNoWindowFollowsItsClocksAtOnce`, `TestAStartAfterARecoveryPassesOverBookedWindows`.
 
-**Cost.** After a true stop with bookings in it, logical time is behind for that wait, and the next windows [run then](windows-run-late-after-a-stop.md). Clocks are still believed if nothing is booked in between.
+**Cost.** After a true stop with bookings in it, logical time is behind for that wait, and [devices idle](windows-run-late-after-a-stop.md). Clocks are still believed if nothing is booked in between.
 
 **What failed.** The first version also went on from the last seal after a recovery, and so would have opened the windows of the lost stretch again. A start now follows its clocks if a topology lies after the last seal.
 

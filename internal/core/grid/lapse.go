@@ -125,8 +125,12 @@ func (g *Grid) lapsed(id uint64, a *agent, lapse *journalpb.Lapse) {
 	if len(losses) == 0 || id == g.omitted {
 		return
 	}
+	cause := "news did not reach"
+	if g.seal.Doubted {
+		cause = "the clocks are ahead of logical time after a stop, which idled"
+	}
 	f := g.newFault(id, reprisev1.Reason_REASON_AGENT_SILENT, fmt.Sprintf(
-		"news did not reach %s for %d ms; the device time that was lost is refunded", a.node, span.Length()/model.Time(time.Millisecond)))
+		"%s %s for %d ms; the device time that was lost is refunded", cause, a.node, span.Length()/model.Time(time.Millisecond)))
 	for _, l := range losses {
 		f.info.Devices = append(f.info.Devices, l.device.name)
 	}

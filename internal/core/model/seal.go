@@ -22,6 +22,8 @@ type Seal struct {
 	Settled Epoch
 	// Chained says that epoch hashes are saved through that epoch.
 	Chained Epoch
+	// Doubted says that the cluster has gone on from a stop, and that its clocks are ahead of Time. Agents hold their devices idle meanwhile.
+	Doubted bool
 }
 
 // Input returns the seal as an input of KindSeal or KindMarker.
@@ -37,6 +39,9 @@ func (s Seal) Input(kind Kind) Input {
 	for _, v := range []uint64{uint64(s.Lanes), uint64(s.Semantics), checkpoint, uint64(s.Settled), uint64(s.Chained)} {
 		body = binary.AppendUvarint(body, v)
 	}
+	if s.Doubted {
+		body = append(body, 1)
+	}
 	return Input{Kind: kind, Epoch: s.Epoch, Body: body}
 }
 
@@ -47,6 +52,7 @@ func (in *Input) Seal() (Seal, error) {
 	checkpoint := r.uvarint()
 	s.Checkpoint, s.Lasting = checkpoint == 1 || checkpoint == 2, checkpoint == 2
 	s.Settled, s.Chained = Epoch(r.uvarint()), Epoch(r.uvarint())
+	s.Doubted = r.at < len(r.buf) && r.uvarint() == 1
 	if r.failed || s.Lanes < 1 || s.Lanes > MaxLanes {
 		return Seal{}, ErrMalformed
 	}

@@ -182,7 +182,7 @@ func (a *Agent) switchWindows(now model.Time, d *device) {
 		a.release(now, d)
 	}
 	a.suspendOrResume(now, d.acquired)
-	for w := d.next(); w != nil && w.Start <= now && a.runnable(d) && a.current(now); w = d.next() {
+	for w := d.next(); w != nil && w.Start <= now && a.runnable(d) && (a.current(now) || a.lease.doubted && w.End <= now); w = d.next() {
 		d.upcoming.Delete(w)
 		d.begin(w)
 		if w.contains(now) {

@@ -15,6 +15,9 @@ import (
 // lateNews is how much of a window may pass for want of news, before that counts as a lapse.
 const lateNews = model.Time(250 * time.Millisecond)
 
+// idleReportEvery, an agent that holds its devices idle reports the time that they have lost. The grid refunds none that is much older.
+const idleReportEvery = grid.Silence / 2
+
 // overdueAt returns when news of a window comes too late: after lateNews, or once a shorter one is over.
 func overdueAt(start, end model.Time) model.Time { return min(start+lateNews, end) }
 
@@ -22,6 +25,9 @@ func overdueAt(start, end model.Time) model.Time { return min(start+lateNews, en
 type lease struct {
 	// inForce says that the grid's rules have leases. Under earlier ones a schedule is good for ever.
 	inForce bool
+	// doubted says that logical time may be far behind the true time, as after a long stop. A window that ran then would take time that is
+	// another's, or closed, so that stretch counts as a lapse. heldIdle says that the one which is yet to be reported has had some of it.
+	doubted, heldIdle bool
 	// wanted is the latest epoch that the grid wants confirmed, and confirmed the latest that it has been sent.
 	wanted, confirmed model.Epoch
 	// seq is that of the latest confirmation.
@@ -45,7 +51,7 @@ func (a *Agent) current(now model.Time) bool { return now < a.currentUntil() }
 
 func (a *Agent) currentUntil() model.Time {
 	switch {
-	case a.clock.slept != 0:
+	case a.clock.slept != 0 || a.lease.doubted:
 		return 0
 	case a.lease.inForce:
 		return model.LeaseEnd(a.gridTime)
@@ -82,7 +88,9 @@ func (a *Agent) noteNews(update *meshpb.ScheduleUpdate) {
 		known := a.windows[idOf(w)]
 		return overdueAt(model.Time(w.GetStart()), model.Time(w.GetEnd())) <= now && (known == nil || known.Start != model.Time(w.GetStart()))
 	}
-	lapsed := now >= model.LeaseEnd(a.gridTime)
+	a.lease.doubted = update.GetDoubted()
+	a.lease.heldIdle = a.lease.heldIdle || a.lease.doubted
+	lapsed := now >= model.LeaseEnd(a.gridTime) || a.lease.heldIdle
 	if w := a.lease.awaiting; w != nil && w.fixedAt(model.Time(update.GetTime())) {
 		lapsed, a.lease.awaiting = lapsed || now >= overdueAt(w.Start, w.End), nil
 	}
@@ -108,8 +116,11 @@ func (a *Agent) forgetFrom(start, sealed model.Time) {
 // confirm journals that the agent has caught up, if the grid waits for that or windows may have lost time.
 func (a *Agent) confirm() {
 	var lapse *journalpb.Lapse
-	if now := a.now(); a.lease.lapsedAt != 0 && a.current(now) && a.epoch >= a.newest {
+	now := a.now()
+	due := a.current(now) || a.lease.doubted && a.lease.lapsedAt+idleReportEvery <= a.gridTime && now < model.LeaseEnd(a.gridTime)
+	if a.lease.lapsedAt != 0 && due && a.epoch >= a.newest {
 		lapse, a.lease.lapsedAt, a.lease.recoveredAt = a.describeLapse(now), 0, now
+		a.lease.heldIdle = a.lease.doubted
 	}
 	if a.inCharge && (lapse != nil || a.lease.wanted > a.lease.confirmed) {
 		a.sendHeard(lapse)
@@ -139,7 +150,8 @@ func (a *Agent) describeLapse(now model.Time) *journalpb.Lapse {
 		windows = append(windows, d.begun...)
 	}
 	for _, w := range windows {
-		if !w.opened || w.End <= a.lease.lapsedAt {
+		// One that is left out has lost all of its time.
+		if !w.opened || w.End <= a.lease.lapsedAt || w.suspended && a.lease.heldIdle && w.End > now {
 			continue
 		}
 		opened := &journalpb.Lapse_Opened{Cell: uint64(w.Cell), Id: w.Reservation}

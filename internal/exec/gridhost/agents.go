@@ -63,7 +63,7 @@ func (h *Host) agent(node model.NodeID) *agentWatch {
 }
 
 func (h *Host) update(since model.Epoch, schedule *journalpb.Schedule) *meshpb.ScheduleUpdate {
-	return &meshpb.ScheduleUpdate{Epoch: uint64(h.seal.Epoch), Since: uint64(since), Schedule: schedule, Time: int64(h.seal.Time)}
+	return &meshpb.ScheduleUpdate{Epoch: uint64(h.seal.Epoch), Since: uint64(since), Schedule: schedule, Time: int64(h.seal.Time), Doubted: h.seal.Doubted}
 }
 
 func (h *Host) pushSchedules(changes []*journalpb.Schedule) {

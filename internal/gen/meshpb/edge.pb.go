@@ -1395,7 +1395,9 @@ type ScheduleUpdate struct {
 	// Unset if nothing changed.
 	Schedule *journalpb.Schedule `protobuf:"bytes,4,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	// The time of that epoch's seal.
-	Time          int64 `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
+	Time int64 `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
+	// That time may be far behind the true one, as after a long stop. The agent must start nothing, and report the stretch as lapses.
+	Doubted       bool `protobuf:"varint,6,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1463,6 +1465,13 @@ func (x *ScheduleUpdate) GetTime() int64 {
 		return x.Time
 	}
 	return 0
+}
+
+func (x *ScheduleUpdate) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
+	}
+	return false
 }
 
 // To a grid host. The answer reflects every control input saved before it was asked.
@@ -2299,13 +2308,14 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\bsiblings\x18\x14 \x01(\bR\bsiblings\x12#\n" +
 	"\rothers_before\x18\x15 \x01(\x04R\fothersBefore\"%\n" +
 	"\rWatchSchedule\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xa0\x01\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xba\x01\n" +
 	"\x0eScheduleUpdate\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05whole\x18\x03 \x01(\bR\x05whole\x128\n" +
 	"\bschedule\x18\x04 \x01(\v2\x1c.reprise.journal.v1.ScheduleR\bschedule\x12\x12\n" +
-	"\x04time\x18\x05 \x01(\x03R\x04time\"<\n" +
+	"\x04time\x18\x05 \x01(\x03R\x04time\x12\x18\n" +
+	"\adoubted\x18\x06 \x01(\bR\adoubted\"<\n" +
 	"\tGridQuery\x12/\n" +
 	"\x05query\x18\x01 \x01(\v2\x19.reprise.journal.v1.QueryR\x05query\"@\n" +
 	"\n" +

@@ -1481,7 +1481,9 @@ type ClockSample struct {
 	// The sender's wall clock.
 	Now int64 `protobuf:"varint,1,opt,name=now,proto3" json:"now,omitempty"`
 	// Logical time as a control replica knows it; 0 if it does not.
-	Logical       int64 `protobuf:"varint,2,opt,name=logical,proto3" json:"logical,omitempty"`
+	Logical int64 `protobuf:"varint,2,opt,name=logical,proto3" json:"logical,omitempty"`
+	// That time went on from a stop without following the clocks, and they have not met it since.
+	Doubted       bool `protobuf:"varint,3,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1528,6 +1530,13 @@ func (x *ClockSample) GetLogical() int64 {
 		return x.Logical
 	}
 	return 0
+}
+
+func (x *ClockSample) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
+	}
+	return false
 }
 
 var File_reprise_mesh_v1_lane_proto protoreflect.FileDescriptor
@@ -1663,10 +1672,11 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"millicores\x18* \x01(\rR\n" +
 	"millicores\x12\x14\n" +
 	"\x05cells\x18+ \x01(\rR\x05cells\x12)\n" +
-	"\x04crew\x18, \x01(\v2\x15.reprise.mesh.v1.CrewR\x04crew\"9\n" +
+	"\x04crew\x18, \x01(\v2\x15.reprise.mesh.v1.CrewR\x04crew\"S\n" +
 	"\vClockSample\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x18\n" +
-	"\alogical\x18\x02 \x01(\x03R\alogicalB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
+	"\alogical\x18\x02 \x01(\x03R\alogical\x12\x18\n" +
+	"\adoubted\x18\x03 \x01(\bR\adoubtedB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 
 var (
 	file_reprise_mesh_v1_lane_proto_rawDescOnce sync.Once

@@ -37,6 +37,8 @@ const (
 // logicalClock is a control replica's idea of logical time. The leader's is exact, and the others' are never ahead of that.
 type logicalClock struct {
 	known bool
+	// doubted says that it went on from the last seal before a stop, and that the clocks have not met it since.
+	doubted bool
 	// offset is logical time less this node's uptime. It was last changed at that uptime.
 	offset model.Time
 	at     time.Duration
@@ -121,6 +123,7 @@ func (h *helm) steer(wall wallTime, last model.Time, uptime time.Duration) (mode
 			h.leeway = math.MaxInt64
 		} else if stop := time.Duration(h.now(uptime) - last); stop < 0 || stop > h.leeway {
 			h.set(last+model.Time(unsealedRun), uptime)
+			h.doubted = h.doubted || stop > 0
 		}
 	default:
 		return 0, false
@@ -140,6 +143,9 @@ func (h *helm) steer(wall wallTime, last model.Time, uptime time.Duration) (mode
 	disbelieved := h.leeway >= briefStop && time.Duration(wall.nearest(now)-now) > h.leeway
 	if wall.known && time.Duration(wall.most-wall.least) <= clockTolerance && !disbelieved {
 		h.leeway = clockTolerance
+	}
+	if wall.known && time.Duration(wall.most-now) <= handoverLeeway {
+		h.doubted = false
 	}
 	h.steered = true
 	h.set(max(now, last+1), uptime)

@@ -64,6 +64,7 @@ func newControlDuties(l *leader) *controlDuties {
 		helm:  helm{logicalClock: &l.logical},
 		chain: chain{epoch: l.ledger.Chained, hash: l.ledger.Hash, divergences: l.ledger.Divergences},
 	}
+	l.logical.doubted = l.logical.doubted || c.seal.Doubted
 	if c.topology == nil {
 		c.topology = l.Topology
 		l.record(model.KindTopology, c.topology)
@@ -152,6 +153,7 @@ func (c *controlDuties) trySeal() bool {
 		Epoch: c.epoch + 1, Time: now, Lanes: len(c.topology.Lanes) - 1,
 		Semantics: cmp.Or(c.topology.Semantics, 1), Settled: max(c.seal.Settled, c.settled()), Chained: c.chain.epoch,
 	}
+	next.Doubted = c.helm.doubted && rules.Of(next).LeasesWindows()
 	if c.checkpointTime == 0 {
 		c.checkpointTime = next.Time
 	}

@@ -67,13 +67,20 @@ func (c wallClocks) read(replicas []uint32, self model.NodeID, own model.Time, u
 }
 
 func (l *Lane) tellClocks() {
-	l.toControlReplicas(actor.LanePort(l.ID), &meshpb.ClockSample{Now: int64(l.env.Now()), Logical: int64(l.logical.now(l.env.Uptime()))})
+	l.toControlReplicas(actor.LanePort(l.ID), &meshpb.ClockSample{
+		Now: int64(l.env.Now()), Logical: int64(l.logical.now(l.env.Uptime())), Doubted: l.logical.doubted,
+	})
 }
 
 func (l *Lane) noteClock(node model.NodeID, m *meshpb.ClockSample) {
 	uptime := l.env.Uptime()
 	if m.Logical != 0 && node.Role() == model.Journal && (!l.logical.known || l.leader == nil && node == l.knownLeader) {
 		l.logical.hear(model.Time(m.Logical), uptime)
+		l.logical.doubted = m.Doubted
+	}
+	// Devices are waiting for the clocks to be set right, and so large a step back is no delay.
+	if w := l.clocks[node]; w != nil && l.logical.doubted {
+		w.offsets = slices.DeleteFunc(w.offsets, func(earlier model.Time) bool { return time.Duration(earlier-model.Time(m.Now))+uptime > briefStop })
 	}
 	l.clocks.add(node, model.Time(m.Now), l.logical.now(uptime), uptime)
 }
@@ -106,9 +113,13 @@ func (c *controlDuties) clockProblems() (problems []string) {
 	common := time.Duration(wall.nearest(now) - now)
 	switch {
 	case common > wrongBy && c.helm.behind:
-		problems = append(problems, fmt.Sprintf("most journal nodes' clocks are %s logical time; set them right, or it jumps to them in %v; "+
+		var held string
+		if c.seal.Doubted {
+			held = ", so no device runs"
+		}
+		problems = append(problems, fmt.Sprintf("most journal nodes' clocks are %s logical time%s; set them right, or it jumps to them in %v; "+
 			"if they are right, run `reprise cluster accept-clocks`",
-			aheadOrBehind(common), max(0, c.helm.jumpsIn(common, uptime)).Round(time.Second)))
+			aheadOrBehind(common), held, max(0, c.helm.jumpsIn(common, uptime)).Round(time.Second)))
 	case common < -wrongBy:
 		problems = append(problems, fmt.Sprintf("most journal nodes' clocks are %s logical time; it runs %d%% slow until they are set right or catch up",
 			aheadOrBehind(common), 100/steerOneIn))

@@ -64,7 +64,7 @@ func (d *driver) checkAlone(now model.Time) {
 // noteStarted counts a command at its device.
 func (w *world) noteStarted(now model.Time, command *agent.Command) {
 	log, id := &w.devices, commandID{command.Window.Cell, command.Window.Reservation, command.Number}
-	if log.started[id] {
+	if w.checkPunctual(now); log.started[id] {
 		w.violated(Delivery, "command %d of reservation %d of %s ran twice", id.number, id.reservation, id.cell)
 	}
 	if log.started == nil {

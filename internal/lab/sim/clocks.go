@@ -72,6 +72,13 @@ func (w *world) checkTime(sealed model.Time) {
 	}
 }
 
+// checkPunctual is given the time by which a device opens a window or starts a command. Whatever the faults, that must not be long past.
+func (w *world) checkPunctual(now model.Time) {
+	if late := time.Duration(w.trueTime() - now); late > mostAhead {
+		w.violated(Containment, "a device is put to work %v late in true time", late)
+	}
+}
+
 // checkAgentTime is given the time by which an agent runs its devices. It may be behind only while it has yet to hear of a step.
 func (w *world) checkAgentTime(now model.Time) {
 	w.allowStop(now)

@@ -86,6 +86,7 @@ func (d *driver) Describe() (provider string, devices []*reprisev1.Device) {
 }
 
 func (d *driver) Acquire(now model.Time, window *agent.Window) {
+	d.world.checkPunctual(now)
 	if resumed := d.released[window.Device] == window && now < window.End; !resumed {
 		d.world.noteOpened(window)
 	}

@@ -2,11 +2,15 @@ package sim
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/test/knownbug"
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
 var bookingJob = compiled("booking.star", []byte(`
@@ -55,25 +59,83 @@ func TestNoCommandIsLeftWaitingAfterALongStop(t *testing.T) {
 	}
 }
 
-// ranAhead returns how many commands run in the first seconds after a start with clocks that are ten days ahead. Whether those are right reaches no node.
-func ranAhead(trueStop bool) int {
-	w := restartedAhead(map[time.Duration]string{500: "queues"}, trueStop)
+// The start has clocks that are ten days ahead. Whether those are right reaches no node.
+func TestNoWindowRunsLateAfterATrueStop(t *testing.T) {
+	t.Parallel()
+	w := restartedAhead(map[time.Duration]string{500: "queues"}, true)
 	w.start()
-	w.net.Run(4 * time.Second)
-	return len(w.devices.runs)
+	if w.net.Run(4 * time.Second); len(w.devices.runs) > 0 {
+		t.Errorf("%d commands ran ten days late", len(w.devices.runs))
+	}
 }
 
-func TestWindowsRunWhileAStartsClocksAreStillWrong(t *testing.T) {
+// The clocks were wrong, and are set right at 2.5 s.
+func TestWindowsRunOnceAStartsClocksAreSetRight(t *testing.T) {
 	t.Parallel()
-	if ranAhead(false) == 0 {
+	w := restartedAhead(map[time.Duration]string{500: "queues"}, false)
+	w.net.After(2500*time.Millisecond, func() { w.setClocks(0, w.machines()) })
+	p := mustKeepPromises(t, w)
+	if !slices.ContainsFunc(p.faults, func(f *reprisev1.Fault) bool { return grid.IsLapse(f) && len(f.Affected) == 1 }) {
+		t.Errorf("no fault tells the job of the windows that it lost: %v", p.faults)
+	}
+	if len(w.devices.runs) == 0 {
 		t.Error("no command ran")
 	}
 }
 
-func TestNoWindowRunsLateAfterATrueStop(t *testing.T) {
-	knownbug.Fails(t, `commands ran ten days late`)
-	if ran := ranAhead(true); ran > 0 {
-		t.Errorf("%d commands ran ten days late", ran)
+// stopped has a seed's load meet a true stop of six minutes, and then the restart of a journal node, which may be the leader.
+func stopped(seed uint64) *world {
+	const stop = 6 * time.Minute
+	w := newWorld(seed, nil)
+	w.calm, w.faultsEnd = true, 40*time.Second
+	w.net.After(w.between(time.Second, 3*time.Second), func() {
+		_, restore := w.powerCut()
+		w.setClocks(stop, w.machines())
+		w.calm, w.clocks.skipped = false, stop
+		w.net.After(100*time.Millisecond, restore)
+		w.net.After(w.between(500*time.Millisecond, 3*time.Second), func() {
+			_, start := pick(w.rand, (*world).crash, (*world).powerCut)(w)
+			w.net.After(100*time.Millisecond, start)
+		})
+	})
+	return w
+}
+
+func TestPromisesHoldThroughALongStop(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		mustKeepPromises(t, stopped(seed))
+	}
+}
+
+// The planted bug is an agent that is not told of the doubt.
+func TestAWindowThatRunsLateIsNoticed(t *testing.T) {
+	t.Parallel()
+	w := restartedAhead(map[time.Duration]string{500: "queues"}, true)
+	w.net.After(time.Second, func() { w.calm = false })
+	w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
+		if update, ok := msg.(*meshpb.ScheduleUpdate); ok {
+			update.Doubted = false
+		}
+		return true
+	})
+	mustViolate(t, w, Containment, "late in true time")
+}
+
+// The job ends long before the doubt does.
+func TestTimeThatIsLostWhileTheClocksAreInDoubtIsToldAndRefunded(t *testing.T) {
+	t.Parallel()
+	w := restartedAhead(map[time.Duration]string{500: "queues"}, false)
+	w.net.After(12*time.Second, func() { w.setClocks(0, w.machines()) })
+	w.faultsEnd = 14 * time.Second
+	told := 0
+	for _, f := range mustKeepPromises(t, w).faults {
+		if strings.Contains(f.Detail, "the clocks are ahead") && len(f.Affected) == 1 {
+			told++
+		}
+	}
+	if told < 2 || len(w.devices.opened) > 0 {
+		t.Errorf("%d faults name the clocks, and %d windows were opened", told, len(w.devices.opened))
 	}
 }
 

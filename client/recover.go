@@ -111,18 +111,31 @@ func (s *Session) readReplies(jobs []uint64, asked map[uint64]uint64, address ui
 	for _, job := range jobs {
 		from := asked[job]
 		// The epoch after the last sealed one is open.
-		readers.Go(func() error { return s.readRepliesOf(ctx, job, address, from, max(from, now.Epoch+1)) })
+		readers.Go(func() error {
+			return s.readRepliesOf(ctx, job, address, from, max(from, now.Epoch+1), func(reply *reprisev1.Reply) { s.replies.pass(reply, true) })
+		})
 	}
 	return readers.Wait()
 }
 
-func (s *Session) readRepliesOf(ctx context.Context, job, address, from, through uint64) error {
+// FirstReply returns the first reply to this session from the job that sent the given one, by that job's log.
+// A resumed session gets new replies while it still reads the old ones, so the first to come need not be the first.
+func (s *Session) FirstReply(ctx context.Context, known *reprisev1.Reply) (*reprisev1.Reply, error) {
+	s.replies.state.Lock()
+	address := s.replies.address
+	s.replies.state.Unlock()
+	var first *reprisev1.Reply
+	err := s.readRepliesOf(ctx, known.Job, address, 0, known.Epoch, func(reply *reprisev1.Reply) { first = cmp.Or(first, reply) })
+	return cmp.Or(first, known), err
+}
+
+func (s *Session) readRepliesOf(ctx context.Context, job, address, from, through uint64, yield func(*reprisev1.Reply)) error {
 	request := &reprisev1.LogsRequest{Job: job, FromEpoch: from, ThroughEpoch: through, Kinds: []string{"sent"}}
 	err := s.client.Logs(ctx, request, func(response *reprisev1.LogsResponse) error {
 		for _, block := range response.Blocks {
 			for _, record := range block.Records {
 				if sent := record.GetSent(); sent.GetAddress() == address {
-					s.replies.pass(&reprisev1.Reply{Job: job, Part: block.Part, Number: sent.Number, Epoch: block.Epoch, Tag: sent.Tag, Payload: sent.Payload}, true)
+					yield(&reprisev1.Reply{Job: job, Part: block.Part, Number: sent.Number, Epoch: block.Epoch, Tag: sent.Tag, Payload: sent.Payload})
 				}
 			}
 		}

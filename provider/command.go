@@ -72,16 +72,19 @@ func (c *Command) Shot(values map[string]any) error {
 	return c.task.Context().Err()
 }
 
-// Sampled reports all of a circuit's shots, and returns the outcome for Run to return. In a shot,
+// Sampled takes all of a circuit's shots, reports those that Shot has not, and returns the outcome for Run to return. In a shot,
 // the last register comes first, a space separates registers, and bit 0 of each is rightmost.
 func (c *Command) Sampled(shots []string) (any, error) {
 	if len(shots) != c.Shots {
 		return nil, fmt.Errorf("the device took %d of %d shots", len(shots), c.Shots)
 	}
 	var seen runner.Tally
-	for _, bits := range shots {
+	for i, bits := range shots {
 		if !seen.Add(bits) && !c.Stream {
 			return nil, runner.TooLarge(seen.Fit(bits))
+		}
+		if i < c.streamed {
+			continue
 		}
 		if err := c.Shot(map[string]any{"bits": bits}); err != nil {
 			return nil, err

@@ -58,6 +58,15 @@ func newCluster(t *testing.T) *nodetest.Cluster {
 	return c
 }
 
+func awaitDevice(t *testing.T, c *nodetest.Cluster) {
+	t.Helper()
+	for began := time.Now(); len(must(client.Call(t.Context(), c.Client, client.API.ListDevices, &reprisev1.ListDevicesRequest{})).Devices) == 0; {
+		if time.Sleep(10 * time.Millisecond); time.Since(began) > time.Minute {
+			t.Fatal("the device never joined")
+		}
+	}
+}
+
 const tosses = `
 def toss():
     window, program = book("mint/coin", 30.0), "qubit q; bit c; h q; c = measure q;"
@@ -80,11 +89,7 @@ func TestAModuleOfItsOwnServesADevice(t *testing.T) {
 	}
 	stop := func() { _, _ = coin.Process.Kill(), coin.Wait() }
 	defer stop()
-	for began := time.Now(); len(must(client.Call(t.Context(), c.Client, client.API.ListDevices, &reprisev1.ListDevicesRequest{})).Devices) == 0; {
-		if time.Sleep(10 * time.Millisecond); time.Since(began) > time.Minute {
-			t.Fatal("the device never joined")
-		}
-	}
+	awaitDevice(t, c)
 	described := must(client.Call(t.Context(), c.Client, client.API.DescribeDevice, &reprisev1.DescribeDeviceRequest{Device: "mint/coin"}))
 	if natives := described.GetTarget().GetInstructions(); len(natives) != 2 || natives[1].GetSeconds() != 0.009 {
 		t.Errorf("it is described as %v", described)

@@ -1,6 +1,7 @@
 package commands
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -20,6 +21,8 @@ const (
 	// settleLimit is how long fail and restore wait for the grid to show the change.
 	settleLimit = 5 * time.Second
 	settlePoll  = 20 * time.Millisecond
+	// largestList is the most reservations that the API returns.
+	largestList = 10_000
 )
 
 func newDevicesCommand() *cobra.Command {
@@ -133,11 +136,14 @@ func newReservationsCommand() *cobra.Command {
 		Example: "  reprise reservations --device alpha/q0\n  reprise reservations --job 7 --json",
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, r remote, _ []string) error {
+		request.Limit = cmp.Or(request.Limit, largestList)
 		response, err := client.Call(ctx, r.api, client.API.ListReservations, &request)
 		if err != nil {
 			return err
 		}
-		if n := len(response.Reservations); n > 0 && n == int(request.Limit) {
+		if n := len(response.Reservations); n == largestList {
+			defer r.note("There may be more than these %d, which is the most in one list; choose a --device or --job", n)
+		} else if n == int(request.Limit) {
 			defer r.note("There may be more; raise --limit, or choose a --device or --job")
 		}
 		return r.result(object("reservations", format.List(response.Reservations)), reservationTable(response.Reservations))

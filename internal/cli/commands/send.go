@@ -94,18 +94,24 @@ func (o *sendOptions) run(ctx context.Context, r remote, id uint64, values []str
 	} else if !o.message.WantReply {
 		return r.result(saved, fmt.Sprintf("The message to job %d is saved.", id))
 	}
+	waiting, stop := context.WithTimeoutCause(ctx, o.timeout, fmt.Errorf("no reply came within %v", o.timeout))
+	defer stop()
 	select {
 	case reply := <-replies:
+		if o.requestID != "" {
+			if reply, err = session.FirstReply(waiting, reply); err != nil {
+				err = fmt.Errorf("its first reply could not be read: %w", err)
+				break
+			}
+		}
 		value := format.Payload(reply.Payload)
 		return r.result(saved.With("epoch", reply.Epoch).With("tag", reply.Tag).With("reply", value), format.Text(value))
-	case <-time.After(o.timeout):
-		err = fmt.Errorf("no reply came within %v", o.timeout)
 	case <-session.Done():
 		if err = session.Err(); errors.Is(err, client.ErrRecovered) {
 			return fmt.Errorf("no reply came, and the message may be lost: %w", err)
 		}
-	case <-ctx.Done():
-		err = ctx.Err()
+	case <-waiting.Done():
+		err = context.Cause(waiting)
 	}
 	return fmt.Errorf("the message is saved, but %w; `reprise logs %d --kind delivery,rejection,sent` shows what became of it", err, id)
 }

@@ -112,12 +112,29 @@ func Load(path string) (*Cluster, error) {
 		return nil, fmt.Errorf("%s:%d:%d: %w", path, line, column, err)
 	}
 	if err == nil {
-		err = c.validate()
+		err = cmp.Or(checkUnits(text), c.validate())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return c, nil
+}
+
+// checkUnits refuses a duration that is a bare number, which the decoder takes for nanoseconds.
+func checkUnits(text string) error {
+	var given struct {
+		Epoch           any `toml:"epoch"`
+		CheckpointEvery any `toml:"checkpoint_every"`
+		KeepLocal       any `toml:"keep_local"`
+		ScrubEvery      any `toml:"scrub_every"`
+	}
+	err := toml.Unmarshal([]byte(text), &given)
+	for _, value := range []any{given.Epoch, given.CheckpointEvery, given.KeepLocal, given.ScrubEvery} {
+		if number, _ := value.(int64); number != 0 {
+			return fmt.Errorf(`the duration %d has no unit; write it in quotes, like "%[1]ds" or "%[1]dms"`, number)
+		}
+	}
+	return err
 }
 
 // Path returns where the file is.

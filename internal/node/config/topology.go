@@ -2,7 +2,6 @@ package config
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"net"
 	"os"
@@ -18,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/internal/platform/usertext"
 )
 
 // Topology returns the one that the cluster was founded with.
@@ -111,13 +111,8 @@ func (c *Cluster) AddJournal(j Journal) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(c.Path(), os.O_WRONLY|os.O_APPEND, 0)
-	if err != nil {
-		return err
-	}
-	_, err = fmt.Fprintf(file, "\n%s", table)
 	c.Journals = grown.Journals
-	return errors.Join(err, file.Sync(), file.Close())
+	return usertext.Append(c.Path(), "\n"+string(table))
 }
 
 // removedEnding marks, in the credentials folder, a name that cannot be used again.

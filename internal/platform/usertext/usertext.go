@@ -2,6 +2,7 @@
 package usertext
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -46,4 +47,21 @@ func ReadFile(path string) (string, error) {
 	}
 	defer file.Close()
 	return Read(path, file)
+}
+
+// Append adds text to a file that Read takes, in that file's own encoding, and syncs it.
+func Append(path, text string) error {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	var mark [2]byte
+	_, _ = file.ReadAt(mark[:], 0) // A shorter file has none.
+	if order, wide := map[string]unicode.Endianness{"\xff\xfe": unicode.LittleEndian, "\xfe\xff": unicode.BigEndian}[string(mark[:])]; wide {
+		text, err = unicode.UTF16(order, unicode.IgnoreBOM).NewEncoder().String(text)
+	}
+	if err == nil {
+		_, err = file.WriteString(text)
+	}
+	return errors.Join(err, file.Sync(), file.Close())
 }

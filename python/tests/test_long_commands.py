@@ -34,12 +34,36 @@ def test_a_command_longer_than_the_rest_of_its_booking_spends_nothing(client, sl
         booking.run(BELL, shots=10, timeout=90)
 
 
+def finished(session):
+    return [command.request["shots"] for command in session.job.commands() if not command.error]
+
+
+def test_a_booking_refuses_only_the_command_that_is_longer_than_its_rest(client, slow):
+    with client.book(slow, 30) as booking:
+        booking.run(BELL, shots=3100, timeout=90)
+        long, short = booking.submit([reprise.Command(BELL, shots=n) for n in (29_000, 10)]).result(90)
+    assert long.error.startswith("device_error: the command needs 29 s") and "shots that fit" in long.error
+    assert short.ok
+    assert finished(booking) == [3100, 10]
+
+
+def test_no_command_of_a_session_overtakes_one_that_waits_for_the_next_window(client, slow):
+    shots = [1000, 3500, 10]
+    with client.session(slow, 4) as session:
+        session.submit([reprise.Command(BELL, shots=n) for n in shots]).result(90)
+    assert [n for n in finished(session) if n in shots] == shots
+
+
 LATE = """
 def work(args):
     window = book(args["device"], 60.0)
     sleep(window.start + 6.5 - now())
-    long = run(window, args["program"], shots = 59000)
-    return [long.error, long.value, run(window, args["program"], shots = 10).error]
+    for shots in (59000, 10):
+        run(window, args["program"], shots = shots, wait = False)
+    outcomes = [recv(), recv(), run(window, args["program"], shots = 10)]
+    release(window)
+    outcomes.append(run(book(args["device"], 60.0), args["program"], shots = 10))
+    return [[o.error, o.value == None] for o in outcomes]
 
 def main(args):
     spawn(work, args, domain = "quantum", watch = True)
@@ -49,10 +73,28 @@ def main(args):
 
 def test_a_program_hears_at_once_that_its_command_would_meet_the_windows_end(client, slow):
     job = client.submit(source=LATE, args={"program": BELL, "device": slow})
-    error, cause, next_error = job.result(50)
-    assert (error, next_error) == ("window_ended", None)
-    assert cause.startswith("the command needs 59 s, and its window has ")
+    assert job.result(50) == [["window_ended", True]] * 3 + [[None, False]]
+    assert "the command needs 59 s, and its window has " in next(job.commands()).error
     assert job.replay().identical
+
+
+QUEUE = """
+def work(args):
+    window = book(args["device"], args["seconds"])
+    sent = [run(window, args["program"], shots = shots, wait = False) for shots in (1000, 3500, 10)]
+    return [recv().error for _ in sent]
+
+def main(args):
+    spawn(work, args, domain = "quantum", watch = True)
+    return recv(kind = "exit").value
+"""
+
+
+def test_a_continuation_runs_the_commands_for_which_a_window_ended_early(client, slow):
+    args = {"program": BELL, "device": slow, "seconds": 4.0}
+    job = client.submit(source=QUEUE, args=args)
+    assert job.result(60) == [None, "window_ended", "window_ended"]
+    assert job.continue_with(source=QUEUE, args=args | {"seconds": 60.0}).result(60) == [None] * 3
 
 
 @pytest.mark.parametrize("stream", [False, True])

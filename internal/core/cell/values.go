@@ -42,8 +42,8 @@ func (c *Cell) explain(reason reprisev1.Reason, value vm.Value) (_, failure vm.V
 		return value, errorValue(reason)
 	}
 	text, _ := value.AsBytes()
-	if cause, early := strings.CutPrefix(text, model.NoTimeLeft); early && c.rules.LeasesWindows() {
-		return c.m.String(validText(cause)), errorValue(reprisev1.Reason_REASON_WINDOW_ENDED)
+	if strings.HasPrefix(text, model.NoTimeLeft) && c.rules.LeasesWindows() {
+		return vm.None, errorValue(reprisev1.Reason_REASON_WINDOW_ENDED)
 	}
 	return vm.None, c.m.String("device_error: " + validText(text))
 }

@@ -1,6 +1,9 @@
 package model
 
-import "encoding/binary"
+import (
+	"bytes"
+	"encoding/binary"
+)
 
 // Flags qualify an Item.
 type Flags uint8
@@ -25,7 +28,13 @@ const (
 )
 
 // NoTimeLeft begins the error of a command that was not started, because it would have met its window's end.
+// Its program hears that the window has ended, so no later command may run in it.
 const NoTimeLeft = "window_ended: "
+
+// EndsWindow reports whether an outcome is such an error.
+func EndsWindow(flags Flags, payload []byte) bool {
+	return flags&FlagError != 0 && bytes.HasPrefix(payload, []byte(NoTimeLeft))
+}
 
 // MaxPayload is the largest client message, or result that is not an outcome.
 const MaxPayload = 4 << 20

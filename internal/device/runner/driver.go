@@ -31,6 +31,8 @@ type device struct {
 	busy sync.Mutex
 	// announced are the settings that the open window has been told.
 	announced []byte
+	// spent is the latest window that has ended early for its commands.
+	spent *agent.Window
 
 	down bool
 	// backAt is when a device that is down recovers by itself, or 0.
@@ -74,9 +76,17 @@ func (d *Driver) Release(now model.Time, window *agent.Window) {
 		t.failIfOverlong(now)
 		// What it finished before the window ended still counts.
 		announced := dev.announced
-		d.news = append(d.news, func(report agent.Reporter) { t.report(report, &announced) })
+		d.news = append(d.news, func(report agent.Reporter) { dev.report(t, report, &announced) })
 	}
 	dev.abandon()
+}
+
+func (dev *device) report(t *Task, to agent.Reporter, announced *[]byte) (finished bool) {
+	outcome := t.report(to, announced)
+	if outcome != nil && t.Command.MayEndEarly && model.EndsWindow(outcome.Flags, outcome.Payload) {
+		dev.spent = t.Command.Window
+	}
+	return outcome != nil
 }
 
 func (dev *device) abandon() {
@@ -93,7 +103,10 @@ func (d *Driver) Launch(now model.Time, command *agent.Command, run func(*Task))
 		return // the next poll says so
 	}
 	t := newTask(now, command, dev.description)
-	dev.task = t
+	if dev.task = t; dev.spent == command.Window {
+		t.Fail(errSpent)
+		return
+	}
 	d.workers.Go(func() {
 		dev.busy.Lock()
 		defer dev.busy.Unlock()
@@ -122,7 +135,7 @@ func (d *Driver) Poll(now model.Time, report agent.Reporter) agent.Progress {
 	d.news = nil
 	progress := agent.Progress{Through: now}
 	for _, dev := range d.devices {
-		if dev.task != nil && dev.task.report(report, &dev.announced) {
+		if dev.task != nil && dev.report(dev.task, report, &dev.announced) {
 			dev.abandon()
 		}
 		if dev.task != nil {

@@ -70,6 +70,8 @@ func (t *Task) CheckLength(shots int, each float64) error {
 	return misfit(fitting(room), cause)
 }
 
+var errSpent = errors.New(model.NoTimeLeft + "an earlier command needed more time than was left")
+
 // failIfOverlong names the cause when a command has had nearly all of a window, so that nobody tries it again as it is.
 func (t *Task) failIfOverlong(now model.Time) {
 	window, shots := t.Command.Window, int(t.Shots.Load())

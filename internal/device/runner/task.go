@@ -125,8 +125,8 @@ func (t *Task) SetSettings(json []byte) {
 	t.settings = json
 }
 
-// report hands over the answers so far, and says whether they included the outcome.
-func (t *Task) report(report agent.Reporter, announced *[]byte) (finished bool) {
+// report hands over the answers so far, and returns the outcome if they included it.
+func (t *Task) report(report agent.Reporter, announced *[]byte) (outcome *agent.Result) {
 	t.mu.Lock()
 	answers, settings := t.answers, t.settings
 	t.answers = nil
@@ -136,10 +136,11 @@ func (t *Task) report(report agent.Reporter, announced *[]byte) (finished bool) 
 		report.Settings(t.Command.Window, settings)
 	}
 	for i := range answers {
-		report.Answer(t.Command, &answers[i])
-		finished = answers[i].Flags&model.FlagLast != 0
+		if report.Answer(t.Command, &answers[i]); answers[i].Flags&model.FlagLast != 0 {
+			outcome = &answers[i]
+		}
 	}
-	return finished
+	return outcome
 }
 
 // Answer queues a result. Unless that is the outcome, it then waits while too many are queued.

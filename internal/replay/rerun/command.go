@@ -72,6 +72,14 @@ func (c *command) failed() bool {
 	return model.Flags(c.outcome[0])&(model.FlagError|model.FlagTimeout) != 0
 }
 
+// endedEarly reports whether the device's outcome says only that the window had too little time left.
+func (c *command) endedEarly() bool {
+	for item := range model.Items(c.outcome) {
+		return model.EndsWindow(item.Flags, item.Payload)
+	}
+	return false
+}
+
 // fromCell reports whether an outcome with that error was the cell's own word, and not the device's.
 func fromCell(reason reprisev1.Reason) bool {
 	return reason != reprisev1.Reason_REASON_UNSPECIFIED && reason != reprisev1.Reason_REASON_DEVICE_ERROR && reason != reprisev1.Reason_REASON_DEVICE_TIMEOUT

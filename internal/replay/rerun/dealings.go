@@ -126,7 +126,9 @@ func (d *dealings) lendable(done bool) []*dealing {
 			c.outcome, c.failure = nil, cell.NotLent
 		}
 	}
-	commands = throughLast(commands, func(c *dealing) bool { return c.measured && (last[c.process] != c || !c.outcome.failed()) })
+	commands = throughLast(commands, func(c *dealing) bool {
+		return c.measured && !c.outcome.endedEarly() && (last[c.process] != c || !c.outcome.failed())
+	})
 	for _, c := range commands {
 		if last[c.process] == c {
 			delete(last, c.process)

@@ -57,14 +57,21 @@ def describe(window):
     return {"id": window.id, "device": window.device, "start": window.start, "end": window.end}
 
 def reclaim(state, args):
-    """Books what is left of a revoked window, once its device is back. Returns None if that is gone."""
+    """Books what is left of a window that was interrupted, once its device is back. Returns None if that is gone."""
     device, start = state["revoked"].device, max(state["start"], now() + RECLAIM_LEAD)
     seconds = state["end"] - start - MOMENT
 
     # A session on a whole domain may move to another device instead.
     if seconds < RECLAIM_LEAD or (args["renew"] and device != args["device"]):
         return None
-    if args["at"] or state["start"] <= now():
+    if state["lost"] == "window_ended" and refresh(state["revoked"]).ok:
+        # The grid takes both requests together, so nobody else can get that time.
+        release(state["revoked"])
+        window = book(device, seconds, at_least = MOMENT, movable = False)
+        if window.ok and window.start >= state["end"]:  # it has been closed for maintenance
+            release(window)
+            return None
+    elif args["at"] or state["start"] <= now():
         window = book(device, seconds, at = start, at_least = MOMENT)
     else:  # it may have been brought forward, to a time that the session has not seen
         window = book(device, seconds)
@@ -134,7 +141,10 @@ def answer_hold(state, request, error):
 
 def let_go(state, args, rule):
     window = state["window"] or state["revoked"]
-    interrupted = rule in ("revoked", "outcome_unknown")
+
+    # A command that is longer than the rest of a window ends that early. A booking takes the rest as a new one, in which only that command fails.
+    ended_early = rule == "window_ended" and not args["renew"] and refresh(window).ok and now() < state["end"]
+    interrupted = ended_early or rule in ("revoked", "outcome_unknown")
     if not interrupted:
         release(window)
     log("detached", rule = rule, id = window.id)
@@ -236,7 +246,7 @@ def split(args, request, task, error):
 
 def take_outcome(args, request, task, m, error, counts):
     """Answers a task, or returns True if it is to run again."""
-    wanted, value = task["command"]["shots"], None if m.error else m.value
+    wanted, value = task["command"]["shots"], m.value
     task["noisy"] = task["noisy"] or m.noisy
     if request.value["stream"]:
         if type(value) == "dict" and "counts" in value and task["done"]:
@@ -338,8 +348,6 @@ def run_round(state, args, request, tasks):
             error = "device_timeout" if m.kind == "timeout" else m.error
             if is_remnant and error and "its window" in error:
                 error = "window_ended"
-            elif m.error == "window_ended" and m.value and not args["renew"] and "then" not in request.value:
-                error = "device_error: " + m.value  # it never began, and the booking goes on
 
             # The commands behind the one that met the window's end never began, and that one is not to blame if others had its time.
             spared = (lost and error in WINDOW_LOST) or (state["used"] and error == "window_ended")

@@ -4,6 +4,7 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterable, Iterator
+from itertools import takewhile
 from typing import TypeVar
 
 from ._fork import PerProcess
@@ -16,6 +17,8 @@ from .records import LogReader
 from .views import Status
 
 T = TypeVar("T")
+Source = tuple[int, int]
+"""The job and part that gave a reply. Each numbers its own."""
 Keep = Callable[[Json, int], None]
 """Stores a reply of an epoch. After KeyboardInterrupt it may be given the last one again."""
 
@@ -83,6 +86,8 @@ class Channel(PerProcess):
     one is taken only if it is the next. Gaps and silences are filled from the job's log.
     While ``only_own`` says so, a gap is passed over if the push says that it was all for others.
 
+    The part may pass an address on, so the same goes for each other part. A service's replies come only by push.
+
     KeyboardInterrupt can come at any line, so a reply is first stored, and only then counted as taken.
     """
 
@@ -104,9 +109,11 @@ class Channel(PerProcess):
         self._status, self._may_rest, self._peek = status, may_rest, peek
         self._only_own = only_own
         self._sender = Sender(transport, job, since_epoch)
-        self._log = LogReader(transport, job, ["sent"])
-        self._log.through_epoch = max(since_epoch - 1, 0)
-        self._last_number, self.recovery = 0, recovery
+        # A push says nothing of what other parts have sent, so their place in the log is kept apart.
+        self._log, self._siblings_log = LogReader(transport, job, ["sent"]), LogReader(transport, job, ["sent"])
+        self._log.through_epoch = self._siblings_log.through_epoch = max(since_epoch - 1, 0)
+        self._last_numbers: dict[Source, int] = {}
+        self.recovery = recovery
         self.last_epoch = 0
         """That of the latest reply which has been handed over."""
         self._looks = _Looks()
@@ -173,10 +180,11 @@ class Channel(PerProcess):
     def ahead(self, address: str) -> Iterator[Json]:
         """Yields the next replies to an address that wait behind a gap, as far as none of them can be missing."""
         self.check_history()
-        last = self._last_number
+        last = self._last_numbers.copy()
         for reply in self._pushes.untaken.copy():
-            if reply["address"] == address and _previous(reply) <= last < int(reply["number"]):
-                last = int(reply["number"])
+            source, number = source_of(reply), int(reply["number"])
+            if reply["address"] == address and _previous(reply) <= last.get(source, 0) < number:
+                last[source] = number
                 yield reply
 
     def wait(self, find: Callable[[], T | None], keep: Keep, deadline: Deadline, posted: Posted | None) -> T | None:
@@ -212,22 +220,25 @@ class Channel(PerProcess):
         if self._listener and self._may_rest:
             self._open_listener()
         if self._pushes.untaken:
-            self._take_pushed(keep, fill_gaps=True)
+            self._take_pushed(keep, deadline, fill_gaps=True)
         else:
             self._pushes.bell.wait(deadline.remaining(min(self._looks.due_at - time.monotonic(), _TURN_S)))
-            self._take_pushed(keep, fill_gaps=False)
+            self._take_pushed(keep, deadline, fill_gaps=False)
         return self._look(keep, deadline) if self._looks.due else None
 
-    def _take_pushed(self, keep: Keep, fill_gaps: bool) -> None:
+    def _take_pushed(self, keep: Keep, deadline: Deadline, fill_gaps: bool) -> None:
         untaken = self._pushes.untaken
         pushed = len(untaken)
         # To a push, an earlier address of this channel is another's too.
         skips = pushed and len(self._addresses) == 1 and self._only_own()
         for _ in range(pushed):
             reply = untaken[0]
-            if (_previous(reply) if skips else int(reply["number"]) - 1) > self._last_number:
+            job, part = source = source_of(reply)
+            previous = _previous(reply) if skips else int(reply["number"]) - 1
+            if job == self._job and previous > self._last_numbers.get(source, 0):
+                log = self._log if part == self._part else self._siblings_log
                 through = max(int(reply["epoch"]), int(untaken[-1]["epoch"]))
-                if not fill_gaps or not self._await_log(keep, through):
+                if not fill_gaps or not self._await_log(keep, log, through, deadline):
                     return
             self._accept(keep, reply, int(reply["epoch"]))
             untaken.popleft()
@@ -236,48 +247,64 @@ class Channel(PerProcess):
     def _look(self, keep: Keep, deadline: Deadline) -> Status | None:
         status = self._status(deadline)
         self.check_history()
-        found_own = self._read_log(keep, self._log.blocks(deadline=deadline))
-        if status.state.final and self._await_log(keep, status.end_epoch):
+        logs = [self._log, self._siblings_log] if status.parts > 1 else [self._log]
+        found_own = False
+        for log in logs:
+            blocks = self._in_time(log, log.blocks(deadline=deadline), lambda: deadline.passed or self._pushes.untaken)
+            found_own |= self._read_log(keep, log, blocks)
+        if status.state.final and all(self._await_log(keep, log, status.end_epoch, deadline) for log in logs):
             return status
         if found_own and (listener := self._listener):
             listener.reconnect()
         self._looks.later()
         return None
 
-    def _await_log(self, keep: Keep, through_epoch: int) -> bool:
+    def _await_log(self, keep: Keep, log: LogReader, through_epoch: int, deadline: Deadline) -> bool:
         """Reads through an epoch, unless it takes long to be verified. The caller has a deadline to watch."""
+        blocks = log.blocks(through_epoch, deadline=Deadline(0), takes_s=0)
         try:
-            self._read_log(keep, self._log.blocks(through_epoch, deadline=Deadline(0), takes_s=0))
+            self._read_log(keep, log, self._in_time(log, blocks, lambda: deadline.passed))
         except (TimeoutError, Unavailable):  # The next look finds out whether the cluster is down.
             return False
-        return True
+        return log is self._log or log.through_epoch >= through_epoch or not deadline.passed
 
-    def _read_log(self, keep: Keep, blocks: Iterable[Json]) -> bool:
+    def _in_time(self, log: LogReader, blocks: Iterator[Json], hurry: Callable[[], object]) -> Iterator[Json]:
+        """The other parts' log may be unread for hours back, so in a hurry only some of it is read."""
+        start = log.through_epoch
+        return blocks if log is self._log else takewhile(lambda _: log.through_epoch == start or not hurry(), blocks)
+
+    def _read_log(self, keep: Keep, log: LogReader, blocks: Iterable[Json]) -> bool:
         """Says whether it found a new reply that should have been pushed."""
         found_own = False
         for block in blocks:
-            if block.get("part", 0) == self._part:
+            source = {"job": self._job, "part": block.get("part", 0)}
+            if (source["part"] == self._part) == (log is self._log):
                 for reply in (record["sent"] for record in block["records"]):
-                    if reply.get("address") and self._accept(keep, reply, int(block["epoch"])):
+                    if reply.get("address") and self._accept(keep, reply | source, int(block["epoch"])):
                         found_own = found_own or self.is_own(reply)
         return found_own
 
     def _accept(self, keep: Keep, reply: Json, epoch: int) -> bool:
         self.check_history()
-        number = int(reply["number"])
-        if number <= self._last_number:
+        source, number = source_of(reply), int(reply["number"])
+        if number <= self._last_numbers.get(source, 0):
             return False
         self._sender.seen_epoch = max(self._sender.seen_epoch, epoch)
         self.last_epoch = epoch
         keep(reply, epoch)
-        self._last_number = number
-        # Replies are numbered in order, so no earlier epoch has one that is still unread.
-        self._log.through_epoch = max(self._log.through_epoch, epoch - 1)
+        self._last_numbers[source] = number
+        if source == (self._job, self._part):
+            # Replies are numbered in order, so no earlier epoch has one that is still unread.
+            self._log.through_epoch = max(self._log.through_epoch, epoch - 1)
         return True
 
     def check_history(self) -> None:
         """After a recovery, the job may give the numbers of replies that were lost to new ones."""
         self._transport.check_history(self.recovery, f"connect or attach to job {self._job} again")
+
+
+def source_of(reply: Json) -> Source:
+    return int(reply["job"]), reply.get("part", 0)
 
 
 def _previous(push: Json) -> int:

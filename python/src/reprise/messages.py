@@ -1,12 +1,12 @@
 """Messages to a job, and its replies."""
 
 import threading
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Any, Self
 
-from ._channel import Channel, Posted
+from ._channel import Channel, Posted, Source, source_of
 from ._fork import PerProcess
 from ._pickling import Portable, Recipe
 from ._transport import Transport
@@ -24,7 +24,7 @@ class Reply:
 
 
 class Connection(PerProcess, Portable):
-    """Sends to one part of a job, and receives each of its replies once and in order.
+    """Sends to one part of a job, and receives each reply once, and those of one part in order.
 
     In another process it is a connection of its own, which gets the replies to what that process sends.
     """
@@ -43,9 +43,9 @@ class Connection(PerProcess, Portable):
         self._asking = threading.RLock()
         self._unanswered = False
         self._sorting = threading.Lock()
-        self._last_kept = 0
-        self._taken_ahead: set[int] = set()
-        self._ready: OrderedDict[int, tuple[str, Reply]] = OrderedDict()
+        self._last_kept: defaultdict[Source, int] = defaultdict(int)
+        self._taken_ahead: set[tuple[Source, int]] = set()
+        self._ready: OrderedDict[tuple[Source, int], tuple[str, Reply]] = OrderedDict()
 
     def __enter__(self) -> Self:
         return self
@@ -95,14 +95,16 @@ class Connection(PerProcess, Portable):
     def _next(self, deadline: Deadline, question: Posted | None) -> Reply:
         def take() -> Reply | None:
             with self._sorting:
-                for number, (address, reply) in self._ready.items():
+                for (source, number), (address, reply) in self._ready.items():
                     if question is None or address == question.address:
-                        self._last_kept = max(self._last_kept, number)  # An interrupted _keep may not have.
-                        del self._ready[number]
+                        # An interrupted _keep may not have.
+                        self._last_kept[source] = max(self._last_kept[source], number)
+                        del self._ready[source, number]
                         return reply
                 for pushed in self._channel.ahead(question.address) if question else ():
-                    if (number := int(pushed["number"])) > self._last_kept and number not in self._taken_ahead:
-                        self._taken_ahead.add(number)
+                    source, number = source_of(pushed), int(pushed["number"])
+                    if number > self._last_kept[source] and (source, number) not in self._taken_ahead:
+                        self._taken_ahead.add((source, number))
                         return _reply_of(pushed, int(pushed["epoch"]))
             return None
 
@@ -111,12 +113,13 @@ class Connection(PerProcess, Portable):
         raise TimeoutError("the job has not replied yet")
 
     def _keep(self, reply: Json, epoch: int) -> None:
+        source, number = source_of(reply), int(reply["number"])
         with self._sorting:
-            if self._channel.is_own(reply) and (number := int(reply["number"])) > self._last_kept:
-                if number not in self._taken_ahead:
-                    self._ready[number] = reply["address"], _reply_of(reply, epoch)
-                self._last_kept = number
-                self._taken_ahead.discard(number)
+            if self._channel.is_own(reply) and number > self._last_kept[source]:
+                if (source, number) not in self._taken_ahead:
+                    self._ready[source, number] = reply["address"], _reply_of(reply, epoch)
+                self._last_kept[source] = number
+                self._taken_ahead.discard((source, number))
 
 
 def _reply_of(sent: Json, epoch: int) -> Reply:

@@ -48,6 +48,7 @@ class Status:
     program_hash: str
     mismatch: int | None = None
     """A fault in which a worker sent something to or for this job that no log shows. Its result may then be wrong."""
+    parts: int = 1
 
     @classmethod
     def _parse(cls, job: Json) -> Self:
@@ -67,6 +68,7 @@ class Status:
             end_epoch=int(job.get("endEpoch", 0)),
             program_hash=base64.b64decode(job.get("programHash", "")).hex(),
             mismatch=int(job["mismatch"].get("fault", 0)) if "mismatch" in job else None,
+            parts=job.get("spec", {}).get("parts", 1),
         )
 
 

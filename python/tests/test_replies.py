@@ -1,0 +1,58 @@
+"""Replies from another part or job than the one that was asked."""
+
+from itertools import count
+
+import pytest
+
+import reprise
+from reprise._listener import Pushes
+
+# The tag names the part that is to answer.
+ROUTER = """
+def main(args):
+    while True:
+        m = recv()
+        if m.kind == "finish":
+            return
+        if m.tag == part():
+            reply(m.origin, m.value)
+        else:
+            send(pid(m.tag, 0), m.value, tag = m.tag, origin = m.origin)
+"""
+
+
+@pytest.mark.parametrize("keeps", [lambda n: True, lambda n: n % 3 == 1, lambda n: False], ids=["all", "some", "none"])
+def test_each_parts_replies_come_once_and_in_order_whichever_are_pushed(client, monkeypatch, keeps):
+    add, pushed = Pushes.add, count()
+    monkeypatch.setattr(Pushes, "add", lambda self, replies: add(self, [r for r in replies if keeps(next(pushed))]))
+    job = client.submit(source=ROUTER, parts=3)
+    with job.connect() as connection:
+        assert [connection.ask(n, tag=part, timeout=20) for n, part in enumerate([1, 1, 0, 2, 0])] == list(range(5))
+        for n in range(30):
+            connection.send([n % 3, n], tag=n % 3)
+        replies = [connection.receive(20).value for _ in range(30)]
+        assert sorted(replies, key=lambda reply: reply[0]) == sorted([n % 3, n] for n in range(30))
+        job.cancel()
+        with pytest.raises(reprise.JobEnded):
+            connection.receive(20)
+
+
+def test_a_services_reply_hides_none_of_the_jobs(client, user):
+    service = """
+def main(args):
+    while True:
+        m = recv()
+        reply(m.value, "served")
+        reply(m.origin)
+"""
+    caller = """
+def main(args):
+    origin = recv().origin
+    call(args["service"], origin)
+    reply(origin, "own")
+    recv()
+"""
+    client.submit(source=service, serves=user, allow=["*"])
+    with client.submit(source=caller, args={"service": user}, links=[user]).connect() as connection:
+        connection.send(None)
+        assert sorted(connection.receive(20).value for _ in range(2)) == ["own", "served"]

@@ -4,6 +4,8 @@ import os
 import select
 import socket
 import socketserver
+import ssl
+import sys
 import threading
 from contextlib import suppress
 
@@ -12,12 +14,20 @@ import pytest
 import reprise
 
 
-@pytest.fixture
-def tunnels(monkeypatch, cluster):
-    """Names an HTTP proxy in the environment, and lists what it is asked."""
-    asked = []
+@pytest.fixture(params=["http", "https"])
+def tunnels(request, monkeypatch, cluster):
+    """Names a proxy in the environment, and lists what it is asked."""
+    asked, tls = [], ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    credentials = cluster.folder / "credentials"
+    tls.load_cert_chain(credentials / "journal-1-api.crt", credentials / "journal-1-api.key")
+    monkeypatch.setenv("SSL_CERT_FILE", str(credentials / "ca.crt"))
 
     class Tunnel(socketserver.StreamRequestHandler):
+        def setup(self):
+            if request.param == "https":
+                self.request = tls.wrap_socket(self.request, server_side=True)
+            super().setup()
+
         def handle(self):
             asked.append(b"".join(iter(self.rfile.readline, b"\r\n")).decode())
             port = int(asked[-1].split()[1].rpartition(":")[2])
@@ -28,7 +38,7 @@ def tunnels(monkeypatch, cluster):
 
     with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Tunnel) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        monkeypatch.setenv("https_proxy", f"http://ada:p%40ss@127.0.0.1:{server.server_address[1]}")
+        monkeypatch.setenv("https_proxy", f"{request.param}://ada:p%40ss@127.0.0.1:{server.server_address[1]}")
         monkeypatch.setenv("no_proxy", "")
         yield asked
         server.shutdown()
@@ -45,6 +55,7 @@ def test_the_environments_proxy_is_used_unless_the_host_is_exempt(cluster, tunne
 
 
 def test_a_proxy_of_another_kind_is_refused_by_name(cluster, tunnels, monkeypatch):
-    monkeypatch.setenv("https_proxy", os.environ["https_proxy"].replace("http:", "socks5:"))
+    monkeypatch.setitem(sys.modules, "socksio", None)
+    monkeypatch.setenv("https_proxy", "socks5:" + os.environ["https_proxy"].partition(":")[2])
     with reprise.connect(cluster.config) as client, pytest.raises(reprise.ConfigError, match="not socks5://"):
         client.devices()

@@ -72,7 +72,7 @@ def test_a_result_is_whole_wherever_its_first_wait_was_interrupted(client, admin
 
 def test_an_interrupt_leaves_no_lock_of_the_connections_held(cluster):
     def carries_requests(code):
-        files = "httpcore/_synchronization.py", "http/cookiejar.py", "http/client.py", "reprise/_http.py"
+        files = "httpcore/_synchronization.py", "httpcore/_sync/*.py", "http/cookiejar.py", "reprise/_http.py"
         return any(map(Path(code.co_filename).match, files)) and code.co_name != "__init__"
 
     def interrupt_everywhere():
@@ -85,7 +85,7 @@ def test_an_interrupt_leaves_no_lock_of_the_connections_held(cluster):
 
     lines, thread = [], threading.Thread(target=interrupt_everywhere, daemon=True)
     thread.start()
-    thread.join(600)
+    thread.join(60)
     assert lines and lines[0] > 100
 
 

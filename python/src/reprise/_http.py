@@ -1,35 +1,34 @@
-"""Carries httpx's requests over the standard library's connections.
+"""Pools httpcore's connections for httpx.
 
-httpx's own pool has locks that are written in Python, which KeyboardInterrupt can leave held. This one needs none:
+Their own pool has locks that are written in Python, which KeyboardInterrupt can leave held. This one needs none:
 a connection belongs to one request at a time, and is used again only if that request was read to its end.
 """
 
-import base64
 import os
 import socket
 import ssl
-import time
 import urllib.request
 import weakref
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
-from http.client import HTTPException, HTTPResponse, HTTPSConnection
 from http.cookiejar import CookieJar
+from importlib.util import find_spec
 from typing import Any, TypeVar
 
+import httpcore
 import httpx
 
 from .errors import ConfigError
 
 T = TypeVar("T")
+_Idle = deque[httpcore.ConnectionInterface]
 
 _MAX_IDLE, _IDLE_S = 32, 5.0
-_READ_BYTES = 1 << 16
 
 
 def client(tls: ssl.SSLContext, headers: dict[bytes, bytes]) -> httpx.Client:
-    """Its responses have the extension ``socket``, whose timeout applies to reading their bodies."""
+    """Its responses have the extension ``socket``."""
     return httpx.Client(transport=_Pool(tls), headers=headers, cookies=_NoCookies())
 
 
@@ -50,26 +49,32 @@ class _NoCookies(CookieJar):
 class _Pool(httpx.BaseTransport):
     def __init__(self, tls: ssl.SSLContext) -> None:
         self._tls, self._pid = tls, os.getpid()
-        self._idle: defaultdict[bytes, deque[tuple[HTTPSConnection, float]]] = defaultdict(deque)
+        self._idle: defaultdict[bytes, _Idle] = defaultdict(deque)
         self._sockets: weakref.WeakValueDictionary[int, socket.socket] = weakref.WeakValueDictionary()
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:
-        idle, timeout = self._idle[request.url.netloc], request.extensions["timeout"]
-        connection = _take(idle) or _connection(request.url, self._tls, timeout["connect"])
+        url, idle = request.url, self._idle[request.url.netloc]
+        sent = httpcore.Request(
+            request.method,
+            httpcore.URL(scheme=url.raw_scheme, host=url.raw_host, port=url.port, target=url.raw_path),
+            headers=request.headers.raw,
+            content=request.stream,
+            extensions=request.extensions,
+        )
+        connection = _take(idle) or self._connect(sent.url.origin)
         try:
-            if connection.sock is None:
-                _on_the_wire(connection.connect)
-            stream = self._sockets[id(connection.sock)] = connection.sock
-            stream.settimeout(timeout["write"])
-            _on_the_wire(lambda: _send(connection, request))
-            stream.settimeout(timeout["read"])
-            response = _on_the_wire(connection.getresponse)
+            response = _on_the_wire(lambda: connection.handle_request(sent))
         except BaseException:
             connection.close()
             raise
-        headers = [(name.encode("latin-1"), value.encode("latin-1")) for name, value in response.getheaders()]
+        stream = response.extensions["network_stream"].get_extra_info("socket")
+        self._sockets[id(stream)] = stream
         body = _Body(connection, response, idle)
-        return httpx.Response(response.status, headers=headers, stream=body, extensions={"socket": stream})
+        return httpx.Response(response.status, headers=response.headers, stream=body, extensions={"socket": stream})
+
+    def _connect(self, origin: httpcore.Origin) -> httpcore.ConnectionInterface:
+        maker = httpcore.ConnectionPool(self._tls, _proxy(origin.host.decode(), origin.port), keepalive_expiry=_IDLE_S)
+        return maker.create_connection(origin)
 
     def close(self) -> None:
         for reference in self._sockets.valuerefs():
@@ -81,73 +86,50 @@ class _Pool(httpx.BaseTransport):
 
 
 class _Body(httpx.SyncByteStream):
-    def __init__(
-        self, connection: HTTPSConnection, response: HTTPResponse, idle: deque[tuple[HTTPSConnection, float]]
-    ) -> None:
+    def __init__(self, connection: httpcore.ConnectionInterface, response: httpcore.Response, idle: _Idle) -> None:
         self._connection, self._response, self._idle = connection, response, idle
         self._whole, self._pid = False, os.getpid()
 
     def __iter__(self) -> Iterator[bytes]:
-        while chunk := _on_the_wire(lambda: self._response.read1(_READ_BYTES)):
+        chunks = self._response.iter_stream()
+        while (chunk := _on_the_wire(lambda: next(chunks, None))) is not None:
             yield chunk
-        # Headers that break off look like those of a body that lasts until the connection ends.
-        if self._response.length or (self._response.length is None and not self._response.chunked):
-            raise httpx.ReadError("the answer broke off")
         self._whole = True
 
     def close(self) -> None:
         whole, self._whole = self._whole, False
         self._response.close()
-        if whole and self._connection.sock and len(self._idle) < _MAX_IDLE and os.getpid() == self._pid:
-            self._idle.append((self._connection, time.monotonic()))
+        if whole and self._connection.is_available() and len(self._idle) < _MAX_IDLE and os.getpid() == self._pid:
+            self._idle.append(self._connection)
         else:
             self._connection.close()
 
 
-def _take(idle: deque[tuple[HTTPSConnection, float]]) -> HTTPSConnection | None:
+def _take(idle: _Idle) -> httpcore.ConnectionInterface | None:
     """Returns a connection that is still open, and on which nothing has come unasked."""
-    while True:
-        try:
-            connection, since = idle.pop()
-        except IndexError:
-            return None
-        try:
-            if time.monotonic() - since < _IDLE_S:
-                connection.sock.setblocking(False)
-                connection.sock.recv(1)
-        except ssl.SSLWantReadError:
-            return connection
-        except OSError:
-            pass
-        connection.close()
+    with suppress(IndexError):
+        while (connection := idle.pop()).has_expired():
+            connection.close()
+        return connection
+    return None
 
 
-def _connection(url: httpx.URL, tls: ssl.SSLContext, timeout: float) -> HTTPSConnection:
-    host, port, proxies = url.raw_host.decode(), url.port or 443, urllib.request.getproxies()
+def _proxy(host: str, port: int) -> httpcore.Proxy | None:
+    proxies = urllib.request.getproxies()
     if not (named := proxies.get("https") or proxies.get("all")) or urllib.request.proxy_bypass(f"{host}:{port}"):
-        return HTTPSConnection(host, port, timeout=timeout, context=tls)
-    proxy = httpx.URL(named if "://" in named else f"http://{named}")
-    if proxy.scheme != "http":
-        raise ConfigError(f"a proxy must be http://, not {proxy.scheme}://; change HTTPS_PROXY, or set NO_PROXY={host}")
-    connection = HTTPSConnection(proxy.raw_host.decode(), proxy.port or 80, timeout=timeout, context=tls)
-    login = base64.b64encode(f"{proxy.username}:{proxy.password}".encode()).decode()
-    connection.set_tunnel(host, port, {"Proxy-Authorization": f"Basic {login}"} if proxy.userinfo else {})
-    return connection
-
-
-def _send(connection: HTTPSConnection, request: httpx.Request) -> None:
-    connection.putrequest(request.method, request.url.raw_path.decode(), skip_host=True, skip_accept_encoding=True)
-    for name, value in request.headers.raw:
-        connection.putheader(name, value)
-    # A node may refuse a request before it has read all of it, and its answer then says why.
-    with suppress(ConnectionError, ssl.SSLError):
-        connection.endheaders(request.read())
+        return None
+    url = httpx.URL(named if "://" in named else f"http://{named}")
+    if url.scheme not in ("http", "https") and not (url.scheme in ("socks5", "socks5h") and find_spec("socksio")):
+        kinds = "http://, https:// or, with httpx[socks] installed, socks5://"
+        raise ConfigError(f"a proxy must be {kinds}, not {url.scheme}://; change HTTPS_PROXY, or set NO_PROXY={host}")
+    proxy = httpx.Proxy(url)
+    return httpcore.Proxy(str(proxy.url), proxy.raw_auth)
 
 
 def _on_the_wire(step: Callable[[], T]) -> T:
     try:
         return step()
-    except TimeoutError as error:
+    except httpcore.TimeoutException as error:
         raise httpx.TimeoutException("timed out") from error
-    except (OSError, HTTPException) as error:
+    except (httpcore.NetworkError, httpcore.ProtocolError, httpcore.ProxyError) as error:
         raise httpx.NetworkError(str(error)) from error

@@ -103,7 +103,7 @@ class Listener:
 
     def _read(self, response: httpx.Response, attempts: Attempts) -> None:
         # The node has answered, so the short patience that applied until now can end.
-        response.extensions["socket"].settimeout(_SILENCE_S)
+        response.request.extensions["timeout"]["read"] = _SILENCE_S
         try:
             for message in read_frames(response):
                 self._socket = response.extensions["socket"]

@@ -27,6 +27,8 @@ def test_a_client_is_told_that_history_went_back(grid, tmp_path):
     assert connection.ask("kept", timeout=60) == "kept"
     with grid.killed("journal-2"):  # What is saved now is on journal-1, and so is all that came before.
         job.send("kept")
+        saved = session.submit([BELL])
+        outcomes = saved.result(60)
         session.hold(60)
     with grid.killed(*NODES):
         shutil.copytree(data / "journal-1", tmp_path / "image")
@@ -49,7 +51,11 @@ def test_a_client_is_told_that_history_went_back(grid, tmp_path):
             call()
         assert told.value.code == "data_loss"
     assert job.connect().ask("new", timeout=60) == "new"
-    assert client.attach(session.id).run(BELL, timeout=60).ok
+    # The lost batch may have run, so that session can be read, but gets no more device time.
+    assert client.batch(saved.id).result(60) == outcomes
+    with pytest.raises(reprise.JobEnded, match=r"terminated.*gets no more device time"):
+        client.attach(session.id).run(BELL, timeout=60)
+    assert client.session().run(BELL, timeout=60).ok
     job.finish()
     assert job.result(60) == 4
 

@@ -44,7 +44,7 @@ That left two silent losses: both copies went after their epochs were verified, 
 | Each holder answers for a reply until another does (chosen) | See below |
 
 - **A copy** reports only a margin past a reply that its relay has not let go of: 1,500 epochs or 14 s, whichever is longer. So a new copy has only that much of the verified past to worry about. Copies leave word of how far they have
-  delivered at the relay beside their leader. Without such word, a new copy sends those replies again, and tells of a loss if its checkpoint lies among them. The notice has an age and an epoch, so that it ends no stream that opened later.
+  delivered at the relay beside their leader, and their own relays [do so once they are gone](bugs/one-deaf-listener-alarms-all.md). Without such word, a new copy sends those replies again, and tells of a loss if its checkpoint lies among them. The notice has an age and an epoch, so that it ends no stream that opened later.
 - **A relay** lets go of an unconfirmed reply after 6 s, and only if a majority of the control lane's replicas has heard it throughout. That includes replies for which it has no listener.
 - **A listener** is sure of a relay while it has all that the relay has, or a majority of those replicas calls the relay silent. After a gap of 5.5 s, only the same run of the relay can reassure it.
   It tells of a loss if another run answers, or if none does within 5 s while other relays do.
@@ -53,7 +53,7 @@ A gateway that is sure of every relay has therefore had all replies up to a marg
 
 ## What remains
 
-A notice may come although nothing was lost: when one link between a listener and a relay stays cut, or everything restarts soon after a checkpoint.
+A notice may come although nothing was lost: when a listener cannot reach a living relay even [by way of another](bugs/one-cut-link-alarms-again-and-again.md), or everything restarts soon after a checkpoint.
 Copies take part only from semantics 3, since a relay of the first release confirms nothing and verification would wait for it. Until then the earlier losses remain possible.
 
 On `small` with node faults, on 32 cores, three runs each before and after this and the [account of unread answers](bugs/unread-answers.md) took a median of 3.35 and 3.44 cores, with route p99s of 12.1 and 11.4 ms. Both differences are within the runs' spread.

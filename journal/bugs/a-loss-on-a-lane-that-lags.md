@@ -1,11 +1,14 @@
-# A stream is not told of a loss on a lane that lags (open)
+# A stream was not told of a loss on a lane that lagged
 
-**How it shows.** A `Replies` stream opens while its job's lane is behind, so its messages land in epochs that were sealed before it opened. If their replies are lost with both copies,
-and the next copies start from a checkpoint between those epochs, the stream goes on as if it had missed nothing.
+**How it showed.** A `Replies` stream opened while its job's lane was behind, so its messages landed in epochs that were sealed before it opened. If their replies were lost with both copies,
+and the next copies started from a checkpoint between those epochs, the stream went on as if it had missed nothing.
 
-**Cause.** A notice [ends only streams that opened before its last epoch was sealed](streams-ended-after-a-power-cut.md). That goes by the control lane's seal, which the job's lane may not have reached.
+**Cause.** A notice [ended only streams that opened before its last epoch was sealed](streams-ended-after-a-power-cut.md). That went by the control lane's seal, which the job's lane may not have reached.
 
-**What would fix it.** A stream could go by the epoch that the slowest data lane has reached.
+**Fix.** Before a stream opens, its node asks each data lane for its epoch, and the stream is owed all that any of them has not ended. A lane that does not answer counts as being where it last was.
+A stream that gets a reply of a still earlier epoch, from copies that lag, is owed the rest from there.
 
-**Test.** `TestAStreamIsToldOfALossOnALaneThatLags` is expected to fail. It gives a gateway's listener the reply and the notice. In the simulator, a lane that got no markers for 2 s put a message
-in an epoch that was sealed about 2 s before it was sent. No test stages the lag and the loss together.
+**Tests.** `TestAStreamIsOwedTheEpochsThatALaneHasYetToReach` holds a lane's markers back. Also `TestAStreamIsOwedEveryEpochThatSomeLaneHasNotEnded` and `TestAStreamIsToldOfALossOnALaneThatLags`.
+
+**Cost.** Streams that open within half a second share one question to each lane. While a lane has no leader, a stream opens 200 ms later, or 2 s if it is the node's first,
+and it is ended by notices that another lane's copies give of replies from before it opened.

@@ -1,10 +1,14 @@
-# One cut link gives notice after notice (open)
+# One cut link gave notice after notice
 
-**How it shows.** The link between a listener and one journal node stays cut, while all else is well. After about 10 s the listener is told of a possible loss, and then every 5 s,
-even if it has missed nothing. An agent passes each notice to its driver, and a gateway ends its `Replies` streams.
+**How it showed.** The link between a listener and one journal node stayed cut, while all else was well. After about 10 s the listener was told of a possible loss, and then every 5 s,
+though it had missed nothing. An agent passed each notice to its driver, and a gateway ended its `Replies` streams.
 
-**Cause.** The other nodes still hear that relay, so it [may let go of replies](../replies.md#when-every-holder-fails) that the listener lacks. The listener cannot ask it whether it has.
+**Cause.** The other nodes still hear that relay, so it [may let go of replies](../replies.md#when-every-holder-fails) that the listener lacks. The listener could not ask it whether it had.
 
-**What would fix it.** A listener could reach that relay by way of another. To tell only once would hide later losses.
+**Fix.** After three renewals without an answer, a listener also sends them by way of a relay that does answer, trying each in turn. Replies, commands and confirmations then take that
+detour, until a direct answer comes. The numbers and probes are the same on either way, so nothing is trusted that was not before. To tell only once would have hidden later losses.
 
-**Test.** `TestOneCutLinkDoesNotAlarmAnAgentAgainAndAgain` is expected to fail.
+**Tests.** `TestOneCutLinkDoesNotAlarmAnAgentAgainAndAgain`, `TestALinkThatIsCutOneWayAlarmsNobody`.
+
+**Cost.** One more message for each renewal to a relay that is down. A listener that no relay can connect with a living one is still told every 5 s, and so is one whose relays are of an earlier release.
+A gateway that has had no listener since the cut needs a second or so to find the detour, and a stream that gets a reply in that time may end.

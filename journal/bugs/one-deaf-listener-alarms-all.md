@@ -1,15 +1,13 @@
-# One deaf listener alarms all
+# One deaf listener alarmed all
 
-**Open.**
+**How it showed.** A listener had gone or heard nothing, so a reply to it waited for up to 6 s. If a checkpoint was taken meanwhile, and both of the shard's copies were then replaced,
+as in a quick rolling restart of the workers, every older `Replies` stream ended with word of a loss, and agents were told of one. They had missed nothing.
 
-**How it shows.** A listener has gone or hears nothing, so a reply to it waits for up to 6 s. If a checkpoint is taken meanwhile, and both of the shard's copies are then replaced,
-as in a quick rolling restart of the workers, every older `Replies` stream ends with word of a loss, and agents are told of one. They have missed nothing.
-On real processes, one reply to a session without a stream, `reprise checkpoint`, and `may-stop` and a restart for each worker are enough.
-The Go and Python sessions read the log and go on.
+**Cause.** Only a copy could say through which epoch its replies were delivered, and both were gone before they could. Their relay held those replies all along.
 
-**Cause.** A copy says only through which epoch all of its replies are delivered, so one that waits hides the rest. New copies cannot send again what lies before
-their checkpoint, and do not know whose it was. `may-stop` does not wait for replies.
+**Fix.** A copy's probe names the epoch that its batches cover. When the relay lets go of them, it gives the word that the copy would have given, and until then it says that more may follow,
+for which new copies already wait. If the relay dies too, no word comes, and the loss is told. To pass on the addresses that still wait would have changed every hop.
 
-**What would fix it.** A copy that is being moved could stay until its relay lets go, or copies could pass on the addresses that still wait.
+**Tests.** `TestOneDeafListenerAlarmsNoOtherWhenWorkersRestartInTurn`, and for a true loss, `TestADeafListenerIsToldOnceItsRelaysHaveFollowedTheCopies`.
 
-**Test.** `TestOneDeafListenerAlarmsNoOtherWhenWorkersRestartInTurn` is expected to fail. `TestWorkersThatRestartInTurnRaiseNoAlarm` is the same without that listener.
+**Cost.** Two small messages a second from a relay for each shard whose replies pass it. A new copy may wait 8 s, not 1.5, before it sends old replies again or tells of a loss.

@@ -10,5 +10,4 @@
 
 **Cost.** On a node that has just started, a stream opens only once the cluster serves. Agents know no such epoch, and may still be told.
 
-**Not covered.** A data lane that is catching up can put a message in an epoch that was sealed before the sender's stream opened. If its reply is then lost with both copies, and the
-next ones start from a checkpoint between those two epochs, that stream is not told. That is [still open](a-loss-on-a-lane-that-lags.md).
+**What it broke.** A data lane that is catching up can put a message in an epoch that was sealed before the sender's stream opened. So a stream now [goes by the lanes' own epochs](a-loss-on-a-lane-that-lags.md).

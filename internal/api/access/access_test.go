@@ -187,6 +187,9 @@ func TestAgentSpeaksOnlyForItself(t *testing.T) {
 		"another's address": {&meshpb.Listen{Addresses: []uint64{model.AgentAddress(other)}}, false},
 		"a client message":  {offer(agent.Node, model.KindClient, nil), false},
 		"a cancellation":    {offer(agent.Node, model.KindControl, &journalpb.Control{Kind: &journalpb.Control_Cancel{Cancel: 1}}), false},
+		"own detour":        {&meshpb.Detour{Kind: &meshpb.Detour_Listen{Listen: &meshpb.Listen{Addresses: []uint64{model.AgentAddress(agent.Node)}}}}, true},
+		"another's detour":  {&meshpb.Detour{Kind: &meshpb.Detour_Listen{Listen: &meshpb.Listen{Addresses: []uint64{model.AgentAddress(other)}}}}, false},
+		"a relay's detour":  {&meshpb.Detour{Kind: &meshpb.Detour_Outputs{Outputs: &meshpb.Outputs{}}}, false},
 		"a query":           {&meshpb.GridQuery{}, false},
 		"a topology":        {&journalpb.Topology{Version: 9}, false},
 	} {

@@ -17,7 +17,7 @@ import (
 // MeshPolicy refuses the messages that are not a node's to send. Agents run at the
 // providers, outside the cluster, so each is held to the agent protocol and to the
 // provider in its certificate.
-func MeshPolicy(from pki.Identity, _ actor.Port, msg proto.Message) error {
+func MeshPolicy(from pki.Identity, to actor.Port, msg proto.Message) error {
 	if from.Node.Role() != model.Agent {
 		return nil
 	}
@@ -32,6 +32,12 @@ func MeshPolicy(from pki.Identity, _ actor.Port, msg proto.Message) error {
 			}
 		}
 		return nil
+	case *meshpb.Detour:
+		if m.GetListen() != nil {
+			return MeshPolicy(from, to, m.GetListen())
+		} else if m.GetTaken() != nil {
+			return nil
+		}
 	case *meshpb.Offer:
 		for in := range model.Inputs(m.Inputs) {
 			if err := checkAgentInput(from, in); err != nil {

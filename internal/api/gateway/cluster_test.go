@@ -22,6 +22,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/device/simulated"
 	"github.com/reprise-grid/reprise/internal/exec/worker"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/journal/server"
 	"github.com/reprise-grid/reprise/internal/journal/witness"
@@ -48,6 +49,8 @@ type testCluster struct {
 	gateways  []*Gateway
 	// isolated is a node that hears nobody, and that nobody hears.
 	isolated atomic.Uint32
+	// lagging is a data lane that hears of no new epoch.
+	lagging atomic.Uint32
 	// errands, while it is locked, keeps busy cells from coming back to their shards.
 	errands  sync.RWMutex
 	operator *client.Client
@@ -103,6 +106,9 @@ func (c *testCluster) startNode(id pki.Identity, listener net.Listener) (*live.N
 		Allow: func(from pki.Identity, to actor.Port, msg proto.Message) error {
 			if cut := model.NodeID(c.isolated.Load()); cut == from.Node || cut == id.Node {
 				return errors.New("isolated")
+			}
+			if _, markers := msg.(*meshpb.Markers); markers && to == actor.LanePort(model.LaneID(c.lagging.Load())) {
+				return errors.New("lagging")
 			}
 			return access.MeshPolicy(from, to, msg)
 		},

@@ -54,7 +54,7 @@ func (g *Gateway) Replies(ctx context.Context, r *connect.Request[reprisev1.Repl
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	listener := g.uplink.Listen(ctx, address, model.Epoch(sealed), exchangeOf(ctx))
+	listener := g.uplink.Listen(ctx, address, g.uplink.Ended(model.Epoch(sealed)), exchangeOf(ctx))
 	if err := stream.Send(&reprisev1.RepliesResponse{Address: address}); err != nil {
 		return err
 	}

@@ -145,6 +145,8 @@ func (a *Agent) receiveFromJournal(from actor.Addr, msg any) {
 		a.receiveOutputs(from.Node, m)
 	case *meshpb.Listening:
 		a.tellLoss(a.relays.Answered(a.env, from.Node, m))
+	case *meshpb.Detour:
+		a.receiveFromJournal(replies.Unwrap(m))
 	case *meshpb.ControlDevice:
 		a.env.Send(from, a.control(m.GetRequest()))
 	}

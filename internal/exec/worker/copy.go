@@ -227,7 +227,7 @@ func (c *shardCopy) tick() {
 	}
 	c.outbox.trim()
 	if c.replies.Waiting() {
-		c.relay(c.replies.Probe())
+		c.probeReplies()
 	}
 	c.review()
 	c.reviewReplies()

@@ -93,6 +93,16 @@ func (c *shardCopy) deliveredElsewhere(m *meshpb.Delivered) {
 	})
 }
 
+// probeReplies asks how far the replies have come, and lets the relay say later what this copy would have.
+func (c *shardCopy) probeReplies() {
+	u, probe := &c.undelivered, c.replies.Probe()
+	if !u.waived && u.unknown == 0 && len(u.inherited) == 0 {
+		unsent := min(c.replies.Dropped(), replies.Earliest(c.ready.outputs), replies.Earliest(c.held.outputs))
+		probe.Batch.Covers, probe.Batch.Leader = uint64(min(c.complete(), unsent-1)), uint32(c.orders.leader)
+	}
+	c.relay(probe)
+}
+
 // reviewReplies is called at each tick.
 func (c *shardCopy) reviewReplies() {
 	u := &c.undelivered

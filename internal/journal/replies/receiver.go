@@ -66,6 +66,9 @@ func (r *Receiver) TakeForOthers(env actor.Env, m *meshpb.Outputs, cleared func(
 	return outputs, lost
 }
 
+// Has reports whether it has taken every batch through the one that it was last given, or has reported their loss.
+func (r *Receiver) Has(b *meshpb.Batch) bool { return r.taken >= b.GetNumber() }
+
 // SenderOf returns the actor that numbered a batch.
 func SenderOf(b *meshpb.Batch) actor.Addr {
 	return actor.Addr{Node: model.NodeID(b.GetNode()), Port: actor.Port(b.GetPort())}

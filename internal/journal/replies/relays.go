@@ -22,6 +22,7 @@ type Relays struct {
 	Latest Loss
 
 	accounts map[model.NodeID]*account
+	routes   routes
 	topology *journalpb.Topology
 	// answered is the time of the latest renewal that any relay has answered.
 	answered time.Duration
@@ -53,22 +54,23 @@ func (all *Relays) of(relay model.NodeID, now time.Duration) *account {
 	return a
 }
 
-func ask(env actor.Env, topology *journalpb.Topology, listen *meshpb.Listen) {
-	for _, node := range topology.GetNodes() {
-		env.Send(actor.Addr{Node: model.NodeID(node.Id), Port: actor.PortMain}, listen)
-	}
+// Announce asks for the replies to some more addresses, ahead of the next renewal.
+func (all *Relays) Announce(env actor.Env, topology *journalpb.Topology, addresses []uint64) {
+	all.routes.ask(env, topology, &meshpb.Listen{Addresses: addresses, Stamp: 1})
 }
 
-// Announce asks for the replies to some more addresses, ahead of the next renewal.
-func Announce(env actor.Env, topology *journalpb.Topology, addresses []uint64) {
-	ask(env, topology, &meshpb.Listen{Addresses: addresses, Stamp: 1})
-}
+// Rest takes the place of Renew while the listener has no address. The relays will forget it, and nobody misses what they drop.
+func (all *Relays) Rest() { *all = Relays{routes: all.routes} }
 
 // Renew asks for the replies to all of the listener's addresses, at least twice a second. It reports whether some may be lost for good.
 func (all *Relays) Renew(env actor.Env, topology *journalpb.Topology, addresses []uint64) (lost bool) {
 	now := env.Uptime()
 	all.topology = topology
-	ask(env, topology, &meshpb.Listen{Addresses: addresses, Stamp: int64(max(now, 1))})
+	if all.routes == nil {
+		all.routes = routes{}
+	}
+	all.routes.renew(env.Self().Node, topology)
+	all.routes.ask(env, topology, &meshpb.Listen{Addresses: addresses, Stamp: int64(max(now, 1))})
 	if len(all.accounts) == 0 {
 		return false // One that has never reached the cluster has asked it nothing.
 	}
@@ -109,7 +111,7 @@ func (all *Relays) Sure(now time.Duration) bool {
 func (all *Relays) Take(env actor.Env, relay model.NodeID, m *meshpb.Outputs) (outputs []*meshpb.Output, lost bool) {
 	a := all.of(relay, env.Uptime())
 	forgot := a.doubted != 0 && m.GetBatch() != nil && m.Batch.Stream != a.stream
-	if outputs, lost = a.Take(env, m); forgot {
+	if outputs, lost = a.Take(ByWayOf(env, all.routes[relay].via), m); forgot {
 		lost, a.doubted, a.Latest = true, 0, AllBefore(env.Uptime())
 	}
 	// Before 0, this node had not started.
@@ -121,12 +123,15 @@ func (all *Relays) Take(env actor.Env, relay model.NodeID, m *meshpb.Outputs) (o
 
 // Answered takes a relay's answer to Renew or Announce, and reports whether replies may be lost for good.
 func (all *Relays) Answered(env actor.Env, relay model.NodeID, m *meshpb.Listening) (lost bool) {
+	if all.routes != nil {
+		all.routes.answered(relay, model.NodeID(m.Via))
+	}
 	_, lost = all.Take(env, relay, m.Probe)
 	now := env.Uptime()
 	stamp := stampOf(m, now)
 	all.answered = max(all.answered, stamp)
 	// An answer may have waited while the listener was stalled, so it speaks only for the time of its question.
-	if a := all.accounts[relay]; a.taken >= m.Probe.GetBatch().GetNumber() && stamp > a.safe {
+	if a := all.accounts[relay]; a.Has(m.Probe.GetBatch()) && stamp > a.safe {
 		a.safe, a.doubted = stamp, 0
 	}
 	for _, silent := range m.Silent {

@@ -8,11 +8,12 @@
 //
 //  1. A copy keeps a reply until its relay lets go. Until then it reports no epoch past its margin: see Timeline. A new
 //     copy answers for those epochs, unless it hears that they are delivered: it sends their replies again, and
-//     tells of a loss if they lie before its checkpoint, or over Margin epochs back.
+//     tells of a loss if they lie before its checkpoint, or over Margin epochs back. A relay gives that word for copies that are gone.
 //  2. A relay lets go once its listeners have confirmed the reply, or have been out of touch for LongestTransit.
 //     In the second case it must itself have been in touch with the control lane's replicas for that long: see Presence.
 //  3. A listener that was out of touch with a relay for that long, while those replicas did not call the relay
 //     silent, needs that same run of the relay to account for the time. Otherwise it tells of a loss: see Relays.
+//     It first tries to reach that relay by way of another: see ByWayOf.
 package replies
 
 import (
@@ -180,6 +181,9 @@ func (s *Sender) Earliest() model.Epoch {
 	}
 	return from
 }
+
+// Dropped returns the earliest epoch of a reply that there was no room to keep until it was confirmed, or Never.
+func (s *Sender) Dropped() model.Epoch { return s.droppedFrom }
 
 // Probe returns a message that asks how far the batches have come. It must travel the way that they did.
 func (s *Sender) Probe() *meshpb.Outputs { return s.message(s.last(), nil) }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -20,6 +21,8 @@ const (
 	earlyFor, earlyBytes = 2 * time.Second, 8 << 20
 	// strayGap is how finely the times of replies without a listener are remembered.
 	strayGap = 100 * time.Millisecond
+	// A listener's messages take its detour for detourFor after it last renewed that way.
+	detourFor = 1500 * time.Millisecond
 	// maxMissed bounds the addresses that are remembered to have missed replies.
 	maxMissed = 1 << 16
 )
@@ -41,6 +44,7 @@ type relay struct {
 	strays []time.Duration
 	// delivered holds the latest epoch through which a copy of each shard, which has one port on every worker, has delivered its replies.
 	delivered map[actor.Port]delivery
+	wards     map[actor.Port]ward
 	// waiting are the listeners that have something to flush.
 	waiting []*listener
 	// early holds the outputs that found no listener, by address. It is nil after earlyUntil.
@@ -53,7 +57,7 @@ func newRelay(now time.Duration) relay {
 	return relay{
 		copies: map[actor.Addr]*source{}, listeners: map[actor.Addr]*listener{}, leases: map[uint64][]lease{},
 		early: map[uint64][]*meshpb.Output{}, earlyUntil: now + earlyFor, missed: map[uint64]time.Duration{}, now: now,
-		presence: replies.NewPresence(now), delivered: map[actor.Port]delivery{},
+		presence: replies.NewPresence(now), delivered: map[actor.Port]delivery{}, wards: map[actor.Port]ward{},
 	}
 }
 
@@ -75,6 +79,16 @@ type listener struct {
 	// It has confirmed all that came before clearedAt. probed is the probe that was sent at probedAt.
 	clearedAt, probedAt time.Duration
 	probed              *meshpb.Batch
+	// Until viaUntil, it is reached by way of that relay.
+	via      model.NodeID
+	viaUntil time.Duration
+}
+
+func (l *listener) send(env actor.Env, m *meshpb.Outputs) {
+	if l.via != 0 && env.Uptime() > l.viaUntil {
+		l.via = 0
+	}
+	replies.ByWayOf(env, l.via).Send(l.addr, m)
 }
 
 type lease struct {
@@ -82,9 +96,25 @@ type lease struct {
 	expires time.Duration
 }
 
+// detour takes a message between a listener and a relay that do not reach each other.
+func (r *relay) detour(env actor.Env, from actor.Addr, m *meshpb.Detour, topology *journalpb.Topology) {
+	if !replies.PassOn(env, from, m, topology) {
+		return
+	}
+	if listener := (actor.Addr{Node: model.NodeID(m.Node), Port: actor.Port(m.Port)}); m.GetListen() != nil {
+		r.listenVia(env, listener, from.Node, m.GetListen())
+	} else {
+		r.confirm(env, listener, m.GetTaken())
+	}
+}
+
 func (r *relay) listen(env actor.Env, from actor.Addr, m *meshpb.Listen) {
+	r.listenVia(env, from, 0, m)
+}
+
+func (r *relay) listenVia(env actor.Env, from actor.Addr, via model.NodeID, m *meshpb.Listen) {
 	r.now = env.Uptime()
-	reply := &meshpb.Listening{Stamp: m.Stamp}
+	reply := &meshpb.Listening{Stamp: m.Stamp, Via: uint32(via)}
 	if from.Node.Role() == model.Journal && from.Port == actor.PortMain {
 		r.presence.Greeted(from.Node, r.now)
 		env.Send(from, reply)
@@ -97,7 +127,9 @@ func (r *relay) listen(env actor.Env, from actor.Addr, m *meshpb.Listen) {
 			l.Lost(r.lost)
 		}
 	}
-	l.expires = r.now + listenLease
+	if l.expires = r.now + listenLease; via != 0 {
+		l.via, l.viaUntil = via, r.now+detourFor
+	}
 	for _, address := range m.Addresses {
 		if from.Node.Role() != model.Journal && address != model.AgentAddress(from.Node) {
 			continue
@@ -125,14 +157,18 @@ func (r *relay) listen(env actor.Env, from actor.Addr, m *meshpb.Listen) {
 	if l.probed, l.probedAt = reply.Probe.Batch, r.now; !l.Waiting() {
 		l.clearedAt = l.probedAt
 	}
-	env.Send(from, reply)
+	replies.ByWayOf(env, via).Send(from, reply)
 }
 
 func (r *relay) noteDelivered(env actor.Env, from actor.Addr, m *meshpb.Delivered) {
-	if d := r.delivered[from.Port]; m.Epoch == 0 {
-		env.Send(from, &meshpb.Delivered{Epoch: d.epoch, Ongoing: d.epoch != 0 && env.Uptime()-d.at < time.Second})
+	port, forCopy := from.Port, from.Node.Role() == model.Journal
+	if forCopy {
+		port = actor.Port(m.Port)
+	}
+	if d, named := r.delivered[port]; m.Epoch == 0 && !forCopy {
+		env.Send(from, &meshpb.Delivered{Epoch: d.epoch, Ongoing: named && env.Uptime()-d.at < time.Second})
 	} else {
-		r.delivered[from.Port] = delivery{max(d.epoch, m.Epoch), env.Uptime()}
+		r.delivered[port] = delivery{max(d.epoch, m.Epoch), env.Uptime()}
 	}
 }
 
@@ -142,7 +178,7 @@ func (r *relay) confirm(env actor.Env, from actor.Addr, m *meshpb.OutputsTaken) 
 			l.clearedAt = l.probedAt
 		}
 		for _, again := range l.Confirm(m) {
-			env.Send(from, again)
+			l.send(env, again)
 		}
 	}
 }
@@ -188,6 +224,9 @@ func (r *relay) take(env actor.Env, m *meshpb.Outputs) {
 		for _, l := range r.listeners {
 			l.Lost(s.Latest)
 		}
+	}
+	if b := m.Batch; b.GetCovers() != 0 && s.Has(b) {
+		r.undertake(b)
 	}
 	r.forward(outputs)
 }
@@ -263,7 +302,7 @@ func (r *relay) flush(env actor.Env) {
 
 func (l *listener) flush(env actor.Env) {
 	for m := range l.Batches(l.outgoing) {
-		env.Send(l.addr, m)
+		l.send(env, m)
 	}
 	l.outgoing = nil
 }

@@ -66,10 +66,13 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 		s.relay.listen(s.env, from, m)
 	case *meshpb.Listening:
 		s.relay.presence.Answered(from.Node, m, s.env.Uptime())
+	case *meshpb.Detour:
+		s.relay.detour(s.env, from, m, s.Topology())
 	case *meshpb.Delivered:
 		s.relay.noteDelivered(s.env, from, m)
 	case greet:
 		s.relay.presence.Greet(s.env, s.Topology())
+		s.relay.speakForCopies(s.env)
 		s.env.After(replies.GreetEvery, greet{})
 	case *meshpb.GetTopology:
 		s.env.Send(from, s.Topology())

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -18,8 +20,11 @@ func idOf(out *meshpb.Output) outputID { return outputID{out.Cell, out.Reservati
 
 // noteOutputs keeps the commands and replies that leave the cluster.
 func (w *world) noteOutputs(to actor.Addr, msg any) {
+	if detour, ok := msg.(*meshpb.Detour); ok {
+		msg = detour.GetOutputs()
+	}
 	if m, ok := msg.(*meshpb.Outputs); ok && to.Node.Role() == model.Agent {
-		w.outputs = append(w.outputs, m.Outputs...)
+		w.outputs = append(w.outputs, m.GetOutputs()...)
 	}
 }
 
@@ -35,12 +40,24 @@ func (w *world) checkDivergences(recorded []*journalpb.Divergence) {
 func (w *world) checkOutputs(p *past) {
 	for _, out := range w.outputs {
 		derived := p.outputs[idOf(out)]
-		right := derived != nil && bytes.Equal(model.Marshal(derived), model.Marshal(out))
+		plain := proto.CloneOf(out)
+		plain.OthersBefore = 0
+		right := derived != nil && bytes.Equal(model.Marshal(derived), model.Marshal(plain)) && p.followsOthers(out)
 		if !right && (!w.corrupted || !p.distrusts(model.CellID(out.Cell).Job(), model.Epoch(out.Epoch))) {
 			w.violated(Saved, "%s sent out %v, but the journal gives %v", model.CellID(out.Cell), out, derived)
 		}
 	}
 	w.result.Coverage.Outputs = len(w.outputs)
+}
+
+// followsOthers checks what a copy has added to a reply.
+func (p *past) followsOthers(out *meshpb.Output) bool {
+	for back := range out.OthersBefore {
+		if before := p.outputs[outputID{cell: out.Cell, number: out.Number - 1 - back}]; before == nil || before.Address == out.Address {
+			return false
+		}
+	}
+	return true
 }
 
 // heardReplies are those that a provider's driver was given. It is excused if it has restarted, or been told of a loss.

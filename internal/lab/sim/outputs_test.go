@@ -9,7 +9,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // Both copies' replies are dropped in spells, on both hops. They must come anyway, unless nobody asks for them again, or a receiver claims to have them.
@@ -75,7 +74,8 @@ func (w *world) deafen(from, until time.Duration) {
 func bringsReplies(msg any) bool {
 	_, outputs := msg.(*meshpb.Outputs)
 	_, probe := msg.(*meshpb.Listening)
-	return outputs || probe
+	_, detour := msg.(*meshpb.Detour)
+	return outputs || probe || detour
 }
 
 // The agents are deaf for longer than the copies keep their replies, and the relays that have them restart.
@@ -137,8 +137,31 @@ func TestWorkersThatRestartInTurnRaiseNoAlarm(t *testing.T) {
 }
 
 func TestOneDeafListenerAlarmsNoOtherWhenWorkersRestartInTurn(t *testing.T) {
-	knownbug.Fails(t, `an agent that missed nothing was told of a loss`)
+	t.Parallel()
 	if restartWorkersInTurn(t, true) {
 		t.Error("an agent that missed nothing was told of a loss")
+	}
+}
+
+// The relays that could have spoken for the copies are gone too, and with them what the second agent lacks.
+func TestADeafListenerIsToldOnceItsRelaysHaveFollowedTheCopies(t *testing.T) {
+	t.Parallel()
+	const deafFrom, restartAt, deafUntil = time.Second, 4 * time.Second, 5 * time.Second
+	w := newWorld(1, nil)
+	w.deafen(deafFrom, deafUntil)
+	w.net.After(restartAt, func() {
+		for _, worker := range w.workers {
+			worker.Kill()
+			worker.Start()
+		}
+	})
+	w.net.After(deafUntil, func() {
+		for _, m := range w.journals {
+			m.Kill()
+			m.Start()
+		}
+	})
+	if violations := w.run().Violations; len(violations) > 0 || !w.heard[0].excused && !w.heard[1].excused {
+		t.Errorf("violations: %v; agents told of a loss: %v and %v", violations, w.heard[0].excused, w.heard[1].excused)
 	}
 }

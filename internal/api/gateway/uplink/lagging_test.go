@@ -7,12 +7,10 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/actortest"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // The stream opens after the seal of epoch 100, while its job's lane is at 90. One reply comes, and then the copies are replaced.
 func TestAStreamIsToldOfALossOnALaneThatLags(t *testing.T) {
-	knownbug.Fails(t, `the stream is not told`)
 	address, relay := model.SessionAddress(1<<40), model.NodeOf(model.Journal, 1)
 	r, stream := newListening(actortest.NewEnv(actor.Addr{}), nil, new(awaiting)), &Listener{account: new(tally), sealed: 100}
 	r.listeners[address] = []*Listener{stream}

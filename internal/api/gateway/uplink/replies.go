@@ -57,7 +57,7 @@ type Listener struct {
 	confirmed   chan struct{}
 	// opened is the uptime at which the actor took it.
 	opened time.Duration
-	// sealed is an epoch that was sealed before it opened, whose replies it is not owed.
+	// sealed is an epoch that every lane had ended before it opened, whose replies it is not owed.
 	sealed model.Epoch
 	// promised says that Listen has returned.
 	promised atomic.Bool
@@ -196,7 +196,7 @@ func (r *listening) renew(verified model.Epoch) {
 	}
 	r.unannounced = nil
 	if addresses := r.awaiting.renew(slices.Collect(maps.Keys(r.listeners))); len(addresses) == 0 {
-		r.relays = replies.Relays{} // They will forget this node, and nobody misses what they drop.
+		r.relays.Rest()
 	} else {
 		r.tellLoss(r.relays.Renew(r.env, r.router.Topology(), addresses))
 	}
@@ -214,7 +214,7 @@ func (r *listening) flush() {
 	if len(r.unannounced) == 0 {
 		return
 	}
-	replies.Announce(r.env, r.router.Topology(), r.unannounced)
+	r.relays.Announce(r.env, r.router.Topology(), r.unannounced)
 	r.unannounced = nil
 }
 
@@ -273,6 +273,8 @@ func (r *listening) pass(relay model.NodeID, msg *meshpb.Outputs) {
 		}
 		reply := replyOf(out)
 		for _, l := range listeners {
+			// Copies that lag send replies of earlier epochs, and one who has had some of those expects the rest.
+			l.sealed = min(l.sealed, model.Epoch(out.Epoch)-1)
 			l.put(reply)
 		}
 	}

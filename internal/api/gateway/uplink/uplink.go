@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
+	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
 )
@@ -32,6 +33,7 @@ type Uplink struct {
 	began    time.Time
 	awaiting awaiting
 	verified atomic.Uint64
+	lanes    laneEpochs
 
 	departures departures
 }
@@ -114,6 +116,8 @@ func (c *carrier) Receive(from actor.Addr, msg any) {
 		c.replies.confirm(from.Node, m)
 	case *meshpb.Outputs:
 		c.replies.pass(from.Node, m)
+	case *meshpb.Detour:
+		c.Receive(replies.Unwrap(m))
 	}
 }
 

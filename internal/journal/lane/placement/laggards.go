@@ -34,6 +34,8 @@ type lap struct {
 	node           model.NodeID
 	from, at, goal model.Epoch
 	ticks          int
+	// The next lap begins where the copy and the lane were once this one had taken promptTicks, if it takes longer.
+	nextFrom, nextGoal model.Epoch
 	// paced says that a twin has kept up for all of this lap.
 	paced bool
 	// finished says that it reached the last lap's goal, and proven that it ever has, or ran before this leader.
@@ -119,7 +121,14 @@ func (l *Lane) Judge(epoch model.Epoch, reached func(shard int, node model.NodeI
 // outrun ends a lap if that is due, and reports whether the copy fell behind in it while a twin did not.
 func (l *Lane) outrun(shard int, p *lap, epoch model.Epoch) (outrun bool) {
 	m := l.member(p.node)
+	if p.ticks == promptTicks {
+		p.nextFrom, p.nextGoal = p.at, epoch
+	}
 	switch {
+	case p.at >= p.goal && p.at < p.nextGoal && p.finished && p.ticks > promptTicks && p.ticks <= lapTicks:
+		// With a whole new lap, a copy that has only just made this one could fall two laps behind.
+		p.from, p.goal, p.nextGoal, p.ticks = p.nextFrom, p.nextGoal, 0, p.ticks-promptTicks
+		return false
 	case p.at >= p.goal:
 		if !p.proven {
 			l.failures[shard] = 0

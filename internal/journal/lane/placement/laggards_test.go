@@ -207,3 +207,20 @@ func TestASlowWorkerIsFoundThoughItHoldsItsTwinsBack(t *testing.T) {
 		t.Errorf("the slow worker still runs shards %v", shards)
 	}
 }
+
+func TestACopyThatOnlyJustMakesALapGetsNoWholeOther(t *testing.T) {
+	r := newRace(1, 2, 3)
+	for tick := range lapTicks + promptTicks + 2 {
+		r.race(1, func(_ int, node model.NodeID) model.Epoch {
+			if node != 1 {
+				return 100
+			} else if tick == lapTicks-2 {
+				return 10
+			}
+			return 0
+		})
+	}
+	if !r.slow(1) {
+		t.Error("a worker that is over a lap and a third behind does not count as slow")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -27,12 +28,20 @@ func skewedWorld() *world {
 func TestLoadLeavesHeavyLanesTheirLeaderAndTheirWorkers(t *testing.T) {
 	t.Parallel()
 	w := skewedWorld()
-	served := map[model.NodeID][]uint32{}
+	// The workers go back some time after the load ends, and a run lasts for as long as its lanes are steered.
+	const keptFor = 3 * time.Second
+	var loadedAt time.Duration
+	loaded, served := map[model.NodeID][]uint32{}, map[model.NodeID][]uint32{}
 	leaders := map[uint32]model.NodeID{}
 	w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
 		switch m := msg.(type) {
 		case *meshpb.Roster:
-			served[to.Node] = m.Lanes
+			if !w.healed {
+				loaded[to.Node], loadedAt = m.Lanes, w.net.Now()
+			}
+			if w.net.Now() <= loadedAt+keptFor {
+				served[to.Node] = m.Lanes
+			}
 		case *meshpb.LaneReport:
 			leaders[m.Lane] = from.Node
 		}
@@ -44,14 +53,16 @@ func TestLoadLeavesHeavyLanesTheirLeaderAndTheirWorkers(t *testing.T) {
 	if leaders[1] == leaders[4] {
 		t.Errorf("%s still leads both heavy lanes", leaders[1])
 	}
-	workers := map[uint32]int{}
-	for _, lanes := range served {
-		for _, lane := range lanes {
-			workers[lane]++
+	for when, rosters := range map[string]map[model.NodeID][]uint32{"under load": loaded, "after it": served} {
+		workers := map[uint32]int{}
+		for _, lanes := range rosters {
+			for _, lane := range lanes {
+				workers[lane]++
+			}
 		}
-	}
-	if workers[1] <= workers[2] {
-		t.Errorf("the lanes have these numbers of workers: %v", workers)
+		if workers[1] <= workers[2] {
+			t.Errorf("%s, the lanes have these numbers of workers: %v", when, workers)
+		}
 	}
 }
 

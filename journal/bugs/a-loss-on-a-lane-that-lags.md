@@ -3,6 +3,8 @@
 **How it showed.** A `Replies` stream opened while its job's lane was behind, so its messages landed in epochs that were sealed before it opened. If their replies were lost with both copies,
 and the next copies started from a checkpoint between those epochs, the stream went on as if it had missed nothing.
 
+**Found by.** A reading of the fix for streams that ended after a power cut.
+
 **Cause.** A notice [ended only streams that opened before its last epoch was sealed](streams-ended-after-a-power-cut.md). That went by the control lane's seal, which the job's lane may not have reached.
 
 **Fix.** Before a stream opens, its node asks each data lane for its epoch, and the stream is owed all that any of them has not ended. A lane that does not answer counts as being where it last was.

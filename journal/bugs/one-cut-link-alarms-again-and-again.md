@@ -3,6 +3,8 @@
 **How it showed.** The link between a listener and one journal node stayed cut, while all else was well. After about 10 s the listener was told of a possible loss, and then every 5 s,
 though it had missed nothing. An agent passed each notice to its driver, and a gateway ended its `Replies` streams.
 
+**Found by.** A reading of the design of replies, which named it as a limit.
+
 **Cause.** The other nodes still hear that relay, so it [may let go of replies](../replies.md#when-every-holder-fails) that the listener lacks. The listener could not ask it whether it had.
 
 **Fix.** After three renewals without an answer, a listener also sends them by way of a relay that does answer, trying each in turn. Replies, commands and confirmations then take that

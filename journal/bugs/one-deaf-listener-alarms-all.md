@@ -3,6 +3,8 @@
 **How it showed.** A listener had gone or heard nothing, so a reply to it waited for up to 6 s. If a checkpoint was taken meanwhile, and both of the shard's copies were then replaced,
 as in a quick rolling restart of the workers, every older `Replies` stream ended with word of a loss, and agents were told of one. They had missed nothing.
 
+**Found by.** The author of the simulator's tests of replies, while making their planted bugs show in every seed.
+
 **Cause.** Only a copy could say through which epoch its replies were delivered, and both were gone before they could. Their relay held those replies all along.
 
 **Fix.** A copy's probe names the epoch that its batches cover. When the relay lets go of them, it gives the word that the copy would have given, and until then it says that more may follow,

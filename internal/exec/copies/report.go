@@ -76,7 +76,8 @@ func (f *Subscriber) ReportDue(complete model.Epoch) bool {
 	if !f.Restored() || now < r.sentAt+reportGap {
 		return false
 	}
-	stuck := r.sent > f.News.Verified && now >= r.ackedAt+resendAfter && now >= r.sentAt+resendAfter
+	// A new leader settles no epoch before it has a report, and the cells may be waiting for just that.
+	stuck := r.sent > min(f.News.Verified, f.News.Settled) && now >= r.ackedAt+resendAfter && now >= r.sentAt+resendAfter
 	return min(complete, f.uploads.savedThrough()) > r.sent || stuck
 }
 

@@ -96,9 +96,7 @@ func (u user) run(wantCode int, args ...string) (stdout, stderr string) {
 	if _, exited := errors.AsType[*exec.ExitError](err); err != nil && !exited || command.ProcessState.ExitCode() != wantCode {
 		u.Fatalf("reprise %s: %v, want exit code %d\n%s%s", strings.Join(args, " "), err, wantCode, &out, &errs)
 	}
-	if slices.Contains(args, "up") {
-		u.holdPorts()
-	}
+	u.claimPorts(args)
 	return out.String(), errs.String()
 }
 

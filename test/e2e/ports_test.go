@@ -1,24 +1,22 @@
 package e2e
 
 import (
-	"net"
-	"os"
 	"path/filepath"
-	"regexp"
-	"sync"
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/node/local"
 )
 
-var (
-	loopbackAddress = regexp.MustCompile(`127\.0\.0\.1:\d+`)
-	heldPorts       sync.Map
-)
-
-// holdPorts keeps other clusters from taking the port of a node that is down. They pass over one whose UDP twin is held.
-func (u user) holdPorts() {
-	settings, _ := os.ReadFile(filepath.Join(u.dir, ".reprise", "reprise.toml")) // The cluster may be elsewhere.
-	for _, address := range loopbackAddress.FindAllString(string(settings), -1) {
-		if held, err := net.ListenPacket("udp", address); err == nil {
-			heldPorts.Store(address, held)
-		}
+// claimPorts keeps other clusters from taking the port of a node that is down. The command that chose it has ended, and its claim with it.
+func (u user) claimPorts(args []string) {
+	dir := ".reprise"
+	if at := slices.Index(args, "--dir"); at >= 0 && at+1 < len(args) {
+		dir = args[at+1]
+	}
+	if !filepath.IsAbs(dir) {
+		dir = filepath.Join(u.dir, dir)
+	}
+	if cluster, err := local.Open(dir); err == nil {
+		cluster.ClaimPorts()
 	}
 }

@@ -2,12 +2,7 @@ package local
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
-	"math/rand/v2"
-	"net"
 	"runtime"
-	"sync"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -59,40 +54,4 @@ func Create(dir string, shape Shape) (*Cluster, error) {
 		return nil, err
 	}
 	return Open(dir)
-}
-
-// claims keeps the sockets of claim open until the process ends.
-var claims sync.Map
-
-// claim reports whether a TCP address is free. It holds the same UDP address, so that
-// another cluster being founded on this machine passes it over before a node listens there.
-func claim(address string) bool {
-	held, err := net.ListenPacket("udp", address)
-	if err != nil {
-		return false
-	}
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		held.Close()
-		return false
-	}
-	claims.Store(address, held)
-	return listener.Close() == nil
-}
-
-// FreeAddresses returns loopback addresses that nothing listens on. They lie
-// below the ports that outgoing connections take, so they are still free after a restart.
-func FreeAddresses(n int) ([]string, error) {
-	const firstPort, ports, tries = 16384, 16000, 1000
-	var addresses []string
-	for range n + tries {
-		address := fmt.Sprintf("127.0.0.1:%d", firstPort+rand.IntN(ports))
-		if claim(address) {
-			addresses = append(addresses, address)
-		}
-		if len(addresses) >= n {
-			return addresses, nil
-		}
-	}
-	return nil, errors.New("cannot find free ports on 127.0.0.1")
 }

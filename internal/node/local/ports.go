@@ -1,0 +1,67 @@
+package local
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"sync"
+)
+
+// A TCP port is claimed by holding its UDP twin, so that another cluster being founded on this machine passes it over while no node listens there.
+
+const loopback = "127.0.0.1:"
+
+// claims keeps those sockets open until the process ends.
+var claims sync.Map
+
+// claim takes an address that nobody has claimed, if it is wanted.
+func claim(address string, wanted func() bool) bool {
+	held, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return false
+	}
+	if !wanted() {
+		held.Close()
+		return false
+	}
+	claims.Store(address, held)
+	return true
+}
+
+// claimFree takes an address on which nothing listens either.
+func claimFree(address string) bool {
+	return claim(address, func() bool {
+		listener, err := net.Listen("tcp", address)
+		return err == nil && listener.Close() == nil
+	})
+}
+
+// ClaimPorts keeps the journal nodes' loopback ports from other clusters until this process ends, also while those nodes are down.
+func (c *Cluster) ClaimPorts() {
+	for _, journal := range c.Journals {
+		for _, address := range []string{journal.Mesh, journal.API} {
+			if strings.HasPrefix(address, loopback) {
+				claim(address, func() bool { return true })
+			}
+		}
+	}
+}
+
+// FreeAddresses returns loopback addresses that nothing listens on. They lie
+// below the ports that outgoing connections take, so they are still free after a restart.
+func FreeAddresses(n int) ([]string, error) {
+	const firstPort, ports, tries = 16384, 16000, 1000
+	var addresses []string
+	for range n + tries {
+		address := fmt.Sprint(loopback, firstPort+rand.IntN(ports))
+		if claimFree(address) {
+			addresses = append(addresses, address)
+		}
+		if len(addresses) >= n {
+			return addresses, nil
+		}
+	}
+	return nil, errors.New("cannot find free ports on 127.0.0.1")
+}

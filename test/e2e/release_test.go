@@ -135,6 +135,7 @@ func upgradeNodeByNode(r release, old, u user) {
 
 	u.fails("agent-1 runs release", "cluster", "semantics", latest)
 	u.change("restart", "agent-1")
+	u.faults().is("#", 0)
 	old.ok("devices", "fail", "alpha/q0")
 	waiting := old.start("patient", patient)
 	u.eventually("it waits for its device", func() bool { return strings.Contains(u.ok("reservations"), "waiting") })
@@ -148,15 +149,21 @@ func upgradeNodeByNode(r release, old, u user) {
 	u.change("restart", "worker-1", "worker-2", "worker-3")
 	u.asks(elder, r.semantics > 1)
 	u.asks(holding, true)
-	u.faults().is("#", 1)
-	u.ok("devices", "restore", "alpha/q0")
+	u.faults().is("#", 1, "0.reason", "device_crash")
+	old.ok("quota", "set", "lab", "90m")
+	old.ok("devices", "restore", "alpha/q0")
 	u.ok("send", failing, "0")
 	for job, state := range map[string]string{waiting: "succeeded", failing: "failed", sibling: "terminated"} {
 		u.eventually("job "+job+" has "+state, func() bool { return u.json("status", job).at("state") == state })
 	}
+	u.faults().is("#", 2, "0.reason", "program_error")
 	u.change("restart", "agent-1", "agent-2")
 	u.eventually("the window is back", func() bool { return u.json("send", holding, "0", "--reply").at("reply") == true })
 	l.verify()
+	later := u.faults()
+	for i := range len(later.root.([]any)) - 2 {
+		u.contains(later.text(fmt.Sprint(i, ".reason")), "agent_")
+	}
 	u.ok("export", elder, "--out", "elder.evidence")
 	u.ok("verify", "elder.evidence")
 	old.fails([]string{1: "has format 2, and this release reads up to 1; use a newer reprise", 2: "upgrade"}[r.semantics], "verify", "elder.evidence")

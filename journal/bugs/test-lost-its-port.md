@@ -2,6 +2,8 @@
 
 **How it showed.** In one full run of the checks, a journal node of the Python tests could not start again: "address already in use". Every later test then waited for the cluster in vain.
 
+**Found by.** A full run of the checks.
+
 **Cause.** A port is claimed, by its UDP twin, only while the process that chose it lives. That was `reprise up`, so any cluster that was founded while the node was down could choose it too.
 
 **Fix.** The Python and end-to-end tests hold those claims themselves. The latter call `ClaimPorts` after every command, since `add-journal` and `replace` choose ports too.

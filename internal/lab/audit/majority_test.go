@@ -6,12 +6,37 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/lab/audit/trace"
 	"github.com/reprise-grid/reprise/internal/lab/audit/trials"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func TestALostMajorityLosesNothingThatWasArchived(t *testing.T) {
 	t.Parallel()
 	recorder := trace.NewRecorder("", 0)
 	trials.LostMajority(t.Context(), recorder, t.TempDir(), os.Args[0])
+	wantAllAsExpected(t, recorder)
+}
+
+func TestNoCommandRunsTwiceThroughALoss(t *testing.T) {
+	t.Parallel()
+	tryLosses(t, 0)
+}
+
+// It also shows that the trial notices a cluster whose jobs simply go on.
+func TestBeforeSemantics3NoCommandRunsTwiceThroughALoss(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, `(?s)twice after a recovery[^\n]*once.*twice after a restore[^\n]*once`)
+	tryLosses(t, 2)
+}
+
+func tryLosses(t *testing.T, semantics uint32) {
+	recorder := trace.NewRecorder("", 0)
+	for _, restore := range []bool{false, true} {
+		trials.Loss{Restore: restore, Semantics: semantics, Dir: t.TempDir(), Binary: os.Args[0]}.Try(t.Context(), recorder)
+	}
+	wantAllAsExpected(t, recorder)
+}
+
+func wantAllAsExpected(t *testing.T, recorder *trace.Recorder) {
 	for _, trial := range recorder.Trace().Trials {
 		if trial.Got != trial.Want {
 			t.Errorf("%s: got %s, want %s", trial.What, trial.Got, trial.Want)

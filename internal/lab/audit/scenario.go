@@ -21,7 +21,7 @@ type Scenario struct {
 	Hostile []trials.Program
 	// Flood, if set, is how many messages each session of a greedy researcher then sends at once.
 	Flood int
-	// LoseMajority adds a second, small cluster, which loses two of its three journal nodes for good.
+	// LoseMajority adds small clusters of their own, which lose journal nodes for good, and are recovered or restored.
 	LoseMajority bool
 	// Crowd gives the workers little memory, and has jobs outgrow them while one is killed and one drained.
 	Crowd bool

@@ -75,9 +75,7 @@ func (c *lostMajority) lose(ctx context.Context) error {
 		c.Stop,
 		func() error { return errors.Join(os.RemoveAll(c.DataDir(first)), os.RemoveAll(c.DataDir(second))) },
 		func() error {
-			c.Flags = func(id model.NodeID) []string {
-				return []string{fmt.Sprint("--accept-loss=", id.Role() == model.Journal)}
-			}
+			c.Flags = acceptLoss
 			return c.Start(ctx)
 		},
 		func() error { return c.archiveJob(ctx, "new") },
@@ -95,6 +93,10 @@ func (c *lostMajority) lose(ctx context.Context) error {
 	return nil
 }
 
+func acceptLoss(id model.NodeID) []string {
+	return []string{fmt.Sprint("--accept-loss=", id.Role() == model.Journal)}
+}
+
 // archiveJob runs a job, and waits until a restore would have it.
 func (c *lostMajority) archiveJob(ctx context.Context, name string) error {
 	c.names = append(c.names, name)
@@ -105,16 +107,21 @@ func (c *lostMajority) archiveJob(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	return awaitArchived(ctx, c.api, c.ArchiveLocation(), job.EndEpoch)
+}
+
+// awaitArchived waits until a restore would go past an epoch.
+func awaitArchived(ctx context.Context, api *client.Client, location string, epoch uint64) error {
 	return load.Await(ctx, func() error {
-		if _, err := client.CallSlow(ctx, c.api, time.Second, client.API.Checkpoint, &reprisev1.CheckpointRequest{}); err != nil {
+		if _, err := client.CallSlow(ctx, api, time.Second, client.API.Checkpoint, &reprisev1.CheckpointRequest{}); err != nil {
 			return err
 		}
-		kept, at, err := archive.OpenAt(ctx, c.ArchiveLocation(), nil)
+		kept, at, err := archive.OpenAt(ctx, location, nil)
 		if err != nil {
 			return err
 		}
-		if at.Epoch <= job.EndEpoch {
-			err = fmt.Errorf("the archive ends at epoch %d, before the job %q does", at.Epoch, name)
+		if at.Epoch <= epoch {
+			err = fmt.Errorf("the archive ends at epoch %d, not after %d", at.Epoch, epoch)
 		}
 		return errors.Join(err, kept.Close())
 	})

@@ -2,6 +2,8 @@
 
 **How it showed.** With one slow link, `quota set P 90m` and then `quota set P 10m` both succeeded, and a second later the quota was 90m.
 
+**Found by.** A tester, on the running system.
+
 **Cause.** A client repeats a slow call at another node. Changes to quotas and maintenance have no number, and the last to arrive won.
 
 **Fix.** Each change carries `seen_epoch`, which its sender reads before the first attempt, and which is past every change that had been confirmed.
@@ -15,13 +17,21 @@ its caller has left.
 Of the other inputs without a number, cancels, finishes and shares only add, tokens and removed nodes never come back, steering and ceilings lapse
 within seconds, and a change of topology names the version that it replaces.
 
-**What failed.** Request ids. They do not stop the one attempt of a call that timed out from arriving after a later call.
+**What failed.** Request ids. They do not stop the one attempt of a call that timed out from arriving after a later call. Nor does holding a change
+back until its caller's hang-up could have arrived: a slow link may hold the hang-up for longer still.
+
+A redirect was built, and dropped. The gateway answered a change from `connect-go` with a 307 to the same URL plus the present epoch, which a caller that has left does not follow.
+That did put the earlier Go clients' changes in order. But the documents promise the API to any Connect client, and one that follows no redirect sends the same `User-Agent`: all 1,920 of its calls failed.
+Connect also sends both requests from one reader, which gave rare failures until the gateway read the first to its end. And it did nothing for Python, gRPC or `curl`.
 
 **Cost.** Two reads before each such change.
 
 **Tests.** `TestASlowAttemptUndoesNoLaterChange`, `TestALateAttemptNeverUndoesALaterQuota`, `TestALateAttemptNeverUndoesLaterMaintenance`,
 `TestALateAttemptToControlADeviceUndoesNothing`.
 
-**Still open.** A request without `seen_epoch` that is held up before it reaches a node looks like a new one, and can undo a later change. Refusing
-all such requests would break every earlier client. Until semantics 3 is in force, no request has one. `TestASlowAttemptWithoutAnEpochUndoesNoLaterChange`
-is expected to fail.
+**Still open.** A request without `seen_epoch` that is held up before it reaches a node can undo a later change. Before semantics 3, so can any: the released rules apply whichever input comes last.
+`TestASlowAttemptWithoutAnEpochUndoesNoLaterChange` is expected to fail.
+
+No node can tell such a request from a new one. In one run a caller sets 90m, 10m, and 90m again. In another it sets 90m, with an extra attempt that is held up, and then 10m. The nodes get the same
+bytes at the same times. The first run must end at 90m, so the second does. **The fix left to try** is to refuse every change without `seen_epoch`. That breaks these calls for both earlier releases'
+clients, and for each script that follows their documents.

@@ -4,6 +4,8 @@
 
 **How it showed.** A cluster grew from one machine to three. The first was put back to an image from before, workers and configuration included, and started before the others. It acknowledged a job, which was later lost.
 
+**Found by.** The specification named it as a limit, and a tester showed it on the running system.
+
 **Cause.** Only witnesses could tell it of the growth, and those were in the image too.
 
 **Fix.** Every client, agent, worker and journal node keeps signed word of the growth, and shows it. A node whose control lane lacks that growth refuses the request, and stops for good. See [the cluster's identity](../identity.md#growth).
@@ -16,7 +18,9 @@ the founder, so a sole replica of lane 0 serves only 1.5 s after it began to lis
 
 **Cost.** Peers that start while the copy is stopped wait for it, until it is started with an empty folder or declared lost. A cluster of one journal node restarts 1.5 s later.
 
-**What cannot be closed.** Compare two runs. In one, a cluster of one machine stops, and starts again later. In the other it stops, is imaged, runs and grows, and the image is started at that same later
+**Still open.** While no newer node, client or archive reaches the image, it serves clients whose files are as old as itself, and what it acknowledges is lost.
+
+**Why no fix closes it.** Compare two runs. In one, a cluster of one machine stops, and starts again later. In the other it stops, is imaged, runs and grows, and the image is started at that same later
 time, while no newer node, client or archive reaches it. The machine's files, clock and messages are the same in both, so any program acts alike in both. In the first it must serve, or one machine
 could never restart unaided. So in the second it serves clients whose files are as old as itself.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** At a restarted node with no majority, the revoked first token could list nodes and declare one lost, and no other operator could.
 
+**Found by.** A tester, on the running system.
+
 **Cause.** Only the grid held tokens, and the configured one counted as valid until the grid said otherwise.
 
 **Fix.** Each journal node keeps the operators' hashes and revocations in its file `operators`. Without a majority it adds up what all journal nodes that are up remember. `token create` and `token revoke` spread an operator's before they answer. A node without the file, as after an upgrade or a restore, derives it from its log.
@@ -14,10 +16,15 @@ A node that was down or cut off at a revocation, or is back on an old disk, lear
 
 **Cost.** A silent archive delays a journal node's start, and the creation or revocation of an operator's token, by 2 s.
 
-**What cannot be closed.** Take a node that missed the revocation, and reaches neither an archive nor any node that knows of it. Its disk and its inputs are the same as if nothing had been revoked, so it must treat the credential as it would a valid one.
+**Still open.** A node that missed the revocation honours the credential until it reaches the archive, or a journal node that knows. `TestALoneNodeWithNoArchiveRefusesWhatWasRevokedInItsAbsence` is expected to fail.
 
-- A valid operator is promised the status at a node without a majority, so the revoked token gets that too, and nothing else.
-- A valid journal node must be able to catch up from it, or one dead node would stall the other two. So a revoked journal node's key can read its journal.
+- The revoked token gets the status, and nothing else.
+- A revoked journal node's key can read its journal.
 - If a second replica of three is also back on a disk from before the revocation, the two take the token for `cluster lost`.
 
-`TestALoneNodeWithNoArchiveRefusesWhatWasRevokedInItsAbsence` is expected to fail.
+**Why no fix closes it.** While nothing that knows reaches the node, its disk and its inputs are the same as if nothing had been revoked. So it must treat the credential as it would a valid one.
+A valid operator is promised the status at a node without a majority. A valid journal node must be able to catch up from it, or one dead node would stall the other two.
+Having `revoke` wait for every node would not help one that is back on an old disk, and would let a dead node hold up a revocation.
+
+**Left to try, to narrow it.** Workers keep the topology with its revoked keys, but a journal node takes one only from journal nodes. They could bring it signed notices, of tokens too, as they do word of growth.
+And a node without a majority could keep its journal from the keys of nodes that share no lane with it.

@@ -82,7 +82,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 		return err
 	}
 	defer history.Close()
-	health := &journalHealth{mesh: mesh, journal: journal, history: history, fs: fs, acceptLoss: o.AcceptLoss}
+	health := &journalHealth{mesh: mesh, journal: journal, history: history, fs: fs, acceptLoss: o.AcceptLoss, founding: o.foundingProblems}
 	watcher, stopWatching, err := o.startMonitor(monitor.Config{Mesh: mesh, Members: members, Probe: health.probe})
 	if err != nil {
 		return err

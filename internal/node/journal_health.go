@@ -39,6 +39,8 @@ type journalHealth struct {
 	// acceptLoss is the override, which should not outlast the emergency.
 	acceptLoss bool
 	filling    diskForecast
+	// founding lists what keeps the node from founding a cluster.
+	founding func() []string
 	// damage is what the last scrub could not get repaired.
 	damage atomic.Pointer[error]
 }
@@ -112,7 +114,7 @@ func (h *journalHealth) marks(status *reprisev1.NodeStatus) (marks []stall.Mark)
 
 // problems lists what needs an operator, but does not keep the node from working.
 func (h *journalHealth) problems() []string {
-	problems := h.history.Problems()
+	problems := append(h.founding(), h.history.Problems()...)
 	if damage := h.damage.Load(); damage != nil && *damage != nil {
 		problems = append(problems, fmt.Sprintf("%s: %v", h.mesh.ID(), *damage))
 	}

@@ -55,8 +55,10 @@ type Options struct {
 
 	keys     *keyring
 	identity *identity.Record
-	// begun says that the archive shows the founding lanes to have begun.
+	// begun says that the founding lanes have begun, or may have, so that this node must not found them.
 	begun bool
+	// unmarkable, unless empty, says why it cannot tell.
+	unmarkable string
 }
 
 // Run runs the node until the context ends or the node fails.

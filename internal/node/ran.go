@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,6 +40,38 @@ func (o *Options) lostItsJournal() bool {
 	return true
 }
 
+// cannotTellItHasRun reports whether a journal node has an empty folder, and neither an archive nor a mark could show that it has run.
+func (o *Options) cannotTellItHasRun() bool {
+	if o.ID.Role() != model.Journal || o.Cluster.Archive != "" || !o.identity.Blank() {
+		return false
+	}
+	trial := o.ranPath() + ".trial"
+	defer os.Remove(trial)
+	err := o.writeMark(trial)
+	if err != nil {
+		o.unmarkable = fmt.Sprintf("its data folder is empty, and it could not have noted that it has run (%v), so it founds no cluster. "+
+			"If the cluster is new, let it write in %s or set an archive, and restart it; if not, check the data folder's name and that it is mounted",
+			err, filepath.Dir(trial))
+		o.Log.Warn(o.unmarkable, "data", o.DataDir)
+	}
+	return err != nil
+}
+
+// foundingProblems lasts until the node has met a cluster to fill its folder from.
+func (o *Options) foundingProblems() []string {
+	if o.unmarkable == "" || !o.identity.Blank() {
+		return nil
+	}
+	return []string{o.ID.String() + ": " + o.unmarkable}
+}
+
+func (o *Options) writeMark(path string) error {
+	if err := disk.MakeDir(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return disk.ReplacePath(path, []byte(o.Cluster.ID), 0o644)
+}
+
 // markRun leaves the mark once all the node's lanes have begun. An earlier one would keep an empty disk from founding the rest.
 func (o *Options) markRun(ctx context.Context, journal *server.Node) {
 	begun := func() bool {
@@ -53,11 +86,7 @@ func (o *Options) markRun(ctx context.Context, journal *server.Node) {
 			return
 		}
 	}
-	err := disk.MakeDir(filepath.Dir(o.ranPath()))
-	if err == nil {
-		err = disk.ReplacePath(o.ranPath(), []byte(o.Cluster.ID), 0o644)
-	}
-	if err != nil && o.Cluster.Archive == "" {
+	if err := o.writeMark(o.ranPath()); err != nil && o.Cluster.Archive == "" {
 		o.Log.Warn("cannot leave the mark that keeps empty data folders from founding the cluster again; let the node write in its folder", "error", err)
 	}
 }

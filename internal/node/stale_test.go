@@ -186,11 +186,18 @@ func TestEmptyFoldersOnEveryNodeFoundNoSecondCluster(t *testing.T) {
 	}
 }
 
-// Nothing on those machines outlasts the data folders, so this is what a founding looks like.
 func TestEmptyFoldersFoundNoSecondClusterWhereNoMarkCanBeLeft(t *testing.T) {
+	t.Parallel()
+	wantNoJobOnEmptyFolders(t, unmarkable(t))
+}
+
+// Nothing on those machines outlasts the data folders, as in containers, so this is what a founding looks like.
+func TestEmptyFoldersFoundNoSecondClusterWhenTheMarksAreLostToo(t *testing.T) {
 	knownbug.Fails(t, `an empty cluster has taken a job`)
-	c := unmarkable(t)
-	c.Stop(c.Nodes()...)
+	wantNoJobOnEmptyFolders(t, withoutItsMarks(t))
+}
+
+func wantNoJobOnEmptyFolders(t *testing.T, c *nodetest.Cluster) {
 	c.Data += "-mistyped"
 	c.Start(c.Nodes()...)
 	if _, err := c.Client.Submit(t.Context(), &reprisev1.SubmitRequest{Source: returnsOne}); err == nil {
@@ -198,19 +205,64 @@ func TestEmptyFoldersFoundNoSecondClusterWhereNoMarkCanBeLeft(t *testing.T) {
 	}
 }
 
-// unmarkable returns a cluster that has run a job, though its nodes cannot write beside their configuration.
-func unmarkable(t *testing.T) *nodetest.Cluster {
+// withoutItsMarks returns a stopped cluster that has run a job, and has left no sign of that beside its configuration.
+func withoutItsMarks(t *testing.T) *nodetest.Cluster {
 	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2})
-	must(t, os.WriteFile(c.Resolve("ran"), nil, 0o600)) // Permissions would not stop root.
 	c.Start(c.Nodes()...)
 	c.Wait(c.Submit(returnsOne, nil))
+	c.Stop(c.Nodes()...)
+	must(t, os.RemoveAll(c.Resolve("ran")))
 	return c
+}
+
+// unmarkable returns one whose nodes cannot write there either, as an earlier release may have founded it.
+func unmarkable(t *testing.T) *nodetest.Cluster {
+	c := withoutItsMarks(t)
+	forbidMarks(t, c)
+	return c
+}
+
+func forbidMarks(t *testing.T, c *nodetest.Cluster) {
+	must(t, os.WriteFile(c.Resolve("ran"), nil, 0o600)) // Permissions would not stop root.
 }
 
 func TestAClusterRunsAndRestartsWhereNoMarkCanBeLeft(t *testing.T) {
 	t.Parallel()
-	c := unmarkable(t)
+	c, journals := unmarkable(t), nodes(model.Journal, 1, 2)
+	c.Start(c.Nodes()...)
+	c.Wait(c.Submit(returnsOne, nil))
 	c.Stop(c.Nodes()...)
+	must(t, os.RemoveAll(c.DataDir(journals[0])))
+	c.Start(c.Nodes()...)
+	historytest.Eventually(t, "the new disk is filled", func() bool {
+		status, err := operator.Cluster{API: c.Client}.Status(t.Context())
+		return err == nil && slices.ContainsFunc(status.Nodes, func(node *reprisev1.NodeStatus) bool {
+			return config.ID(node.Node) == journals[0] && node.Ready && len(node.Problems) == 0
+		})
+	})
+	c.Stop(journals[1])
+	c.Wait(c.Submit(returnsOne, nil))
+}
+
+func TestAFoundingThatCanLeaveNoMarkSaysWhatItWaitsFor(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2})
+	forbidMarks(t, c)
+	c.Start(c.Nodes()...)
+	historytest.Eventually(t, "the status names the folder", func() bool {
+		status, err := operator.Cluster{API: c.Client}.Status(t.Context())
+		return err == nil && strings.Contains(strings.Join(status.Problems, "\n"), "let it write in "+c.Resolve("ran"))
+	})
+	c.Stop(c.Nodes()...)
+	must(t, os.Remove(c.Resolve("ran")))
+	c.Start(c.Nodes()...)
+	c.Wait(c.Submit(returnsOne, nil))
+}
+
+func TestAClusterWithAnArchiveIsFoundedWhereNoMarkCanBeLeft(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2, Archive: "archive"})
+	forbidMarks(t, c)
 	c.Start(c.Nodes()...)
 	c.Wait(c.Submit(returnsOne, nil))
 }

@@ -2,6 +2,8 @@
 
 **How it showed.** With `data` mistyped, `down` stopped nothing and `up` began again at job 1. Both exited 0.
 
+**Found by.** A tester, on the running system. The case of a mark that cannot be written came from a reading of the fix.
+
 **Cause.** Nothing outside the data folders said that the cluster had ever run.
 
 **Fix.** `up` leaves the file `started`, with the setting that it ran with. It refuses a folder that has run and holds no journal, and `down` also looks where the nodes were started. A folder of an earlier release is known by its logs. An empty journal node also asks its archive, and founds nothing if that holds history.
@@ -9,10 +11,18 @@
 On several machines, each journal node writes the cluster's id to `ran/NAME` beside its configuration, once all its lanes have a committed entry. With that mark and an empty folder it
 fills from its peers, but founds no lane, and a lane needs every founder. The systemd unit makes that one folder writable.
 
+An empty node that has no archive, and cannot write there, cannot tell whether it has run. So it acts as if it had, and its log and `reprise cluster` say what to do.
+It used to warn and found, on the argument that a founding looks the same. But that founding need not be allowed.
+
 **Tests.** `TestAnEditedConfigurationHarmsNoCluster`, `TestAnEmptyFolderFoundsNothingBesideItsArchiveAtAnyStart`, `TestEmptyFoldersOnEveryNodeFoundNoSecondCluster`,
+`TestEmptyFoldersFoundNoSecondClusterWhereNoMarkCanBeLeft`, `TestAFoundingThatCanLeaveNoMarkSaysWhatItWaitsFor`, `TestAClusterWithAnArchiveIsFoundedWhereNoMarkCanBeLeft`,
 `TestAClusterRunsAndRestartsWhereNoMarkCanBeLeft`, `TestAnotherClustersMarksStopNoFounding`.
 
-**Cost.** To begin again under the same configuration, delete the marks too.
+**Cost.** To begin again under the same configuration, delete the marks too. A new cluster needs an archive or a writable `ran`, which earlier releases did not ask for.
+One that exists runs, restarts and fills new disks without either.
 
-**What cannot be closed.** With no archive, and no journal node able to write beside its configuration, all that the cluster ever wrote is in the data folders. Without them, each machine
-has exactly the files that it had at the founding, when it had to found. Such a node warns at each start. `TestEmptyFoldersFoundNoSecondClusterWhereNoMarkCanBeLeft` is expected to fail.
+**Still open.** With no archive, if every journal node loses its mark together with its data folder, as containers may, an empty cluster is founded and takes jobs.
+`TestEmptyFoldersFoundNoSecondClusterWhenTheMarksAreLostToo` is expected to fail.
+
+No node can tell by itself, since each machine then has exactly the files that it had at the founding. **The fix left to try** is that nodes never found unasked, and an operator's command
+does it once. That adds a step to every set-up on several machines, and a script that runs the command at each start would bring the bug back.

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -25,7 +27,12 @@ type PendingError struct {
 	cause   error
 	message fingerprint
 	sent    *outcome
+	session *Session
+	// One caller alone may be told that the message is saved: whoever waits, or whoever sends it again. The session's lock guards these.
+	waited, repeated bool
 }
+
+var errRepeated = errors.New("a later Send of an equal message has taken this one's place; unless that was its retry, send it again")
 
 func (e *PendingError) Error() string {
 	return fmt.Sprintf("%v while the message was on its way", e.cause)
@@ -35,13 +42,19 @@ func (e *PendingError) Error() string {
 func (e *PendingError) Unwrap() error { return e.cause }
 
 // Wait returns what Send would have, or this error again if the context ends first.
+// It fails if an equal message has been sent meanwhile, and was taken for the retry.
 func (e *PendingError) Wait(ctx context.Context) error {
 	select {
 	case <-e.sent.done:
-		return e.sent.err
 	case <-ctx.Done():
 		return e
 	}
+	e.session.mu.Lock()
+	defer e.session.mu.Unlock()
+	if e.waited = true; e.repeated {
+		return cmp.Or(e.sent.err, errRepeated)
+	}
+	return e.sent.err
 }
 
 // fingerprint tells the messages to one part apart.
@@ -58,7 +71,7 @@ func (m *Message) fingerprint() fingerprint {
 
 // abandon takes a message back, or if it is too late for that, keeps its place for a retry.
 func (s *Session) abandon(m *Message, sent *outcome, cause error) error {
-	pending := &PendingError{cause, m.fingerprint(), sent}
+	pending := &PendingError{cause: cause, message: m.fingerprint(), sent: sent, session: s}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	stream := s.streams[m.Job][m.Part]
@@ -83,11 +96,12 @@ func (s *Session) abandonedLike(m *Message) *outcome {
 		return nil
 	}
 	message := m.fingerprint()
-	at := slices.IndexFunc(stream.abandoned, func(e *PendingError) bool { return e.message == message })
+	at := slices.IndexFunc(stream.abandoned, func(e *PendingError) bool { return e.message == message && !e.waited })
 	if at < 0 {
 		return nil
 	}
 	sent := stream.abandoned[at].sent
+	stream.abandoned[at].repeated = true
 	stream.abandoned = slices.Delete(stream.abandoned, at, at+1)
 	select {
 	case <-sent.done:

@@ -59,9 +59,27 @@ func TestASendWhoseContextEndedCanBeRepeated(t *testing.T) {
 		}
 	}
 	expect(map[uint64]int64{1: 7, 2: 7})
-	if pending, ok := errors.AsType[*PendingError](first); !ok || pending.Wait(t.Context()) != nil {
-		t.Errorf("%v cannot be waited on", first)
+	if pending, ok := errors.AsType[*PendingError](first); !ok || pending.Wait(t.Context()) == nil {
+		t.Errorf("%v is not pending, or its message was acknowledged to two callers", first)
 	}
+}
+
+func TestAMessageThatWasWaitedForStandsForNoOther(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	answer := make(chan struct{})
+	n, expect := savingNode(t, func() error { cancel(); <-answer; return nil })
+	c, _ := serve(t, n)
+	s, _ := c.OpenSession(t.Context(), nil)
+	defer s.Close()
+	pending, ok := errors.AsType[*PendingError](s.Send(ctx, Message{Job: 1, Tag: 7}))
+	close(answer)
+	if !ok {
+		t.Fatal("the message is not pending")
+	}
+	if err := errors.Join(pending.Wait(t.Context()), s.Send(t.Context(), Message{Job: 1, Tag: 7}), pending.Wait(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	expect(map[uint64]int64{1: 7, 2: 7})
 }
 
 func TestASendThatGaveUpCanBeRepeated(t *testing.T) {

@@ -29,6 +29,8 @@ type inbox struct {
 	state sync.Mutex
 	// seen is by job and part.
 	seen map[uint64]map[uint32]seenReplies
+	// forgotten has the epoch of each forgotten job's latest reply. Until through passes that, seen is needed to tell a repeat.
+	forgotten map[uint64]uint64
 	// endpoints holds each listener's node.
 	endpoints []int
 	streams   []replyStream
@@ -48,12 +50,16 @@ type inbox struct {
 	gap chan struct{}
 }
 
+func newInbox(listeners int, resumed bool) *inbox {
+	return &inbox{
+		seen: map[uint64]map[uint32]seenReplies{}, forgotten: map[uint64]uint64{}, endpoints: slices.Repeat([]int{-1}, listeners),
+		streams: make([]replyStream, listeners), asked: map[uint64]uint64{}, lastAsked: map[uint64]uint64{}, gap: make(chan struct{}, 1), resumed: resumed,
+	}
+}
+
 func (s *Session) listen(ctx context.Context, onReply func(*reprisev1.Reply)) error {
 	listeners := min(replyListeners, len(s.client.apis()))
-	s.replies = &inbox{
-		seen: map[uint64]map[uint32]seenReplies{}, endpoints: slices.Repeat([]int{-1}, listeners),
-		streams: make([]replyStream, listeners), asked: map[uint64]uint64{}, lastAsked: map[uint64]uint64{}, gap: make(chan struct{}, 1), resumed: s.resumed,
-	}
+	s.replies = newInbox(listeners, s.resumed)
 	s.replies.onReply = func(reply *reprisev1.Reply) {
 		if s.ctx.Err() == nil {
 			callBack(func() { onReply(reply) })
@@ -124,6 +130,12 @@ func (b *inbox) reached(listener int, epoch uint64) {
 	defer b.state.Unlock()
 	if b.streams[listener].whole && !b.resumed {
 		b.through = max(b.through, epoch)
+		for job, latest := range b.forgotten {
+			if latest <= b.through {
+				delete(b.seen, job)
+				delete(b.forgotten, job)
+			}
+		}
 	}
 }
 
@@ -139,9 +151,12 @@ func (b *inbox) fresh(reply *reprisev1.Reply, fromLog bool) (fresh bool) {
 	b.state.Lock()
 	defer b.state.Unlock()
 	if _, asked := b.asked[reply.Job]; !asked && fromLog {
-		return false // The job has been forgotten, and with it which replies are repeats.
+		return false // The job has been forgotten.
 	} else if b.through != 0 && reply.Epoch <= b.through {
 		return false
+	}
+	if latest, forgotten := b.forgotten[reply.Job]; forgotten {
+		b.forgotten[reply.Job] = max(latest, reply.Epoch)
 	}
 	if b.seen[reply.Job] == nil {
 		b.seen[reply.Job] = map[uint32]seenReplies{}
@@ -184,7 +199,11 @@ func (s seenReplies) with(reply *reprisev1.Reply) (_ seenReplies, fresh bool) {
 func (b *inbox) forget(job uint64) {
 	b.state.Lock()
 	defer b.state.Unlock()
-	delete(b.seen, job)
+	for _, seen := range b.seen[job] {
+		for _, run := range seen {
+			b.forgotten[job] = max(b.forgotten[job], run.lastEpoch)
+		}
+	}
 	delete(b.asked, job)
 	delete(b.lastAsked, job)
 }

@@ -1,7 +1,7 @@
 """Sessions, bookings and the edges of windows."""
 
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from datetime import UTC, datetime, timedelta
 
 import pytest
@@ -188,3 +188,12 @@ def test_a_far_booking_outlives_an_outage_and_answers_while_it_waits(client, adm
     assert booking.hold(60).start == window.start
     assert not batch.done()
     booking.cancel()
+
+
+def test_a_batch_is_listed_though_its_outcome_came_before_the_log_had_it(cluster, client):
+    with client.session() as session, ThreadPoolExecutor(1) as pool:
+        with cluster.paused("worker-1", "worker-2"):
+            batch = session.submit([BELL])
+            batch.result(60)
+            wait([listed := pool.submit(session.batches)], 1)
+        assert [each.id for each in listed.result(60)] == [batch.id]

@@ -30,11 +30,12 @@ def main(args):
 func TestOfSeveralFailuresARerunShowsTheJobs(t *testing.T) {
 	const source = `
 def main(args):
-    sleep(0.1 + 0.01 * ((part() + job()) % 3 // 2))
+    sleep(0.1 + 0.01 * ((part() + job()) % 3 // TIED))
     fail("in part %d" % part())
 `
 	underAllRules(t, func(l lab) {
-		for range 3 {
+		for _, tied := range []string{"2", "2", "2", "1", "1", "1"} {
+			source := l.changed(source, "TIED", tied)
 			job := l.slowToEnd(source, 3)
 			// The rerun's file has another name.
 			const tail = len("in part 0")

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -108,10 +109,7 @@ func (a *agent) produce() {
 			item.Reservation = w.Id
 			body = item.Append(body)
 		}
-		switch {
-		case w.End <= now:
-			add(model.Item{Flags: model.FlagClosed})
-		default:
+		if w.End > now {
 			for range j.ResultsPerEpoch {
 				sample := j.random.Uint64()
 				add(model.Item{Key: sample >> 32, Payload: binary.LittleEndian.AppendUint64(nil, sample)})
@@ -126,12 +124,16 @@ func (a *agent) produce() {
 				})
 			}
 		}
+		over := w.End <= now || j.ClosesWithAnOutcome && len(commands) > 0 && w.End-now < int64(50*time.Millisecond)
+		if over {
+			add(model.Item{Flags: model.FlagClosed})
+		}
 		if body != nil {
 			in := a.input(model.KindResults, model.CellID(w.Cell), body)
 			in.Epoch = model.Epoch(w.Epoch)
 			j.travel(in)
 		}
-		return w.End <= now
+		return over
 	})
 	a.windows = slices.Delete(a.windows, len(open), begun)
 }

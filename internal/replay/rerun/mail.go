@@ -107,7 +107,7 @@ type mail struct {
 
 	// onTape holds the calls whose answers are to come where the tape has them, and passed those whose answers it has passed.
 	onTape, passed map[call]bool
-	// made is the number of the latest call to each service.
+	// made is the highest number of a call to each service.
 	made     map[model.JobID]uint64
 	failures map[answerKind]int
 	// ended lists the services whose end has yet to be told.
@@ -185,7 +185,7 @@ func (p *part) call(in *model.Input) {
 			p.stop("call %d to %q is not one that job %d made", asked.number, p.linkName(asked.service), p.id.Job())
 			return
 		}
-		if p.made[asked.service] = asked.number; recorded.epoch == p.taped && !p.passed[asked] {
+		if p.made[asked.service] = max(p.made[asked.service], asked.number); recorded.epoch == p.taped && !p.passed[asked] {
 			p.onTape[asked] = true
 		} else if len(recorded.answer.Body) > 0 && !recorded.late {
 			p.keepUpWith(recorded.answeredAt)

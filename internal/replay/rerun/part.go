@@ -83,26 +83,31 @@ func (p *part) takeDecisions(body []byte) {
 }
 
 // takeInput passes on what the rerun has asked for of a recorded input, and all that comes unasked.
-func (p *part) takeInput(in model.Input) {
+// It returns the rest of the body, if that must wait until the cell has run.
+func (p *part) takeInput(in model.Input) (rest []byte) {
 	switch recorded, early := in.Body, p.cameEarly(&in); {
 	case in.Kind == model.KindResults:
 		in.Body = nil
 		for item := range model.Items(recorded) {
-			if p.wants(item) {
+			// An outcome before a window's close may make the program send the commands that the close is to end.
+			if rest != nil || len(in.Body) > 0 && item.Flags&model.FlagClosed != 0 && p.anyLeftIn(item.Reservation) {
+				rest = item.Append(rest)
+			} else if p.wants(item) {
 				in.Body = item.Append(in.Body)
 			}
 		}
 	case in.Kind == model.KindCrossing && model.CellID(in.Source).Job() == p.id.Job():
 		p.takePosted(&in)
-		return
+		return nil
 	case in.Kind == model.KindCrossing:
 		in.Body = p.wantedLetters(&in, early)
 	case in.Kind != model.KindClient, early:
-		return
+		return nil
 	}
 	if len(in.Body) > 0 {
 		p.arrivals = append(p.arrivals, in)
 	}
+	return rest
 }
 
 // request does what the grid would.

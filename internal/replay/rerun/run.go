@@ -272,8 +272,11 @@ func (w *world) takeInputs(ctx context.Context, left [][]model.Input) error {
 		moved := false
 		for i := range left {
 			for p := w.parts[left[i][0].Cell.Part()]; len(left[i]) > 0 && err == nil && !w.done() && (stuck || !p.awaitsSender(&left[i][0])); {
-				p.takeInput(left[i][0])
-				left[i], moved, stuck, err = left[i][1:], true, false, w.settle(ctx)
+				next := left[i][0]
+				if next.Body, left[i] = p.takeInput(next), left[i][1:]; next.Body != nil {
+					left[i] = slices.Concat([]model.Input{next}, left[i])
+				}
+				moved, stuck, err = true, false, w.settle(ctx)
 			}
 		}
 		left, stuck = slices.DeleteFunc(left, func(inputs []model.Input) bool { return len(inputs) == 0 }), !moved

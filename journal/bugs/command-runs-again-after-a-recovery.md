@@ -12,7 +12,7 @@ such a job as soon as it holds a window, before any agent hears of that. A job t
 A lane is set back if it was cut, or no majority holds what one of its replicas knew to be committed. The control lane, a restore and a return to the archive set every job back.
 So does a recovery in which no lane shows a loss, because disks that all went back to one moment look sound.
 
-**Test.** `TestACommandOfAStretchThatWasLostDoesNotRunAgain`, the grid's `recovery.txt`, and the audit's `TestNoCommandRunsTwiceThroughALoss`. `TestBeforeSemantics3NoCommandRunsTwiceThroughALoss` is expected to fail.
+**Test.** `TestACommandOfAStretchThatWasLostDoesNotRunAgain` and the grid's `recovery.txt` show what the input does. `TestARecoveryTellsTheGridWhatItHasSetBack` and `TestARestoreTellsTheGridThatAllIsSetBack` show that it is written.
 
 **Cost.** Those jobs lose their bookings, however far away, and must be submitted again. That is their owners' choice, and is logged as a new job. So is a submission that was lost, and that its client repeats.
 

@@ -25,6 +25,9 @@ import (
 const (
 	fileName = "witness"
 	format   = 1
+	// spareName only takes up room, so that it and the file have roomBytes between them. A worker's spills may fill the rest of its disk.
+	spareName = "witness.spare"
+	roomBytes = 64 << 10
 
 	// workers is how many are witnesses. Each keeps a connection to every journal node.
 	workers   = 5
@@ -88,6 +91,8 @@ type Witness struct {
 	// dirty says that the file is behind, and unsaved that it could not be written.
 	dirty, unsaved bool
 	saveAt         time.Duration
+	// hasSpare says that this run has written the spare, and not used it up.
+	hasSpare bool
 }
 
 type question struct {
@@ -202,7 +207,7 @@ func (w *Witness) showPresence() {
 // Flush implements actor.Actor. It saves before it answers.
 func (w *Witness) Flush() {
 	if w.dirty && w.env.Uptime() >= w.saveAt {
-		err := disk.WriteChecked(w.disk, fileName, model.Marshal(&journalpb.WitnessFile{Format: format, Lanes: w.lanes}))
+		err := w.save()
 		w.dirty, w.unsaved, w.saveAt = err != nil, err != nil, w.env.Uptime()+saveEvery
 	}
 	for _, q := range w.asked {
@@ -210,4 +215,27 @@ func (w *Witness) Flush() {
 		w.env.Send(q.from, &meshpb.Testimony{Run: q.run, Record: Merge(w.lanes[uint32(lane)], w.logged(lane)), Unsaved: w.unsaved})
 	}
 	w.asked = nil
+}
+
+// save writes the file, if need be in the room of the spare.
+func (w *Witness) save() error {
+	data := model.Marshal(&journalpb.WitnessFile{Format: format, Lanes: w.lanes})
+	err := disk.WriteChecked(w.disk, fileName, data)
+	if err != nil && w.disk.Remove(spareName) == nil {
+		w.hasSpare, err = false, disk.WriteChecked(w.disk, fileName, data)
+	}
+	if !w.hasSpare {
+		w.hasSpare = w.takeRoom(max(roomBytes-len(data), 0)) == nil
+	}
+	return err
+}
+
+// takeRoom syncs nothing, since every run writes the spare again. On a full disk it keeps as much as it gets.
+func (w *Witness) takeRoom(bytes int) error {
+	spare, err := w.disk.Create(spareName)
+	if err != nil {
+		return err
+	}
+	_, err = spare.WriteAt(make([]byte, bytes), 0)
+	return errors.Join(err, spare.Close())
 }

@@ -13,9 +13,8 @@ var burstSource []byte
 var burstProgram = compiled("burst.star", burstSource)
 
 const (
-	// The workers of a run with bursts have burstMemory, and its jobs send nearly twice that.
-	// It leaves room for what the cells send in one slice, before they can be made to wait.
-	burstMemory = 3 << 20
+	// The workers of a run with bursts have burstMemory, and its jobs send over twice that.
+	burstMemory = 2 << 20
 	burstJobs   = 16
 	burstArgs   = `{"messages": 10, "bytes": 16000}`
 )
@@ -23,7 +22,7 @@ const (
 // bursts reports whether this run has jobs that send more at once than its workers can hold.
 func (w *world) bursts() bool { return w.seed%19 == 18 && !w.shortOfMemory() }
 
-// scheduleBurst may also fill the workers' disks, but not where a machine is lost: witnesses must then be able to save its absence.
+// scheduleBurst may also fill the workers' disks.
 func (w *world) scheduleBurst() {
 	if !w.bursts() {
 		return
@@ -35,7 +34,7 @@ func (w *world) scheduleBurst() {
 			w.client.jobs[len(w.client.jobs)-1].ending = true
 		}
 	})
-	if !w.calm && !w.losesAMachine() && w.rand.IntN(2) == 0 {
+	if !w.calm && w.rand.IntN(2) == 0 {
 		w.faultsEnd = max(w.faultsEnd, at+length)
 		for _, n := range w.workers {
 			w.net.After(at, func() { n.Disk().SetCapacity(n.Disk().Used()) })

@@ -61,3 +61,27 @@ func TestEachRuleForALostMachineIsNeeded(t *testing.T) {
 		})
 	}
 }
+
+func TestWitnessesWithFullDisksStillSaveAnAbsence(t *testing.T) {
+	t.Parallel()
+	w := calmWorld(0, func(w *world) bool { return len(w.journals) == 3 })
+	// Whatever room a witness leaves, its worker's spills may take.
+	fill := func(d time.Duration) {
+		for range d / watchEvery {
+			for _, n := range w.workers {
+				n.Disk().SetCapacity(n.Disk().Used())
+			}
+			w.net.Run(watchEvery)
+		}
+	}
+	fill(time.Second)
+	w.lose(w.journals[2].ID())
+	fill(3 * time.Second)
+	w.journals[1].Crash()
+	w.journals[1].Start()
+	fill(time.Second)
+	before := w.journal.ledgers[model.ControlLane].Seal.Epoch
+	if fill(5 * time.Second); w.journal.ledgers[model.ControlLane].Seal.Epoch == before {
+		t.Errorf("a majority with sound disks still waits: %s", w.journals[1].running.Stuck())
+	}
+}

@@ -13,6 +13,7 @@ A lane is set back if it was cut, or no majority holds what one of its replicas 
 So does a recovery in which no lane shows a loss, because disks that all went back to one moment look sound.
 
 **Test.** `TestACommandOfAStretchThatWasLostDoesNotRunAgain` and the grid's `recovery.txt` show what the input does. `TestARecoveryTellsTheGridWhatItHasSetBack` and `TestARestoreTellsTheGridThatAllIsSetBack` show that it is written.
+The audit's `TestNoCommandRunsTwiceThroughALoss` counts commands at a device. `TestBeforeSemantics3NoCommandRunsTwiceThroughALoss` is expected to fail.
 
 **Cost.** Those jobs lose their bookings, however far away, and must be submitted again. That is their owners' choice, and is logged as a new job. So is a submission that was lost, and that its client repeats.
 

@@ -23,7 +23,7 @@ rules deal with the time that is left. Four seconds later it [lets go of its dev
 
 | Change | Rule | Rejected |
 |---|---|---|
-| A window is given up with commands open, or after results without one | Its cell says so. Its time within five seconds stays closed until the agent confirms. | Closing every released window: each loop of book, run and release would wait a second. |
+| A window is given up with commands open, or after results without one | Its cell says so. Its time within five seconds stays closed to other jobs until the agent confirms. | Closing every released window: each loop of book, run and release would wait a second. |
 | A movable window moves | The agent starts commands in it only on a schedule from when it can no longer move. | Recalling it first, which doubles the idle time of free-running devices. |
 | Any other window moves | Only before it is announced. Such moves gain a second or more anyway. | |
 

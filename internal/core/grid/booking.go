@@ -127,13 +127,13 @@ func (g *Grid) choose(r *reservation, book *journalpb.Book, devices []*device, f
 func (g *Grid) firstWindow(r *reservation, book *journalpb.Book, d *device, from model.Time) (spans.Span, bool) {
 	free, least, most := g.source(r, d), leastOf(book), model.Time(book.Duration)
 	if least == most || !g.Rules().FillsGapsBeforeMaintenance() {
-		return d.earliest(free, from, least, most)
+		return d.earliest(r.part.job.id, free, from, least, most)
 	}
-	window, found := d.earliest(free, from, least, least)
+	window, found := d.earliest(r.part.job.id, free, from, least, least)
 	if found {
 		window, _ = free.Earliest(window.Start, least, most)
 	}
-	return d.beforeMaintenance(window), found
+	return d.beforeMaintenance(r.part.job.id, window), found
 }
 
 // occupy takes a reservation's window from the free time.
@@ -163,7 +163,7 @@ func (d *device) mostlyFree(from model.Time, loan spans.Span) bool {
 	const longWait = model.Time(time.Second)
 	wait := loan.Start - from
 	length := max(loan.Length(), wait/2)
-	hole, found := d.earliest(&d.calendar, from, length, length)
+	hole, found := d.earliest(anyJob, &d.calendar, from, length, length)
 	return wait > longWait && found && hole.End <= loan.Start
 }
 

@@ -67,11 +67,11 @@ func (g *Grid) source(r *reservation, d *device) *spans.Set {
 }
 
 // earliest finds the first window in a set of the device's free time that keeps clear of maintenance.
-func (d *device) earliest(free *spans.Set, from, least, most model.Time) (spans.Span, bool) {
+func (d *device) earliest(job model.JobID, free *spans.Set, from, least, most model.Time) (spans.Span, bool) {
 	for {
 		window, found := free.Earliest(from, least, most)
 		clash := false
-		for closed := range d.closedSpans {
+		for closed := range d.closedTo(job) {
 			if clash = found && window.Overlaps(closed); clash {
 				from = closed.End
 				break
@@ -84,8 +84,8 @@ func (d *device) earliest(free *spans.Set, from, least, most model.Time) (spans.
 }
 
 // beforeMaintenance cuts a span short where it first meets maintenance.
-func (d *device) beforeMaintenance(s spans.Span) spans.Span {
-	for closed := range d.closedSpans {
+func (d *device) beforeMaintenance(job model.JobID, s spans.Span) spans.Span {
+	for closed := range d.closedTo(job) {
 		if closed.Overlaps(s) {
 			s.End = max(s.Start, closed.Start)
 		}

@@ -1,6 +1,8 @@
 package grid
 
 import (
+	"iter"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -30,7 +32,12 @@ type doubt struct {
 	spans.Span
 	// epoch is the one whose confirmation opens it.
 	epoch model.Epoch
+	// job is the one that gave up all of it, or anyJob. Its old commands can take only its own time, so it may book that.
+	job model.JobID
 }
+
+// anyJob stands for one that has no more right to closed time than others.
+const anyJob = model.JobID(0)
 
 // beginLeases leaves with each running incarnation the windows that it has been told of.
 func (g *Grid) beginLeases() {
@@ -106,10 +113,14 @@ func (g *Grid) castDoubt(r *reservation) {
 	if !r.unanswered || span.Length() == 0 {
 		return
 	}
+	job := r.part.job.id
 	if d.doubt.End > g.now() {
+		if d.doubt.job != job {
+			job = anyJob
+		}
 		span = spans.Span{Start: min(span.Start, d.doubt.Start), End: max(span.End, d.doubt.End)}
 	}
-	d.doubt = doubt{span, g.Epoch()}
+	d.doubt = doubt{span, g.Epoch(), job}
 	g.touchAgent(d.agent)
 }
 
@@ -149,17 +160,19 @@ func (g *Grid) heard(id uint64, a *agent, heard *journalpb.Heard) reprisev1.Reas
 	return accepted
 }
 
-// closedSpans yields the spans in which no window may be placed, although they may be free.
-func (d *device) closedSpans(yield func(spans.Span) bool) {
-	for _, m := range d.maintenance {
-		if !yield(spanOf(m)) {
+// closedTo yields the spans in which no window of a job may be placed, although they may be free.
+func (d *device) closedTo(job model.JobID) iter.Seq[spans.Span] {
+	return func(yield func(spans.Span) bool) {
+		for _, m := range d.maintenance {
+			if !yield(spanOf(m)) {
+				return
+			}
+		}
+		if d.closedUntil > 0 && !yield(spans.Span{End: d.closedUntil}) {
 			return
 		}
-	}
-	if d.closedUntil > 0 && !yield(spans.Span{End: d.closedUntil}) {
-		return
-	}
-	if d.doubt.Length() > 0 {
-		yield(d.doubt.Span)
+		if d.doubt.Length() > 0 && (job == anyJob || job != d.doubt.job) {
+			yield(d.doubt.Span)
+		}
 	}
 }

@@ -117,7 +117,7 @@ func (g *Grid) loadDevices(state *journalpb.GridState) error {
 		if err := errors.Join(d.spare.Unpack(saved.PackedSpare), d.voided.Unpack(saved.PackedVoided)); err != nil {
 			return err
 		}
-		d.doubt = doubt{spanBetween(saved.Doubt.GetStart(), saved.Doubt.GetEnd()), model.Epoch(saved.Doubt.GetEpoch())}
+		d.doubt = doubt{spanBetween(saved.Doubt.GetStart(), saved.Doubt.GetEnd()), model.Epoch(saved.Doubt.GetEpoch()), model.JobID(saved.Doubt.GetJob())}
 		for _, w := range saved.Past {
 			d.past = append(d.past, pastWindow{
 				windowName{model.CellID(w.Cell), w.Id}, spanBetween(w.Start, w.End), payment{w.Charged, w.ChargedSince}, model.Time(w.Expired),

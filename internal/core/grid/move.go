@@ -100,7 +100,7 @@ func (g *Grid) gapBefore(r *reservation, from model.Time) spans.Span {
 		}
 	}
 	gap = gap.After(from)
-	for closed := range d.closedSpans {
+	for closed := range d.closedTo(anyJob) {
 		if closed.Overlaps(gap) {
 			gap = gap.After(closed.End)
 		}

@@ -63,14 +63,14 @@ func (d *device) endOffer(r *reservation) {
 // A device has one offer out at a time.
 func (g *Grid) offerGap(d *device, idle model.Time, next *reservation) model.Time {
 	for from := max(idle, g.now()+Lead); d.offered == nil; {
-		first, found := d.earliest(&d.open, from, 1, 1)
+		first, found := d.earliest(anyJob, &d.open, from, 1, 1)
 		switch {
 		case !found || first.Start >= next.Start:
 			return never
 		case first.Start > g.now()+longestNotice:
 			return first.Start - longestNotice
 		}
-		hole := d.beforeMaintenance(spans.Span{Start: first.Start, End: next.Start})
+		hole := d.beforeMaintenance(anyJob, spans.Span{Start: first.Start, End: next.Start})
 		var gap spans.Span
 		if next.eager() {
 			gap = g.gapBefore(next, hole.Start)
@@ -117,7 +117,7 @@ func (g *Grid) advance(p *part, id uint64) {
 	d, from := r.device, g.now()+r.lead()
 	d.endOffer(r)
 	start := g.gapBefore(r, from).Start
-	if hole, found := d.earliest(g.source(r, d), from, r.Length(), r.Length()); found && !p.job.apart {
+	if hole, found := d.earliest(anyJob, g.source(r, d), from, r.Length(), r.Length()); found && !p.job.apart {
 		start = min(start, hole.Start)
 	}
 	if r.eager() && start < r.Start && g.mayMove(r) {

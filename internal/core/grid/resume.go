@@ -120,7 +120,7 @@ func (g *Grid) extend(r *reservation, d *device, rest spans.Span, length model.T
 		return spans.Span{Start: rest.Start, End: rest.Start + min(rest.Length(), length)}
 	}
 	if more, found := g.source(r, d).Earliest(rest.End, 1, missing); found && more.Start == rest.End {
-		rest.End = d.beforeMaintenance(more).End
+		rest.End = d.beforeMaintenance(r.part.job.id, more).End
 	}
 	return rest
 }

@@ -123,7 +123,7 @@ func (d *device) save(set rules.Set) *journalpb.GridDevice {
 		saved.Offered = int64(d.offered.Start)
 	}
 	if d.doubt != (doubt{}) {
-		saved.Doubt = &journalpb.GridDoubt{Start: int64(d.doubt.Start), End: int64(d.doubt.End), Epoch: uint64(d.doubt.epoch)}
+		saved.Doubt = &journalpb.GridDoubt{Start: int64(d.doubt.Start), End: int64(d.doubt.End), Epoch: uint64(d.doubt.epoch), Job: uint64(d.doubt.job)}
 	}
 	for _, w := range d.past {
 		saved.Past = append(saved.Past, &journalpb.GridPastWindow{

@@ -598,10 +598,12 @@ func (x *GridDevice) GetClosedUntil() int64 {
 
 // Time that is closed until the device's agent confirms an epoch.
 type GridDoubt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	Epoch uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The job that gave up all of this time, and so may book it, or 0.
+	Job           uint64 `protobuf:"varint,4,opt,name=job,proto3" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -653,6 +655,13 @@ func (x *GridDoubt) GetEnd() int64 {
 func (x *GridDoubt) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *GridDoubt) GetJob() uint64 {
+	if x != nil {
+		return x.Job
 	}
 	return 0
 }
@@ -1531,11 +1540,12 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\x05doubt\x18\x13 \x01(\v2\x1d.reprise.journal.v1.GridDoubtR\x05doubt\x126\n" +
 	"\x04past\x18\x14 \x03(\v2\".reprise.journal.v1.GridPastWindowR\x04past\x12#\n" +
 	"\rvacated_until\x18\x15 \x01(\x03R\fvacatedUntil\x12!\n" +
-	"\fclosed_until\x18\x16 \x01(\x03R\vclosedUntil\"I\n" +
+	"\fclosed_until\x18\x16 \x01(\x03R\vclosedUntil\"[\n" +
 	"\tGridDoubt\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xb5\x01\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x10\n" +
+	"\x03job\x18\x04 \x01(\x04R\x03job\"\xb5\x01\n" +
 	"\x0eGridPastWindow\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +

@@ -151,3 +151,17 @@ func TestAJobThatFailsByItselfShowsItsOwnError(t *testing.T) {
 		}
 	})
 }
+
+// The agent has yet to confirm that it has stopped the command, so the time is closed to other jobs.
+func TestAJobThatGivesUpABusyWindowMayBookItsTimeAgainAtOnce(t *testing.T) {
+	for booking, want := range map[string]string{"at=AT(4)": "[<nil> 4]", "movable=False": "[<nil> 1]"} {
+		t.Run(booking, func(t *testing.T) {
+			tell(t, present, func(s *story) {
+				job := s.start("ada", "w = book('p/0', 60)\nsleep(1)\nrun(w, 'x', wait=False)\nrelease(w)\n"+
+					"w = book('p/0', 5, "+booking+")\nreturn [w.error, w.ok and int(w.start - AT(0))]", nil)
+				s.pass(2)
+				s.wantResult(job, want)
+			})
+		})
+	}
+}

@@ -107,10 +107,11 @@ func describeCommand(c *reprisev1.Command) string {
 	if c == nil {
 		return ""
 	}
-	text := fmt.Sprintf("command %d of part %d, in reservation %d on %s\n", c.Id, c.Part, c.Reservation, format.Text(c.Device))
+	var text strings.Builder
+	fmt.Fprintf(&text, "command %d of part %d, in reservation %d on %s\n", c.Id, c.Part, c.Reservation, format.Text(c.Device))
 	add := func(label string, value any) {
 		if shown := cell(value); shown != "-" {
-			text += fmt.Sprintf("  %-9s %s\n", label, shown)
+			fmt.Fprintf(&text, "  %-9s %s\n", label, shown)
 		}
 	}
 	if c.BorrowedJob != 0 {
@@ -128,5 +129,5 @@ func describeCommand(c *reprisev1.Command) string {
 	if c.Noisy {
 		add("noisy", true)
 	}
-	return text
+	return text.String()
 }

@@ -30,13 +30,27 @@ type recordedEnd struct {
 	in    model.Epoch
 	// failure is nil unless it failed by its own fault.
 	failure *journalpb.Escalate
+	// idleIn has the epochs in which it told the grid that it was idle.
+	idleIn []model.Epoch
 }
 
 func (e *recordedEnd) note(r *journalpb.Request, epoch model.Epoch) {
 	if ended := r.GetEnded(); ended != nil {
 		e.state, e.in = ended.State, epoch
 	}
+	if r.GetIdle() != nil {
+		e.idleIn = append(e.idleIn, epoch)
+	}
 	e.failure = cmp.Or(e.failure, r.GetEscalate())
+}
+
+// drainedAsRecorded reports whether the parts have sent each other what the job's did, and were idle when those were.
+// The grid's word that they have drained then holds for them too, even if a timer has sent more since.
+func (w *world) drainedAsRecorded() bool {
+	return !slices.ContainsFunc(w.parts, func(p *part) bool {
+		before, _ := slices.BinarySearch(p.recorded.end.idleIn, w.taped)
+		return len(p.stray) > 0 || !slices.Equal(p.idleIn, p.recorded.end.idleIn[:before])
+	})
 }
 
 func (w *world) done() bool { return w.result.State != "" }

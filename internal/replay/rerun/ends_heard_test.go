@@ -48,3 +48,26 @@ def main(args):
 		l.wantSame(l.wait(id), source)
 	})
 }
+
+func TestPartsThatKeepTalkingFinishWhenTheJobsDid(t *testing.T) {
+	const source = `
+def main(args):
+    ticks = 0
+    while True:
+        m = recv(timeout = random.uniform(0, 0.1))
+        if m == None:
+            ticks += 1
+            send(pid(1 - part(), 0), ticks)
+        elif m.kind == "finish":
+            return [ticks, now()]
+`
+	underAllRules(t, func(l lab) {
+		l.Lateness = 0.85
+		for range 25 {
+			id := l.submit(source, &reprisev1.JobSpec{Parts: 2})
+			l.Run(20)
+			l.Control(&journalpb.Control{Kind: &journalpb.Control_Finish{Finish: uint64(id)}})
+			l.wantSame(l.wait(id), source)
+		}
+	})
+}

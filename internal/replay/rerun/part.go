@@ -22,8 +22,9 @@ type part struct {
 	ranIn  uint64
 	// decisions are for the next marker.
 	decisions []*journalpb.Decision
-	// idle says that it is finishing, and has nothing to do.
-	idle bool
+	// idle says that it is finishing, and has nothing to do. idleIn has the recorded epochs in which it said so.
+	idle   bool
+	idleIn []model.Epoch
 	// over says that it has ended, and failure is the error of its own that it ended with.
 	over    bool
 	failure string
@@ -62,8 +63,9 @@ func (p *part) takeDecisions(body []byte) {
 		case *journalpb.Decision_Start:
 			kind.Start = p.start
 		case *journalpb.Decision_Drained:
-			p.drainsLater = false
-			continue
+			if p.drainsLater = false; !p.drainedAsRecorded() {
+				continue
+			}
 		case *journalpb.Decision_Finish:
 			if !p.caughtUp() {
 				p.finishAt = cmp.Or(p.finishAt, p.seal.Time)
@@ -116,7 +118,7 @@ func (p *part) request(r *journalpb.Request) {
 	case *journalpb.Request_Release:
 		p.release(kind.Release)
 	case *journalpb.Request_Idle:
-		p.idle = true
+		p.idle, p.idleIn = true, append(p.idleIn, p.taped)
 	case *journalpb.Request_Escalate:
 		p.failure = kind.Escalate.Error
 	case *journalpb.Request_Ended:

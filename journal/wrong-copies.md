@@ -41,7 +41,7 @@ shard's copies are known to differ. Commands also stop waiting for a twin that i
 | The agent waits for both copies' commands | It cannot know of a dispute, so a command that only the wrong copy sends would run after the bound |
 
 **Whatever took effect is audited.** Every reply, command and crossing has a `Sent` record, and the hash of that is its mark. A copy
-remembers the marks of its recent blocks. A replica keeps the marks of the outputs that its relay took, and once their epoch is verified,
+remembers the marks of its recent blocks. A lane [saves the marks](bugs/a-wrong-reply-went-unreported.md) of the outputs that leave on one copy's word, and once their epoch is verified,
 asks a copy that has been compared whether it sent them. It keeps those of stamps too, and asks about them only when their epoch is
 unbalanced. A denial goes to the grid, as a fault whose scope is the sender and the destination. Both are marked, which `status` and `verify` show.
 A wrong crossing or command also ends its sender, whose stream or outcome is now false. If the crossing was for the grid, the grid
@@ -55,16 +55,18 @@ ends the part itself, since the cell's own last crossing may be dropped as a rep
 
 A worker's word that its crossings are stamped now counts only as far as its digests are agreed. Otherwise a copy that left one out could settle the epoch before the right one came.
 
-## Letting everything wait lost
+## Letting everything wait
 
-We also held [every reply and crossing](experiments/all-wait-for-the-twin.patch) for the twin, up to 250 ms. This is `corvane --scale 0.1` without its events, on four cores
+At first this lost. We held [every reply and crossing](experiments/all-wait-for-the-twin.patch) for the twin, up to 250 ms. This is `corvane --scale 0.1` without its events, on four cores
 of a busy machine, one run each. The slow worker adds 200 ms to all that it sends, and each of the three had a turn.
 
 | What waits | Cores | Route p99, ms | The same with a slow worker |
 |---|---|---|---|
 | Nothing, and nothing is audited | 2.1 | 11 | 17 to 32 |
-| Ends, failures and commands (kept) | 2.3 | 16 | 27 to 38 |
+| Ends, failures and commands | 2.3 | 16 | 27 to 38 |
 | Everything | 2.7 | 19 | 463 to 832 |
 
 It carries that load, but each hop of a route waits for the slow worker, whose lag is just under the bound. A bound that fits into a route's 50 ms would
 run out before the leader can see a dispute, so a wrong copy's extra message would pass anyway.
+
+What works is to keep the long bound, and to wait only for a twin that keeps up. [That is now the rule](bugs/a-wrong-reply-takes-effect-first.md).

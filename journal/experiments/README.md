@@ -10,7 +10,7 @@ check out the commit beside one, and then `git apply` it.
 | [lockstep/](lockstep) | Calvin's lockstep against arrival stamps, in virtual time. Run it with `go run ./journal/experiments/lockstep shared`. | The present code | [stamps-or-lockstep](../stamps-or-lockstep.md) |
 | [one-copy/one-copy.patch](one-copy/one-copy.patch) | One copy of each shard, restored from a checkpoint | `99703f2` | [two-copies](../two-copies.md) |
 | [one-copy/kill-worker](one-copy/kill-worker) | Times either design while a worker is killed | Either binary | [two-copies](../two-copies.md) |
-| [all-wait-for-the-twin.patch](all-wait-for-the-twin.patch) | Holding every reply and crossing until a second worker has the same | The commit that added it | [wrong-copies](../wrong-copies.md#letting-everything-wait-lost) |
+| [all-wait-for-the-twin.patch](all-wait-for-the-twin.patch) | Holding every reply and crossing until a second worker has the same | The commit that added it | [wrong-copies](../wrong-copies.md#letting-everything-wait) |
 | [overlapping-mixes.patch](overlapping-mixes.patch) | Running the long `mix` calls of four cells together. The shard's calls of it are left out, as its scheduler has changed; `6c412bb` has the whole. | `5082edc` | [interpreter-and-overlap](../interpreter-and-overlap.md#overlapping-mixes) |
 | [replay-busiest-first.patch](replay-busiest-first.patch) | Giving a replay's threads to the stations that have most work left | The commit that added it | [replay](../replay.md) |
 | [replay-laggards-first.patch](replay-laggards-first.patch) | Giving a replay's threads to the stations that are furthest behind | `b718e32` | [replay](../replay.md) |

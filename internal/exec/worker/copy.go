@@ -166,9 +166,8 @@ func (c *shardCopy) flush() {
 		return
 	}
 	began := c.env.Uptime()
-	if !c.subscriber.Deciding() && c.cells.Run(sliceFuel) && !c.running {
-		c.running = true
-		c.env.Send(c.env.Self(), runMore{})
+	if !c.subscriber.Deciding() && c.cells.Run(sliceFuel) {
+		c.runSoon()
 	}
 	c.busy += c.env.Uptime() - began
 	if c.governor.lost != nil {
@@ -186,7 +185,7 @@ func (c *shardCopy) flush() {
 	if c.commands.due() {
 		c.sendCommands()
 	}
-	c.holdCommands()
+	c.holdOutputs()
 	c.sendOutputs()
 	if report {
 		c.telemetry.Flush(c.env)
@@ -194,6 +193,13 @@ func (c *shardCopy) flush() {
 		c.subscriber.Upload(c.orders.uploader, complete)
 	}
 	c.subscriber.Flush()
+}
+
+func (c *shardCopy) runSoon() {
+	if !c.running {
+		c.running = true
+		c.env.Send(c.env.Self(), runMore{})
+	}
 }
 
 // complete returns the epoch through which the cells are done, on committed entries alone.

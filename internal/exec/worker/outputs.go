@@ -7,7 +7,6 @@ import (
 )
 
 func (c *shardCopy) sendOutputs() {
-	c.questions.mark(c.ready.outputs)
 	for m := range c.replies.Batches(c.ready.outputs) {
 		c.relay(m)
 	}

@@ -20,8 +20,8 @@ func TestHowLongACopyWaitsForItsTwin(t *testing.T) {
 		"the twin is far behind": {func([]uint64) *meshpb.Seconded { return &meshpb.Seconded{TwinLag: int64(time.Second)} }, step, step},
 		"the twin is tardy":      {func([]uint64) *meshpb.Seconded { return &meshpb.Seconded{TwinTardy: true} }, step, endPatience},
 		"a tardy twin differs":   {func([]uint64) *meshpb.Seconded { return &meshpb.Seconded{TwinTardy: true, Disputed: true} }, never, never},
-		"the twin is silent":     {func([]uint64) *meshpb.Seconded { return &meshpb.Seconded{Compared: 4} }, commandPatience, endPatience},
-		"the leader is silent":   {nil, commandPatience, endPatience},
+		"the twin is silent":     {func([]uint64) *meshpb.Seconded { return &meshpb.Seconded{Compared: 4} }, sendPatience, endPatience},
+		"the leader is silent":   {nil, sendPatience, endPatience},
 		"the copies differ":      {func([]uint64) *meshpb.Seconded { return &meshpb.Seconded{Disputed: true, TwinLag: int64(time.Second)} }, never, never},
 	} {
 		// What it last heard of the twin is old news.
@@ -47,5 +47,37 @@ func TestHowLongACopyWaitsForItsTwin(t *testing.T) {
 		if command != c.command || end != c.end {
 			t.Errorf("%s: the command left after %v and the end after %v, not %v and %v", name, command, end, c.command, c.end)
 		}
+	}
+}
+
+func TestACellsMessagesKeepTheirOrderAndHoldUpNoOtherCells(t *testing.T) {
+	w := twinning{inForce: true}
+	to := model.CellOf(9, 0, 1)
+	w.siftCrossings([]crossing{
+		{Input: model.Input{Source: 1, Cell: to, Seq: 1, Epoch: 5}}, {Input: model.Input{Source: 1, Cell: to, Seq: 2, Epoch: 5}},
+		{Input: model.Input{Source: 1, Seq: 1, Epoch: 5}, last: true}, {Input: model.Input{Source: 2, Cell: to, Seq: 1, Epoch: 5}},
+	}, 0)
+	w.siftOutputs([]*meshpb.Output{{Cell: 1, Epoch: 5, Number: 1}, {Cell: 1, Epoch: 5, Number: 2}, {Cell: 2, Epoch: 5, Number: 1}}, 0)
+	marks := w.unsent
+	w.hear(&meshpb.Seconded{Marks: []uint64{marks[1], marks[2], marks[3], marks[5], marks[6]}}, 1)
+	if crossings, replies := w.siftCrossings(nil, 1), w.siftOutputs(nil, 1); len(crossings) != 1 || len(replies) != 1 || w.earliestReply() != 5 {
+		t.Errorf("while the first cell's first ones wait, %v and %v left", crossings, replies)
+	}
+	w.hear(&meshpb.Seconded{Marks: marks}, 2)
+	if crossings, replies := w.siftCrossings(nil, 2), w.siftOutputs(nil, 2); len(crossings) != 3 || !crossings[2].last || len(replies) != 2 || len(w.weights) > 0 {
+		t.Errorf("then %v and %v left, and %v is still counted", crossings, replies, w.weights)
+	}
+}
+
+func TestACellThatHoldsMuchForItsTwinWaits(t *testing.T) {
+	w := twinning{inForce: true}
+	to := model.CellOf(9, 0, 1)
+	w.siftCrossings([]crossing{{Input: model.Input{Source: 1, Cell: to, Epoch: 5, Body: make([]byte, cellInFlight)}}, {Input: model.Input{Source: 2, Cell: to, Epoch: 5}}}, 0)
+	if !w.recount() || len(w.throttled) != 1 || w.throttled[0] != 1 {
+		t.Errorf("these wait: %v", w.throttled)
+	}
+	w.hear(&meshpb.Seconded{Marks: w.unsent}, 1)
+	if w.siftCrossings(nil, 1); !w.recount() || len(w.throttled) > 0 {
+		t.Errorf("these still wait: %v", w.throttled)
 	}
 }

@@ -23,6 +23,7 @@ func TestACopyTakesItsTwinsWordThatRepliesAreDelivered(t *testing.T) {
 		if epoch == first || epoch == second {
 			c.Output(&meshpb.Output{Address: model.AgentAddress(model.NodeOf(model.Agent, 1)), Cell: uint64(cellOf(1)), Epoch: uint64(epoch)})
 		}
+		c.Receive(feeder, &meshpb.Seconded{Session: c.subscriber.Session(), Compared: uint64(epoch)})
 		c.Flush()
 	}
 	for _, step := range []struct {

@@ -97,10 +97,15 @@ func (c *shardCopy) deliveredElsewhere(m *meshpb.Delivered) {
 func (c *shardCopy) probeReplies() {
 	u, probe := &c.undelivered, c.replies.Probe()
 	if !u.waived && u.unknown == 0 && len(u.inherited) == 0 {
-		unsent := min(c.replies.Dropped(), replies.Earliest(c.ready.outputs), replies.Earliest(c.held.outputs))
+		unsent := min(c.replies.Dropped(), c.earliestUnsent())
 		probe.Batch.Covers, probe.Batch.Leader = uint64(min(c.complete(), unsent-1)), uint32(c.orders.leader)
 	}
 	c.relay(probe)
+}
+
+// earliestUnsent returns the earliest epoch of a reply that has yet to leave, or replies.Never.
+func (c *shardCopy) earliestUnsent() model.Epoch {
+	return min(replies.Earliest(c.ready.outputs), replies.Earliest(c.held.outputs), c.twinning.earliestReply())
 }
 
 // reviewReplies is called at each tick.
@@ -120,7 +125,7 @@ func (c *shardCopy) reviewReplies() {
 			u.unknown = 0
 		}
 	}
-	u.from = min(c.replies.Earliest(), replies.Earliest(u.inherited), replies.Earliest(c.ready.outputs), replies.Earliest(c.held.outputs))
+	u.from = min(c.replies.Earliest(), replies.Earliest(u.inherited), c.earliestUnsent())
 	if u.unknown != 0 && !u.judging() {
 		u.from = min(u.from, u.unknown)
 	}

@@ -24,12 +24,10 @@ const (
 
 // From a copy to its lane's leader: it is waiting to send these, whose marks are dated. It asks again for as long as it waits.
 type Claims struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Session uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
-	Marks   []uint64               `protobuf:"fixed64,3,rep,packed,name=marks,proto3" json:"marks,omitempty"`
-	// A device waits for some of them, so the twin should not be fed in batches.
-	Commands      bool `protobuf:"varint,4,opt,name=commands,proto3" json:"commands,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Session       uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	Marks         []uint64               `protobuf:"fixed64,3,rep,packed,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,13 +83,6 @@ func (x *Claims) GetMarks() []uint64 {
 	return nil
 }
 
-func (x *Claims) GetCommands() bool {
-	if x != nil {
-		return x.Commands
-	}
-	return false
-}
-
 // The answer to Claims, and later news of them.
 type Seconded struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -105,7 +96,9 @@ type Seconded struct {
 	// The shard's copies differ, so none may act on its own word.
 	Disputed bool `protobuf:"varint,5,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	// The other copy has been late with each of its last few claims, so commands are not to wait for it.
-	TwinTardy     bool `protobuf:"varint,6,opt,name=twin_tardy,json=twinTardy,proto3" json:"twin_tardy,omitempty"`
+	TwinTardy bool `protobuf:"varint,6,opt,name=twin_tardy,json=twinTardy,proto3" json:"twin_tardy,omitempty"`
+	// It has lately been so, has fallen behind, or is on a slow link, so neither are replies and crossings.
+	TwinBehind    bool `protobuf:"varint,7,opt,name=twin_behind,json=twinBehind,proto3" json:"twin_behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,6 +171,13 @@ func (x *Seconded) GetDisputed() bool {
 func (x *Seconded) GetTwinTardy() bool {
 	if x != nil {
 		return x.TwinTardy
+	}
+	return false
+}
+
+func (x *Seconded) GetTwinBehind() bool {
+	if x != nil {
+		return x.TwinBehind
 	}
 	return false
 }
@@ -583,12 +583,11 @@ var File_reprise_mesh_v1_twins_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_twins_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/mesh/v1/twins.proto\x12\x0freprise.mesh.v1\x1a\x1dreprise/journal/v1/lane.proto\"j\n" +
+	"\x1breprise/mesh/v1/twins.proto\x12\x0freprise.mesh.v1\x1a\x1dreprise/journal/v1/lane.proto\"N\n" +
 	"\x06Claims\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
-	"\x05marks\x18\x03 \x03(\x06R\x05marks\x12\x1a\n" +
-	"\bcommands\x18\x04 \x01(\bR\bcommands\"\xac\x01\n" +
+	"\x05marks\x18\x03 \x03(\x06R\x05marks\"\xcd\x01\n" +
 	"\bSeconded\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x14\n" +
 	"\x05marks\x18\x02 \x03(\x06R\x05marks\x12\x1a\n" +
@@ -596,7 +595,9 @@ const file_reprise_mesh_v1_twins_proto_rawDesc = "" +
 	"\btwin_lag\x18\x04 \x01(\x03R\atwinLag\x12\x1a\n" +
 	"\bdisputed\x18\x05 \x01(\bR\bdisputed\x12\x1d\n" +
 	"\n" +
-	"twin_tardy\x18\x06 \x01(\bR\ttwinTardy\"Z\n" +
+	"twin_tardy\x18\x06 \x01(\bR\ttwinTardy\x12\x1f\n" +
+	"\vtwin_behind\x18\a \x01(\bR\n" +
+	"twinBehind\"Z\n" +
 	"\fSaveReceipts\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x128\n" +
 	"\breceipts\x18\x02 \x01(\v2\x1c.reprise.journal.v1.ReceiptsR\breceipts\";\n" +

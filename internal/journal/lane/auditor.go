@@ -79,7 +79,8 @@ func (l *leader) reviewAudits() {
 		l.recallStamps(a.inquests[at])
 	}
 	l.recallSums()
-	if now := l.env.Uptime(); now >= a.closeAt && len(l.checks.found) == 0 && l.checks.finding == nil && l.raft.Writable() {
+	// An inquest is closed as soon as it can be, since no copy may remember its epochs when the next leader holds it again.
+	if now := l.env.Uptime(); (now >= a.closeAt || len(a.inquests) > 0) && len(l.checks.found) == 0 && l.checks.finding == nil && l.raft.Writable() {
 		a.closeAt = now + closeAuditsEvery
 		l.closeAudits()
 	}

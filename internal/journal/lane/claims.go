@@ -16,15 +16,20 @@ const (
 	// A copy is tardy once it has seconded tardyAfter claims in a row over promptWithin late, and until it is prompt again.
 	// It may be too quick to be replaced, and would then cost every command that long, and every short window its commands.
 	promptWithin, tardyAfter = 50 * time.Millisecond, 3
+	// Every hop of a route waits for a twin. So none waits for one that has been tardy within tardyFor, or whose reports are
+	// behindBy late, which shows in all of a slow worker's shards at once. A prompt one's are up to one report and one epoch late.
+	tardyFor, behindBy = 2 * time.Second, 150 * time.Millisecond
 )
 
 // claims are the marks of what copies wait to send. A leader only matches them, so losing them costs no more than time.
 type claims struct {
 	recent, older map[uint64]firstClaim
 	turnAt        time.Duration
-	// Until hurryUntil, a shard's twin is on the path of its commands.
+	// Until hurryUntil, a shard's twin is on the path of what it sends.
 	hurryUntil [model.ShardsPerLane]time.Duration
 	delays     [model.ShardsPerLane]delays
+	// alone names the worker of a shard, if any, whose twins are all much further from the leader.
+	alone [model.ShardsPerLane]model.NodeID
 }
 
 // claim names the copy that makes one.
@@ -40,7 +45,7 @@ type firstClaim struct {
 	seconded bool
 }
 
-// delays counts the times in a row that one copy has kept another waiting. The last ended at until.
+// delays counts the times in a row that one copy has kept another waiting. The last wait, prompt or not, ended at until.
 type delays struct {
 	by    claim
 	count int
@@ -51,7 +56,7 @@ type delays struct {
 func (d *delays) note(by claim, since, now time.Duration) {
 	switch {
 	case now-since <= promptWithin:
-		*d = delays{}
+		*d = delays{until: now}
 	case by != d.by:
 		*d = delays{by, 1, now}
 	case since >= d.until:
@@ -80,9 +85,7 @@ func (c *claims) seconded(mark uint64) bool { return c.recent[mark].seconded || 
 
 // claimed tells each copy which of its claims another has made too.
 func (l *leader) claimed(from actor.Addr, m *meshpb.Claims) {
-	if m.Commands {
-		l.checks.claims.hurryUntil[m.Shard] = l.env.Uptime() + claimMemory
-	}
+	l.checks.claims.hurryUntil[m.Shard] = l.env.Uptime() + claimMemory
 	by := claim{from.Node, m.Session}
 	answer := l.standingOf(int(m.Shard), by)
 	var firsts []claim
@@ -120,6 +123,11 @@ func (l *leader) standingOf(shard int, of claim) *meshpb.Seconded {
 	// A new leader may have yet to hear from a twin, which has reached at least what is agreed.
 	behind := own.At - min(own.At, max(twin, agreed.Agreed))
 	standing.Compared, standing.TwinLag = uint64(own.Compared(agreed)), int64(behind)*int64(cmp.Or(l.Epoch, DefaultEpoch))
+	// A copy that saves a checkpoint reports late, though it claims promptly.
+	ago := l.env.Uptime() - late.until
+	prompt := late.count == 0 && ago <= promptWithin
+	standing.TwinBehind = standing.TwinTardy && ago < tardyFor || time.Duration(standing.TwinLag) >= behindBy && !prompt ||
+		l.checks.claims.alone[shard] == of.node
 	return standing
 }
 

@@ -19,6 +19,8 @@ const (
 	twinEpochs = 100
 	// slowerBy, on top of half as much again, makes one worker's round trip slower than another's.
 	slowerBy = 1500 * time.Microsecond
+	// With farBy in its place, no route waits for that worker.
+	farBy = 10 * time.Millisecond
 )
 
 // roundTrips are the latest between the leader and one worker.
@@ -71,8 +73,12 @@ func (d *dataDuties) outruns(shard int, node, other model.NodeID) bool {
 	if own > others+trailingEpochs || others > own+trailingEpochs {
 		return own > others
 	}
+	return d.nearer(node, other, slowerBy)
+}
+
+func (d *dataDuties) nearer(node, other model.NodeID, by time.Duration) bool {
 	trip := d.roundTrips[node].median()
-	return trip > 0 && d.roundTrips[other].median() > trip*3/2+slowerBy
+	return trip > 0 && d.roundTrips[other].median() > trip*3/2+by
 }
 
 // chooseFirst picks the copy of a shard that the leader feeds. It begins with the one that does not also keep the telemetry.
@@ -96,6 +102,9 @@ func (d *dataDuties) chooseFirst(shard int) {
 	if through > 0 && slices.ContainsFunc(workers, backsUp) && rules.Of(d.ledger.Seal).RunsAhead() {
 		ahead = first
 	}
-	d.first[shard] = first
+	d.first[shard], d.checks.claims.alone[shard] = first, first
+	if slices.ContainsFunc(workers, func(twin model.NodeID) bool { return twin != first && !d.nearer(first, twin, farBy) }) {
+		d.checks.claims.alone[shard] = 0
+	}
 	d.feedAhead(shard, ahead)
 }

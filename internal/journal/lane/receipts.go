@@ -16,7 +16,8 @@ import (
 
 // A reply or command on one copy's word leaves once its receipt is committed, so that it is audited whoever dies.
 const (
-	// After receiptPatience, which outlasts an election, it leaves anyway, and only this replica's memory has the receipt.
+	// After receiptPatience, which outlasts an election, it is dropped, and so sent again. Only one whose epoch was verified when
+	// it came leaves anyway, as a window's queued commands must while their lane is down. Only this replica's memory then has its receipt.
 	receiptPatience = 500 * time.Millisecond
 	// receiptsAgainAfter without an answer, they are offered again.
 	receiptsAgainAfter = 100 * time.Millisecond
@@ -30,6 +31,8 @@ type receipting struct {
 	offeredTo      model.NodeID
 	offeredAt      time.Duration
 	saved, refused bool
+	// verified says that all their epochs were so when the message came.
+	verified bool
 }
 
 // TakeOutputs gives a worker's message to the node's replica of its lane, which passes it on to the relay
@@ -56,7 +59,7 @@ func (l *Lane) beginReceipting(m *meshpb.Outputs) receipting {
 		h.lastID = l.env.Rand().Uint64() >> 1 // An answer to an earlier run of this node must name nothing.
 	}
 	h.lastID++
-	return receipting{id: h.lastID}
+	return receipting{id: h.lastID, verified: !slices.ContainsFunc(m.Outputs, func(out *meshpb.Output) bool { return model.Epoch(out.Epoch) > l.ledger.Verified })}
 }
 
 func (l *Lane) appendReceipts(r *journalpb.Receipts, m *meshpb.Outputs) *journalpb.Receipts {
@@ -120,12 +123,16 @@ func (l *Lane) receiptsSaved(m *meshpb.ReceiptsSaved) {
 
 // saveReceipts leaves out what two workers have claimed, and what this term has saved lately, as it has most of a twin's.
 func (l *leader) saveReceipts(from actor.Addr, m *meshpb.SaveReceipts) {
-	answer := &meshpb.ReceiptsSaved{Ids: m.Ids, Refused: !l.raft.Writable() || l.raft.PendingBytes() > maxPendingBytes}
+	answer, full := &meshpb.ReceiptsSaved{Ids: m.Ids}, !l.raft.Writable() || l.raft.PendingBytes() > maxPendingBytes
 	fresh, waits := new(journalpb.Receipts), false
 	for i, mark := range m.Receipts.Marks {
 		dated := copies.Dated(mark, model.Epoch(m.Receipts.Epochs[i]))
-		if answer.Refused || m.Receipts.Commands[i] && l.checks.claims.seconded(dated) {
+		if l.checks.claims.seconded(dated) {
 			continue
+		}
+		if full {
+			answer.Refused = true
+			break
 		}
 		if waits = true; l.auditor.saved.add(dated, l.env.Uptime()) {
 			appendReceipt(fresh, m.Receipts.Cells[i], m.Receipts.Epochs[i], mark, m.Receipts.Commands[i])

@@ -2,7 +2,7 @@ package lane
 
 import "time"
 
-// While the first copy of a shard keeps up, its twin is fed once in each standbyGap. Most of what
+// While the first copy of a shard keeps up and sends nothing, its twin is fed once in each standbyGap. Most of what
 // a small batch costs is packets, wake-ups and cold caches, and no route waits for the twin.
 // The shards take their turns in standbyGroups, so that the batches leave cores for the first copies.
 const (

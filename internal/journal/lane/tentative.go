@@ -72,7 +72,7 @@ func (l *Lane) releaseOutputs() {
 			behind[sender] = w.Outputs.Batch != nil
 			return false
 		}
-		if h.bytes -= w.bytes; committed {
+		if h.bytes -= w.bytes; committed && (w.saved || w.verified) {
 			l.env.Send(l.local(actor.PortMain), w.Outputs)
 			if !w.saved {
 				l.enterReceipts(l.appendReceipts(new(journalpb.Receipts), w.Outputs), 0)

@@ -50,9 +50,14 @@ var losingSeeds = []uint64{1, 2, 3, 6, 7, 8}
 func TestCopiesThatRanLostEntriesStartAgain(t *testing.T) {
 	t.Parallel()
 	for _, seed := range losingSeeds {
-		w, restarts := losingEntries(seed)
-		if result := w.run(); len(result.Violations) > 0 || *restarts == 0 {
-			t.Errorf("seed %d: %d copies started again; violations: %v", seed, *restarts, result.Violations)
+		for _, alone := range []bool{false, true} {
+			w, restarts := losingEntries(seed)
+			if alone {
+				w.skipTwins()
+			}
+			if result := w.run(); len(result.Violations) > 0 || *restarts == 0 {
+				t.Errorf("seed %d, alone %t: %d copies started again; violations: %v", seed, alone, *restarts, result.Violations)
+			}
 		}
 	}
 }
@@ -83,6 +88,7 @@ func TestEachRuleOfRunningAheadIsNeeded(t *testing.T) {
 			t.Parallel()
 			for _, seed := range losingSeeds {
 				w, _ := losingEntries(seed)
+				w.skipTwins()
 				w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool { c.plant(msg); return true })
 				if slices.ContainsFunc(w.run().Violations, func(v Violation) bool { return strings.Contains(v.Detail, c.found) }) {
 					return

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -76,26 +77,27 @@ func newUnsaved() *misled {
 	return m
 }
 
-func TestAReplyWhoseReceiptCannotBeSavedLeavesAndIsAudited(t *testing.T) {
+// No fault could be promised for it, since its relay may stop. The right one must come all the same.
+func TestNoReplyLeavesUncheckedWhileItsLaneCanSaveNoReceipt(t *testing.T) {
 	t.Parallel()
 	m := newUnsaved()
-	observe := m.net.Observe
+	observe, offered, relayed := m.net.Observe, 0, map[model.JobID]bool{}
 	m.net.Observe = func(from, to actor.Addr, msg any) {
-		if outputs, ok := msg.(*meshpb.Outputs); ok && from.Node == m.bad {
-			m.outputs = append(m.outputs, outputs.Outputs...)
-		}
 		observe(from, to, msg)
+		outputs, _ := msg.(*meshpb.Outputs)
+		for _, out := range outputs.GetOutputs() {
+			switch job := model.CellID(out.Cell).Job(); {
+			case !m.has(job):
+			case from.Node == m.bad:
+				offered++
+			case from.Node == to.Node && to.Port == actor.PortMain:
+				m.outputs, relayed[job] = append(m.outputs, out), true
+			}
+		}
 	}
-	if len(m.mustRun(t).accusations()) == 0 {
-		t.Error("no wrong reply was found")
+	if accused := m.mustRun(t).accusations(); offered == 0 || len(accused) > 0 || len(relayed) != len(m.jobs) {
+		t.Errorf("the bad worker offered %d replies, %d of %d jobs' were relayed, and these were wrong: %v", offered, len(relayed), len(m.jobs), accused)
 	}
-}
-
-func TestAWrongReplyIsAFaultThoughItsLaneCanSaveNothing(t *testing.T) {
-	knownbug.Fails(t, `sent out .* but the journal gives`)
-	m := newUnsaved()
-	m.cutPowerAtAWrongReply(t)
-	m.mustRun(t)
 }
 
 func isChunk(msg any) bool {
@@ -145,5 +147,25 @@ func TestAnInquestIsNotHeldTwice(t *testing.T) {
 	m.net.After(11*time.Second, func() { m.cutPower(m.bad) })
 	if accused := m.mustRun(t).accusations(); len(accused) == 0 || slices.ContainsFunc(accused, (*journalpb.WrongSend).GetUnchecked) {
 		t.Errorf("accused: %v", accused)
+	}
+}
+
+// The power is cut before the inquest has had an answer, and every copy then starts from a later checkpoint.
+func TestNoSoundJobIsEndedThoughNoCopyRemembersItsStamps(t *testing.T) {
+	knownbug.Fails(t, `was never misled, and is JOB_STATE_TERMINATED`)
+	const cutAt = 9 * time.Second
+	m := newMisled(misledCall)
+	m.linger = 14 * time.Second
+	m.vanish()
+	m.drop(func(_ model.NodeID, msg any) bool {
+		_, audit := msg.(*meshpb.Audit)
+		return audit && m.net.Now() < cutAt
+	})
+	m.net.After(cutAt, func() { m.cutPower(m.bad) })
+	m.mustRun(t)
+	for _, j := range m.jobs {
+		if !m.told[model.JobID(j.job.Id)] && j.job.State != reprisev1.JobState_JOB_STATE_SUCCEEDED {
+			t.Errorf("job %d was never misled, and is %s", j.job.Id, j.job.State)
+		}
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
 // auditedWithin is how long after an epoch is chained its wrong sends may take to be logged.
@@ -19,6 +21,27 @@ func (w *world) awaitAudits() bool {
 	}
 	w.net.Run(auditedWithin)
 	return w.settle()
+}
+
+// noteStart keeps the epoch of the checkpoint from which each worker's copy of a shard last started.
+func (w *world) noteStart(to actor.Addr, msg any) {
+	if m, ok := msg.(*meshpb.FoundCheckpoint); ok {
+		if w.starts == nil {
+			w.starts = map[actor.Addr]model.Epoch{}
+		}
+		w.starts[to] = model.Epoch(m.Checkpoint.GetEpoch())
+	}
+}
+
+// forgot reports whether two workers' copies of a cell have started after an epoch, so that neither can say what it sent there.
+func (w *world) forgot(cell model.CellID, epoch model.Epoch) bool {
+	copies := 0
+	for _, n := range w.workers {
+		if w.starts[actor.Addr{Node: n.ID(), Port: actor.ShardPort(cell.Lane(), cell.Shard())}] >= epoch {
+			copies++
+		}
+	}
+	return copies >= 2 || w.forgetsEpochs
 }
 
 // wrongStamps returns those that the journal's own run of their senders does not give.
@@ -79,6 +102,9 @@ func (w *world) checkMismatches(p *past) {
 		}
 	}
 	for _, s := range p.accusations() {
+		if s.Unchecked && !w.forgot(model.CellID(s.Cell), model.Epoch(s.Epoch)) {
+			w.violated(Containment, "%s is blamed for an unchecked stamp, though a copy could vouch for it: %v", model.CellID(s.Cell), s)
+		}
 		certain := s.Kind == journalpb.WrongSend_KIND_CROSSING && !s.Unchecked
 		if !w.corrupted || certain && !slices.ContainsFunc(wrong, func(in model.Input) bool {
 			return in.Source == s.Cell && uint64(in.Cell) == s.To && uint64(in.Epoch) == s.Epoch

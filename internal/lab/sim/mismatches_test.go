@@ -11,7 +11,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 const misledMain = `
@@ -239,10 +238,19 @@ func TestUnauditedSendsAreNoticed(t *testing.T) {
 }
 
 func TestRepliesAndCallsWaitForTheTwin(t *testing.T) {
-	knownbug.Fails(t, `took effect on one copy's word`)
-	m := newMisled("    reply(m.origin, wrong)\n    request('calibration', m.value)\n    sleep(2)\n")
-	if accused := m.mustRun(t).accusations(); len(accused) > 0 {
-		t.Errorf("with every twin at work, these took effect on one copy's word: %v", accused)
+	t.Parallel()
+	for name, rest := range map[string]string{
+		"reply and call": "    reply(m.origin, wrong)\n    request('calibration', m.value)\n    sleep(2)\n",
+		"extra reply":    "    if wrong:\n        reply(m.origin, 1)\n    sleep(3)\n",
+		"extra crossing": misledCrossing,
+		"booking":        "    if wrong:\n        book('quantum', 0.1, wait = False)\n    sleep(3)\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if accused := newMisled(rest).mustRun(t).accusations(); len(accused) > 0 {
+				t.Errorf("with every twin at work, these took effect on one copy's word: %v", accused)
+			}
+		})
 	}
 }
 
@@ -265,6 +273,7 @@ func TestAWrongStampIsFoundThoughNoCopyRemembersItsEpoch(t *testing.T) {
 	t.Parallel()
 	m := newMisled("    request('calibration', m.value)\n    sleep(2)\n")
 	m.vanish()
+	m.forgetsEpochs = true
 	// So a copy answers that has started from a later checkpoint.
 	m.tamper = append(m.tamper, func(_, _ actor.Addr, msg any) bool {
 		if answer, ok := msg.(*meshpb.Audited); ok && len(answer.Denied) > 0 {

@@ -235,6 +235,7 @@ func TestABadCopyThatDiesUncomparedLeavesARecord(t *testing.T) {
 	t.Parallel()
 	w := newWorld(1, nil)
 	w.spared = "bad memory"
+	w.skipTwins()
 	bad := model.NodeOf(model.Worker, 2)
 	w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
 		if w.net.Now() > faultsFor/2 {

@@ -76,6 +76,9 @@ type world struct {
 	corrupted bool
 	outputs   []*meshpb.Output
 	heard     [providers]heardReplies
+	// forgetsEpochs says that a test keeps every copy from vouching for some stamps.
+	forgetsEpochs bool
+	starts        map[actor.Addr]model.Epoch
 	// unbudgeted stands for a bug that leaves crossings out of the workers' accounts.
 	unbudgeted bool
 	// misread, if set, stands for a bug between the journal and its readers.
@@ -108,6 +111,7 @@ func newWorld(seed uint64, log *slog.Logger) *world {
 		}
 		w.journal.noteOffer(to, msg)
 		w.noteOutputs(to, msg)
+		w.noteStart(to, msg)
 		return true
 	}
 	return w

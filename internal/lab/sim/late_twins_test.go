@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
+	"github.com/reprise-grid/reprise/test/knownbug"
+)
+
+// skipTwins has replies and crossings leave on one copy's word, as they do while its twin is late.
+func (w *world) skipTwins() {
+	w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
+		if standing, ok := msg.(*meshpb.Seconded); ok {
+			standing.TwinBehind = true
+		}
+		return true
+	})
+}
+
+const callingLoop = `
+def main(args):
+    waits = []
+    end = now() + 9
+    while now() < end:
+        began = now()
+        for _ in range(3):
+            answer = call("calibration", "abc")
+            if not answer.ok:
+                fail(answer.error)
+        waits.append(now() - began)
+        sleep(0.05)
+    return waits
+`
+
+// Each route has six hops, and any of them may meet the worker.
+func TestNoRouteKeepsWaitingForALateTwin(t *testing.T) {
+	t.Parallel()
+	const longest = 0.5
+	slow := func(by time.Duration) func(*world, *simnet.Node) {
+		return func(_ *world, n *simnet.Node) { n.SendDelay = by }
+	}
+	for name, c := range map[string]struct {
+		hamper func(*world, *simnet.Node)
+		// Of all routes, mostLong may take over long.
+		long     float64
+		mostLong int
+	}{
+		"30 ms slow":  {slow(30 * time.Millisecond), 0.08, 8},
+		"100 ms slow": {slow(100 * time.Millisecond), 0.15, 2},
+		"200 ms slow": {slow(200 * time.Millisecond), 0.15, 2},
+		"paused":      {func(w *world, n *simnet.Node) { n.Pause(); w.net.After(5*time.Second, n.Resume) }, 0.15, 2},
+	} {
+		for worker := range 3 {
+			t.Run(fmt.Sprint(name, " ", worker+1), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(1, nil)
+				w.calm, w.linger = true, 8*time.Second
+				program := compiled("calling.star", []byte(callingLoop))()
+				w.net.After(time.Second, func() {
+					for range 4 {
+						w.client.submitProgram(program, &reprisev1.JobSpec{Parts: 1, Links: []string{"calibration"}})
+						w.client.spared = append(w.client.spared, w.client.jobs[len(w.client.jobs)-1])
+					}
+				})
+				w.net.After(5*time.Second, func() { c.hamper(w, w.workers[worker]) })
+				mustKeepPromises(t, w)
+				for _, j := range w.client.spared {
+					var waits []float64
+					if err := json.Unmarshal([]byte(j.job.Result.GetJson()), &waits); err != nil || len(waits) < 100 {
+						t.Fatalf("job %d is %s: %v", j.job.Id, j.job.State, j.job)
+					}
+					waits = slices.DeleteFunc(waits, func(wait float64) bool { return wait < c.long })
+					if len(waits) > c.mostLong || slices.Max(append(waits, 0)) > longest {
+						t.Errorf("the long routes of job %d took %.2f s", j.job.Id, waits)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestNothingWrongTakesEffectWhileTheTwinIsLate(t *testing.T) {
+	knownbug.Fails(t, `took effect on one copy's word`)
+	m := newMisled(misledReply)
+	m.vanish()
+	if accused := m.mustRun(t).accusations(); len(accused) > 0 {
+		t.Errorf("these took effect on one copy's word: %v", accused)
+	}
+}

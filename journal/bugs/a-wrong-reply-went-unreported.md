@@ -1,0 +1,20 @@
+# A wrong reply went unreported
+
+**How it showed.** A copy with bad memory sent a reply or command, and died before it was compared. If the node that relayed it stopped within about half a second, no fault ever came.
+
+**Found by.** The author of the audit of wrong sends, while listing its limits.
+
+**Cause.** The relay's receipts were in its memory alone.
+
+**Fix.** What leaves on one copy's word first has its receipt committed in the lane. Each leader audits from the log, and journals how far it has come. What two workers have claimed needs no receipt.
+
+**Found later.** An output still left after 500 ms if its receipt could not be saved, or at once on a full disk, which kept the hole open. It is now dropped, and comes again from either copy.
+Only one whose epoch was already verified leaves that way, since a window's queued commands must run while their lane is down, and replies must not wait for room.
+
+**Tests.** `TestAWrongReplyIsAFaultThoughItsRelayDiesToo`, `TestAWrongReplyIsAFaultThoughThePowerIsCutAsItLeaves` and `TestNoReplyLeavesUncheckedWhileItsLaneCanSaveNoReceipt`. The last replaces two that needed such a reply to leave.
+
+**Cost.** Two new kinds of entry, and a commit before an output leaves on one copy's word. While every reply had a receipt, they were 1.2% of the journal of `corvane --scale 0.1`.
+When a lane goes down, the outputs of its unverified epochs wait for its return.
+
+**Limits.** These were read from the code, and have no tests. A receipt is given up without a fault if no copy remembers its epoch, or if 131,072 of its shard are already waiting.
+A wrong copy that outlives the verification of its epoch uncompared can still send on a receipt in memory, while its lane can save none.

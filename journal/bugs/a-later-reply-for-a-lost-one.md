@@ -3,6 +3,8 @@
 **How it showed.** A job replies several times to one message. A first attempt with `wait_ms` returned a later reply if both copies' pushes of the first were lost,
 or, with no loss at all, if another part's push overtook it. Its retry returned the first.
 
+**Found by.** An earlier review, test or check. Which is not on record.
+
 **Cause.** A call took the first push for its address, and nothing in a push said whether it was the first.
 
 **Fix.** A copy remembers the questions that its cells are given. It marks a reply `doubtful` unless it is the asked part's first, and in a job of several parts, is of

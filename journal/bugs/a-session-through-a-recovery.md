@@ -3,6 +3,8 @@
 **How it showed.** `--accept-loss` can take back epochs whose replies a session has had, and jobs that it knows. The session dropped new replies as repeats. `Logs` and `WatchJobs`
 resumed from epochs of another history. A message or a cancel reached the job that had got the id since, and a wait returned that job's result.
 
+**Found by.** A reading of the code. It was then shown against a stand-in for the cluster.
+
 **Cause.** Nothing told the client that history had gone back. To compare epochs is not enough: a cut-off node's are low too, and the cluster's soon catch up.
 
 **Fix.** A session or a stream belongs to the recovery that its first response names in `Reprise-Recovery`, and ends with `ErrRecovered` at a later one. A response comes too late

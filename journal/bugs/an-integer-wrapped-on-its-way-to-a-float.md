@@ -3,6 +3,8 @@
 **How it showed.** In `for uint[4] i in [1:1] { angle a = -i * pi / 3; }`, `a` was 5π. Likewise `float f = k * k` and `uint[8] s = k + k` wrapped at the width of `k`, `[0:i-1]` ran to 15,
 `uint[8] * int[8]` could be negative, a loop's plain `int` took the width of its other operand, and NaN was less than everything.
 
+**Found by.** This is not on record.
+
 **Cause.** Outside a gate's argument, every operation wrapped at once.
 
 **What is right.** The language follows C99, which promotes a narrow integer before arithmetic. Qiskit's importer never wraps. Qiskit's own expressions keep their operands' type,

@@ -3,6 +3,8 @@
 **How it showed.** Each journal node got an empty disk, after `cluster may-stop` and before `cluster wait`. Some packs were then on no replica.
 A worker's restart stopped verification for good, though the archive had them.
 
+**Found by.** The outside checker, on the running system. It showed the case of every copy too, in [the promise check](../promise-check.md).
+
 **Cause.** A replica counted as well once it had the log: half a second after a wipe, with 3 packs of 105. Copies start only from replicas' packs.
 
 **Fix.** A node reports the packs that it has yet to fetch. That is a problem, and `may-stop` waits for it. What its peers fail to send, it

@@ -2,6 +2,8 @@
 
 **How it showed.** A cluster started with most clocks up to 30 days ahead. Logical time followed them for good, and booked windows in between never opened.
 
+**Found by.** The design journal named it as a limit, and a review of the second release confirmed it.
+
 **Cause.** It cannot tell that from a stop of that length, and the lane that keeps time did not know the calendar.
 
 **Fix.** After what looks like a stop of over five minutes, the leader asks its grid before the first seal. If a window lies in between, it goes on from its last seal, and treats

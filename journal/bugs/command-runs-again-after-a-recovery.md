@@ -4,6 +4,8 @@
 
 **How it showed.** The journal goes back to before a command ran. Its job booked and sent it again, and the log showed only the second run.
 
+**Found by.** An earlier review, test or check. Which is not on record.
+
 **Cause.** Only the journal knows what was announced, and `--accept-loss` or a restore gives up its end.
 
 **Fix.** The control lane goes on with a `Loss` input, which is written with the new log. The grid logs a fault that lists every live job with a part in a lane that was set back. It terminates

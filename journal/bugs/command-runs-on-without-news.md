@@ -2,6 +2,8 @@
 
 **How it showed.** An agent was cut off. It started nothing after a second, but a running command, or a device that runs freely, went on to its window's end. A successor could use the same equipment meanwhile.
 
+**Found by.** An earlier review, test or check. Which is not on record.
+
 **Cause.** The lease bounded only starts. An agent cannot tell a cut from an election, and to stop at the lease's end would lose every long command to a pause of the control lane.
 
 **Fix.** There is a second bound, 4 s past the lease.

@@ -3,6 +3,8 @@
 **How it showed.** After a power cut the best log was on a full disk, and both other logs ended in uncommitted entries that it lacked. They said "catching up with its peers" for good.
 That takes several elections in a row in which nothing commits.
 
+**Found by.** An earlier review, test or check. Which is not on record.
+
 **Cause.** [Copying](sick-disk-held-a-majority.md) only extended a log, for fear of removing an entry that some leader counts as acknowledged.
 
 **Fix.** A replica copies from its commit index on, and lets Raft replace its tail, if the sender's log ends in a later term than its own.

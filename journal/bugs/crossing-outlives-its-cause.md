@@ -3,6 +3,8 @@
 **How it showed.** By reading. A lane loses only the end of its last epoch, and another has stamped a crossing that this end caused. The epoch did not balance, which was
 recorded as a divergence, and the cell's next crossing to that lane passed for a repeat.
 
+**Found by.** A reading of the recovery's plan.
+
 **Cause.** No log shows which input caused a crossing, so the [plan](../recovery.md) trusted a last epoch if nothing else needed a cut.
 
 **Fix.** The node with the sender's log runs those senders from their checkpoints to its end. A stamp that they do not send is cut, with all that follows it.

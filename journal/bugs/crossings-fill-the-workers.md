@@ -3,6 +3,8 @@
 **How it showed.** Workers of 1 GiB died when 200 jobs returned 4 MB at the same time, and when a lane came back after 200 s without a
 majority. They died again after a restart.
 
+**Found by.** A tester of the second release, on the running system.
+
 **Cause.** A copy keeps each crossing until it is settled, in no account. The bounds were for each shard, and only made a cell wait after it
 had sent. Each checkpoint copied the outbox. And a copy that catches up reads markers that call little settled, so it kept all that it sent
 in case a checkpoint lay ahead.

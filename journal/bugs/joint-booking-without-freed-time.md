@@ -2,6 +2,8 @@
 
 **How it showed.** With `no_freed_time`, `book(["quantum", "analog"], 600, at=tomorrow)` got `time_taken` because a device was down, though another was free or it came back in time.
 
+**Found by.** An earlier review, test or check. Which is not on record.
+
 **Cause.** To try other devices, or to wait for one, a joint booking forfeited its windows. They became freed time, which such a job may not take, even its own.
 Releasing them instead would let jobs outside the fault's scope take them.
 

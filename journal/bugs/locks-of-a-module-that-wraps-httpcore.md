@@ -1,6 +1,7 @@
 # The Python client replaced another module's `Lock`
 
 - **Showed.** A module wrapped one of httpcore's constructors before `reprise` was imported. Its global `Lock` became `threading.Lock`.
+- **Found by.** An earlier review, test or check. Which is not on record.
 - **Cause.** Ctrl-C can leave [httpcore's locks](python-interrupted-wait.md) held, so the package replaced them, through the globals of those constructors.
 - **Fix.** Nothing is patched. httpx is given a pool of httpcore's connections that has no lock, and a cookie jar that takes none. A connection's own locks do no harm, since one that was interrupted is never used again.
 - **Test.** `test_the_locks_of_a_module_that_wraps_httpcore_are_left_alone`. `test_an_interrupt_leaves_no_lock_of_the_connections_held` interrupts

@@ -3,6 +3,8 @@
 **How it showed.** Workers heard nothing of a data lane for 9.5 s, while the grid and the agent were well. A window that began 8 s into the stall passed without the command
 that was queued for it. No fault was logged, so the time was not refunded.
 
+**Found by.** An earlier review, test or check. Which is not on record.
+
 **Cause.** A copy sends a window's commands once it is near, and [adds at most 5 s](stalled-lane-withheld-commands.md) to the time of its latest marker. The agent could not tell such a window from one that its job left idle.
 
 **Fix.** Each side knows half. The item that closes a window now says which command the device was waiting for, and since when. If the cell had sent that command, and has had commands

@@ -3,6 +3,8 @@
 **How it showed.** A changed program gets its outcomes at once, and so is ahead of the record. A client's message came early for its sake, and went to `main` before another process had woken and called `listen`.
 With a process that slept often, it did not come early at all. Nor did it after a window or an answer that came early, and the order to finish never did. The program then timed out on what the job had got in time.
 
+**Found by.** An earlier review, test or check. Which is not on record.
+
 **Cause.** A rerun saw only its earliest timer, and could not tell whose that was or who listened.
 
 **Fix.** The recording follows the job's timers, its calls of `listen`, and who got each message. A process is on time if it has had no outcome early, and the job had its timer too.

@@ -1,6 +1,7 @@
 # The handle of a lost job took another job for its own
 
 - **Showed.** After a recovery or restore gave job ids out again, an old `Job` returned the new job's status, result and records, and could cancel it.
+- **Found by.** This is not on record.
 - **Cause.** A handle knew its job only by id.
 - **Fix.** Each call names the last recovery that its job is known to have outlived, and a node that knows of a later one refuses it without acting. The handle then
   reads the job, and compares its owner, program and time of submission. If they match it goes on, and otherwise it raises `data_loss`. Every status is compared so.

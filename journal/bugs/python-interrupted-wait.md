@@ -1,6 +1,7 @@
 # Ctrl-C during `result()` dropped a reply
 
 - **Showed.** The next `result()` returned too few shots as a success, or never returned.
+- **Found by.** A tester of the second release, on the running system.
 - **Cause.** A reply was counted as taken before it was stored.
 - **Fix.** It is stored first, and storing the latest one again changes nothing. The path takes no lock that is written in Python.
 - **Test.** `test_a_result_is_whole_wherever_its_first_wait_was_interrupted`, which interrupts at every line in turn.

@@ -1,6 +1,7 @@
 # A connection ignored its timeout while nothing was verified
 
 - **Showed.** With one of two workers down, `ask(timeout=3)` took 33 s, raised `Unavailable`, and threw away the pushed reply.
+- **Found by.** A tester of the second release, on the running system.
 - **Cause.** A gap in the replies' numbers is filled from the log, and that read had no deadline.
 - **Fix.** Reads and `Job.wait` carry the deadline. A wait for verification is cut into seconds, and pushes are kept until they are taken.
 - **Test.** `test_a_timeout_holds_while_nothing_is_verified_and_the_reply_is_kept`.

@@ -2,6 +2,8 @@
 
 **How it showed.** Only when planted: a lane refused a worker's crossing as invalid, and the worker stopped with all its copies. No job is known to cause that, as cells bound their crossings.
 
+**Found by.** An earlier review, test or check, which had to plant the refusal. Which is not on record.
+
 **Cause.** A producer survived only the refusal of an agent's results. A crossing cannot just be dropped, as its lanes' books would never balance.
 
 **Fix.** The lane names the cell that sent it. The producer drops all that this cell has in the stream, so the other cells' crossings go on. From that moment the manager vouches for no

@@ -2,6 +2,8 @@
 
 **How it showed.** Five parts of 150 MiB ran on nodes of 1 GiB. `replay` and `commands` were then refused for ever with "too little memory free", and so was `logs` once the caches were gone.
 
+**Found by.** The design journal named it as a limit, and a tester of the second release showed it on the running system.
+
 **Cause.** Workers keep parts on their disks, but a journal node took all parts forward together, in memory.
 
 **Fix.** A part replays from its own tape, so parts take turns when their limits together do not fit. The job's chain goes by epoch, so the digests are then read a second time.

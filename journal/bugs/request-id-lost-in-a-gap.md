@@ -3,6 +3,8 @@
 **How it showed.** A job began, ended and was forgotten by the grid within epochs that the archive can no longer give. A catalog that was built again found no job for its request id,
 so a late retry of its submission started a second job.
 
+**Found by.** An earlier review, test or check. Which is not on record.
+
 **Cause.** The catalog [goes on past the damage](old-damage-disabled-a-restore.md), and took only the jobs from the grid's next checkpoint.
 
 **Fix.** That checkpoint is a second record: the grid keeps a request id for ten minutes after its job's end, however soon it forgets the job. The catalog takes those too, and

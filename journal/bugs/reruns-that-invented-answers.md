@@ -2,6 +2,8 @@
 
 **How it showed.** An unchanged program was granted a joint booking that the job had been refused, and timed out on a message after a pause of the cluster. A changed one got `timeout` or `link_down` from a service that had answered.
 
+**Found by.** A review of the second release, which showed it with tests.
+
 **Causes and fixes.**
 
 | Cause | Now |

@@ -1,6 +1,7 @@
 # One circuit on a served Aer took down all its provider's devices
 
 - **Showed.** A valid circuit of 45 s had every device revoked after 30 s. An endless one did so for good.
+- **Found by.** A tester of the second release, on the running system.
 - **Cause.** Aer holds the interpreter's lock while it computes, so no check was answered, and it cannot be cancelled.
 - **Fix.** Local simulators run in a process of their own, which is killed if it computes on after its window. See [isolated
   simulators](../isolated-simulators.md). Any other Python provider in which no thread has run for two minutes exits, so that it is started

@@ -2,6 +2,8 @@
 
 **How it showed.** After a power cut they waited for ever for a few entries that only the old leader had.
 
+**Found by.** A review of the second release, which showed it with a test.
+
 **Cause.** Its log set their floor, and it could not lead.
 
 **Fix.** They copy those entries. If its disk can be neither written nor read, it counts as stale. Counting a full disk as stale was simpler, but would lose committed entries beside one that was rolled back.

@@ -3,6 +3,8 @@
 **How it showed.** Only in a model of a lane. A worker was starved of cores but heard its leader in time, and the twin of every copy that lagged there
 had to wait for it. The worker kept its copies, and the hashes advanced at its pace. Nor did a shard leave two starved workers that ran no other shard of the lane.
 
+**Found by.** An earlier review, test or check. Which is not on record; it was first shown in a model of a lane.
+
 **Cause.** A worker was [blamed](../judging-progress.md) only while a twin kept up. Both cases look like a busy job.
 
 **Fix.** A [trial](../judging-progress.md#trials): a third copy starts on a worker that does well, and a worker is slow if that copy passes its own.

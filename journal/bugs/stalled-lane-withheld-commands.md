@@ -2,6 +2,8 @@
 
 **How it showed.** In the simulator, workers heard nothing of a lane for 2.5 s while the grid and the agent were well. 15 of 40 windows passed without the commands that were queued for them, and with no fault.
 
+**Found by.** The simulator.
+
 **Cause.** A copy sends a window's commands once it is near, and judged that by its latest marker.
 
 **Fix.** Once a marker is overdue, the copy adds the time that has passed, up to 5 s.

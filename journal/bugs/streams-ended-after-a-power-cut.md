@@ -2,6 +2,8 @@
 
 **How it showed.** Two seconds after a restart of everything, every new `Replies` stream ended with word of a loss, though it had missed nothing.
 
+**Found by.** The outside checker, in [the promise check](../promise-check.md).
+
 **Cause.** New copies tell of replies from before their checkpoint, as sent before the copy began. Gateways start sooner than copies, so their new streams counted as older than the loss.
 
 **Fix.** The notice names the last epoch that it covers, and a stream knows an epoch that was sealed before it opened.

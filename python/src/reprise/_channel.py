@@ -50,14 +50,18 @@ class _Looks:
 
 
 class Posted:
-    """Messages that are saved. Their job may still reject them, which only its log tells."""
+    """Messages that are saved. Their job may still reject them, which only its log tells.
 
-    def __init__(self, transport: Transport, job: int, address: str, tag: int, since_epoch: int) -> None:
+    A rejection names only an address and a tag. One that is made on arrival is told from others' by its epoch.
+    """
+
+    def __init__(self, transport: Transport, job: int, address: str, tag: int, epochs: range, sender: Sender) -> None:
         self._log = LogReader(transport, job, ["rejection"])
-        self._log.through_epoch = max(since_epoch - 1, 0)
+        self._log.through_epoch = max(epochs.start - 1, 0)
         self._looks = _Looks()
         self._looks.soon()
         self._job, self._tag, self.address = job, tag, address
+        self.epochs, self._sender = epochs, sender
 
     def check(self, deadline: Deadline) -> None:
         """Raises ApiError if one was rejected. That the job has ended is for JobEnded to say."""
@@ -68,12 +72,20 @@ class Posted:
                 reason = enum_name(rejection.get("reason"), "REASON_")
                 named = rejection.get("kind"), rejection.get("sender"), int(rejection.get("tag", 0))
                 if named == ("MESSAGE_KIND_CLIENT", self.address, self._tag) and reason != "job_ended":
-                    code, why = _REJECTIONS.get(reason, ("failed_precondition", "its records say more"))
-                    raise ApiError(code, f"job {self._job} rejected the message as {reason}; {why}")
+                    self._blame(reason, int(block["epoch"]))
         self._looks.later()
 
+    def _blame(self, reason: str | None, epoch: int) -> None:
+        if reason in _ON_ARRIVAL and epoch not in self.epochs:
+            return
+        code, why = _ON_ARRIVAL.get(reason, ("failed_precondition", "its records say more"))
+        if reason not in _ON_ARRIVAL and self._sender.mixed:
+            which = f"this message or another of the connection with tag {self._tag}"
+            raise ApiError(code, f"job {self._job} rejected {which} as {reason}; see its records before you send again")
+        raise ApiError(code, f"job {self._job} rejected the message as {reason}; {why}")
 
-_REJECTIONS: dict[str | None, tuple[str, str]] = {
+
+_ON_ARRIVAL: dict[str | None, tuple[str, str]] = {
     "malformed": ("invalid_argument", "values may be nested 200 deep, and whole numbers have 64 bits"),
     "mailbox_full": ("resource_exhausted", "send it again once the job has taken those that wait"),
 }
@@ -151,13 +163,13 @@ class Channel(PerProcess):
             listener.used_at = time.monotonic()
             return listener
 
-    def send(self, values: Iterable[object], key: int, tag: int) -> Posted:
-        """Saves messages that want replies."""
-        address, since = self.listen(), self._sender.earliest_epoch()
+    def send(self, values: Iterable[object], key: int, tag: int, series: int = 0) -> Posted:
+        """Saves messages that want replies. Rejections are not mistaken for those of another ``series``."""
+        address, sender = self.listen(), self._sender
         self.check_history()
-        self._sender.send(values, self._part, key, tag, want_reply=True)
+        epochs = sender.send(values, self._part, key, tag, want_reply=True, series=series)
         self._looks.soon()
-        return Posted(self._transport, self._job, address, tag, since)
+        return Posted(self._transport, self._job, address, tag, epochs, sender)
 
     def tell(self, value: object, key: int, tag: int = 0) -> None:
         """Saves a message that wants no reply of its own."""

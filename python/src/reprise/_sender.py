@@ -37,9 +37,14 @@ class Sender(PerProcess):
     def _begin_session(self) -> None:
         self._acknowledged: dict[int, int] = {}
         self._in_doubt: dict[int, Json] = {}
+        self._saved_epoch = 0
+        self._series: int | None = None
+        self.mixed = False
+        """Says whether it has sent messages of more than one series."""
         self.session = secrets.token_hex(16)
 
-    def send(self, values: Iterable[object], part: int, key: int, tag: int, want_reply: bool) -> None:
+    def send(self, values: Iterable[object], part: int, key: int, tag: int, want_reply: bool, series: int = 0) -> range:
+        """Returns the epochs in which the messages lie. None of those has a message of another ``series``."""
         # Whatever cannot be encoded must fail here, before its request is in doubt and has to be repeated.
         part, key, tag = map(operator.index, (part, key, tag))
         common = {"job": self._job, "part": part, "key": key, "tag": tag, "wantReply": want_reply}
@@ -50,8 +55,12 @@ class Sender(PerProcess):
                 # Their numbers may be taken, and a new message under one of them would be dropped as a repeat.
                 if part in self._in_doubt:
                     self._settle(part)
+                if self._series not in (None, series):
+                    self.seen_epoch, self.mixed = max(self.seen_epoch, self._saved_epoch + 1), True
+                self._series, first = series, self.earliest_epoch()
                 for group in _request_sized(payloads):
                     self._save(part, [common | {"payload": payload} for payload in group])
+                return range(first, self._saved_epoch + 1)
             except ApiError as error:
                 if error.code == "data_loss":  # The caller has been told, and the lane may lack this session's numbers.
                     self._begin_session()
@@ -88,7 +97,8 @@ class Sender(PerProcess):
             self._pass(part)
             advice = "the job's records show whether it arrived, and nothing after it has been sent"
             raise ApiError(error.code, f"an interrupted send is too old to be repeated safely; {advice}") from error
-        self.seen_epoch = max(self.seen_epoch, int(response.get("epoch", 0)))
+        self._saved_epoch = max(self._saved_epoch, int(response.get("epoch", 0)))
+        self.seen_epoch = max(self.seen_epoch, self._saved_epoch)
         self._pass(part)
 
     def _pass(self, part: int) -> None:

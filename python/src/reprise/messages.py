@@ -42,6 +42,7 @@ class Connection(PerProcess, Portable):
     def _enter_process(self) -> None:
         self._asking = threading.RLock()
         self._unanswered = False
+        self._series = 1
         self._sorting = threading.Lock()
         self._last_kept: defaultdict[Source, int] = defaultdict(int)
         self._taken_ahead: set[tuple[Source, int]] = set()
@@ -79,7 +80,10 @@ class Connection(PerProcess, Portable):
                 # That answer may come at any time or never, so only its address can tell it from this one's.
                 self._channel.change_address()
             self._unanswered = True
-            reply = self._next(deadline, self._channel.send([value], key, tag))
+            question = self._channel.send([value], key, tag, self._series)
+            reply = self._next(deadline, question)
+            if reply.epoch < question.epochs.stop - 1:  # It answers an earlier message, so this one may be rejected.
+                self._series += 1
             self._unanswered = False
             return reply.value
         finally:

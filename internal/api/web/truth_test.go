@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/http"
+	"path"
 	"strings"
 	"testing"
 
@@ -104,4 +105,24 @@ func TestABreachIsCalledOne(t *testing.T) {
 	b.sees(".verdict.bad", "Not contained")
 	b.sees("tr", "bystander")
 	b.sees(".pill", "breach")
+}
+
+func TestAnUntrustedJobIsCalledSo(t *testing.T) {
+	proxy, _ := startProxy(t, startCluster(t).Client, func(next http.Handler) http.Handler {
+		const job = `{"id": "1", "spec": {"name": "touched"}, "state": "JOB_STATE_REFUSED", "mismatch": {"fault": "9"}}`
+		answers := map[string]string{"GetJob": `{"job": ` + job + `}`, "SearchJobs": `{"jobs": [` + job + `]}`}
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if answer, ok := answers[path.Base(r.URL.Path)]; ok {
+				w.Header().Set("Content-Type", "application/json")
+				_, _ = w.Write([]byte(answer))
+				return
+			}
+			next.ServeHTTP(w, r)
+		})
+	})
+	b := openBrowser(t, proxy.Link())
+	b.sees("tbody tr", "untrusted")
+	b.click("td a", "touched")
+	b.sees(".title", "untrusted")
+	b.sees(".card", "its results may be wrong", "#9")
 }

@@ -67,11 +67,7 @@ func newJobsCommand() *cobra.Command {
 		}
 		rows := newTable("JOB", "NAME", "OWNER", "STATE", "SUBMITTED", "TOOK", "NOTE")
 		for _, job := range jobs {
-			note := cmp.Or(format.Name(job.Reason), job.WaitingFor)
-			if first := job.Spec.GetContinues(); note == "" && first != 0 {
-				note = fmt.Sprint("continues job ", first)
-			}
-			rows.add(job.Id, job.Spec.GetName(), job.Owner, format.Name(job.State), job.SubmittedAt, took(job), note)
+			rows.add(job.Id, job.Spec.GetName(), job.Owner, format.Name(job.State), job.SubmittedAt, took(job), noteOn(job))
 		}
 		if next != 0 {
 			defer r.note("For older jobs, add --before %d", next)
@@ -86,6 +82,17 @@ func newJobsCommand() *cobra.Command {
 	flags.Uint64Var(&request.Before, "before", 0, "start below this `job`")
 	flags.Uint32Var(&request.Limit, "limit", 100, "the most jobs to list")
 	return command
+}
+
+func noteOn(job *reprisev1.Job) string {
+	note := cmp.Or(format.Name(job.Reason), job.WaitingFor)
+	if first := job.Spec.GetContinues(); note == "" && first != 0 {
+		note = fmt.Sprint("continues job ", first)
+	}
+	if job.Mismatch != nil {
+		return strings.TrimSuffix("untrusted; "+note, "; ")
+	}
+	return note
 }
 
 func newCancelCommand() *cobra.Command {
@@ -158,9 +165,12 @@ func (r remote) await(ctx context.Context, id uint64) (*reprisev1.Job, error) {
 	return job, nil
 }
 
-// showOutcome prints a job, and fails if it has ended without success.
+// showOutcome prints a job, and fails if it has ended without success, or is untrusted.
 func (p *printer) showOutcome(job *reprisev1.Job) error {
 	err := p.showJob(job)
+	if job.Mismatch != nil {
+		err = errors.Join(err, fmt.Errorf("job %d is untrusted: %s", job.Id, untrusted(job)))
+	}
 	if !client.Final(job.State) || job.State == reprisev1.JobState_JOB_STATE_SUCCEEDED {
 		return err
 	}

@@ -48,5 +48,8 @@ func TestStatusAndVerifySayThatAFaultyWorkerTouchedAJob(t *testing.T) {
 		if strings.Contains(status, "fault 9, a divergence") != touched {
 			t.Errorf("with mismatch %v, status gives:\n%s", mismatch, status)
 		}
+		if err := (&printer{verify}).showOutcome(job); (err != nil) != touched || strings.Contains(noteOn(job), "untrusted") != touched {
+			t.Errorf("with mismatch %v, waiting gives %v, and the list notes %q", mismatch, err, noteOn(job))
+		}
 	}
 }

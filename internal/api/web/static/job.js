@@ -16,7 +16,6 @@ import {
   muted,
   remember,
   restAfter,
-  statePill,
   worker,
 } from "./dom.js";
 import { eventList, explain, progressBar } from "./events.js";
@@ -35,7 +34,7 @@ import {
   waiting,
   word,
 } from "./format.js";
-import { age, faultLinks, jobName, lastList } from "./jobs.js";
+import { age, faultLinks, jobName, jobPills, lastList } from "./jobs.js";
 import { lanes } from "./lanes.js";
 import { plots } from "./plots.js";
 import { endOfQueueing, faultMarkers, spanOf, timelineRows } from "./timeline.js";
@@ -71,8 +70,10 @@ function excerpt(text = "") {
 
 function describe(/** @type {api.Job} */ job) {
   const { spec = {}, result = {} } = job;
+  const doubt = "A faulty worker touched this job, so its results may be wrong. Run it again. See fault ";
   return [
     facts({
+      Untrusted: job.mismatch && h("span", "", doubt, link(`faults/${job.mismatch.fault}`, `#${job.mismatch.fault}`)),
       Owner: job.owner,
       Submitted: clock(job.submittedAt, "full"),
       Duration: age(job),
@@ -348,7 +349,7 @@ export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
   )(async (signal, again) => {
     if (again) ({ job = {} } = await call("RepriseService/GetJob", { job: id }, signal));
     if (holdsSelection(summary)) return 1; // It was made while the answer was on its way.
-    fill(state, statePill(job.state));
+    fill(state, jobPills(job));
     fill(summary, describe(job));
     why.hidden = isLive(job);
     if (!again || !isLive(job)) past?.refresh(job);

@@ -9,6 +9,7 @@ import {
   heading,
   link,
   muted,
+  pill,
   remember,
   restAfter,
   searchBox,
@@ -45,6 +46,9 @@ export const age = (/** @type {api.Job} */ job) =>
 
 const detail = (/** @type {api.Job} */ job) =>
   job.waitingFor ? `waits for ${waiting(job.waitingFor)}` : word(job.reason);
+
+export const jobPills = (/** @type {api.Job} */ job) =>
+  h("span", "", statePill(job.state), job.mismatch && [" ", pill("untrusted", "bad")]);
 
 export function faultLinks(/** @type {string[]} */ ids = [], most = 3) {
   return (
@@ -101,7 +105,7 @@ export async function showJobs(/** @type {import("./dom.js").Visit} */ { main, q
       job.id,
       link(`jobs/${job.id}`, h("bdi", { className: "clip", title: jobName(job) }, jobName(job))),
       h("bdi", "clip", job.owner),
-      statePill(job.state),
+      jobPills(job),
       h("bdi", { className: "clip muted", title: detail(job) }, detail(job)),
       faultLinks(job.faults),
       h("time", { title: clock(job.submittedAt, "full") }, clock(job.submittedAt, "date")),

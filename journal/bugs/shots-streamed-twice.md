@@ -8,6 +8,6 @@
 
 **Fix.** They stream only the shots that have not been reported.
 
-**Test.** `TestSampledRepeatsNoShotThatWasReported`.
+**Test.** `TestSampledRepeatsNoShotThatWasReported`, and in Python `test_sampled_repeats_no_shot_that_was_reported`.
 
 **Cost.** None.

@@ -48,6 +48,41 @@ class Dial(provider.Device):
         return provider.Status(provider.DeviceTarget(shot_seconds=0.01), {"laser": "on"})
 
 
+class Scripted(provider.Device):
+    """An analog program says how its shots are reported, and what is returned: so much for each shot, and once."""
+
+    def run(self, command):
+        program = command.program
+        time.sleep(program.get("sleep", 0))
+        for _ in range(command.shots * program.get("times", 1) if "shot" in program else 0):
+            command.shot(**program["shot"])
+        each = program.get("each", {})
+        if isinstance(each, list):
+            return each * command.shots
+        return {key: [value] * command.shots for key, value in each.items()} | program.get("once", {})
+
+    def check(self):
+        return provider.Status(provider.DeviceTarget(shot_seconds=0.001))
+
+
+class Ones(provider.Device):
+    """Measures 1, and says so in the way that its name tells."""
+
+    def run(self, command):
+        for _ in range({"live": command.shots, "half": command.shots // 2}.get(self.name, 0)):
+            command.shot(bits="1")
+        for _ in range(command.shots if self.name == "rich" else 0):
+            command.shot(bits="1", volts=0.5)
+        return {
+            "counts": {"counts": {"1": command.shots}},
+            "rich": {"counts": {"1": command.shots}, "ticket": command.id},
+            "sifted": {"counts": {"1": command.shots // 2}},
+            "mute": {},
+        }.get(self.name, provider.Sampled(["1"] * command.shots))
+
+    check = Scripted.check
+
+
 def backends():
     from qiskit import QuantumCircuit, transpile
     from qiskit.providers import BackendV2
@@ -108,6 +143,9 @@ def backends():
 
 if kind == "dial":
     provider.serve([Dial("dial", 1, "analog", streams=True)], node, cluster)
+elif kind == "odd":
+    ones = [Ones(name, 1) for name in ("counts", "rich", "sifted", "mute", "live", "half")]
+    provider.serve([Scripted("scripted", 1, "analog"), *ones], node, cluster)
 else:
     from reprise.qiskit.agent import serve
 

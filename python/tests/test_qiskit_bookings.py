@@ -14,6 +14,7 @@ import reprise
 from reprise.qiskit import get_backend
 
 DEVICE = "beta/q0"
+QUEUED = 'def main(args): sleep(book(args["device"], 2).end - now())'
 
 
 def one(**metadata):
@@ -109,3 +110,25 @@ def test_a_loop_that_breaks_can_be_transpiled(client, noiseless):
             circuit.break_loop()
     backend = get_backend(client=client)
     assert backend.run(transpile(circuit, backend), shots=5).result(60).get_counts() == {"1": 5}
+
+
+@pytest.mark.parametrize("earlier_release", [False, True])
+def test_circuits_that_outlast_a_booking_of_any_device_stay_on_their_backends(client, monkeypatch, earlier_release):
+    if earlier_release:  # Its program knows no rule that names a device.
+        messages = reprise.session._messages
+        monkeypatch.setattr(
+            reprise.session, "_messages", lambda each, rules: messages(each, {"stream": False, "then": rules["then"]})
+        )
+    with client.book("quantum", 2) as booking:
+        device = booking.hold().device
+        queued = client.submit(source=QUEUED, args={"device": device})
+        eventually(lambda: client.reservations(job=queued.id))
+        result = get_backend(device, client=client).run([one()] * 20, shots=100_000).result(90)
+    assert {each.device for each in result.results if each.success} == {device}
+    assert result.success != earlier_release
+
+
+def test_the_backend_of_a_session_that_may_move_names_no_device(client):
+    with client.session("quantum") as session, client.book("quantum", 10) as booking:
+        assert get_backend(session).name == "reprise:quantum"
+        assert get_backend(booking).name == "reprise:" + booking.hold().device

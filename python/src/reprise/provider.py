@@ -73,7 +73,7 @@ class Command:
 
     def __init__(self, call: Json, abandoned: threading.Event, write: Write) -> None:
         self._call, self._write = call, write
-        self._finished = False
+        self._finished, self._reported = False, 0
         self.id: str = call["command"]
         """JOB.PART.COMMAND, as ``Job.commands`` numbers them. None is ever handed over twice, even across restarts."""
         self.shots: int = call["shots"]
@@ -116,6 +116,7 @@ class Command:
         """
         if not self._finished:
             self._write(_line({"id": self._call["id"], "shot": values}))
+            self._reported += 1
 
 
 class Device(ABC):
@@ -303,7 +304,7 @@ def _carry_out(device: Device, call: Json, abandoned: threading.Event, write: Wr
 
 
 def _counted(command: Command, shots: Sequence[str]) -> Json:
-    """Streams shots if that was asked for, and returns their outcome. Together they may be far too large to copy."""
+    """Streams unreported shots if asked to, and returns the outcome. Together they may be far too large to copy."""
     if len(shots) != command.shots:
         raise ValueError(f"the device took {len(shots)} of {command.shots} shots")
     if not all(isinstance(shot, str) for shot in shots):
@@ -315,7 +316,7 @@ def _counted(command: Command, shots: Sequence[str]) -> Json:
         raise _misfit("the result would be over the limit of 15 MiB unless streamed", fit)
     if command.stream:
         head, step = f'{{"id":{command._call["id"]},"shot":{{"bits":', 1 + _WRITE_BYTES // (32 + len(shots[0]))
-        for start in range(0, len(shots), step):
+        for start in range(command._reported, len(shots), step):
             command.check()
             command._write("".join(f"{head}{json.dumps(bits)}}}}}\n" for bits in shots[start : start + step]).encode())
     return {"counts": dict(sorted(counts.items())) if fits else None}

@@ -1,6 +1,8 @@
 """Sessions: jobs that hold device time and run a client's commands. The job itself is session.star."""
 
+import json
 import os
+import re
 import secrets
 import time
 from bisect import bisect_left
@@ -62,6 +64,7 @@ class Window:
 class Outcome:
     """What became of one command. ``shots`` has each shot in the device's order, if they were streamed.
 
+    A shot is its bits or its phases, or a dict if the device says more of it. A device may report no single shots.
     ``noisy`` says that the device distrusts some of it, and ``noisy_shots`` gives the positions of such shots.
     """
 
@@ -82,6 +85,8 @@ class Outcome:
         """A circuit's counts, in Qiskit's bit order. Raises DeviceError if it failed."""
         if self.error is not None:
             raise DeviceError("the command failed", self.error)
+        if not isinstance(self.value, dict) or self.value.get("counts") is None:
+            raise DeviceError("the command has no counts", f"device_error: {self.device} gave none; see its value")
         counts: dict[str, int] = self.value["counts"]
         return counts
 
@@ -108,7 +113,8 @@ class _Answers:
             self.hold = body
         elif "shots" in body:
             # A command that moves to another device starts from shot 0.
-            self._parts.pop(index, None)
+            if body["from"] == 0:
+                self._parts.pop(index, None)
             self._shots.setdefault(index, [])[body["from"] :] = body["shots"]
             noisy = self._noisy.setdefault(index, [])
             noisy[bisect_left(noisy, body["from"]) :] = body.get("noisy", ())
@@ -149,16 +155,25 @@ def _only_own(requests: dict[int, _Answers], reattached: bool) -> bool:
 def _whole(value: Any, parts: Iterable[Json], shots: list[Any]) -> Any:
     """Puts back into a value what came ahead of it."""
     ahead: Json = {}
-    if shots and isinstance(shots[0], str):
-        ahead["counts"] = Counter(shots)
-    for part in parts:
-        if "counts" in part:
-            ahead.setdefault("counts", Counter()).update(part["counts"])
+    for key, some in chain.from_iterable(part.items() for part in parts):
+        if isinstance(some, list):
+            ahead.setdefault(key, []).extend(some)
         else:
-            ahead.setdefault("samples", []).extend(part["samples"])
-    if "counts" in ahead:
+            sums = ahead.setdefault(key, {})
+            sums.update({name: sums[name] + count if name in sums else count for name, count in some.items()})
+    if value is not None and not isinstance(value, dict):
+        return value
+    if "counts" not in ahead and (value or {}).get("counts") is None and (bits := bits_of(shots)):
+        ahead["counts"] = Counter(bits)
+    if isinstance(ahead.get("counts"), dict):
         ahead["counts"] = dict(sorted(ahead["counts"].items()))
     return (value or {}) | ahead if ahead else value
+
+
+def bits_of(shots: list[Any]) -> list[str]:
+    """The bits of each shot, or nothing unless all have some."""
+    bits: list[Any] = [shot.get("bits") if isinstance(shot, dict) else shot for shot in shots]
+    return bits if all(isinstance(each, str) for each in bits) else []
 
 
 class Batch:
@@ -495,16 +510,25 @@ def _encode(command: Command, default_shots: int) -> Json:
     if not isinstance(command.program, str | Mapping):
         kind = type(command.program).__name__
         raise TypeError(f"a program is OpenQASM text or a dict, not a {kind}; reprise.qiskit runs Qiskit's circuits")
-    return {
+    encoded = {
         "program": command.program if isinstance(command.program, str) else dict(command.program),
         "inputs": {name: _input(name, value) for name, value in command.inputs.items()},
         "shots": int(shots),
         "label": command.label,
     }
+    # A generator may change its lists and dicts for the next command.
+    snapshot: Json = json.loads(encode_json(encoded))
+    return snapshot
+
+
+def _size(command: Json) -> int:
+    """Its most bytes as the session writes them. That escapes DEL, and gives floats from a million on an exponent."""
+    text = encode_json(command).encode()
+    return len(text) + 5 * text.count(b"\x7f") + 4 * len(re.findall(rb"\.(?<=\d{7}\.)", text))
 
 
 def _messages(commands: list[Json], rules: Json) -> list[Json]:
-    sizes = [len(encode_json(command).encode()) for command in commands]
+    sizes = [_size(command) for command in commands]
     if sum(sizes) > _MAX_BATCH_BYTES:
         raise ValueError(f"a batch of {sum(sizes)} bytes is over the limit of {_MAX_BATCH_BYTES}; split it")
     if max(sizes) > _MAX_COMMAND_BYTES:

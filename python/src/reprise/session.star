@@ -13,7 +13,8 @@
 # Commands with "later", the bytes of their batch that are still to come, get a receipt at once, under the negated tag:
 # {"first"} if they are taken, and with "refused" if they are not. Room for the later ones is kept.
 #
-# Commands with "then", a number of seconds, go on in windows of that length if they outlast a booking.
+# Commands with "then", a number of seconds, go on in windows of that length if they outlast a booking. With "device" too,
+# they run on no other. With "counts_only", nothing else of a split command's outcome is wanted.
 # Devices that were booked together have a session each. A request's key says which it is for.
 #
 # The main process is the door. It never waits for anything but messages, so the mailbox does not fill while
@@ -159,10 +160,17 @@ def note_open(state):
 def new_state(backlog):
     return {"window": None, "booker": None, "lost": None, "revoked": None, "stay": None, "start": 0.0, "end": 0.0, "backlog": backlog, "used": False, "active": now()}
 
+def no_progress():
+    """Of the shots that are "done", the outcomes of pieces have "covered" some, each with the same "sums".
+
+    They came "singly" or not, and are "bare" if one of them had no bits.
+    """
+    return dict(done = 0, covered = 0, sums = None, singly = False, bare = False, noisy = False, shots = [], distrusted = [], size = 0)
+
 def tasks_of(request):
-    """A task has "done" of its command's shots, and asks for at "most" so many at once."""
+    """A task asks for at "most" so many of its command's shots at once."""
     return [
-        dict(index = request.value["first"] + i, command = c, attempts = 0, most = c["shots"], done = 0, device = None, noisy = False, shots = [], distrusted = [], size = 0)
+        dict(index = request.value["first"] + i, command = c, attempts = 0, most = c["shots"], device = None, **no_progress())
         for i, c in enumerate(json.decode(request.value["commands"]))
     ]
 
@@ -184,8 +192,9 @@ def answer(request, task, value = None, error = None):
 
 def send_parts(request, task, value, always):
     """Sends counts or samples ahead of the outcome, if they are large or one piece's. Returns the rest of the value."""
+    flush_shots(request, task)  # at shot 0 the client forgets earlier parts
     for key in ("counts", "samples"):
-        if type(value) != "dict" or type(value.get(key)) not in ("dict", "list"):
+        if type(value) != "dict" or type(value.get(key)) not in ("dict", "list") or not value[key]:
             continue
         whole = value[key]
         parts = 1 + len(json.encode(whole)) // PART_BYTES
@@ -210,15 +219,22 @@ def take_shot(request, task, m):
         task["noisy"] = True
         task["distrusted"].append(task["done"])
         task["size"] += 8
-    if type(shot.get("bits")) == "string":
+    has_bits, is_plain = type(shot.get("bits")) == "string", len(shot) == (2 if "shot" in shot else 1)
+    if is_plain and has_bits:
         task["shots"].append(shot["bits"])
         task["size"] += 3 + len(shot["bits"])
-    elif type(shot.get("phases")) == "list":
+    elif is_plain and type(shot.get("phases")) == "list":
         task["shots"].append(shot["phases"])
         task["size"] += 25 * len(shot["phases"])
     else:  # a provider's own kind of shot
+        if shot.get("shot") == task["done"] - task["before"]:  # each piece counts from 0
+            shot = dict(shot, shot = task["done"])
         task["shots"].append(shot)
         task["size"] += len(json.encode(shot))
+    if not has_bits:
+        task["bare"] = True
+    if not task["done"]:
+        task["singly"] = True
     task["done"] += 1
     if task["size"] >= SHOTS_REPLY_BYTES:
         flush_shots(request, task)
@@ -228,7 +244,7 @@ def start_piece(request, task, window):
     command, stream = task["command"], request.value["stream"]
     if task["done"] and task["device"] != window.device:  # one result never mixes two devices
         reply(request.origin, {"index": task["index"], "from": 0, "shots": []}, tag = request.tag)
-        task.update(done = 0, noisy = False, shots = [], distrusted = [], size = 0)
+        task.update(no_progress())
     asked = min(command["shots"] - task["done"], task["most"], STREAMED_IN_FLIGHT if stream else task["most"])
     task.update(device = window.device, asked = asked, before = task["done"])
     return run(window, command["program"], shots = task["asked"], inputs = command["inputs"], stream = stream, wait = False)
@@ -244,30 +260,69 @@ def split(args, request, task, error):
     log("split", tag = request.tag, index = task["index"], shots = task["most"])
     return True
 
+def is_sum(key, entry):
+    """Says whether an entry of an outcome is one that the client adds up over pieces."""
+    if key == "counts":
+        return type(entry) == "dict" and all([type(count) == "int" for count in entry.values()])
+    return key == "samples" and type(entry) == "list"
+
+def as_piece(request, task, value):
+    """Returns what a piece's outcome gives to the whole command's, and the names of what cannot be joined."""
+    if value != None and type(value) != "dict":
+        return None, ["its outcome"]
+    kept = {key: entry for key, entry in (value or {}).items() if key == "counts" or not request.value.get("counts_only")}
+    if task["singly"] and not task["bare"] and "counts" in kept:
+        kept["counts"] = None  # the client counts the shots
+
+    # "phases" is the last shot, so the last piece has it.
+    sums = sorted([key for key, entry in kept.items() if entry != None and key != "phases"])
+    if task["sums"] not in (None, sums):
+        unjoinable = sorted(set(sums + task["sums"]))
+    elif task["covered"] != task["before"] or task["done"] != task["before"] + task["asked"]:
+        unjoinable = sums
+    else:
+        unjoinable = [key for key in sums if not is_sum(key, kept[key])]
+        task["covered"] = task["done"]
+    task["sums"] = sums
+    return None if value == None else kept, [json.encode(key) for key in unjoinable]
+
+def take_value(request, task, value):
+    """Takes the outcome of a piece that did not fail. Returns what is left of it to send, and an error or None."""
+    wanted, came = task["command"]["shots"], task["done"] - task["before"]
+    if came > task["asked"] or (task["singly"] and not came) or (came and not task["singly"]):
+        return None, "device_error: it gave %d of %d shots singly" % (task["done"] if task["singly"] else came, wanted)
+    if not came:  # a device need not report single shots, even if they are asked for
+        task["done"] += task["asked"]
+    in_pieces = task["before"] > 0 or task["done"] < wanted
+    if in_pieces:
+        value, unjoinable = as_piece(request, task, value)
+        if unjoinable:
+            return None, "limit: the command had to run in pieces, and there is no rule to join %s; take fewer shots, or a longer window" % ", ".join(unjoinable)
+    return send_parts(request, task, value, always = in_pieces), None
+
 def take_outcome(args, request, task, m, error, counts):
     """Answers a task, or returns True if it is to run again."""
     wanted, value = task["command"]["shots"], m.value
     task["noisy"] = task["noisy"] or m.noisy
-    if request.value["stream"]:
-        if type(value) == "dict" and "counts" in value and task["done"]:
-            value = dict(value, counts = None)  # the client counts the shots
-    elif not error:
-        task["done"] += task["asked"]
-        value = send_parts(request, task, value, always = task["asked"] < wanted)
+    if not error:
+        value, error = take_value(request, task, value)
+        if error or task["done"] == wanted:
+            answer(request, task, value, error)
+            return False
+        task["attempts"] = 0
+        return True
 
+    if task["done"] > wanted:
+        error = "device_error: it gave %d of %d shots singly" % (task["done"], wanted)
     if error in TRANSIENT and task["done"] == wanted:  # only the outcome is missing, so the last shot is taken again
         flush_shots(request, task)
         task["done"] -= 1
+        task["singly"] = task["singly"] and task["done"] > 0
     if task["done"] > task["before"]:
         task["attempts"] = 0
     elif counts:
         task["attempts"] += 1
-    if not error:
-        if task["before"] < task["done"] and task["done"] < wanted:
-            return True
-        if task["done"] and task["done"] < wanted:
-            error = "device_error: it gave %d of %d shots" % (task["done"], wanted)
-    elif split(args, request, task, error):
+    if split(args, request, task, error):
         task["attempts"] = 0
         return True
     elif error in TRANSIENT and task["attempts"] < ATTEMPTS:
@@ -364,6 +419,8 @@ def run_tasks(state, args, request, tasks):
     """Returns the tasks for which there was no window, and why."""
     while tasks:
         error = hold(state, args, request)
+        if not error and request.value.get("device") not in (None, state["window"].device):
+            error = "revoked"  # the window that the client saw is gone, so "then" applies
         if error:
             state["stay"] = None
             return tasks, error
@@ -373,7 +430,7 @@ def run_tasks(state, args, request, tasks):
 def run_batch(state, args, request):
     tasks, error = run_tasks(state, args, request, tasks_of(request))
     if tasks and error != "cancelled" and "then" in request.value:
-        after, renewing = new_state(state["backlog"]), dict(args, renew = True, at = None, seconds = request.value["then"])
+        after, renewing = new_state(state["backlog"]), dict(args, renew = True, at = None, seconds = request.value["then"], device = request.value.get("device", args["device"]))
         tasks, error = run_tasks(after, renewing, request, tasks)
         if after["window"] or after["revoked"]:
             let_go(after, renewing, "idle")

@@ -18,7 +18,7 @@ from ..errors import ApiError
 from ..session import Command, Session
 from ..target import DeviceTarget
 from .errors import BackendNotFound, as_qiskit
-from .export import command_of
+from .export import command_of, metadata_of
 from .job import RepriseJob
 from .target import UNRESTRICTED, target_of
 
@@ -40,7 +40,10 @@ def get_backend(
         return RepriseBackend(client or connect(), device, seconds, options)
     if options:
         raise TypeError(f"{min(options)} belongs to the session's job; give it when you book")
-    backend = RepriseBackend(client or Client(device._transport), device.hold().device, seconds, options)
+    name = device.hold().device
+    if device._args["renew"]:  # Its next window may be on any device that it asked for.
+        name = device._args["device"]
+    backend = RepriseBackend(client or Client(device._transport), name, seconds, options)
     backend.held = device
     return backend
 
@@ -131,18 +134,23 @@ class RepriseBackend(BackendV2):
         chosen = dict(self.options) | {name: value for name, value in options.items() if value is not None}
         if chosen["seed_simulator"] is not None:
             raise ValueError("a device cannot be seeded; to see the same samples again, use retrieve_job")
-        circuits = [run_input] if isinstance(run_input, QuantumCircuit) else list(run_input)
-        commands = [replace(command_of(circuit), shots=chosen["shots"]) for circuit in circuits]
-        return self.start(commands, bool(chosen["memory"]), [circuit.metadata for circuit in circuits])
+        commands, metadata = [], []
+        # A generator may change its circuit for the next one.
+        for circuit in [run_input] if isinstance(run_input, QuantumCircuit) else run_input:
+            commands.append(replace(command_of(circuit), shots=chosen["shots"]))
+            metadata.append(metadata_of(circuit))
+        return self.start(commands, bool(chosen["memory"]), metadata)
 
     @as_qiskit()
     def start(self, commands: Sequence[Command], stream: bool, metadata: Sequence[Json] = ()) -> RepriseJob:
         """Submits circuits that have been exported already."""
-        rules: Json = {"stream": stream}
+        rules: Json = {"stream": stream, "counts_only": True}
+        named = {} if self._device == "quantum" else {"device": self._device}
+        commands = [replace(each, label=each.label | {"wanted": {"memory": stream} | named}) for each in commands]
         if self.held:
             return RepriseJob(self, self.held._submit(commands, self.options.shots, rules), metadata)
         if booking := self._own_booking():
-            rules["then"] = seconds_of(self._seconds)
+            rules |= {"then": seconds_of(self._seconds)} | named
             return RepriseJob(self, booking._submit(commands, self.options.shots, rules), metadata)
         session = self.client.session(self._device, self._seconds, expire=60, **self._job_options)
         try:

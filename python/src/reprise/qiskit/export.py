@@ -1,6 +1,7 @@
 """Turns a circuit into a command."""
 
 import json
+from copy import deepcopy
 
 import numpy as np
 from qiskit import QuantumCircuit, qasm3
@@ -38,8 +39,13 @@ def command_of(circuit: QuantumCircuit) -> Command:
 
 
 def plain_metadata(circuit: QuantumCircuit) -> Json:
-    """The entries of a circuit's metadata that a label can hold."""
-    return {key: value for key, value in circuit.metadata.items() if _is_json({key: value})}
+    """A copy of the entries of a circuit's metadata that a label can hold."""
+    return deepcopy({key: value for key, value in circuit.metadata.items() if _is_json({key: value})})
+
+
+def metadata_of(circuit: QuantumCircuit) -> Json:
+    """All of a circuit's metadata as it is now. Entries that are not plain may be impossible to copy."""
+    return dict(circuit.metadata) | plain_metadata(circuit)
 
 
 def _is_json(value: object) -> bool:

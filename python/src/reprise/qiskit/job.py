@@ -1,6 +1,8 @@
 """A batch of circuits as a Qiskit job."""
 
 from collections.abc import Callable, Sequence
+from dataclasses import replace
+from functools import cache
 from typing import Any, NoReturn
 
 from qiskit.exceptions import QiskitError
@@ -10,7 +12,7 @@ from qiskit.result.models import ExperimentResult, ExperimentResultData
 
 from .._wire import Json
 from ..errors import JobEnded
-from ..session import Batch, Outcome
+from ..session import Batch, Outcome, bits_of
 from ..views import State
 from .errors import JobTimeout, as_qiskit
 
@@ -64,7 +66,7 @@ class RepriseJob(JobV1):
         if not finished and not partial:
             raise JobError(missing)
         outcomes = [
-            finished.get(n) or Outcome(None, missing, None, False, {"name": f"number {n}"}, [])
+            checked(finished[n]) if n in finished else Outcome(None, missing, None, False, {"name": f"number {n}"}, [])
             for n in range(self.batch.total or 0)
         ]
         metadata = self._circuit_metadata or [outcome.label.get("metadata", {}) for outcome in outcomes]
@@ -77,6 +79,22 @@ class RepriseJob(JobV1):
             status="COMPLETED" if success else "PARTIAL COMPLETED",
             results=[_experiment(*each) for each in zip(outcomes, metadata, strict=True)],
         )
+
+
+def checked(outcome: Outcome) -> Outcome:
+    """Fails an outcome that is not what the backend asked for. A provider's device may return any value."""
+    if not outcome.ok:
+        return outcome
+    wanted = outcome.label.get("wanted", {})
+    counts = outcome.value.get("counts") if isinstance(outcome.value, dict) else None
+    if wanted.get("device", outcome.device) != outcome.device:  # A booking of an earlier release can do that.
+        return replace(outcome, error=f"it outlasted its booking and ran on {outcome.device}; run it again")
+    if not (isinstance(counts, dict) and all(isinstance(n, int) for n in counts.values()) and any(counts.values())):
+        return replace(outcome, error=f"{outcome.device} gave no counts of shots")
+    if wanted.get("memory") and not bits_of(outcome.shots):
+        advice = "which samplers and memory=True need; backend.run gives its counts"
+        return replace(outcome, error=f"{outcome.device} gave no single shots, {advice}")
+    return outcome
 
 
 class _NoData(ExperimentResultData):
@@ -93,14 +111,14 @@ class _NoData(ExperimentResultData):
 
 def _experiment(outcome: Outcome, metadata: Json) -> ExperimentResult:
     header = outcome.label | {"metadata": metadata}
-    to_hex = _hex_reader(header.pop("declared", None))
+    header.pop("wanted", None)
+    to_hex = cache(_hex_reader(header.pop("declared", None)))
     if not outcome.ok:
         problem = f"circuit {header['name']!r} failed: {outcome.error}"
         return ExperimentResult(shots=0, success=False, data=_NoData(problem), status=problem, header=header)
-    names = {bits: to_hex(bits) for bits in outcome.counts}
-    data: dict[str, Any] = {"counts": {names[bits]: count for bits, count in outcome.counts.items()}}
-    if outcome.shots:
-        data["memory"] = [names[bits] for bits in outcome.shots]
+    data: dict[str, Any] = {"counts": {to_hex(bits): count for bits, count in outcome.counts.items()}}
+    if shots := bits_of(outcome.shots):
+        data["memory"] = [to_hex(bits) for bits in shots]
     return ExperimentResult(
         shots=sum(outcome.counts.values()),
         success=True,

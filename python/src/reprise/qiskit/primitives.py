@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
+from itertools import starmap
 from typing import Any
 
 import numpy as np
@@ -29,13 +30,14 @@ from .._wire import Json
 from ..session import Command
 from .backend import RepriseBackend
 from .errors import CannotRun
-from .export import command_of, plain_metadata
-from .job import RepriseJob
+from .export import command_of, metadata_of, plain_metadata
+from .job import RepriseJob, checked
 
 _MAX_PROJECTORS = 10
 
 _Run = tuple[Json, Json]
 """A circuit's label and its data."""
+_Planned = tuple[SamplerPub | EstimatorPub, Json, list[Command]]
 
 
 class PrimitiveJob(BasePrimitiveJob):
@@ -65,7 +67,7 @@ class PrimitiveJob(BasePrimitiveJob):
 
     def status(self) -> JobStatus:
         status = self.circuits.status()
-        failed = status == JobStatus.DONE and not all(outcome.ok for outcome in self.circuits.batch.result())
+        failed = status == JobStatus.DONE and not all(checked(each).ok for each in self.circuits.batch.result())
         return JobStatus.ERROR if failed else status
 
     def done(self) -> bool:
@@ -92,15 +94,18 @@ class _Primitive:
         """Finds a job again by its ``job_id()``, from any process."""
         return PrimitiveJob(self.backend.retrieve_job(job_id))
 
-    def _start(
-        self, pubs: Sequence[SamplerPub | EstimatorPub], plans: list[Json], commands: list[Command], stream: bool
-    ) -> PrimitiveJob:
-        for pub, plan in zip(pubs, plans, strict=True):
+    def _start(self, pubs: Iterable[_Planned], stream: bool) -> PrimitiveJob:
+        """Finishes with each pub before it takes the next, for which a generator may change its arrays."""
+        plans, commands, metadata = [], [], []
+        for pub, plan, of_pub in pubs:
             plan["shape"] = list(pub.shape)
             plan["metadata"]["circuit_metadata"] = plain_metadata(pub.circuit)
+            plans.append(plan)
+            commands += of_pub
+            metadata.append(metadata_of(pub.circuit))
         if commands:
             commands[0].label["pubs"] = plans
-        return PrimitiveJob(self.backend.start(commands, stream), [pub.circuit.metadata for pub in pubs])
+        return PrimitiveJob(self.backend.start(commands, stream), metadata)
 
 
 def _command(circuit: QuantumCircuit, shots: int, **label: Any) -> Command:
@@ -117,14 +122,15 @@ class Sampler(_Primitive, BaseSamplerV2):
         self.default_shots = default_shots
 
     def run(self, pubs: Iterable[SamplerPubLike], *, shots: int | None = None) -> PrimitiveJob:
-        coerced = [SamplerPub.coerce(pub, self.default_shots if shots is None else shots) for pub in pubs]
-        plans, commands = [], []
-        for n, pub in enumerate(coerced):
-            circuit = pub.circuit
-            registers = [[each.name, [circuit.find_bit(bit).index for bit in each]] for each in circuit.cregs]
-            plans.append({"registers": registers, "metadata": {"shots": pub.shots}})
-            commands += [_command(bound, pub.shots, pub=n) for bound in pub.parameter_values.bind_all(circuit).flat]
-        return self._start(coerced, plans, commands, stream=True)
+        coerced = (SamplerPub.coerce(pub, self.default_shots if shots is None else shots) for pub in pubs)
+        return self._start(starmap(_plan_sampling, enumerate(coerced)), stream=True)
+
+
+def _plan_sampling(n: int, pub: SamplerPub) -> _Planned:
+    circuit = pub.circuit
+    registers = [[each.name, [circuit.find_bit(bit).index for bit in each]] for each in circuit.cregs]
+    commands = [_command(bound, pub.shots, pub=n) for bound in pub.parameter_values.bind_all(circuit).flat]
+    return pub, {"registers": registers, "metadata": {"shots": pub.shots}}, commands
 
 
 def _sampled(plan: Json, runs: list[_Run]) -> SamplerPubResult:
@@ -147,15 +153,16 @@ class Estimator(_Primitive, BaseEstimatorV2):
         self.default_precision = default_precision
 
     def run(self, pubs: Iterable[EstimatorPubLike], *, precision: float | None = None) -> PrimitiveJob:
-        coerced = [EstimatorPub.coerce(pub, self.default_precision if precision is None else precision) for pub in pubs]
-        plans, commands = [], []
-        for n, pub in enumerate(coerced):
-            if pub.precision <= 0:
-                raise CannotRun(f"pub {n} has a precision of {pub.precision}; a device needs one above 0")
-            shots = math.ceil(pub.precision**-2)
-            plans.append({"metadata": {"target_precision": float(pub.precision), "shots": shots}})
-            commands += [_command(circuit, shots, pub=n, terms=terms) for circuit, terms in _measurements(pub)]
-        return self._start(coerced, plans, commands, stream=False)
+        coerced = (EstimatorPub.coerce(pub, self.default_precision if precision is None else precision) for pub in pubs)
+        return self._start(starmap(_plan_estimation, enumerate(coerced)), stream=False)
+
+
+def _plan_estimation(n: int, pub: EstimatorPub) -> _Planned:
+    if pub.precision <= 0:
+        raise CannotRun(f"pub {n} has a precision of {pub.precision}; a device needs one above 0")
+    shots = math.ceil(pub.precision**-2)
+    commands = [_command(circuit, shots, pub=n, terms=terms) for circuit, terms in _measurements(pub)]
+    return pub, {"metadata": {"target_precision": float(pub.precision), "shots": shots}}, commands
 
 
 def _measurements(pub: EstimatorPub) -> Iterator[tuple[QuantumCircuit, list[Any]]]:
@@ -198,10 +205,11 @@ def _pauli_terms(observable: Mapping[str, float]) -> dict[str, float]:
 
 
 def _estimated(plan: Json, runs: list[_Run]) -> PubResult:
-    shape, shots = tuple(plan["shape"]), plan["metadata"]["shots"]
+    shape = tuple(plan["shape"])
     evs, stds = np.zeros(shape), np.zeros(shape)
     for label, data in runs:
         counts = [(int(bits, 16), count) for bits, count in data["counts"].items()]
+        shots = sum(data["counts"].values())  # A device may discard some.
         for text, uses in label["terms"]:
             mask = int(text, 16)
             mean = 1 - 2 * sum(count for bits, count in counts if (bits & mask).bit_count() % 2) / shots

@@ -1,0 +1,113 @@
+"""Devices that return more or less than the simulated ones do."""
+
+import pytest
+from qiskit import QuantumCircuit
+from qiskit.exceptions import QiskitError
+from qiskit.primitives import BackendSamplerV2
+from qiskit.providers import JobStatus
+from test_providers import client, grid, provide  # noqa: F401
+
+import reprise
+from reprise.qiskit import Estimator, Sampler, get_backend
+
+MEASURE = "qubit q; bit c; c = measure q;"
+ONE = QuantumCircuit(1).measure_all(inplace=False)
+# Too many for a window of 2 s.
+MANY = 4000
+
+
+@pytest.fixture(scope="module")
+def odd(grid, tmp_path_factory):  # noqa: F811
+    yield from provide("odd", grid, tmp_path_factory)
+
+
+@pytest.fixture
+def run(client, odd):  # noqa: F811
+    def run(device, program, shots, stream=False):
+        with client.session("odd/" + device, 2) as session:
+            return session.submit([program], shots=shots, stream=stream).result(60)[0]
+
+    return run
+
+
+@pytest.fixture
+def backend(client, odd):  # noqa: F811
+    return lambda device: get_backend("odd/" + device, client=client, seconds=2)
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_pieces_without_single_shots_are_joined(run, stream):
+    assert run("counts", MEASURE, MANY, stream).counts == {"1": MANY}
+    outcome = run("scripted", {"each": {"samples": [0.5]}, "once": {"phases": [0.5]}}, MANY, stream)
+    assert (outcome.value, outcome.shots) == ({"phases": [0.5], "samples": [[0.5]] * MANY}, [])
+
+
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize(
+    ("program", "name"),
+    [
+        ({"each": {"samples": [0.5], "energies": -1}}, '"energies"'),
+        ({"each": {"energies": -1}, "shot": {"phases": [0]}}, '"energies"'),
+        ({"each": [1]}, "its outcome"),
+        ({"each": {"counts": 1}}, '"counts"'),
+        ({"once": {"counts": {"0": 0.5}}}, '"counts"'),
+        ({"once": {"samples": {"a": 1}}}, '"samples"'),
+    ],
+)
+def test_what_cannot_be_joined_is_refused_by_name(run, program, name, stream):
+    assert f"no rule to join {name};" in str(run("scripted", program, MANY, stream).error)
+    assert run("scripted", program, 10, stream).ok
+
+
+def test_a_shot_keeps_all_that_its_device_says(run):
+    shot = {"phases": [0.5], "energy": -1}
+    outcome = run("scripted", {"shot": shot, "each": {"samples": 1}}, MANY, stream=True)
+    assert outcome.shots == [shot | {"shot": n} for n in range(MANY)]
+    assert outcome.value == {"samples": [1] * MANY}
+
+
+@pytest.mark.parametrize("shot", [{"bits": "1"}, {"volts": 1}])
+def test_an_outcome_of_one_piece_is_as_its_device_gave_it(run, shot):
+    assert run("scripted", {"shot": shot, "once": {"counts": {"up": 2}}}, 2, stream=True).counts == {"up": 2}
+    assert run("scripted", {"shot": shot, "each": [7]}, 2, stream=True).value == [7, 7]
+
+
+def test_large_entries_of_unusual_types_arrive_whole(run):
+    once = {"counts": list(range(200_000)), "samples": {str(n): "x" * 100 for n in range(11_000)}}
+    assert run("scripted", {"once": once}, 1).value == once
+
+
+def test_more_shots_than_were_asked_for_are_refused(run):
+    assert "gave 20 of 10 shots" in str(run("scripted", {"shot": {"bits": "1"}, "times": 2}, 10, stream=True).error)
+
+
+@pytest.mark.parametrize("device", ["live", "half"])
+def test_sampled_repeats_no_shot_that_was_reported(run, device):
+    outcome = run(device, MEASURE, 100, stream=True)
+    assert (outcome.shots, outcome.counts) == (["1"] * 100, {"1": 100})
+
+
+def test_samplers_refuse_a_device_without_single_shots(backend):
+    counts = backend("counts")
+    jobs = [BackendSamplerV2(backend=counts).run([ONE], shots=10), own := Sampler(counts).run([ONE], shots=10)]
+    for job in *jobs, Sampler(counts).retrieve_job(own.job_id()):
+        with pytest.raises(QiskitError, match="odd/counts gave no single shots"):
+            job.result()
+        assert job.status() == JobStatus.ERROR
+    assert counts.run(ONE, shots=10).result(60).get_counts() == {"1": 10}
+
+
+def test_missing_counts_are_refused_by_name(run, backend):
+    with pytest.raises(reprise.DeviceError, match="odd/mute gave none"):
+        _ = run("mute", MEASURE, 10).counts
+    with pytest.raises(QiskitError, match="odd/mute gave no counts"):
+        backend("mute").run(ONE).result(60).get_counts()
+
+
+def test_qiskit_passes_over_what_else_a_device_says(backend):
+    assert backend("rich").run(ONE, shots=MANY).result(60).get_counts() == {"1": MANY}
+    assert Sampler(backend("rich")).run([ONE], shots=MANY).result(60)[0].data.meas.get_counts() == {"1": MANY}
+
+
+def test_an_estimate_is_over_the_shots_that_the_device_kept(backend):
+    assert Estimator(backend("sifted")).run([(QuantumCircuit(1), "Z")], precision=0.1).result(60)[0].data.evs == -1

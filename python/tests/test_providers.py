@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from collections import Counter
 from contextlib import contextmanager
 from pathlib import Path
@@ -438,3 +439,23 @@ def test_the_agents_command_names_its_mistakes(grid):
         command = [sys.executable, "-m", "reprise.qiskit.agent", *arguments, "--cluster", grid.folder / "reprise.toml"]
         done = subprocess.run(command, env=grid.environment, capture_output=True, text=True, timeout=60)
         assert done.returncode != 0 and cause in done.stderr
+
+
+@pytest.mark.parametrize(("begun", "agent_too"), [(False, False), (True, False), (True, True)])
+def test_a_command_is_not_blamed_for_its_providers_pause(client, dial, begun, agent_too):
+    paused = [psutil.Process(dial.process.pid), *[dial.agent()] * agent_too]
+    with client.session("dial/dial", 2) as session:
+        before = len(dial.runs())
+        try:
+            with dial.being("hold"):
+                if not begun:
+                    paused[0].suspend()
+                batch = session.submit([{"step": 1}], shots=1)
+                eventually(lambda: not begun or len(dial.runs()) > before)
+                for process in paused:
+                    process.suspend()
+            time.sleep(2.5)
+        finally:
+            for process in paused:
+                process.resume()
+        assert batch.result(60)[0].error is None

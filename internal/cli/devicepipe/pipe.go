@@ -1,7 +1,7 @@
 // Package devicepipe lends the provider kit to a process in another language, over a pair of pipes.
 //
-// Each line is one JSON object. The other process first sends {"devices": [...]}. From then on it answers calls:
-// each has an id, and ends with a line that has the same id and "done".
+// Each line is one JSON object. The other process first sends {"devices": [...]}, with "pings" if it answers those.
+// From then on it answers calls: each has an id, and ends with a line that has the same id and "done".
 package devicepipe
 
 import (
@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/device/runner"
 	"github.com/reprise-grid/reprise/provider"
 )
 
@@ -28,7 +29,7 @@ type declared struct {
 	Streams bool   `json:"streams"`
 }
 
-// call is a line to the other process. Call is "run", "check", or for a run with that id, "cancel".
+// call is a line to the other process. Call is "run", "check", "ping", or for a run with that id, "cancel".
 type call struct {
 	ID     uint64 `json:"id"`
 	Call   string `json:"call"`
@@ -86,6 +87,7 @@ func Serve(ctx context.Context, config provider.Config, in io.Reader, out io.Wri
 	lines := json.NewDecoder(in)
 	var hello struct {
 		Devices []declared `json:"devices"`
+		Pings   bool       `json:"pings"`
 	}
 	if err := lines.Decode(&hello); err != nil {
 		return fmt.Errorf(`standard input must begin with {"devices": [...]}: %w`, err)
@@ -100,7 +102,7 @@ func Serve(ctx context.Context, config provider.Config, in io.Reader, out io.Wri
 	}()
 	var devices []provider.Device
 	for _, d := range hello.Devices {
-		r := &remote{pipe: p, declared: d, domain: reprisev1.Domain(reprisev1.Domain_value["DOMAIN_"+strings.ToUpper(d.Domain)])}
+		r := &remote{pipe: p, declared: d, pings: hello.Pings, domain: reprisev1.Domain(reprisev1.Domain_value["DOMAIN_"+strings.ToUpper(d.Domain)])}
 		devices = append(devices, provider.Device{Name: d.Name, Domain: r.domain, Size: d.Size, Streams: d.Streams, Run: r.run, Check: r.check})
 	}
 	err := provider.Serve(ctx, config, devices...)
@@ -182,6 +184,7 @@ type remote struct {
 	*pipe
 	declared
 	domain reprisev1.Domain
+	pings  bool
 	// A check that was given up on may end beside a later one.
 	updating sync.Mutex
 	status   provider.Status
@@ -220,6 +223,13 @@ func (r *remote) run(ctx context.Context, c *provider.Command) (any, error) {
 		} else {
 			sent.Circuit = string(text)
 		}
+	}
+	if r.pings {
+		running, over := context.WithCancel(ctx)
+		defer over()
+		go runner.WatchProcess(running, func() {
+			_, _ = r.ask(context.WithoutCancel(ctx), call{Call: "ping"}, func(answer) {}) // If the process has ended, the run says so.
+		})
 	}
 	a, err := r.ask(ctx, call{Call: "run", Device: r.Name, command: sent}, func(a answer) {
 		values := make(map[string]any, len(a.Shot))

@@ -139,6 +139,7 @@ func (d *Driver) Poll(now model.Time, report agent.Reporter) agent.Progress {
 			dev.abandon()
 		}
 		if dev.task != nil {
+			dev.task.agentPulse.beat()
 			progress.WakeBy(now + model.Time(PollInterval))
 		}
 		progress.WakeBy(dev.backAt)

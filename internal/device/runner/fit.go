@@ -36,8 +36,10 @@ const worthSaving = time.Second
 // lateness returns how far into its window the command got its device, and whether it so has nearly all of that.
 func (t *Task) lateness() (late time.Duration, slight bool) {
 	late = time.Duration(t.startAt-t.Command.Window.Start) + max(time.Duration(t.waited.Load()), 0)
-	return late, late <= t.length/10
+	return late, t.isSlight(late)
 }
+
+func (t *Task) isSlight(loss time.Duration) bool { return loss <= t.length/10 }
 
 // Room is the longest that the command may need.
 func (t *Task) Room() time.Duration {
@@ -75,7 +77,8 @@ var errSpent = errors.New(model.NoTimeLeft + "an earlier command needed more tim
 // failIfOverlong names the cause when a command has had nearly all of a window, so that nobody tries it again as it is.
 func (t *Task) failIfOverlong(now model.Time) {
 	window, shots := t.Command.Window, int(t.Shots.Load())
-	if _, slight := t.lateness(); now < window.End || t.waited.Load() < 0 || !slight || !t.Whole.Load() && shots > 0 {
+	late, _ := t.lateness()
+	if now < window.End || t.waited.Load() < 0 || !t.isSlight(late+t.StoodStill()) || !t.Whole.Load() && shots > 0 {
 		return
 	}
 	cause := fmt.Sprintf("the command needs more than its window of %.4g s", t.length.Seconds())

@@ -42,6 +42,8 @@ type Task struct {
 	end model.Time
 	// length is the whole window's.
 	length time.Duration
+	// The agent's pulse beats at each poll.
+	agentPulse, devicePulse pulse
 
 	// An answer gets its time and joins the queue in one step. Otherwise a poll
 	// could miss an answer older than itself, and the window close without it.
@@ -59,12 +61,15 @@ type Request struct {
 }
 
 func newTask(now model.Time, command *agent.Command, device *reprisev1.Device) *Task {
-	ctx, cancel := context.WithCancel(context.Background())
 	window := command.Window
 	t := &Task{
-		Command: command, Device: device, ctx: ctx, cancel: cancel,
+		Command: command, Device: device,
 		startAt: now, began: time.Now(), end: window.End, length: time.Duration(window.End - window.Start),
 	}
+	t.ctx, t.cancel = context.WithCancel(context.WithValue(context.Background(), devicePulseKey{}, &t.devicePulse))
+	t.agentPulse.patience = min(pulsePatience, t.length/4)
+	t.devicePulse.patience = t.agentPulse.patience
+	t.agentPulse.beat()
 	t.waited.Store(-1)
 	return t
 }

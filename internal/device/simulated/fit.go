@@ -12,7 +12,7 @@ func (t *task) checkPace() error {
 	if t.paceChecked || done < 4 {
 		return nil
 	}
-	elapsed := time.Since(t.firstShot)
+	elapsed := time.Since(t.firstShot) - t.StoodStill()
 	if t.paceChecked = elapsed >= t.WindowLength()/10; !t.paceChecked {
 		return nil
 	}

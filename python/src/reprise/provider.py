@@ -216,7 +216,8 @@ class _Server:
         self._out, self._writing = out, threading.Lock()
         self._running: dict[int, threading.Event] = {}
         self._said: dict[str, DeviceTarget | None] = {}
-        self._write(_line({"devices": [{key: getattr(each, key) for key in _DECLARED} for each in devices]}))
+        declared = [{key: getattr(each, key) for key in _DECLARED} for each in devices]
+        self._write(_line({"devices": declared, "pings": True}))
 
     def answer(self, calls: IO[bytes]) -> None:
         try:
@@ -234,6 +235,9 @@ class _Server:
         if call["call"] == "cancel":
             if abandoned := self._running.get(call["id"]):
                 abandoned.set()
+            return
+        if call["call"] == "ping":  # This thread must not wait for a full pipe.
+            threading.Thread(target=self._write, args=(_done(call, {}),), daemon=True).start()
             return
         if (apart := self._apart.get(call["device"])) and apart.broken:
             raise RepriseError(f"the process of device {call['device']} was killed; start the provider again")

@@ -1,0 +1,62 @@
+package runner
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// A process that was paused had no use of that time, so the command that it was running is not to blame for it.
+
+// A pulse that misses this long, or a quarter of a shorter window, has stopped.
+const pulsePatience = 250 * time.Millisecond
+
+// pulse adds up the time in which a process stood still. It begins with its first beat.
+type pulse struct {
+	patience time.Duration
+
+	mu    sync.Mutex
+	last  time.Time
+	still time.Duration
+}
+
+func (p *pulse) beat() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.still, p.last = p.still+p.gap(), time.Now()
+}
+
+func (p *pulse) stoodStill() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.still + p.gap()
+}
+
+func (p *pulse) gap() time.Duration {
+	if gap := time.Since(p.last); !p.last.IsZero() && gap > p.patience {
+		return gap
+	}
+	return 0
+}
+
+// StoodStill is how long the agent, or the process that has the device, has been held up during the command.
+func (t *Task) StoodStill() time.Duration {
+	return max(t.agentPulse.stoodStill(), t.devicePulse.stoodStill())
+}
+
+type devicePulseKey struct{}
+
+// WatchProcess is for a command that runs in another process, and takes a context that stems from the command's.
+// Until that ends, it keeps calling ping, which returns once the process has answered.
+func WatchProcess(ctx context.Context, ping func()) {
+	p := ctx.Value(devicePulseKey{}).(*pulse)
+	for {
+		p.beat()
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(max(p.patience/5, PollInterval)):
+			ping()
+		}
+	}
+}

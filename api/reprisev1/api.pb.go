@@ -2362,7 +2362,11 @@ type GetClusterRequest struct {
 	// Also ask every node about itself. Operators only.
 	// That shows each node's problems. It is off, as it costs a call to each: set it to find a cause. Gain not measured, and no journal
 	// entry covers it.
-	WithNodes     bool `protobuf:"varint,1,opt,name=with_nodes,json=withNodes,proto3" json:"with_nodes,omitempty"`
+	WithNodes bool `protobuf:"varint,1,opt,name=with_nodes,json=withNodes,proto3" json:"with_nodes,omitempty"`
+	// With with_nodes: also say which names are taken.
+	// It is off, as the call then fails without a majority: set it to name a new node. Gain not measured
+	// (journal/bugs/an-older-folder-gave-a-name-twice.md).
+	WithNames     bool `protobuf:"varint,2,opt,name=with_names,json=withNames,proto3" json:"with_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2404,6 +2408,13 @@ func (x *GetClusterRequest) GetWithNodes() bool {
 	return false
 }
 
+func (x *GetClusterRequest) GetWithNames() bool {
+	if x != nil {
+		return x.WithNames
+	}
+	return false
+}
+
 type GetClusterResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -2418,7 +2429,9 @@ type GetClusterResponse struct {
 	// The highest memory_mib that a job may ask for.
 	LargestPartMib uint32 `protobuf:"varint,8,opt,name=largest_part_mib,json=largestPartMib,proto3" json:"largest_part_mib,omitempty"`
 	// Why submissions wait for room on the workers. Empty if they do not.
-	Shortage      string `protobuf:"bytes,9,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	Shortage string `protobuf:"bytes,9,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	// Set with with_names.
+	Names         *NodeNames `protobuf:"bytes,10,opt,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2514,6 +2527,13 @@ func (x *GetClusterResponse) GetShortage() string {
 		return x.Shortage
 	}
 	return ""
+}
+
+func (x *GetClusterResponse) GetNames() *NodeNames {
+	if x != nil {
+		return x.Names
+	}
+	return nil
 }
 
 type LaneStatus struct {
@@ -4032,10 +4052,12 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\x13\n" +
 	"\x11CheckpointRequest\"*\n" +
 	"\x12CheckpointResponse\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"2\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"Q\n" +
 	"\x11GetClusterRequest\x12\x1d\n" +
 	"\n" +
-	"with_nodes\x18\x01 \x01(\bR\twithNodes\"\xd8\x02\n" +
+	"with_nodes\x18\x01 \x01(\bR\twithNodes\x12\x1d\n" +
+	"\n" +
+	"with_names\x18\x02 \x01(\bR\twithNames\"\x85\x03\n" +
 	"\x12GetClusterResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0everified_epoch\x18\x02 \x01(\x04R\rverifiedEpoch\x12,\n" +
@@ -4045,7 +4067,9 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x10topology_version\x18\x06 \x01(\x04R\x0ftopologyVersion\x12\x1c\n" +
 	"\tsemantics\x18\a \x01(\rR\tsemantics\x12(\n" +
 	"\x10largest_part_mib\x18\b \x01(\rR\x0elargestPartMib\x12\x1a\n" +
-	"\bshortage\x18\t \x01(\tR\bshortage\"\xb3\x04\n" +
+	"\bshortage\x18\t \x01(\tR\bshortage\x12+\n" +
+	"\x05names\x18\n" +
+	" \x01(\v2\x15.reprise.v1.NodeNamesR\x05names\"\xb3\x04\n" +
 	"\n" +
 	"LaneStatus\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x16\n" +
@@ -4275,27 +4299,28 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*Reservation)(nil),              // 72: reprise.v1.Reservation
 	(*Fault)(nil),                    // 73: reprise.v1.Fault
 	(*NodeStatus)(nil),               // 74: reprise.v1.NodeStatus
-	(*durationpb.Duration)(nil),      // 75: google.protobuf.Duration
-	(*DescribeDeviceRequest)(nil),    // 76: reprise.v1.DescribeDeviceRequest
-	(*InspectRequest)(nil),           // 77: reprise.v1.InspectRequest
-	(*WhyRequest)(nil),               // 78: reprise.v1.WhyRequest
-	(*DiffRequest)(nil),              // 79: reprise.v1.DiffRequest
-	(*WhatIfRequest)(nil),            // 80: reprise.v1.WhatIfRequest
-	(*ListCommandsRequest)(nil),      // 81: reprise.v1.ListCommandsRequest
-	(*RerunRequest)(nil),             // 82: reprise.v1.RerunRequest
-	(*ContinueRequest)(nil),          // 83: reprise.v1.ContinueRequest
-	(*ChangeTopologyRequest)(nil),    // 84: reprise.v1.ChangeTopologyRequest
-	(*DeclareLostRequest)(nil),       // 85: reprise.v1.DeclareLostRequest
-	(*DescribeDeviceResponse)(nil),   // 86: reprise.v1.DescribeDeviceResponse
-	(*InspectResponse)(nil),          // 87: reprise.v1.InspectResponse
-	(*WhyResponse)(nil),              // 88: reprise.v1.WhyResponse
-	(*DiffResponse)(nil),             // 89: reprise.v1.DiffResponse
-	(*WhatIfResponse)(nil),           // 90: reprise.v1.WhatIfResponse
-	(*ListCommandsResponse)(nil),     // 91: reprise.v1.ListCommandsResponse
-	(*RerunResponse)(nil),            // 92: reprise.v1.RerunResponse
-	(*ContinueResponse)(nil),         // 93: reprise.v1.ContinueResponse
-	(*ChangeTopologyResponse)(nil),   // 94: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostResponse)(nil),      // 95: reprise.v1.DeclareLostResponse
+	(*NodeNames)(nil),                // 75: reprise.v1.NodeNames
+	(*durationpb.Duration)(nil),      // 76: google.protobuf.Duration
+	(*DescribeDeviceRequest)(nil),    // 77: reprise.v1.DescribeDeviceRequest
+	(*InspectRequest)(nil),           // 78: reprise.v1.InspectRequest
+	(*WhyRequest)(nil),               // 79: reprise.v1.WhyRequest
+	(*DiffRequest)(nil),              // 80: reprise.v1.DiffRequest
+	(*WhatIfRequest)(nil),            // 81: reprise.v1.WhatIfRequest
+	(*ListCommandsRequest)(nil),      // 82: reprise.v1.ListCommandsRequest
+	(*RerunRequest)(nil),             // 83: reprise.v1.RerunRequest
+	(*ContinueRequest)(nil),          // 84: reprise.v1.ContinueRequest
+	(*ChangeTopologyRequest)(nil),    // 85: reprise.v1.ChangeTopologyRequest
+	(*DeclareLostRequest)(nil),       // 86: reprise.v1.DeclareLostRequest
+	(*DescribeDeviceResponse)(nil),   // 87: reprise.v1.DescribeDeviceResponse
+	(*InspectResponse)(nil),          // 88: reprise.v1.InspectResponse
+	(*WhyResponse)(nil),              // 89: reprise.v1.WhyResponse
+	(*DiffResponse)(nil),             // 90: reprise.v1.DiffResponse
+	(*WhatIfResponse)(nil),           // 91: reprise.v1.WhatIfResponse
+	(*ListCommandsResponse)(nil),     // 92: reprise.v1.ListCommandsResponse
+	(*RerunResponse)(nil),            // 93: reprise.v1.RerunResponse
+	(*ContinueResponse)(nil),         // 94: reprise.v1.ContinueResponse
+	(*ChangeTopologyResponse)(nil),   // 95: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostResponse)(nil),      // 96: reprise.v1.DeclareLostResponse
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
 	66, // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
@@ -4324,101 +4349,102 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	32, // 23: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
 	42, // 24: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
 	74, // 25: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
-	46, // 26: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
-	47, // 27: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
-	45, // 28: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
-	69, // 29: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
-	50, // 30: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
-	50, // 31: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
-	75, // 32: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
-	75, // 33: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
-	57, // 34: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
-	57, // 35: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
-	75, // 36: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
-	69, // 37: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
-	60, // 38: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
-	69, // 39: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
-	69, // 40: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
-	72, // 41: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
-	0,  // 42: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	2,  // 43: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
-	4,  // 44: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
-	6,  // 45: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
-	8,  // 46: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	10, // 47: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
-	12, // 48: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
-	15, // 49: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
-	18, // 50: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
-	20, // 51: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
-	23, // 52: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
-	76, // 53: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
-	25, // 54: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
-	27, // 55: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	29, // 56: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
-	31, // 57: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	34, // 58: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
-	36, // 59: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
-	77, // 60: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
-	78, // 61: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
-	79, // 62: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
-	80, // 63: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
-	81, // 64: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
-	82, // 65: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
-	83, // 66: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
-	38, // 67: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	40, // 68: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	84, // 69: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	85, // 70: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
-	43, // 71: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	48, // 72: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	51, // 73: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	53, // 74: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	55, // 75: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	58, // 76: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	61, // 77: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	63, // 78: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	1,  // 79: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	3,  // 80: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	5,  // 81: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	7,  // 82: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	9,  // 83: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	11, // 84: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	13, // 85: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	16, // 86: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	19, // 87: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	22, // 88: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	24, // 89: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	86, // 90: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
-	26, // 91: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	28, // 92: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	30, // 93: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	33, // 94: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	35, // 95: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	37, // 96: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
-	87, // 97: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	88, // 98: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	89, // 99: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	90, // 100: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	91, // 101: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
-	92, // 102: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
-	93, // 103: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
-	39, // 104: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	41, // 105: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	94, // 106: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	95, // 107: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
-	44, // 108: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	49, // 109: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	52, // 110: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	54, // 111: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	56, // 112: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	59, // 113: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	62, // 114: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	64, // 115: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	79, // [79:116] is the sub-list for method output_type
-	42, // [42:79] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	75, // 26: reprise.v1.GetClusterResponse.names:type_name -> reprise.v1.NodeNames
+	46, // 27: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
+	47, // 28: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
+	45, // 29: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
+	69, // 30: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
+	50, // 31: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
+	50, // 32: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
+	76, // 33: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
+	76, // 34: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
+	57, // 35: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
+	57, // 36: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
+	76, // 37: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
+	69, // 38: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
+	60, // 39: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
+	69, // 40: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
+	69, // 41: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
+	72, // 42: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
+	0,  // 43: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	2,  // 44: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
+	4,  // 45: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
+	6,  // 46: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
+	8,  // 47: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	10, // 48: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
+	12, // 49: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
+	15, // 50: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
+	18, // 51: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
+	20, // 52: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
+	23, // 53: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
+	77, // 54: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
+	25, // 55: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
+	27, // 56: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	29, // 57: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
+	31, // 58: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
+	34, // 59: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
+	36, // 60: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
+	78, // 61: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
+	79, // 62: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
+	80, // 63: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
+	81, // 64: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	82, // 65: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
+	83, // 66: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
+	84, // 67: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
+	38, // 68: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	40, // 69: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	85, // 70: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	86, // 71: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
+	43, // 72: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	48, // 73: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	51, // 74: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	53, // 75: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	55, // 76: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	58, // 77: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	61, // 78: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	63, // 79: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	1,  // 80: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	3,  // 81: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	5,  // 82: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	7,  // 83: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	9,  // 84: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	11, // 85: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	13, // 86: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	16, // 87: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	19, // 88: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	22, // 89: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	24, // 90: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	87, // 91: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
+	26, // 92: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	28, // 93: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	30, // 94: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	33, // 95: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	35, // 96: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	37, // 97: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	88, // 98: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	89, // 99: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	90, // 100: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	91, // 101: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	92, // 102: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
+	93, // 103: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
+	94, // 104: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
+	39, // 105: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	41, // 106: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	95, // 107: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	96, // 108: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
+	44, // 109: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	49, // 110: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	52, // 111: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	54, // 112: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	56, // 113: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	59, // 114: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	62, // 115: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	64, // 116: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	80, // [80:117] is the sub-list for method output_type
+	43, // [43:80] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }

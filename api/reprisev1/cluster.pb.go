@@ -378,6 +378,7 @@ type ChangeTopologyRequest struct {
 	//	*ChangeTopologyRequest_Semantics
 	//	*ChangeTopologyRequest_Revoke
 	//	*ChangeTopologyRequest_TrueTime
+	//	*ChangeTopologyRequest_Claim
 	Change        isChangeTopologyRequest_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -510,6 +511,15 @@ func (x *ChangeTopologyRequest) GetTrueTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *ChangeTopologyRequest) GetClaim() *ClaimNames {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeTopologyRequest_Claim); ok {
+			return x.Claim
+		}
+	}
+	return nil
+}
+
 type isChangeTopologyRequest_Change interface {
 	isChangeTopologyRequest_Change()
 }
@@ -560,6 +570,10 @@ type ChangeTopologyRequest_TrueTime struct {
 	TrueTime *timestamppb.Timestamp `protobuf:"bytes,21,opt,name=true_time,json=trueTime,proto3,oneof"`
 }
 
+type ChangeTopologyRequest_Claim struct {
+	Claim *ClaimNames `protobuf:"bytes,22,opt,name=claim,proto3,oneof"`
+}
+
 func (*ChangeTopologyRequest_Lanes) isChangeTopologyRequest_Change() {}
 
 func (*ChangeTopologyRequest_Replicas) isChangeTopologyRequest_Change() {}
@@ -580,6 +594,177 @@ func (*ChangeTopologyRequest_Revoke) isChangeTopologyRequest_Change() {}
 
 func (*ChangeTopologyRequest_TrueTime) isChangeTopologyRequest_Change() {}
 
+func (*ChangeTopologyRequest_Claim) isChangeTopologyRequest_Change() {}
+
+// Keeps names for new workers or agents. They must come after every name of their role that the cluster knows.
+type ClaimNames struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First string                 `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last  string                 `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	// A random number, which tells a repeat from another's claim.
+	Ticket        uint64 `protobuf:"fixed64,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimNames) Reset() {
+	*x = ClaimNames{}
+	mi := &file_reprise_v1_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimNames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimNames) ProtoMessage() {}
+
+func (x *ClaimNames) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimNames.ProtoReflect.Descriptor instead.
+func (*ClaimNames) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClaimNames) GetFirst() string {
+	if x != nil {
+		return x.First
+	}
+	return ""
+}
+
+func (x *ClaimNames) GetLast() string {
+	if x != nil {
+		return x.Last
+	}
+	return ""
+}
+
+func (x *ClaimNames) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+// The names that a cluster knows, whether or not their nodes have been heard of.
+type NodeNames struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest of each role.
+	Last []string `protobuf:"bytes,1,rep,name=last,proto3" json:"last,omitempty"`
+	// Those that have started, and have not been removed.
+	Agents        []*ProviderAgent `protobuf:"bytes,2,rep,name=agents,proto3" json:"agents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeNames) Reset() {
+	*x = NodeNames{}
+	mi := &file_reprise_v1_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeNames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeNames) ProtoMessage() {}
+
+func (x *NodeNames) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeNames.ProtoReflect.Descriptor instead.
+func (*NodeNames) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NodeNames) GetLast() []string {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *NodeNames) GetAgents() []*ProviderAgent {
+	if x != nil {
+		return x.Agents
+	}
+	return nil
+}
+
+type ProviderAgent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Provider      string                 `protobuf:"bytes,2,opt,name=provider,proto3" json:"provider,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProviderAgent) Reset() {
+	*x = ProviderAgent{}
+	mi := &file_reprise_v1_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProviderAgent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProviderAgent) ProtoMessage() {}
+
+func (x *ProviderAgent) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProviderAgent.ProtoReflect.Descriptor instead.
+func (*ProviderAgent) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ProviderAgent) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *ProviderAgent) GetProvider() string {
+	if x != nil {
+		return x.Provider
+	}
+	return ""
+}
+
 // Refuses a node's certificates that end before a time, which is the end of the one that it is to keep.
 type RevokeCertificates struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -591,7 +776,7 @@ type RevokeCertificates struct {
 
 func (x *RevokeCertificates) Reset() {
 	*x = RevokeCertificates{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[3]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +788,7 @@ func (x *RevokeCertificates) String() string {
 func (*RevokeCertificates) ProtoMessage() {}
 
 func (x *RevokeCertificates) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[3]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +801,7 @@ func (x *RevokeCertificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCertificates.ProtoReflect.Descriptor instead.
 func (*RevokeCertificates) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RevokeCertificates) GetNode() string {
@@ -644,7 +829,7 @@ type SetReplicas struct {
 
 func (x *SetReplicas) Reset() {
 	*x = SetReplicas{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[4]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +841,7 @@ func (x *SetReplicas) String() string {
 func (*SetReplicas) ProtoMessage() {}
 
 func (x *SetReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[4]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +854,7 @@ func (x *SetReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicas.ProtoReflect.Descriptor instead.
 func (*SetReplicas) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetReplicas) GetLane() uint32 {
@@ -697,7 +882,7 @@ type AddJournal struct {
 
 func (x *AddJournal) Reset() {
 	*x = AddJournal{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[5]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +894,7 @@ func (x *AddJournal) String() string {
 func (*AddJournal) ProtoMessage() {}
 
 func (x *AddJournal) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[5]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +907,7 @@ func (x *AddJournal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddJournal.ProtoReflect.Descriptor instead.
 func (*AddJournal) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AddJournal) GetNode() string {
@@ -758,7 +943,7 @@ type DrainNode struct {
 
 func (x *DrainNode) Reset() {
 	*x = DrainNode{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[6]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +955,7 @@ func (x *DrainNode) String() string {
 func (*DrainNode) ProtoMessage() {}
 
 func (x *DrainNode) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[6]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +968,7 @@ func (x *DrainNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNode.ProtoReflect.Descriptor instead.
 func (*DrainNode) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DrainNode) GetNode() string {
@@ -808,7 +993,7 @@ type BalanceReplicas struct {
 
 func (x *BalanceReplicas) Reset() {
 	*x = BalanceReplicas{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[7]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +1005,7 @@ func (x *BalanceReplicas) String() string {
 func (*BalanceReplicas) ProtoMessage() {}
 
 func (x *BalanceReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[7]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +1018,7 @@ func (x *BalanceReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceReplicas.ProtoReflect.Descriptor instead.
 func (*BalanceReplicas) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 type ChangeTopologyResponse struct {
@@ -848,7 +1033,7 @@ type ChangeTopologyResponse struct {
 
 func (x *ChangeTopologyResponse) Reset() {
 	*x = ChangeTopologyResponse{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +1045,7 @@ func (x *ChangeTopologyResponse) String() string {
 func (*ChangeTopologyResponse) ProtoMessage() {}
 
 func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +1058,7 @@ func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChangeTopologyResponse) GetTopologyVersion() uint64 {
@@ -900,7 +1085,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1097,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1110,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeclareLostRequest) GetNodes() []string {
@@ -945,7 +1130,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1142,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1155,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeclareLostResponse) GetPending() string {
@@ -1025,7 +1210,7 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\rmissing_packs\x18\t \x01(\rR\fmissingPacks\x12\x1d\n" +
 	"\n" +
 	"grid_epoch\x18\n" +
-	" \x01(\x04R\tgridEpoch\"\xdc\x03\n" +
+	" \x01(\x04R\tgridEpoch\"\x8c\x04\n" +
 	"\x15ChangeTopologyRequest\x12\x16\n" +
 	"\x05lanes\x18\x01 \x01(\rH\x00R\x05lanes\x125\n" +
 	"\breplicas\x18\x02 \x01(\v2\x17.reprise.v1.SetReplicasH\x00R\breplicas\x129\n" +
@@ -1037,8 +1222,20 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\abalance\x18\a \x01(\v2\x1b.reprise.v1.BalanceReplicasH\x00R\abalance\x12\x1e\n" +
 	"\tsemantics\x18\b \x01(\rH\x00R\tsemantics\x128\n" +
 	"\x06revoke\x18\x14 \x01(\v2\x1e.reprise.v1.RevokeCertificatesH\x00R\x06revoke\x129\n" +
-	"\ttrue_time\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\btrueTimeB\b\n" +
-	"\x06change\"i\n" +
+	"\ttrue_time\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\btrueTime\x12.\n" +
+	"\x05claim\x18\x16 \x01(\v2\x16.reprise.v1.ClaimNamesH\x00R\x05claimB\b\n" +
+	"\x06change\"N\n" +
+	"\n" +
+	"ClaimNames\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\tR\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\tR\x04last\x12\x16\n" +
+	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\"R\n" +
+	"\tNodeNames\x12\x12\n" +
+	"\x04last\x18\x01 \x03(\tR\x04last\x121\n" +
+	"\x06agents\x18\x02 \x03(\v2\x19.reprise.v1.ProviderAgentR\x06agents\"?\n" +
+	"\rProviderAgent\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
+	"\bprovider\x18\x02 \x01(\tR\bprovider\"i\n" +
 	"\x12RevokeCertificates\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12?\n" +
 	"\rending_before\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\fendingBefore\"7\n" +
@@ -1075,38 +1272,43 @@ func file_reprise_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_cluster_proto_rawDescData
 }
 
-var file_reprise_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_reprise_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_reprise_v1_cluster_proto_goTypes = []any{
 	(*NodeStatus)(nil),             // 0: reprise.v1.NodeStatus
 	(*LocalReplica)(nil),           // 1: reprise.v1.LocalReplica
 	(*ChangeTopologyRequest)(nil),  // 2: reprise.v1.ChangeTopologyRequest
-	(*RevokeCertificates)(nil),     // 3: reprise.v1.RevokeCertificates
-	(*SetReplicas)(nil),            // 4: reprise.v1.SetReplicas
-	(*AddJournal)(nil),             // 5: reprise.v1.AddJournal
-	(*DrainNode)(nil),              // 6: reprise.v1.DrainNode
-	(*BalanceReplicas)(nil),        // 7: reprise.v1.BalanceReplicas
-	(*ChangeTopologyResponse)(nil), // 8: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostRequest)(nil),     // 9: reprise.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),    // 10: reprise.v1.DeclareLostResponse
-	(*timestamppb.Timestamp)(nil),  // 11: google.protobuf.Timestamp
+	(*ClaimNames)(nil),             // 3: reprise.v1.ClaimNames
+	(*NodeNames)(nil),              // 4: reprise.v1.NodeNames
+	(*ProviderAgent)(nil),          // 5: reprise.v1.ProviderAgent
+	(*RevokeCertificates)(nil),     // 6: reprise.v1.RevokeCertificates
+	(*SetReplicas)(nil),            // 7: reprise.v1.SetReplicas
+	(*AddJournal)(nil),             // 8: reprise.v1.AddJournal
+	(*DrainNode)(nil),              // 9: reprise.v1.DrainNode
+	(*BalanceReplicas)(nil),        // 10: reprise.v1.BalanceReplicas
+	(*ChangeTopologyResponse)(nil), // 11: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostRequest)(nil),     // 12: reprise.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),    // 13: reprise.v1.DeclareLostResponse
+	(*timestamppb.Timestamp)(nil),  // 14: google.protobuf.Timestamp
 }
 var file_reprise_v1_cluster_proto_depIdxs = []int32{
-	11, // 0: reprise.v1.NodeStatus.started_at:type_name -> google.protobuf.Timestamp
+	14, // 0: reprise.v1.NodeStatus.started_at:type_name -> google.protobuf.Timestamp
 	1,  // 1: reprise.v1.NodeStatus.replicas:type_name -> reprise.v1.LocalReplica
-	11, // 2: reprise.v1.NodeStatus.credentials_expire_at:type_name -> google.protobuf.Timestamp
-	11, // 3: reprise.v1.NodeStatus.certificate_ends_at:type_name -> google.protobuf.Timestamp
-	4,  // 4: reprise.v1.ChangeTopologyRequest.replicas:type_name -> reprise.v1.SetReplicas
-	5,  // 5: reprise.v1.ChangeTopologyRequest.add_journal:type_name -> reprise.v1.AddJournal
-	6,  // 6: reprise.v1.ChangeTopologyRequest.drain:type_name -> reprise.v1.DrainNode
-	7,  // 7: reprise.v1.ChangeTopologyRequest.balance:type_name -> reprise.v1.BalanceReplicas
-	3,  // 8: reprise.v1.ChangeTopologyRequest.revoke:type_name -> reprise.v1.RevokeCertificates
-	11, // 9: reprise.v1.ChangeTopologyRequest.true_time:type_name -> google.protobuf.Timestamp
-	11, // 10: reprise.v1.RevokeCertificates.ending_before:type_name -> google.protobuf.Timestamp
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 2: reprise.v1.NodeStatus.credentials_expire_at:type_name -> google.protobuf.Timestamp
+	14, // 3: reprise.v1.NodeStatus.certificate_ends_at:type_name -> google.protobuf.Timestamp
+	7,  // 4: reprise.v1.ChangeTopologyRequest.replicas:type_name -> reprise.v1.SetReplicas
+	8,  // 5: reprise.v1.ChangeTopologyRequest.add_journal:type_name -> reprise.v1.AddJournal
+	9,  // 6: reprise.v1.ChangeTopologyRequest.drain:type_name -> reprise.v1.DrainNode
+	10, // 7: reprise.v1.ChangeTopologyRequest.balance:type_name -> reprise.v1.BalanceReplicas
+	6,  // 8: reprise.v1.ChangeTopologyRequest.revoke:type_name -> reprise.v1.RevokeCertificates
+	14, // 9: reprise.v1.ChangeTopologyRequest.true_time:type_name -> google.protobuf.Timestamp
+	3,  // 10: reprise.v1.ChangeTopologyRequest.claim:type_name -> reprise.v1.ClaimNames
+	5,  // 11: reprise.v1.NodeNames.agents:type_name -> reprise.v1.ProviderAgent
+	14, // 12: reprise.v1.RevokeCertificates.ending_before:type_name -> google.protobuf.Timestamp
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_cluster_proto_init() }
@@ -1125,6 +1327,7 @@ func file_reprise_v1_cluster_proto_init() {
 		(*ChangeTopologyRequest_Semantics)(nil),
 		(*ChangeTopologyRequest_Revoke)(nil),
 		(*ChangeTopologyRequest_TrueTime)(nil),
+		(*ChangeTopologyRequest_Claim)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1132,7 +1335,7 @@ func file_reprise_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_cluster_proto_rawDesc), len(file_reprise_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -73,10 +73,14 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	mesh.Spawn(actor.PortUsage, newMeter)
 	mesh.Spawn(actor.PortMain, journal.Start)
 
+	bootstrap, err := pki.ParseTokenHash(o.Cluster.OperatorTokenHash)
+	if err != nil {
+		return fmt.Errorf("operator_token_hash: %w", err)
+	}
 	history, err := keeper.Start(keeper.Config{
 		Self: o.ID, Dir: filepath.Join(o.DataDir, historyFolder), Journal: journal, Disk: fs, Changes: journal.Changes(), Mesh: mesh, Log: o.Log,
 		Archive: o.Cluster.ArchiveLocation(), KeepLocal: time.Duration(o.Cluster.KeepLocal), Term: journal.Log().Term,
-		Client: &http.Client{Transport: credentials.APITransport()}, Cluster: o.identity,
+		Client: &http.Client{Transport: credentials.APITransport()}, Cluster: o.identity, FirstToken: bootstrap[:],
 	})
 	if err != nil {
 		return err
@@ -89,17 +93,13 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	}
 	defer stopWatching()
 
-	bootstrap, err := pki.ParseTokenHash(o.Cluster.OperatorTokenHash)
-	if err != nil {
-		return fmt.Errorf("operator_token_hash: %w", err)
-	}
 	memory := MemoryBudget(o.Cluster)
 	told := &notices{Book: o.startOperators(mesh, journal, history, fs), members: members, record: o.identity}
 	credentials.Refuse(told.refuses)
 	api := gateway.Start(gateway.Config{
 		Node: mesh, Topology: journal.Topology(), Bootstrap: bootstrap, SigningKey: o.keys.signingKey, History: history.Source(),
 		Problems: health.problems, Stuck: journal.Stuck, Removed: told.removed, Recovery: o.identity.LatestRecovery, Log: o.Log,
-		Memory: memory, LargestPart: budget.LargestPart(memory), ReplayRoom: replayRoom(memory),
+		Memory: memory, LargestPart: budget.LargestPart(memory), ReplayRoom: replayRoom(memory), Workers: o.Cluster.Workers,
 	})
 	defer api.Close()
 	defer api.Witness(o.identity)()
@@ -124,6 +124,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	beside.Go(func() { health.scrub(ctx, cmp.Or(time.Duration(o.Cluster.ScrubEvery), defaultScrubEvery), o.Log) })
 	beside.Go(func() { recovery.Watch(ctx) })
 	beside.Go(func() { o.markRun(ctx, journal) })
+	beside.Go(func() { o.inheritTokens(ctx, api) })
 	if alone {
 		awaitClosed(ctx.Done(), callersHeard)
 	}

@@ -121,7 +121,12 @@ func (t *Tokens) Bootstrap() *journalpb.Token {
 	if t.bootstrap == (pki.TokenHash{}) {
 		return nil
 	}
-	return &journalpb.Token{Id: t.bootstrap.ID(), User: BootstrapUser, Operator: true, Hash: t.bootstrap[:]}
+	return FirstToken(t.bootstrap)
+}
+
+// FirstToken returns a first operator's token as the grid would hold it.
+func FirstToken(hash pki.TokenHash) *journalpb.Token {
+	return &journalpb.Token{Id: hash.ID(), User: BootstrapUser, Operator: true, Hash: hash[:]}
 }
 
 // Changed says that the grid's tokens may have changed. It does not block.

@@ -32,6 +32,9 @@ func (g *Gateway) GetCluster(ctx context.Context, req *connect.Request[reprisev1
 		}
 	}
 	status, _ := g.survey(ctx, req.Msg.WithNodes)
+	if req.Msg.WithNodes && req.Msg.WithNames {
+		return respond(status, g.addNames(ctx, status))
+	}
 	return respond(status, ctx.Err())
 }
 

@@ -70,13 +70,16 @@ func (g *Gateway) control(ctx context.Context, controls ...*journalpb.Control) e
 	return err
 }
 
-// saveControls is control, and returns an epoch by whose seal the inputs take effect.
-func (g *Gateway) saveControls(ctx context.Context, controls ...*journalpb.Control) (model.Epoch, error) {
-	var packed []byte
+func (g *Gateway) packControls(controls ...*journalpb.Control) (packed []byte) {
 	for _, control := range controls {
 		in := model.Input{Kind: model.KindControl, Source: model.SourceOf(g.node.ID(), 0), Body: model.Marshal(control)}
 		packed = in.Append(packed)
 	}
+	return packed
+}
+
+// saveControls is control, and returns an epoch by whose seal the inputs take effect.
+func (g *Gateway) saveControls(ctx context.Context, controls ...*journalpb.Control) (model.Epoch, error) {
 	user := access.CallerOf(ctx).User
 	defer g.saving.add(user, -1)
 	yields := g.saving.add(user, 1) > promptControls
@@ -85,7 +88,7 @@ func (g *Gateway) saveControls(ctx context.Context, controls ...*journalpb.Contr
 			return 0, err
 		}
 	}
-	epoch, err := g.uplink.SaveControls(ctx, packed, yields)
+	epoch, err := g.uplink.SaveControls(ctx, g.packControls(controls...), yields)
 	if err == nil {
 		g.saving.savedAt.Store(new(time.Now()))
 	}

@@ -37,6 +37,8 @@ type Config struct {
 	// Bootstrap is the hash of the first operator's token, or zero for none.
 	Bootstrap pki.TokenHash
 	History   ahead.Saved
+	// Workers is how many the cluster was founded with.
+	Workers int
 	// SigningKey returns the key that signs exported evidence. Without it, exports are refused.
 	SigningKey func() ed25519.PrivateKey
 	// Problems, if set, returns what is unhealthy on this node, for GetCluster.
@@ -81,11 +83,12 @@ type Gateway struct {
 	// begun is the latest epoch that a lane or the grid is known to have begun.
 	begun highest
 
-	largestPartMiB uint32
-	records        *recordReaders
-	mux            *http.ServeMux
-	server         *http.Server
-	stop           context.CancelFunc
+	largestPartMiB  uint32
+	foundingWorkers int
+	records         *recordReaders
+	mux             *http.ServeMux
+	server          *http.Server
+	stop            context.CancelFunc
 }
 
 // Start runs a gateway, which takes requests once Serve is called.
@@ -96,7 +99,7 @@ func Start(config Config) *Gateway {
 		removed: config.Removed, recovery: config.Recovery, log: cmp.Or(config.Log, slog.Default()), metrics: newCallMetrics(),
 		door: newDoor(), programs: newPrograms(), known: newKnownJobs(), effects: newEffects(), replies: newReplyStreams(),
 		largestPartMiB: uint32(min(cmp.Or(config.LargestPart>>20, cell.MaxMemoryMiB), cell.MaxMemoryMiB)),
-		records:        newRecordReaders(config.History, config.ReplayRoom), mux: http.NewServeMux(), stop: stop,
+		records:        newRecordReaders(config.History, config.ReplayRoom), mux: http.NewServeMux(), stop: stop, foundingWorkers: config.Workers,
 	}
 	g.lookUps, g.door.room = g.newLookUps(), roomOf(config.Memory)
 	g.tokens = access.NewTokens(config.Bootstrap, g.tokenLoader())

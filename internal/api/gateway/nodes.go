@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/reshape"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -77,4 +78,25 @@ func fresher(a, b *reprisev1.NodeStatus) bool {
 		return a.Up
 	}
 	return a.StartedAt.AsTime().After(b.StartedAt.AsTime())
+}
+
+// addNames asks the grid, which alone knows of an agent that has long been silent.
+func (g *Gateway) addNames(ctx context.Context, status *reprisev1.GetClusterResponse) error {
+	answer, err := g.uplink.Query(ctx, &journalpb.Query{Kind: &journalpb.Query_Agents{Agents: true}})
+	if err != nil {
+		return err
+	}
+	topology, names := g.uplink.Topology(), new(reprisev1.NodeNames)
+	known := []model.NodeID{model.NodeOf(model.Worker, g.foundingWorkers)}
+	for _, id := range slices.Sorted(maps.Keys(answer.Agents)) {
+		known = append(known, model.NodeID(id))
+		if provider := answer.Agents[id]; provider != "" && !slices.Contains(topology.Removed, id) {
+			names.Agents = append(names.Agents, &reprisev1.ProviderAgent{Node: model.NodeID(id).String(), Provider: provider})
+		}
+	}
+	for _, id := range slices.Sorted(maps.Values(reshape.LastNames(topology, status, known...))) {
+		names.Last = append(names.Last, id.String())
+	}
+	status.Names = names
+	return nil
 }

@@ -60,6 +60,21 @@ func grant(token *journalpb.Token) *journalpb.Control {
 	return &journalpb.Control{Kind: &journalpb.Control_GrantToken{GrantToken: token}}
 }
 
+// Inherit grants the first operators' tokens of the clusters that this one was restored from. One that is revoked stays so.
+func (g *Gateway) Inherit(ctx context.Context, hashes [][]byte) error {
+	for _, hash := range hashes {
+		token := access.FirstToken(pki.TokenHash(hash))
+		held, err := g.uplink.Query(ctx, &journalpb.Query{Kind: &journalpb.Query_Tokens{Tokens: true}, TokenId: token.Id})
+		if err == nil && findToken(held.Tokens, token.Id) == nil {
+			_, err = g.uplink.SaveControls(ctx, g.packControls(grant(token)), false)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // WhoAmI returns the caller.
 func (g *Gateway) WhoAmI(ctx context.Context, _ *connect.Request[reprisev1.WhoAmIRequest]) (*connect.Response[reprisev1.WhoAmIResponse], error) {
 	caller := access.CallerOf(ctx)

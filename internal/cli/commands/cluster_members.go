@@ -80,15 +80,15 @@ func (f folder) bringUp(id model.NodeID, here bool) error {
 	return nil
 }
 
-func (f folder) addWorker(ctx context.Context, wait bool) (model.NodeID, error) {
-	id, here := f.NextName(model.Worker), f.Running()
+func (f folder) addWorker(ctx context.Context, id model.NodeID, wait bool) error {
+	here := f.Running()
 	if err := f.Issue(pki.Identity{Node: id}); err != nil {
-		return 0, err
+		return err
 	}
 	if err := f.bringUp(id, here); err != nil || !wait && !here {
-		return id, err
+		return err
 	}
-	return id, f.live.AwaitReady(ctx, id, time.Time{})
+	return f.live.AwaitReady(ctx, id, time.Time{})
 }
 
 // holdsReplicas reports whether some lane has a replica on a node.
@@ -116,7 +116,7 @@ func (f folder) journalAt(status *reprisev1.GetClusterResponse, hosts []string) 
 			return listed, nil
 		}
 	}
-	if j.Name = f.NextName(model.Journal).String(); len(hosts) == 0 {
+	if j.Name = operator.NextName(status, f.NextName(model.Journal)).String(); len(hosts) == 0 {
 		free, err := local.FreeAddresses(2)
 		if err != nil {
 			return j, err
@@ -131,7 +131,7 @@ func (f folder) addJournal(ctx context.Context, hosts []string, replaced model.N
 	if _, err := f.Authority(); err != nil {
 		return 0, err
 	}
-	status, err := f.live.Status(ctx)
+	status, err := f.live.StatusWithNames(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -188,56 +188,50 @@ func (f folder) remove(ctx context.Context, id, successor model.NodeID) error {
 	return errors.Join(f.StopNode(id), f.Retire(id))
 }
 
-// member parses the name of a node that the folder knows, so that a typing error removes nothing.
-func (f folder) member(name string) (model.NodeID, error) {
-	id, err := model.ParseNode(name)
-	if err == nil && !f.Knows(id) {
-		err = fmt.Errorf("%s is not a node of the cluster in %s; `reprise cluster` lists them", id, f.Path())
-	}
-	return id, err
-}
-
-// listed is member, but also takes a name that only the cluster lists, as after an interrupted add-journal.
-func (f folder) listed(ctx context.Context, name string) (model.NodeID, error) {
-	id, err := f.member(name)
-	if err == nil || id == 0 {
-		return id, err
-	}
-	status, failure := f.live.Status(ctx)
-	if slices.ContainsFunc(status.GetNodes(), func(n *reprisev1.NodeStatus) bool { return n.Node == id.String() }) {
-		return id, nil
-	}
-	return id, cmp.Or(failure, err)
-}
-
-func newMemberCommands() []*cobra.Command {
-	addWorker := withFolder(&cobra.Command{
+func newAddWorkerCommand() *cobra.Command {
+	command := &cobra.Command{
 		Use:   "add-worker [COUNT]",
 		Short: "Issue credentials for more workers",
 		Long:  "Issue credentials for one more worker, or COUNT. In a cluster from `reprise up`, start them too.",
 		Args:  cobra.MaximumNArgs(1),
-	}, func(ctx context.Context, f folder, args []string) (string, error) {
+	}
+	offline := offlineFlag(command)
+	return withFolder(command, func(ctx context.Context, f folder, args []string) (string, error) {
 		count, err := parseCount("number of workers", append(args, "1")[0])
+		if err != nil {
+			return "", err
+		}
 		var names []string
-		for ; count > 0 && err == nil; count-- {
-			var id model.NodeID
-			id, err = f.addWorker(ctx, false)
-			names = append(names, id.String())
+		id, _, err := f.newNames(ctx, model.Worker, count, *offline)
+		for ; count > 0 && err == nil; id, count = id+1, count-1 {
+			names, err = append(names, id.String()), f.addWorker(ctx, id, false)
 		}
 		return "Added " + strings.Join(names, ", ") + ".", err
 	})
-	addAgent := withFolder(&cobra.Command{
-		Use:   "add-agent PROVIDER",
-		Short: "Issue credentials for a provider's device agent",
-		Args:  cobra.ExactArgs(1),
-	}, func(_ context.Context, f folder, args []string) (string, error) {
-		id := f.NextName(model.Agent)
+}
+
+func newAddAgentCommand() *cobra.Command {
+	command := &cobra.Command{Use: "add-agent PROVIDER", Short: "Issue credentials for a provider's device agent", Args: cobra.ExactArgs(1)}
+	offline := offlineFlag(command)
+	return withFolder(command, func(ctx context.Context, f folder, args []string) (string, error) {
 		if err := access.CheckName("the provider", args[0]); err != nil || strings.Contains(args[0], "/") {
 			return "", cmp.Or(err, errors.New(`a provider's name cannot hold "/", which ends it in its devices' names`))
 		}
-		return fmt.Sprintf("%s speaks for %s. Give it %s from %s.", id, args[0], strings.Join(config.CredentialFiles(id), ", "), f.Resolve(f.Credentials)),
-			f.Issue(pki.Identity{Node: id, Provider: args[0]})
+		id, status, err := f.newNames(ctx, model.Agent, 1, *offline)
+		if err != nil {
+			return "", err
+		}
+		done := fmt.Sprintf("%s speaks for %s. Give it %s from %s.", id, args[0], strings.Join(config.CredentialFiles(id), ", "), f.Resolve(f.Credentials))
+		for _, agent := range status.GetNames().GetAgents() {
+			if agent.Provider == args[0] {
+				done += fmt.Sprintf("\nBefore it starts, run `reprise cluster remove %s`, which speaks for %s now.", agent.Node, args[0])
+			}
+		}
+		return done, f.Issue(pki.Identity{Node: id, Provider: args[0]})
 	})
+}
+
+func newMemberCommands() []*cobra.Command {
 	addJournal := withFolder(&cobra.Command{
 		Use:   "add-journal [HOST[:PORT]]",
 		Short: "Add a journal node, and give it its share of the lanes",
@@ -259,7 +253,7 @@ func newMemberCommands() []*cobra.Command {
 	})
 	drain := patient(&cobra.Command{Use: "drain NODE", Short: "Move a worker's shards, or a journal node's replicas, to others", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, cluster operator.Cluster, args []string) (string, error) {
-			id, err := model.ParseNode(args[0])
+			id, err := knownNode(ctx, cluster, args[0])
 			if err != nil {
 				return "", err
 			}
@@ -267,8 +261,11 @@ func newMemberCommands() []*cobra.Command {
 		})
 	resume := patient(&cobra.Command{Use: "resume NODE", Short: "Let a drained node take work again", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, cluster operator.Cluster, args []string) (string, error) {
-			err := cluster.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Resume{Resume: args[0]}})
-			if err == nil && config.ID(args[0]).Role() == model.Journal {
+			id, err := knownNode(ctx, cluster, args[0])
+			if err == nil {
+				err = cluster.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Resume{Resume: args[0]}})
+			}
+			if err == nil && id.Role() == model.Journal {
 				err = cluster.Change(ctx, balanceRequest)
 			}
 			return args[0] + " takes work again.", err
@@ -303,7 +300,7 @@ func newMemberCommands() []*cobra.Command {
 		return fmt.Sprintf("The cluster serves without %s. Next, run `reprise cluster replace %s HOST`.", strings.Join(args, ", "), args[0]),
 			cluster.DeclareLost(ctx, args)
 	})
-	return []*cobra.Command{addWorker, addAgent, addJournal, drain, resume, remove, lost, replace}
+	return []*cobra.Command{newAddWorkerCommand(), newAddAgentCommand(), addJournal, drain, resume, remove, lost, replace}
 }
 
 func replaceNode(ctx context.Context, f folder, args []string) (string, error) {
@@ -314,7 +311,9 @@ func replaceNode(ctx context.Context, f folder, args []string) (string, error) {
 	case old.Role() == model.Journal:
 		added, err = f.addJournal(ctx, args[1:], old)
 	case old.Role() == model.Worker:
-		added, err = f.addWorker(ctx, true)
+		if added, _, err = f.newNames(ctx, model.Worker, 1, false); err == nil {
+			err = f.addWorker(ctx, added, true)
+		}
 	default:
 		err = fmt.Errorf("%s runs at its provider: issue its successor's credentials with `cluster add-agent`, remove it, and then start the successor", old)
 	}

@@ -12,9 +12,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/device/qasm"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/node/local"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
 type restoreCommand struct {
@@ -75,6 +81,10 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 	if err != nil {
 		return err
 	}
+	firstToken, err := pki.ParseTokenHash(cluster.OperatorTokenHash)
+	if err != nil {
+		return fmt.Errorf("operator_token_hash: %w", err)
+	}
 	var end restore.End
 	for _, name := range names {
 		if !slices.Contains(journals, name) {
@@ -83,7 +93,7 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 		fmt.Fprintf(command.ErrOrStderr(), "Restoring %s...\n", name)
 		options := restore.Options{
 			From: r.from, Archive: cluster.ArchiveLocation(), Topology: cluster.Topology(), Node: config.ID(name), Dir: r.data,
-			Cluster: cluster.ID, AuthoritySince: authoritySince, Partial: r.partial,
+			Added: cluster.AddedJournals(), Cluster: cluster.ID, FirstToken: firstToken[:], AuthoritySince: authoritySince, Partial: r.partial,
 		}
 		if r.data == "" {
 			options.Dir = cluster.DataDir(options.Node)
@@ -108,11 +118,12 @@ func (r *restoreCommand) cluster(command *cobra.Command) (*config.Cluster, error
 	if !errors.Is(err, fs.ErrNotExist) {
 		return cluster, err
 	}
-	lanes, err := restore.Lanes(command.Context(), r.from)
+	old, err := restore.Describe(command.Context(), r.from)
 	if err != nil {
 		return nil, err
 	}
-	if r.shape.Lanes = max(r.shape.Lanes, lanes); r.shape.Archive == "" {
+	r.shape.Agent = agentsFor(old.Grid)
+	if r.shape.Lanes = max(r.shape.Lanes, old.Lanes); r.shape.Archive == "" {
 		r.shape.Archive = "archive"
 	}
 	created, err := local.Create(r.dir, r.shape)
@@ -120,4 +131,35 @@ func (r *restoreCommand) cluster(command *cobra.Command) (*config.Cluster, error
 		return nil, err
 	}
 	return created.Cluster, nil
+}
+
+// agentsFor gives each provider the agent and the devices that the old grid has for it. One that has no agent there gets a name that no other has had.
+func agentsFor(old *grid.Grid) func(string, config.Agent) config.Agent {
+	agents, last := old.Agents(), 0
+	if len(agents) > 0 {
+		last = agents[len(agents)-1].Node.Number()
+	}
+	devices := old.Query(&journalpb.Query{Kind: &journalpb.Query_Devices{Devices: &reprisev1.ListDevicesRequest{}}}).Devices
+	return func(provider string, agent config.Agent) config.Agent {
+		var offered config.Agent
+		for _, device := range devices {
+			switch {
+			case device.Provider != provider:
+			case device.Domain == reprisev1.Domain_DOMAIN_QUANTUM:
+				offered.Quantum, offered.Qubits = offered.Quantum+1, min(int(device.Size), qasm.MaxActiveQubits)
+			default:
+				offered.Analog++
+			}
+		}
+		if offered.Quantum+offered.Analog > 0 {
+			agent = offered
+		}
+		if at := slices.IndexFunc(agents, func(a grid.Agent) bool { return a.Provider == provider }); at >= 0 {
+			agent.Name = agents[at].Node.String()
+		} else {
+			last++
+			agent.Name = model.NodeOf(model.Agent, last).String()
+		}
+		return agent
+	}
 }

@@ -125,8 +125,12 @@ func (c Cluster) AwaitMayStop(ctx context.Context, node model.NodeID, allowStall
 	if err != nil {
 		return err
 	}
-	if node.Role() == model.Journal && !slices.ContainsFunc(last.Nodes, func(n *reprisev1.NodeStatus) bool { return n.Node == node.String() }) {
-		return fmt.Errorf("the cluster has no %s; see `reprise cluster`", node)
+	switch {
+	case slices.ContainsFunc(last.Nodes, func(n *reprisev1.NodeStatus) bool { return n.Node == node.String() }):
+	case node.Role() == model.Journal:
+		return noSuchNode(node)
+	default:
+		return c.CheckName(ctx, node)
 	}
 	if why := reshape.Indispensable(last, node); why != "" && !allowStall {
 		return fmt.Errorf("%s; add a node first, or accept a stall until it is back with --allow-stall", why)

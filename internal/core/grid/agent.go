@@ -37,6 +37,8 @@ type Agent struct {
 	Node model.NodeID
 	// Incarnation is the source id of the process that speaks for the node.
 	Incarnation uint64
+	// Provider is the one that it speaks for, or empty once it has been removed.
+	Provider string
 	// Up names its devices that are not down.
 	Up []string
 	// Outdated says that it ran before leases began, and has not shown since that it keeps them.
@@ -47,7 +49,11 @@ type Agent struct {
 func (g *Grid) Agents() []Agent {
 	var agents []Agent
 	for _, a := range g.agents.Values() {
-		agents = append(agents, Agent{Node: a.node, Incarnation: a.incarnation, Up: a.deviceNames(false), Outdated: a.switched != 0})
+		known := Agent{Node: a.node, Incarnation: a.incarnation, Up: a.deviceNames(false), Outdated: a.switched != 0}
+		if !a.gone() {
+			known.Provider = a.provider
+		}
+		agents = append(agents, known)
 	}
 	return agents
 }
@@ -241,6 +247,9 @@ func (g *Grid) checkStart(node model.NodeID, start *journalpb.AgentStart) repris
 		}
 	}
 	if slices.ContainsFunc(g.agents.Values(), func(a *agent) bool { return a.provider == start.Provider && a.node != node && !a.gone() }) {
+		return reprisev1.Reason_REASON_NAME_TAKEN
+	}
+	if a, known := g.agents.Get(node); known && !a.gone() && a.provider != start.Provider && g.Rules().BindsAgents() {
 		return reprisev1.Reason_REASON_NAME_TAKEN
 	}
 	return accepted

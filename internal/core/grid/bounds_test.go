@@ -167,7 +167,7 @@ func TestDevicesThatAreNoLongerOfferedAreForgotten(t *testing.T) {
 	d.apply(agentStart(agentSource(1, 0), "p", 1), submit("ada", "", program, nil), requests(cellOf(1, 0), book(1, "p/0", hour)))
 	var first int
 	for restart := range 10 {
-		d.apply(agentStart(agentSource(1, uint32(restart+1)), fmt.Sprint("a", restart), 1000))
+		d.apply(agentOffers(agentSource(1, uint32(restart+1)), "p", deviceNames(fmt.Sprint("p/a", restart), 1000)))
 		if d.seal(ms); restart == 0 {
 			first = len(d.Save())
 		}

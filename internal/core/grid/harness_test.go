@@ -109,8 +109,12 @@ func deviceNames(provider string, count int) (names []string) {
 }
 
 func agentStart(source uint64, provider string, devices int) model.Input {
+	return agentOffers(source, provider, deviceNames(provider, devices))
+}
+
+func agentOffers(source uint64, provider string, devices []string) model.Input {
 	start := &journalpb.AgentStart{Provider: provider}
-	for _, name := range deviceNames(provider, devices) {
+	for _, name := range devices {
 		start.Devices = append(start.Devices, &reprisev1.Device{Name: name, Domain: reprisev1.Domain_DOMAIN_QUANTUM})
 	}
 	return control(source, &journalpb.Control{Kind: &journalpb.Control_AgentStart{AgentStart: start}})

@@ -49,6 +49,11 @@ func (g *Grid) Query(q *journalpb.Query) *journalpb.Answer {
 		if devices := g.devicesOf(kind.AgentOf); len(devices) > 0 {
 			answer.Agent = uint32(devices[0].agent.node)
 		}
+	case *journalpb.Query_Agents:
+		answer.Agents = map[uint32]string{}
+		for _, a := range g.Agents() {
+			answer.Agents[uint32(a.Node)] = a.Provider
+		}
 	case *journalpb.Query_Usage:
 		answer.Usage = g.listUsage(viewer)
 	case *journalpb.Query_WaitingAmong:

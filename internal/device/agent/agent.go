@@ -29,7 +29,8 @@ const (
 
 // ErrSuperseded stops an agent that the grid does not hold to be in charge of its devices.
 var ErrSuperseded = errors.New("the grid names another incarnation of this agent, or refused this one: " +
-	"run one process for each agent node, and give each device to one agent")
+	"run one process for each agent node, and give each device to one agent; " +
+	"if its provider has another agent or its name is another's, get a new name from `reprise cluster add-agent`, which says whom to remove")
 
 type (
 	heartbeat struct{}

@@ -264,7 +264,9 @@ type Origin struct {
 	Extent   []uint64            `protobuf:"varint,4,rep,packed,name=extent,proto3" json:"extent,omitempty"`
 	Topology *journalpb.Topology `protobuf:"bytes,5,opt,name=topology,proto3" json:"topology,omitempty"`
 	// How many forks each lane had in the old archive. Later ones are not followed.
-	Forks         []uint32 `protobuf:"varint,6,rep,packed,name=forks,proto3" json:"forks,omitempty"`
+	Forks []uint32 `protobuf:"varint,6,rep,packed,name=forks,proto3" json:"forks,omitempty"`
+	// The hashes of first operators' tokens that the old cluster honoured, and that the new one's configuration lacks.
+	FirstTokens   [][]byte `protobuf:"bytes,7,rep,name=first_tokens,json=firstTokens,proto3" json:"first_tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +343,13 @@ func (x *Origin) GetForks() []uint32 {
 	return nil
 }
 
+func (x *Origin) GetFirstTokens() [][]byte {
+	if x != nil {
+		return x.FirstTokens
+	}
+	return nil
+}
+
 var File_reprise_history_v1_archive_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_archive_proto_rawDesc = "" +
@@ -362,14 +371,15 @@ const file_reprise_history_v1_archive_proto_rawDesc = "" +
 	"\x06blocks\x18\x05 \x01(\fR\x06blocks\"4\n" +
 	"\x04Fork\x12\x1a\n" +
 	"\bsegments\x18\x01 \x01(\x04R\bsegments\x12\x10\n" +
-	"\x03era\x18\x02 \x01(\x04R\x03era\"\xbc\x01\n" +
+	"\x03era\x18\x02 \x01(\x04R\x03era\"\xdf\x01\n" +
 	"\x06Origin\x12\x18\n" +
 	"\aarchive\x18\x01 \x01(\tR\aarchive\x12\x1a\n" +
 	"\bsegments\x18\x02 \x03(\x04R\bsegments\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06extent\x18\x04 \x03(\x04R\x06extent\x128\n" +
 	"\btopology\x18\x05 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x12\x14\n" +
-	"\x05forks\x18\x06 \x03(\rR\x05forksB8Z6github.com/reprise-grid/reprise/internal/gen/historypbb\x06proto3"
+	"\x05forks\x18\x06 \x03(\rR\x05forks\x12!\n" +
+	"\ffirst_tokens\x18\a \x03(\fR\vfirstTokensB8Z6github.com/reprise-grid/reprise/internal/gen/historypbb\x06proto3"
 
 var (
 	file_reprise_history_v1_archive_proto_rawDescOnce sync.Once

@@ -43,6 +43,7 @@ type Query struct {
 	//	*Query_OwnersOf
 	//	*Query_RequestIds
 	//	*Query_Cancelling
+	//	*Query_Agents
 	Kind isQuery_Kind `protobuf_oneof:"kind"`
 	// With tokens: an earlier answer's tokens_mark, for only those that have changed since. A host may give all the same.
 	TokensSince uint64 `protobuf:"fixed64,20,opt,name=tokens_since,json=tokensSince,proto3" json:"tokens_since,omitempty"`
@@ -222,6 +223,15 @@ func (x *Query) GetCancelling() bool {
 	return false
 }
 
+func (x *Query) GetAgents() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Agents); ok {
+			return x.Agents
+		}
+	}
+	return false
+}
+
 func (x *Query) GetTokensSince() uint64 {
 	if x != nil {
 		return x.TokensSince
@@ -304,6 +314,11 @@ type Query_Cancelling struct {
 	Cancelling bool `protobuf:"varint,50,opt,name=cancelling,proto3,oneof"`
 }
 
+type Query_Agents struct {
+	// Every agent that has ever started.
+	Agents bool `protobuf:"varint,60,opt,name=agents,proto3,oneof"`
+}
+
 func (*Query_Job) isQuery_Kind() {}
 
 func (*Query_RequestId) isQuery_Kind() {}
@@ -331,6 +346,8 @@ func (*Query_OwnersOf) isQuery_Kind() {}
 func (*Query_RequestIds) isQuery_Kind() {}
 
 func (*Query_Cancelling) isQuery_Kind() {}
+
+func (*Query_Agents) isQuery_Kind() {}
 
 type RequestNames struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -493,6 +510,8 @@ type Answer struct {
 	// The tokens are only those that changed, in the order of the changes.
 	TokensPartial bool `protobuf:"varint,21,opt,name=tokens_partial,json=tokensPartial,proto3" json:"tokens_partial,omitempty"`
 	Cancelling    bool `protobuf:"varint,50,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
+	// The provider of each, or nothing for one that has been removed.
+	Agents        map[uint32]string `protobuf:"bytes,60,rep,name=agents,proto3" json:"agents,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +644,13 @@ func (x *Answer) GetCancelling() bool {
 	return false
 }
 
+func (x *Answer) GetAgents() map[uint32]string {
+	if x != nil {
+		return x.Agents
+	}
+	return nil
+}
+
 type Usage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Quota         *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
@@ -689,7 +715,7 @@ var File_reprise_journal_v1_query_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\x83\x06\n" +
+	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\x9d\x06\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06viewer\x18\x01 \x01(\tR\x06viewer\x12\x12\n" +
 	"\x03job\x18\x02 \x01(\x04H\x00R\x03job\x12\x1f\n" +
@@ -711,7 +737,8 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"requestIds\x12 \n" +
 	"\n" +
 	"cancelling\x182 \x01(\bH\x00R\n" +
-	"cancelling\x12!\n" +
+	"cancelling\x12\x18\n" +
+	"\x06agents\x18< \x01(\bH\x00R\x06agents\x12!\n" +
 	"\ftokens_since\x18\x14 \x01(\x06R\vtokensSince\x12\x19\n" +
 	"\btoken_id\x18\x15 \x01(\tR\atokenIdB\x06\n" +
 	"\x04kind\"E\n" +
@@ -722,7 +749,7 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\"\x1d\n" +
 	"\aJobList\x12\x12\n" +
-	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\x9d\x04\n" +
+	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\x98\x05\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\blast_job\x18\x02 \x01(\x04R\alastJob\x12#\n" +
@@ -741,7 +768,11 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\x0etokens_partial\x18\x15 \x01(\bR\rtokensPartial\x12\x1e\n" +
 	"\n" +
 	"cancelling\x182 \x01(\bR\n" +
-	"cancelling\"k\n" +
+	"cancelling\x12>\n" +
+	"\x06agents\x18< \x03(\v2&.reprise.journal.v1.Answer.AgentsEntryR\x06agents\x1a9\n" +
+	"\vAgentsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"k\n" +
 	"\x05Usage\x12/\n" +
 	"\x05quota\x18\x01 \x01(\v2\x19.reprise.journal.v1.QuotaR\x05quota\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x1d\n" +
@@ -760,48 +791,50 @@ func file_reprise_journal_v1_query_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_query_proto_rawDescData
 }
 
-var file_reprise_journal_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_reprise_journal_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_reprise_journal_v1_query_proto_goTypes = []any{
-	(*Query)(nil),                             // 0: reprise.journal.v1.Query
-	(*RequestNames)(nil),                      // 1: reprise.journal.v1.RequestNames
-	(*RequestName)(nil),                       // 2: reprise.journal.v1.RequestName
-	(*JobList)(nil),                           // 3: reprise.journal.v1.JobList
-	(*Answer)(nil),                            // 4: reprise.journal.v1.Answer
-	(*Usage)(nil),                             // 5: reprise.journal.v1.Usage
-	(*reprisev1.ListJobsRequest)(nil),         // 6: reprise.v1.ListJobsRequest
-	(*reprisev1.ListDevicesRequest)(nil),      // 7: reprise.v1.ListDevicesRequest
-	(*reprisev1.ListReservationsRequest)(nil), // 8: reprise.v1.ListReservationsRequest
-	(*reprisev1.ListFaultsRequest)(nil),       // 9: reprise.v1.ListFaultsRequest
-	(*reprisev1.Job)(nil),                     // 10: reprise.v1.Job
-	(*reprisev1.Device)(nil),                  // 11: reprise.v1.Device
-	(*reprisev1.Reservation)(nil),             // 12: reprise.v1.Reservation
-	(*reprisev1.Fault)(nil),                   // 13: reprise.v1.Fault
-	(*Token)(nil),                             // 14: reprise.journal.v1.Token
-	(*Quota)(nil),                             // 15: reprise.journal.v1.Quota
+	(*Query)(nil),                        // 0: reprise.journal.v1.Query
+	(*RequestNames)(nil),                 // 1: reprise.journal.v1.RequestNames
+	(*RequestName)(nil),                  // 2: reprise.journal.v1.RequestName
+	(*JobList)(nil),                      // 3: reprise.journal.v1.JobList
+	(*Answer)(nil),                       // 4: reprise.journal.v1.Answer
+	(*Usage)(nil),                        // 5: reprise.journal.v1.Usage
+	nil,                                  // 6: reprise.journal.v1.Answer.AgentsEntry
+	(*reprisev1.ListJobsRequest)(nil),    // 7: reprise.v1.ListJobsRequest
+	(*reprisev1.ListDevicesRequest)(nil), // 8: reprise.v1.ListDevicesRequest
+	(*reprisev1.ListReservationsRequest)(nil), // 9: reprise.v1.ListReservationsRequest
+	(*reprisev1.ListFaultsRequest)(nil),       // 10: reprise.v1.ListFaultsRequest
+	(*reprisev1.Job)(nil),                     // 11: reprise.v1.Job
+	(*reprisev1.Device)(nil),                  // 12: reprise.v1.Device
+	(*reprisev1.Reservation)(nil),             // 13: reprise.v1.Reservation
+	(*reprisev1.Fault)(nil),                   // 14: reprise.v1.Fault
+	(*Token)(nil),                             // 15: reprise.journal.v1.Token
+	(*Quota)(nil),                             // 16: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_query_proto_depIdxs = []int32{
-	6,  // 0: reprise.journal.v1.Query.jobs:type_name -> reprise.v1.ListJobsRequest
-	7,  // 1: reprise.journal.v1.Query.devices:type_name -> reprise.v1.ListDevicesRequest
-	8,  // 2: reprise.journal.v1.Query.reservations:type_name -> reprise.v1.ListReservationsRequest
-	9,  // 3: reprise.journal.v1.Query.faults:type_name -> reprise.v1.ListFaultsRequest
+	7,  // 0: reprise.journal.v1.Query.jobs:type_name -> reprise.v1.ListJobsRequest
+	8,  // 1: reprise.journal.v1.Query.devices:type_name -> reprise.v1.ListDevicesRequest
+	9,  // 2: reprise.journal.v1.Query.reservations:type_name -> reprise.v1.ListReservationsRequest
+	10, // 3: reprise.journal.v1.Query.faults:type_name -> reprise.v1.ListFaultsRequest
 	3,  // 4: reprise.journal.v1.Query.ended_among:type_name -> reprise.journal.v1.JobList
 	3,  // 5: reprise.journal.v1.Query.waiting_among:type_name -> reprise.journal.v1.JobList
 	3,  // 6: reprise.journal.v1.Query.owners_of:type_name -> reprise.journal.v1.JobList
 	1,  // 7: reprise.journal.v1.Query.request_ids:type_name -> reprise.journal.v1.RequestNames
 	2,  // 8: reprise.journal.v1.RequestNames.names:type_name -> reprise.journal.v1.RequestName
-	10, // 9: reprise.journal.v1.Answer.jobs:type_name -> reprise.v1.Job
-	11, // 10: reprise.journal.v1.Answer.devices:type_name -> reprise.v1.Device
-	12, // 11: reprise.journal.v1.Answer.reservations:type_name -> reprise.v1.Reservation
-	13, // 12: reprise.journal.v1.Answer.faults:type_name -> reprise.v1.Fault
-	14, // 13: reprise.journal.v1.Answer.tokens:type_name -> reprise.journal.v1.Token
+	11, // 9: reprise.journal.v1.Answer.jobs:type_name -> reprise.v1.Job
+	12, // 10: reprise.journal.v1.Answer.devices:type_name -> reprise.v1.Device
+	13, // 11: reprise.journal.v1.Answer.reservations:type_name -> reprise.v1.Reservation
+	14, // 12: reprise.journal.v1.Answer.faults:type_name -> reprise.v1.Fault
+	15, // 13: reprise.journal.v1.Answer.tokens:type_name -> reprise.journal.v1.Token
 	5,  // 14: reprise.journal.v1.Answer.usage:type_name -> reprise.journal.v1.Usage
 	3,  // 15: reprise.journal.v1.Answer.ended:type_name -> reprise.journal.v1.JobList
-	15, // 16: reprise.journal.v1.Usage.quota:type_name -> reprise.journal.v1.Quota
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	6,  // 16: reprise.journal.v1.Answer.agents:type_name -> reprise.journal.v1.Answer.AgentsEntry
+	16, // 17: reprise.journal.v1.Usage.quota:type_name -> reprise.journal.v1.Quota
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_query_proto_init() }
@@ -825,6 +858,7 @@ func file_reprise_journal_v1_query_proto_init() {
 		(*Query_OwnersOf)(nil),
 		(*Query_RequestIds)(nil),
 		(*Query_Cancelling)(nil),
+		(*Query_Agents)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -832,7 +866,7 @@ func file_reprise_journal_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_query_proto_rawDesc), len(file_reprise_journal_v1_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

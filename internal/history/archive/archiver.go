@@ -44,10 +44,14 @@ type Archiver struct {
 	KeepLocal time.Duration
 	// Cluster, if set, must own the archive.
 	Cluster Cluster
+	// FirstToken, if set, is the hash of the first operator's token.
+	FirstToken []byte
 
 	// standing is as the archive was last found, and owned says that it has been.
 	standing Standing
 	owned    bool
+	// tokenNoted says that the archive has had FirstToken.
+	tokenNoted bool
 	// archived and released count the segments that are known to be in the
 	// archive, and those that the log has let go.
 	archived, released uint64
@@ -145,7 +149,7 @@ func (a *Archiver) step(ctx context.Context) (busy bool, err error) {
 			err = a.nameOwn(ctx)
 		}
 	}
-	return busy, errors.Join(err, a.noteEpoch(), a.compact(ctx))
+	return busy, errors.Join(err, a.noteFirstToken(ctx, busy && err == nil), a.noteEpoch(), a.compact(ctx))
 }
 
 func (a *Archiver) noteEpoch() error {

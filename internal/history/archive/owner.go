@@ -168,10 +168,14 @@ func (a *Archiver) nameOwn(ctx context.Context) error {
 	return a.checkOwner(ctx)
 }
 
+// vouchedFor reports whether the archive's name shows it to be the cluster's. Those of earlier releases all have the same name, which is empty.
+func (a *Archiver) vouchedFor() bool {
+	return a.standing.Named && a.Cluster.Name().GetId()+a.Cluster.Name().GetRestore() != ""
+}
+
 // checkHistory makes sure that a segment goes on from the archive's history, unless a name vouches for that.
-// The clusters of earlier releases all have the same name, which is empty.
 func (a *Archiver) checkHistory(ctx context.Context, segment *historypb.Summary) error {
-	if a.Cluster == nil || a.standing.Named && a.Cluster.Name().GetId()+a.Cluster.Name().GetRestore() != "" {
+	if a.Cluster == nil || a.vouchedFor() {
 		return nil
 	}
 	var (

@@ -51,6 +51,8 @@ type Config struct {
 	Archive string
 	// Cluster, if set, must own the archive.
 	Cluster archive.Cluster
+	// FirstToken, if set, is the hash of the first operator's token, which the archive keeps for a restore.
+	FirstToken []byte
 	// KeepLocal is how long the log keeps what is archived. 0 means archive.DefaultKeepLocal.
 	KeepLocal time.Duration
 	// Term returns the Raft term of an entry in the log. It is needed only with an archive.
@@ -255,7 +257,7 @@ func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 	if k.archive != nil {
 		r.archiver = &archive.Archiver{
 			Archive: k.archive, Self: k.config.Self, Index: r.index, Await: k.source.Await, Term: k.config.Term, Cluster: k.config.Cluster,
-			KeepLocal: cmp.Or(k.config.KeepLocal, archive.DefaultKeepLocal),
+			KeepLocal: cmp.Or(k.config.KeepLocal, archive.DefaultKeepLocal), FirstToken: k.config.FirstToken,
 			Compact: func(index uint64, state []byte) {
 				k.config.Mesh.Post(actor.Addr{Node: k.config.Self, Port: actor.LanePort(id)}, lane.Compact{Index: index, State: state})
 			},

@@ -17,9 +17,14 @@ func Grid(ctx context.Context, src history.Source, from, through model.Epoch, vi
 	return err
 }
 
+// GridAt returns the grid at the end of an epoch.
+func GridAt(ctx context.Context, src history.Source, epoch model.Epoch) (*grid.Grid, error) {
+	return runGrid(ctx, src, epoch, epoch, func(model.Seal, *grid.Outcome) error { return nil })
+}
+
 // Tokens returns all that the grid holds at the end of an epoch.
 func Tokens(ctx context.Context, src history.Source, epoch model.Epoch) ([]*journalpb.Token, error) {
-	g, err := runGrid(ctx, src, epoch, epoch, func(model.Seal, *grid.Outcome) error { return nil })
+	g, err := GridAt(ctx, src, epoch)
 	if err != nil {
 		return nil, err
 	}

@@ -18,10 +18,15 @@ func Lost(topology *journalpb.Topology, status *reprisev1.GetClusterResponse, na
 		return nil, "", errors.New("name the journal node that is gone")
 	}
 	for _, text := range names {
-		// A node whose disk is old may not know the lost one, so its name is all that can be checked.
 		id, err := model.ParseNode(text)
 		if err != nil || id.Role() != model.Journal {
 			return nil, "", fmt.Errorf("%q is not the name of a journal node; no lane waits for a lost worker or agent", text)
+		}
+		// A node whose disk is old may not know the lost one, so only a leader's topology can show a name to be wrong.
+		if p.lane(int(model.ControlLane)).GetLeader() != "" && !p.removed(text) {
+			if _, err := p.member(text); err != nil {
+				return nil, "", err
+			}
 		}
 		if p.node(uint32(id)).GetUp() {
 			return nil, "", fmt.Errorf("%s is up; name only nodes whose disks are gone for good", id)

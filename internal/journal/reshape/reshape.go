@@ -50,6 +50,8 @@ func Step(current *journalpb.Topology, status *reprisev1.GetClusterResponse, req
 		err = p.revoke(change.Revoke)
 	case *reprisev1.ChangeTopologyRequest_TrueTime:
 		p.next.TrueTime, err = change.TrueTime.AsTime().UnixNano(), change.TrueTime.CheckValid()
+	case *reprisev1.ChangeTopologyRequest_Claim:
+		err = p.claim(change.Claim)
 	default:
 		err = errors.New("the request names no change")
 	}

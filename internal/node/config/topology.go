@@ -22,17 +22,26 @@ import (
 
 // Topology returns the one that the cluster was founded with.
 func (c *Cluster) Topology() *journalpb.Topology {
-	var founders []*journalpb.JournalNode
-	for _, j := range c.Journals {
-		if !j.Added {
-			founders = append(founders, &journalpb.JournalNode{Id: uint32(ID(j.Name)), MeshAddress: j.Mesh, ApiAddress: j.API})
-		}
-	}
 	founding, _ := rules.For(c.Semantics) // The first seal of an unknown version stops the node.
-	topology := lane.FirstTopology(founders, c.Lanes, c.Replicas, founding)
+	topology := lane.FirstTopology(c.journalNodes(false), c.Lanes, c.Replicas, founding)
 	// A later release must not take its own version for the cluster's.
 	topology.Semantics = max(c.Semantics, 1)
 	return topology
+}
+
+// AddedJournals lists the journal nodes that have joined since, less those removed.
+func (c *Cluster) AddedJournals() []*journalpb.JournalNode {
+	members := c.Nodes()
+	return slices.DeleteFunc(c.journalNodes(true), func(node *journalpb.JournalNode) bool { return !slices.Contains(members, model.NodeID(node.Id)) })
+}
+
+func (c *Cluster) journalNodes(added bool) (nodes []*journalpb.JournalNode) {
+	for _, j := range c.Journals {
+		if j.Added == added {
+			nodes = append(nodes, &journalpb.JournalNode{Id: uint32(ID(j.Name)), MeshAddress: j.Mesh, ApiAddress: j.API})
+		}
+	}
+	return nodes
 }
 
 // MeshAddresses says where to look for journal nodes, any of which knows the latest topology.

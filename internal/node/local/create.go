@@ -16,6 +16,8 @@ type Shape struct {
 	Providers              []string
 	Epoch, CheckpointEvery time.Duration
 	Archive                string
+	// Agent, if set, returns a provider's agent in place of the usual one. It is called in the order of Providers.
+	Agent func(provider string, usual config.Agent) config.Agent
 	// Apart says that the nodes stand for separate machines, as when delays are put between them.
 	Apart bool
 }
@@ -33,8 +35,12 @@ func (s Shape) Config(journals []config.Journal) *config.Cluster {
 		Journals: journals, Lanes: cmp.Or(s.Lanes, lanes), Replicas: cmp.Or(s.Replicas, min(3, len(journals))), Workers: cmp.Or(s.Workers, 3),
 		Epoch: config.Duration(s.Epoch), CheckpointEvery: config.Duration(s.CheckpointEvery), Archive: s.Archive,
 	}
-	for i := range s.Providers {
-		c.Agents = append(c.Agents, config.Agent{Name: model.NodeOf(model.Agent, i+1).String(), Quantum: 2, Analog: 1})
+	for i, provider := range s.Providers {
+		agent := config.Agent{Name: model.NodeOf(model.Agent, i+1).String(), Quantum: 2, Analog: 1}
+		if s.Agent != nil {
+			agent = s.Agent(provider, agent)
+		}
+		c.Agents = append(c.Agents, agent)
 	}
 	return c
 }

@@ -9,6 +9,7 @@
 package restore
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -36,6 +37,9 @@ import (
 // staging is the folder that a node's log is built in, so that no node starts on half of one.
 const staging = "restoring"
 
+// mostGrowth is how far the old cluster may go on between the first node of a rehearsal and the last.
+const mostGrowth = time.Hour
+
 // Options describe the restore of one journal node. Every journal node of the new
 // cluster is restored with the same From, Archive and Topology.
 type Options struct {
@@ -45,9 +49,13 @@ type Options struct {
 	Archive string
 	// Topology is the one that the new cluster is configured with.
 	Topology *journalpb.Topology
-	Node     model.NodeID
+	// Added are the journal nodes in its configuration that are no founders. They begin with no replicas.
+	Added []*journalpb.JournalNode
+	Node  model.NodeID
 	// Cluster is the id in its configuration.
 	Cluster string
+	// FirstToken is the hash of the first operator's token in its configuration.
+	FirstToken []byte
 	// Dir is the node's data folder, which must hold no journal.
 	Dir string
 	// AuthoritySince is when the new cluster's authority was made. One from before the history's end may have issued
@@ -87,6 +95,12 @@ func Node(ctx context.Context, o Options) (End, error) {
 		return End{}, err
 	}
 	defer own.Close()
+	if err := own.CheckUnfinished(ctx, o.From, o.Node, mostGrowth); errors.Is(err, archive.ErrUsed) {
+		return End{}, fmt.Errorf("%w. For a new restore, set a new `archive` in the configuration, and restore every journal node; "+
+			"to add %s to the earlier one, start it with an empty folder", err, o.Node)
+	} else if err != nil {
+		return End{}, err
+	}
 	// The old archive may still be growing, so later nodes read only what the first one saw.
 	begun, err := own.Origin(ctx)
 	if err != nil {
@@ -111,7 +125,7 @@ func Node(ctx context.Context, o Options) (End, error) {
 	r := &restorer{Options: o, disk: dir, term: 1, old: old, carriers: rederive.NewCarriers(old.Source())}
 	end, err := r.describeEnd(ctx)
 	if err == nil {
-		err = r.plan(ctx, own, end.Time)
+		err = r.plan(ctx, own, begun, end.Time)
 	}
 	if err == nil {
 		err = r.writeLog(ctx, work)
@@ -126,16 +140,10 @@ func Node(ctx context.Context, o Options) (End, error) {
 	if err != nil {
 		return End{}, err
 	}
-	return end, r.install(dir, o.Dir, work)
-}
-
-// Lanes returns how many data lanes the cluster that wrote an archive had.
-func Lanes(ctx context.Context, location string) (int, error) {
-	old, at, err := archive.OpenAt(ctx, location, nil)
-	if err != nil {
-		return 0, err
+	if err := r.install(dir, o.Dir, work); err != nil {
+		return End{}, err
 	}
-	return len(at.Extent) - 1, old.Close()
+	return end, own.NoteRestored(ctx, o.Node)
 }
 
 type restorer struct {
@@ -154,7 +162,7 @@ type restorer struct {
 
 // plan finds the cut, and records it in the new archive. That fails for a node
 // which finds another cut than the first did.
-func (r *restorer) plan(ctx context.Context, own *archive.Archive, endTime time.Time) error {
+func (r *restorer) plan(ctx context.Context, own *archive.Archive, begun *historypb.Origin, endTime time.Time) error {
 	previous, end := r.old.Topology, r.old.End
 	if len(r.Topology.GetLanes()) < len(previous.Lanes) {
 		return fmt.Errorf("the archived cluster has %d data lanes; configure the new one with at least as many", len(previous.Lanes)-1)
@@ -169,6 +177,7 @@ func (r *restorer) plan(ctx context.Context, own *archive.Archive, endTime time.
 				"name the new journal nodes otherwise, or make new credentials with `reprise init`", model.NodeID(node.Id))
 		}
 	}
+	r.topology.Nodes = append(r.topology.Nodes, r.added(begun)...)
 	if err := r.planLanes(ctx); err != nil {
 		return err
 	}
@@ -179,13 +188,43 @@ func (r *restorer) plan(ctx context.Context, own *archive.Archive, endTime time.
 	if own.Location() == origin.Archive {
 		return errors.New("the restored cluster cannot write to the archive that it is restored from; give it a new one")
 	}
+	var err error
+	if origin.FirstTokens, err = r.firstTokens(ctx, begun); err != nil {
+		return err
+	}
 	return own.SetOrigin(ctx, origin)
+}
+
+// added goes by the first node's configuration, since adding a node does not change every machine's copy.
+func (r *restorer) added(begun *historypb.Origin) []*journalpb.JournalNode {
+	if nodes := begun.GetTopology().GetNodes(); begun != nil {
+		return nodes[min(len(nodes), len(r.topology.Nodes)):]
+	}
+	return slices.DeleteFunc(slices.Clone(r.Added), func(node *journalpb.JournalNode) bool { return slices.Contains(r.topology.Removed, node.Id) })
+}
+
+// firstTokens leaves out the one that is still configured, so that editing the configuration still ends it.
+func (r *restorer) firstTokens(ctx context.Context, begun *historypb.Origin) ([][]byte, error) {
+	if begun != nil {
+		return begun.FirstTokens, nil
+	}
+	before, err := r.old.Archive().Origin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	hashes := slices.Clone(before.GetFirstTokens())
+	hash, _, err := r.old.Archive().FirstToken(ctx)
+	if hash != nil && !bytes.Equal(hash, r.FirstToken) {
+		hashes = append(hashes, hash)
+	}
+	return hashes, err
 }
 
 // following returns a topology with the nodes and lanes of wanted, which follows the previous one after an epoch.
 func following(wanted, previous *journalpb.Topology, end model.Epoch) *journalpb.Topology {
 	next := proto.CloneOf(wanted)
 	next.Version, next.Semantics = max(previous.Version, wanted.Version)+1, previous.Semantics
+	next.Claims = previous.Claims
 	for lane, config := range next.Lanes {
 		if config.AfterEpoch = uint64(end) + 1; lane < len(previous.Lanes) {
 			config.AfterEpoch = min(config.AfterEpoch, previous.Lanes[lane].AfterEpoch)

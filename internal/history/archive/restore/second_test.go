@@ -1,0 +1,86 @@
+package restore_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/history/archive/restore"
+	"github.com/reprise-grid/reprise/internal/history/historytest"
+	"github.com/reprise-grid/reprise/internal/node/local"
+	"github.com/reprise-grid/reprise/internal/node/nodetest"
+)
+
+func TestASecondRestoreIsNotHeldToTheFirst(t *testing.T) {
+	t.Parallel()
+	shape := local.Shape{Archive: "archive", Lanes: 1, Workers: 2}
+	old := newCluster(t, shape)
+	old.Start(old.Nodes()...)
+	old.Submit(relay, relayOf(1<<30))
+	into := func(c *nodetest.Cluster, number int) (restore.End, error) {
+		return restore.Node(t.Context(), restore.Options{
+			From: old.ArchiveLocation(), Archive: c.ArchiveLocation(), Topology: c.Topology(), Node: model.NodeOf(model.Journal, number), Dir: t.TempDir(), Cluster: c.ID,
+		})
+	}
+	wantRefused := func(what string, c *nodetest.Cluster) {
+		if end, err := into(c, 1); err == nil || !strings.Contains(err.Error(), "earlier restore") {
+			t.Errorf("after a drill that %s: restored through %d, %v", what, end.Epoch, err)
+		}
+	}
+	remove := func(c *nodetest.Cluster, pattern string) {
+		names, _ := filepath.Glob(filepath.Join(c.ArchiveLocation(), pattern))
+		for _, name := range names {
+			if err := os.RemoveAll(name); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+
+	awaitArchived(t, old, 1)
+	unstarted := newCluster(t, shape)
+	first, err := into(unstarted, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	awaitArchived(t, old, uint64(first.Epoch))
+	old.Stop(old.Nodes()...)
+	wantRefused("was never started", unstarted)
+	if end, err := into(unstarted, 2); err != nil || end != first {
+		t.Errorf("another node was restored through %v, and the first through %v: %v", end, first, err)
+	}
+	remove(unstarted, "restored-journal-2")
+	if end, err := into(unstarted, 2); err != nil || end != first {
+		t.Errorf("an interrupted node was restored through %v, and the first through %v: %v", end, first, err)
+	}
+	own, err := archive.Open(unstarted.ArchiveLocation())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer own.Close()
+	if err := own.CheckUnfinished(t.Context(), old.ArchiveLocation(), model.NodeOf(model.Journal, 3), time.Millisecond); !errors.Is(err, archive.ErrUsed) {
+		t.Errorf("a node that comes too long after the first: %v", err)
+	}
+
+	// The old archive no longer grows, so a repeat is harmless until the new cluster runs.
+	started := newCluster(t, shape)
+	restoreAll(t, started, old.ArchiveLocation(), func() {})
+	if _, err := into(started, 1); err != nil {
+		t.Error(err)
+	}
+	started.Start(started.Nodes()...)
+	historytest.Eventually(t, "a segment", func() bool {
+		names, _ := filepath.Glob(filepath.Join(started.ArchiveLocation(), "lane-0/*.receipt"))
+		return len(names) > 0
+	})
+	started.Stop(started.Nodes()...)
+	wantRefused("has archived", started)
+	remove(started, "lane-*")
+	wantRefused("ran and archived nothing", started)
+	remove(started, "restored-*")
+	wantRefused("left no marks", started)
+}

@@ -1,0 +1,18 @@
+# A second restore returned the first one's history
+
+**How it showed.** A drill was restored into a standby folder, and its `data/` deleted. After the real loss, the same command exited 0 and ended at the drill's epoch, without the jobs since. That cluster never archived, and its archive restored the drill's jobs.
+
+**Found by.** A tester, on the running system.
+
+**Cause.** The new archive's `origin` holds every node of one restore to what the first saw. Nothing told a later restore from a later node.
+
+**Fix.** Each node writes `restored-NODE` when it is done. A node that meets its own mark is refused if the restored cluster has run, or the old archive has grown. An archive with no marks is refused if its cluster has run, which covers the drills of earlier releases.
+Any node is refused once the old archive has grown by over an hour. An interrupted node has no mark, and goes on.
+
+**Test.** `TestASecondRestoreIsNotHeldToTheFirst`.
+
+**Cost.** The nodes of a drill against a running cluster must begin within an hour of the first.
+
+**What is left.** If a drill was interrupted before any node was done, or an earlier release made it and it never ran, a restore within that hour still ends where the drill would have. It looks exactly like a repeat after an interruption.
+
+**Rejected.** Moving the origin while no node is done. Another machine may be halfway through its log, and replicas would then differ under one term and index.

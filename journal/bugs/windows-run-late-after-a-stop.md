@@ -27,5 +27,5 @@ A doubted seal has one more byte, and an agent must heed a new field.
 
 **What failed.** The agent first reported its devices as down, so that new bookings would wait. But an outage revokes the windows that are near, and so those that time then jumped into, or that came just after the clocks were set right.
 
-**Limits.** A running cluster goes by its monotonic clocks, which leave out the time for which a machine sleeps. If all of its machines sleep together, it takes that for clocks that have stepped, and devices run on until the jump.
+**Limits.** Windows still [run late after a sleep](windows-run-late-after-a-sleep.md) of the whole cluster.
 Clocks that are ahead at a start are still believed if nothing is booked in between, and the simulator allows that one jump: `TestPromisesHoldThroughAPowerCutWithClocksAnHourAhead`.

@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 var bookingJob = compiled("booking.star", []byte(`
@@ -81,6 +82,17 @@ func TestWindowsRunOnceAStartsClocksAreSetRight(t *testing.T) {
 	if len(w.devices.runs) == 0 {
 		t.Error("no command ran")
 	}
+}
+
+// Every machine sleeps for an hour, which its monotonic clock leaves out.
+func TestNoWindowRunsLateAfterEveryMachineHasSlept(t *testing.T) {
+	knownbug.Fails(t, `late in true time`)
+	w := cast(0, map[time.Duration]string{500: "queues"})
+	w.net.After(time.Second, func() {
+		w.calm, w.clocks.skipped = false, time.Hour
+		w.setClocks(time.Hour, w.machines())
+	})
+	mustKeepPromises(t, w)
 }
 
 // stopped has a seed's load meet a true stop of six minutes, and then the restart of a journal node, which may be the leader.

@@ -17,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/device/simulated"
 	"github.com/reprise-grid/reprise/internal/exec/worker"
+	"github.com/reprise-grid/reprise/internal/history/archive/restore"
 	"github.com/reprise-grid/reprise/internal/journal/identity"
 	"github.com/reprise-grid/reprise/internal/journal/witness"
 	"github.com/reprise-grid/reprise/internal/node/config"
@@ -78,6 +79,9 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	defer dir.Close()
+	if err := restore.CheckFinished(o.DataDir); err != nil {
+		return err
+	}
 	release, err := announce(o.DataDir)
 	if err != nil {
 		return err

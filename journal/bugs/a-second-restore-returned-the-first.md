@@ -14,5 +14,6 @@ Any node is refused once the old archive has grown by over an hour. An interrupt
 **Cost.** The nodes of a drill against a running cluster must begin within an hour of the first.
 
 **What is left.** If a drill was interrupted before any node was done, or an earlier release made it and it never ran, a restore within that hour still ends where the drill would have. It looks exactly like a repeat after an interruption.
+`TestARestoreSoonAfterAnInterruptedDrillHasAllTheHistory` is expected to fail.
 
 **Rejected.** Moving the origin while no node is done. Another machine may be halfway through its log, and replicas would then differ under one term and index.

@@ -16,3 +16,4 @@ The same list lets `may-stop`, `drain` and `resume` refuse a name that the clust
 **Cost.** `add-agent` and `add-worker` need a majority of lane 0, or `--offline`. The topology and the API have new fields.
 
 **What is left.** A name that was issued offline, or by an earlier release, is unknown to the cluster until its node starts. Such a worker's is forgotten again after an hour of silence.
+`TestANameThatWasIssuedOfflineIsNotGivenAgain` is expected to fail.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // archivingOperator starts a cluster that archives every half second.
@@ -108,6 +109,17 @@ func TestAnOlderCopyOfTheFolderGivesNoNameTwice(t *testing.T) {
 	u.contains(u.change("add-agent", "cirq", "--dir", "backup", "--offline"), "agent-5")
 }
 
+func TestANameThatWasIssuedOfflineIsNotGivenAgain(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, "agent-3 was given twice")
+	u := newOperator(t)
+	u.copyFolder("backup")
+	u.contains(u.change("add-agent", "acme", "--offline"), "agent-3")
+	if strings.HasPrefix(u.change("add-agent", "bolt", "--dir", "backup"), "agent-3") {
+		t.Error("agent-3 was given twice")
+	}
+}
+
 func TestANodeThatNeverWasIsRefused(t *testing.T) {
 	t.Parallel()
 	u := newOperator(t)
@@ -115,4 +127,29 @@ func TestANodeThatNeverWasIsRefused(t *testing.T) {
 		words := strings.Fields(command)
 		u.fails(words[1], "cluster", words[0], words[1])
 	}
+}
+
+func TestNoClusterIsFoundedOverAFailedRestore(t *testing.T) {
+	t.Parallel()
+	u := archivingOperator(t, "--providers", "")
+	u.stopOnceArchived()
+	u.copyFolder("copy")
+	u.fails("typo", "restore", "--from", "typo", "--dir", "copy")
+	u.fails("journal-9", "restore", "--from", ".reprise/archive", "--dir", "drill", "journal-9")
+	for _, dir := range []string{"copy", "drill"} {
+		t.Cleanup(func() { u.ok("down", "--dir", dir) })
+		u.fails("has not finished", "up", "--detach", "--dir", dir)
+		restored := u.upRestored(dir)
+		restored.json("status", "1").is("state", "running")
+		u.ok("down", "--dir", dir)
+	}
+}
+
+func TestInitRefusesAnAddressOrAProviderTwice(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.fails("both listen at", "init", "j1.invalid", "j2.invalid", "J1.invalid:7400")
+	u.fails("both listen at", "init", "j1.invalid:7400", "j1.invalid:7401")
+	u.fails("used once", "init", "--providers", "alpha,alpha", "j1.invalid")
+	u.ok("init", "j1.invalid:7400", "j1.invalid:7402")
 }

@@ -1,6 +1,7 @@
 package commands
 
 import (
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -85,20 +86,26 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 	if err != nil {
 		return fmt.Errorf("operator_token_hash: %w", err)
 	}
-	var end restore.End
+	dirOf := func(name string) string { return cmp.Or(r.data, cluster.DataDir(config.ID(name))) }
 	for _, name := range names {
 		if !slices.Contains(journals, name) {
 			return fmt.Errorf("%s has no journal node named %q", cluster.Path(), name)
 		}
+		if err := restore.MarkUnfinished(dirOf(name)); err != nil {
+			return err
+		}
+	}
+	var end restore.End
+	for _, name := range names {
 		fmt.Fprintf(command.ErrOrStderr(), "Restoring %s...\n", name)
 		options := restore.Options{
-			From: r.from, Archive: cluster.ArchiveLocation(), Topology: cluster.Topology(), Node: config.ID(name), Dir: r.data,
+			From: r.from, Archive: cluster.ArchiveLocation(), Topology: cluster.Topology(), Node: config.ID(name), Dir: dirOf(name),
 			Added: cluster.AddedJournals(), Cluster: cluster.ID, FirstToken: firstToken[:], AuthoritySince: authoritySince, Partial: r.partial,
 		}
-		if r.data == "" {
-			options.Dir = cluster.DataDir(options.Node)
+		if end, err = restore.Node(command.Context(), options); err == nil {
+			err = restore.MarkFinished(options.Dir)
 		}
-		if end, err = restore.Node(command.Context(), options); err != nil {
+		if err != nil {
 			return fmt.Errorf("restoring %s: %w", name, err)
 		}
 	}
@@ -130,7 +137,8 @@ func (r *restoreCommand) cluster(command *cobra.Command) (*config.Cluster, error
 	if err != nil {
 		return nil, err
 	}
-	return created.Cluster, nil
+	// The names on the command line may yet be refused.
+	return created.Cluster, restore.MarkUnfinished(created.DataDir(created.Nodes()[0]))
 }
 
 // agentsFor gives each provider the agent and the devices that the old grid has for it. One that has no agent there gets a name that no other has had.

@@ -7,6 +7,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -36,6 +38,9 @@ func Found(dir string, c *Cluster, providers []string) error {
 	if err := c.validate(); err != nil {
 		return err
 	}
+	if err := c.checkDistinct(providers); err != nil {
+		return err
+	}
 	if err := disk.MakeDir(c.Resolve(c.Credentials)); err != nil {
 		return err
 	}
@@ -60,6 +65,25 @@ func Found(dir string, c *Cluster, providers []string) error {
 	}
 	// The file comes last, so that a folder that has it has everything.
 	return disk.RenamePath(draft.Path(), c.Path())
+}
+
+// checkDistinct is only for a founding, since the file goes on to list removed nodes, whose addresses are free again.
+func (c *Cluster) checkDistinct(providers []string) error {
+	holders := map[string]string{}
+	for _, j := range c.Journals {
+		for _, address := range []string{j.API, j.Mesh} {
+			if holder, taken := holders[strings.ToLower(address)]; taken {
+				return fmt.Errorf("%s and %s would both listen at %s; each takes its port and the next", holder, j.Name, address)
+			}
+			holders[strings.ToLower(address)] = j.Name
+		}
+	}
+	for i, provider := range providers {
+		if provider == "" || strings.Contains(provider, "/") || slices.Contains(providers[:i], provider) {
+			return fmt.Errorf(`the provider %q needs a name without "/", used once`, provider)
+		}
+	}
+	return nil
 }
 
 // checkVacant refuses a folder that has any part of a cluster, since its keys and its token may be the only copies.

@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func TestASecondRestoreIsNotHeldToTheFirst(t *testing.T) {
@@ -83,4 +84,26 @@ func TestASecondRestoreIsNotHeldToTheFirst(t *testing.T) {
 	wantRefused("ran and archived nothing", started)
 	remove(started, "restored-*")
 	wantRefused("left no marks", started)
+}
+
+func TestARestoreSoonAfterAnInterruptedDrillHasAllTheHistory(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, "where the drill would have")
+	shape := local.Shape{Archive: "archive", Lanes: 1, Workers: 2}
+	old, c := newCluster(t, shape), newCluster(t, shape)
+	old.Start(old.Nodes()...)
+	old.Submit(relay, relayOf(1<<30))
+	awaitArchived(t, old, 1)
+	o := restore.Options{From: old.ArchiveLocation(), Archive: c.ArchiveLocation(), Topology: c.Topology(), Node: c.Nodes()[0], Dir: t.TempDir(), Cluster: c.ID}
+	drill, err := restore.Node(t.Context(), o)
+	// An interrupted node leaves no mark.
+	if err := errors.Join(err, os.Remove(filepath.Join(o.Archive, "restored-journal-1"))); err != nil {
+		t.Fatal(err)
+	}
+	awaitArchived(t, old, uint64(drill.Epoch))
+	old.Stop(old.Nodes()...)
+	o.Dir = t.TempDir()
+	if end, err := restore.Node(t.Context(), o); err == nil && end == drill {
+		t.Errorf("the restore ends at epoch %d, where the drill would have", end.Epoch)
+	}
 }

@@ -13,8 +13,12 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
-// parallelRecoveries is how many jobs' logs are read at once.
-const parallelRecoveries = 4
+const (
+	// parallelRecoveries is how many jobs' logs are read at once.
+	parallelRecoveries = 4
+	// A message's delivery is sought in so many epochs before its reply, and then in so many times more.
+	firstLookBack, lookBackGrowth = 256, 8
+)
 
 // replyStream is the state of one listener. Pushed replies are all there while some stream has stayed whole.
 // One that opens later becomes whole only by the logs: what another stream brings says nothing of what it has yet to bring.
@@ -111,32 +115,52 @@ func (s *Session) readReplies(jobs []uint64, asked map[uint64]uint64, address ui
 	for _, job := range jobs {
 		from := asked[job]
 		// The epoch after the last sealed one is open.
+		request := &reprisev1.LogsRequest{Job: job, FromEpoch: from, ThroughEpoch: max(from, now.Epoch+1), Kinds: []string{"sent"}}
 		readers.Go(func() error {
-			return s.readRepliesOf(ctx, job, address, from, max(from, now.Epoch+1), func(reply *reprisev1.Reply) { s.replies.pass(reply, true) })
+			return s.readLog(ctx, request, func(block *reprisev1.Block, record *reprisev1.Record) {
+				if reply := replyTo(address, job, block, record); reply != nil {
+					s.replies.pass(reply, true)
+				}
+			})
 		})
 	}
 	return readers.Wait()
 }
 
-// FirstReply returns the first reply to this session from the job that sent the given one, by that job's log.
+// FirstReply returns, by the job's log, the first reply to a session whose only message to that job got the given one.
 // A resumed session gets new replies while it still reads the old ones, so the first to come need not be the first.
 func (s *Session) FirstReply(ctx context.Context, known *reprisev1.Reply) (*reprisev1.Reply, error) {
 	s.replies.state.Lock()
 	address := s.replies.address
 	s.replies.state.Unlock()
-	var first *reprisev1.Reply
-	err := s.readRepliesOf(ctx, known.Job, address, 0, known.Epoch, func(reply *reprisev1.Reply) { first = cmp.Or(first, reply) })
-	return cmp.Or(first, known), err
+	// The whole log may be years long, and no reply comes before the message's delivery.
+	for back := uint64(firstLookBack); ; back *= lookBackGrowth {
+		var first *reprisev1.Reply
+		from, delivered := known.Epoch-min(back, known.Epoch), false
+		request := &reprisev1.LogsRequest{Job: known.Job, FromEpoch: from, ThroughEpoch: known.Epoch, Kinds: []string{"delivery", "sent"}}
+		err := s.readLog(ctx, request, func(block *reprisev1.Block, record *reprisev1.Record) {
+			first, delivered = cmp.Or(first, replyTo(address, known.Job, block, record)), delivered || record.GetDelivery().GetSender() == address
+		})
+		if err != nil || delivered || from == 0 {
+			return cmp.Or(first, known), err
+		}
+	}
 }
 
-func (s *Session) readRepliesOf(ctx context.Context, job, address, from, through uint64, yield func(*reprisev1.Reply)) error {
-	request := &reprisev1.LogsRequest{Job: job, FromEpoch: from, ThroughEpoch: through, Kinds: []string{"sent"}}
+// replyTo returns the reply that a record sends to an address, or nil.
+func replyTo(address, job uint64, block *reprisev1.Block, record *reprisev1.Record) *reprisev1.Reply {
+	sent := record.GetSent()
+	if sent == nil || sent.GetAddress() != address {
+		return nil
+	}
+	return &reprisev1.Reply{Job: job, Part: block.Part, Number: sent.Number, Epoch: block.Epoch, Tag: sent.Tag, Payload: sent.Payload}
+}
+
+func (s *Session) readLog(ctx context.Context, request *reprisev1.LogsRequest, yield func(*reprisev1.Block, *reprisev1.Record)) error {
 	err := s.client.Logs(ctx, request, func(response *reprisev1.LogsResponse) error {
 		for _, block := range response.Blocks {
 			for _, record := range block.Records {
-				if sent := record.GetSent(); sent.GetAddress() == address {
-					yield(&reprisev1.Reply{Job: job, Part: block.Part, Number: sent.Number, Epoch: block.Epoch, Tag: sent.Tag, Payload: sent.Payload})
-				}
+				yield(block, record)
 			}
 		}
 		return nil

@@ -230,3 +230,28 @@ func TestTheLogIsReadFromWhereANodeHasVouchedForEveryPart(t *testing.T) {
 		t.Errorf("the log was read from epoch %d", from)
 	}
 }
+
+func TestTheFirstReplyIsSoughtNoFurtherBackThanItsMessage(t *testing.T) {
+	const address, latest = 77, 100_000_000
+	for _, age := range []uint64{1, 256, 257, 100_000, latest - 1} {
+		delivered := latest - age
+		log := []*reprisev1.Block{
+			{Epoch: delivered, Records: []*reprisev1.Record{{Kind: &reprisev1.Record_Delivery{Delivery: &reprisev1.Delivery{Sender: address}}}}},
+			{Epoch: delivered, Records: []*reprisev1.Record{{Kind: &reprisev1.Record_Sent{Sent: &reprisev1.Sent{Number: 1, To: &reprisev1.Sent_Address{Address: address}}}}}},
+			{Epoch: latest, Records: []*reprisev1.Record{{Kind: &reprisev1.Record_Delivery{Delivery: &reprisev1.Delivery{Sender: address + 1}}}}},
+			{Epoch: latest, Records: []*reprisev1.Record{{Kind: &reprisev1.Record_Sent{Sent: &reprisev1.Sent{Number: 2, To: &reprisev1.Sent_Address{Address: address}}}}}},
+		}
+		n := &node{logs: func(r *reprisev1.LogsRequest, send func(*reprisev1.LogsResponse) error) error {
+			if latest-r.FromEpoch > 1000+10*age {
+				t.Errorf("for a message of %d epochs ago, the log is read from epoch %d", age, r.FromEpoch)
+			}
+			blocks := slices.DeleteFunc(slices.Clone(log), func(b *reprisev1.Block) bool { return b.Epoch < r.FromEpoch || b.Epoch > r.ThroughEpoch })
+			return send(&reprisev1.LogsResponse{Blocks: blocks, ThroughEpoch: r.ThroughEpoch})
+		}}
+		c, _ := serve(t, n)
+		s := &Session{client: c, replies: &inbox{address: address}}
+		if first, err := s.FirstReply(t.Context(), &reprisev1.Reply{Job: 1, Number: 2, Epoch: latest}); err != nil || first.Number != 1 {
+			t.Errorf("for a message of %d epochs ago, the first reply is %v: %v", age, first, err)
+		}
+	}
+}

@@ -6,10 +6,12 @@
 
 **Cause.** A resumed session gets new replies while it still reads the old ones from the log, and the command printed whichever came first.
 
-**Fix.** With a request id, the command reads the job's log up to the reply that came, and prints the first in it (`Session.FirstReply`).
+**Fix.** With a request id, the command reads the job's log from the message's delivery up to the reply that came, and prints the first in it (`Session.FirstReply`).
 
-**Test.** `TestARepeatedSendPrintsTheFirstOfManyReplies`.
+**Tests.** `TestARepeatedSendPrintsTheFirstOfManyReplies`, `TestTheFirstReplyIsSoughtNoFurtherBackThanItsMessage`.
 
-**Cost.** With a request id, the reply is printed only once its epoch is verified.
+**Cost.** With a request id, the reply is printed only once its epoch is verified, which takes two workers.
 
 **What failed.** On paper, holding a resumed session's pushes until its logs are read: one that never repeats a message would hold them for ever.
+
+At first the command read the whole log. A tester of that fix saw a first send to a busy job of 90 s time out, though its reply had come. It now looks back in growing steps until it meets the delivery.

@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -72,7 +74,7 @@ func (o *Options) allow(members *access.Members) func(pki.Identity, actor.Port, 
 	}
 }
 
-// consultArchive reports whether the archive shows that the lanes of an empty journal node have begun, so that it
+// consultArchive reports whether the lanes of an empty journal node have begun, or may have, so that it
 // must not found them again. A loss is accepted only beside the cluster's own archive, which may hold more than any log.
 func (o *Options) consultArchive(ctx context.Context) (begun bool, _ error) {
 	if o.ID.Role() != model.Journal || o.Cluster.Archive == "" || !o.AcceptLoss && !o.identity.Blank() {
@@ -97,9 +99,12 @@ func (o *Options) consultArchive(ctx context.Context) (begun bool, _ error) {
 	switch {
 	case o.AcceptLoss && err != nil:
 		return false, fmt.Errorf("%w. To accept a loss without the archive, remove its setting for this start", err)
-	case o.AcceptLoss || err != nil:
-		return false, nil // The archiver reports what is wrong.
+	case o.AcceptLoss || errors.Is(err, archive.ErrUnclaimed):
+		return false, nil
+	case err == nil:
+		begun, err = kept.Begun(ctx)
 	}
-	begun, _ = kept.Begun(ctx)
-	return begun, nil
+	// The archiver reports an error. The control lane names the archive once it has begun, which it does without other lanes' founders.
+	mayHave := err != nil || slices.Contains(o.Cluster.Topology().Lanes[model.ControlLane].Founders, uint32(o.ID))
+	return begun || mayHave && o.cannotTellItHasRun(), nil
 }

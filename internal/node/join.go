@@ -27,7 +27,7 @@ const (
 
 // members starts from the topology on the node's disk, or else the founding one. The node refuses what they revoke.
 func (o *Options) members(fs disk.FS) *access.Members {
-	o.begun = o.begun || o.lostItsJournal() || o.cannotTellItHasRun()
+	o.begun = o.begun || o.lostItsJournal() || o.Cluster.Archive == "" && o.cannotTellItHasRun()
 	founding := o.Cluster.Topology()
 	for _, lane := range founding.Lanes {
 		lane.Moved = o.begun

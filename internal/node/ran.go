@@ -40,9 +40,9 @@ func (o *Options) lostItsJournal() bool {
 	return true
 }
 
-// cannotTellItHasRun reports whether a journal node has an empty folder, and neither an archive nor a mark could show that it has run.
+// cannotTellItHasRun reports whether a journal node has an empty folder, and could have left no mark. Ask it unless an archive can tell.
 func (o *Options) cannotTellItHasRun() bool {
-	if o.ID.Role() != model.Journal || o.Cluster.Archive != "" || !o.identity.Blank() {
+	if o.ID.Role() != model.Journal || !o.identity.Blank() {
 		return false
 	}
 	trial := o.ranPath() + ".trial"
@@ -50,7 +50,7 @@ func (o *Options) cannotTellItHasRun() bool {
 	err := o.writeMark(trial)
 	if err != nil {
 		o.unmarkable = fmt.Sprintf("its data folder is empty, and it could not have noted that it has run (%v), so it founds no cluster. "+
-			"If the cluster is new, let it write in %s or set an archive, and restart it; if not, check the data folder's name and that it is mounted",
+			"If the cluster is new, let it write in %s or give it an empty archive that answers, and restart it; if not, check the data folder's name and that it is mounted",
 			err, filepath.Dir(trial))
 		o.Log.Warn(o.unmarkable, "data", o.DataDir)
 	}

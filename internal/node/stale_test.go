@@ -191,6 +191,46 @@ func TestEmptyFoldersFoundNoSecondClusterWhereNoMarkCanBeLeft(t *testing.T) {
 	wantNoJobOnEmptyFolders(t, unmarkable(t))
 }
 
+func TestEmptyFoldersFoundNoSecondClusterBesideAnArchiveThatShowsNoHistory(t *testing.T) {
+	t.Parallel()
+	for name, unreadable := range map[string]bool{"it is young": false, "it cannot be read": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2, Archive: "archive"})
+			forbidMarks(t, c)
+			c.Start(c.Nodes()...)
+			c.Wait(c.Submit(returnsOne, nil))
+			awaitArchivesName(t, c)
+			if c.Stop(c.Nodes()...); unreadable {
+				must(t, os.RemoveAll(c.Resolve("archive")))
+				must(t, os.WriteFile(c.Resolve("archive"), nil, 0o600))
+			}
+			wantNoJobOnEmptyFolders(t, c)
+		})
+	}
+}
+
+func awaitArchivesName(t *testing.T, c *nodetest.Cluster) {
+	historytest.Eventually(t, "the archive bears the cluster's name", func() bool {
+		_, err := os.Stat(c.Resolve("archive/cluster"))
+		return err == nil
+	})
+}
+
+// The control lane begins without it, and names the archive.
+func TestALateFounderThatCanLeaveNoMarkStillFoundsItsLanes(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, local.Shape{Journals: 4, Lanes: 2, Workers: 2, Archive: "archive"})
+	late := model.NodeOf(model.Journal, 4)
+	forbidMarks(t, c)
+	c.Start(slices.DeleteFunc(c.Nodes(), func(id model.NodeID) bool { return id == late })...)
+	awaitArchivesName(t, c)
+	c.Start(late)
+	for range 2 {
+		c.Wait(c.Submit(returnsOne, nil))
+	}
+}
+
 // Nothing on those machines outlasts the data folders, as in containers, so this is what a founding looks like.
 func TestEmptyFoldersFoundNoSecondClusterWhenTheMarksAreLostToo(t *testing.T) {
 	knownbug.Fails(t, `an empty cluster has taken a job`)
@@ -251,7 +291,8 @@ func TestAFoundingThatCanLeaveNoMarkSaysWhatItWaitsFor(t *testing.T) {
 	c.Start(c.Nodes()...)
 	historytest.Eventually(t, "the status names the folder", func() bool {
 		status, err := operator.Cluster{API: c.Client}.Status(t.Context())
-		return err == nil && strings.Contains(strings.Join(status.Problems, "\n"), "let it write in "+c.Resolve("ran"))
+		problems := strings.Join(status.GetProblems(), "\n")
+		return err == nil && strings.Contains(problems, "let it write in "+c.Resolve("ran")) && strings.Contains(problems, "3 of 3 replicas have empty")
 	})
 	c.Stop(c.Nodes()...)
 	must(t, os.Remove(c.Resolve("ran")))

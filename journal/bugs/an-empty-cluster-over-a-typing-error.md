@@ -14,14 +14,19 @@ fills from its peers, but founds no lane, and a lane needs every founder. The sy
 An empty node that has no archive, and cannot write there, cannot tell whether it has run. So it acts as if it had, and its log and `reprise cluster` say what to do.
 It used to warn and found, on the argument that a founding looks the same. But that founding need not be allowed.
 
+At first any `archive` setting lifted that rule. A tester of that fix then founded a second cluster beside an archive that had no segment yet, and beside one that could not be read.
+Such a node now founds only beside an archive that answers, and is empty. One outside the control lane also does beside an archive that has only its name, as that lane begins without it.
+
 **Tests.** `TestAnEditedConfigurationHarmsNoCluster`, `TestAnEmptyFolderFoundsNothingBesideItsArchiveAtAnyStart`, `TestEmptyFoldersOnEveryNodeFoundNoSecondCluster`,
 `TestEmptyFoldersFoundNoSecondClusterWhereNoMarkCanBeLeft`, `TestAFoundingThatCanLeaveNoMarkSaysWhatItWaitsFor`, `TestAClusterWithAnArchiveIsFoundedWhereNoMarkCanBeLeft`,
+`TestEmptyFoldersFoundNoSecondClusterBesideAnArchiveThatShowsNoHistory`, `TestALateFounderThatCanLeaveNoMarkStillFoundsItsLanes`,
 `TestAClusterRunsAndRestartsWhereNoMarkCanBeLeft`, `TestAnotherClustersMarksStopNoFounding`.
 
-**Cost.** To begin again under the same configuration, delete the marks too. A new cluster needs an archive or a writable `ran`, which earlier releases did not ask for.
+**Cost.** To begin again under the same configuration, delete the marks too. A new cluster needs a writable `ran`, or an archive that answers within 2 s of each node's start, which earlier releases did not ask for.
 One that exists runs, restarts and fills new disks without either.
 
 **Still open.** With no archive, if every journal node loses its mark together with its data folder, as containers may, an empty cluster is founded and takes jobs.
+An archive does not prevent that if it looks empty, as a folder that is not mounted does, or if nodes that can write their marks have lost them and it is young or does not answer.
 `TestEmptyFoldersFoundNoSecondClusterWhenTheMarksAreLostToo` is expected to fail.
 
 No node can tell by itself, since each machine then has exactly the files that it had at the founding. **The fix left to try** is that nodes never found unasked, and an operator's command

@@ -314,7 +314,10 @@ func (g *Group) Waiting() string {
 	if doubt := g.doubt(c); doubt != "" && (len(c.unheard) == c.gone || g.excused(c)) {
 		return doubt
 	}
-	if c.lost >= majority(c.members) || len(c.unheard) == 0 && (!c.coversEveryMajority() || g.sawOnlyLeavers(c)) {
+	if len(c.unheard) == 0 && g.sawOnlyLeavers(c) {
+		c.lost = len(c.members.GetVoters())
+	}
+	if c.lost >= majority(c.members) || len(c.unheard) == 0 && !c.coversEveryMajority() {
 		return fmt.Sprintf("%d of %d replicas have empty or damaged logs; restore their disks, %s", c.lost, len(c.members.GetVoters()), overrideAdvice)
 	}
 	if len(c.unheard) > 0 {

@@ -29,7 +29,7 @@ func TestLoadLeavesHeavyLanesTheirLeaderAndTheirWorkers(t *testing.T) {
 	t.Parallel()
 	w := skewedWorld()
 	// The workers go back some time after the load ends, and a run lasts for as long as its lanes are steered.
-	const keptFor = 3 * time.Second
+	const keptFor = 4 * time.Second
 	var loadedAt time.Duration
 	loaded, served := map[model.NodeID][]uint32{}, map[model.NodeID][]uint32{}
 	leaders := map[uint32]model.NodeID{}

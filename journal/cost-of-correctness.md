@@ -11,3 +11,19 @@ took turns, three times each. Every run carried 302,000 messages a second, and p
 | With node faults: longest stall, ms | 98, 90, 110 | 119, 107, 117 |
 
 At this load only the longest stall is likely to have changed, by about 15 ms. What single fixes cost, such as waiting for the twin in closed loops, is in their files in [bugs](bugs).
+
+## Replies that wait for the twin
+
+The same runs, with c748d3b and 4b60a0f. The largest change between them is that [replies and crossings wait for the twin](bugs/a-wrong-reply-takes-effect-first.md). Every run passed every check.
+
+| | c748d3b | 4b60a0f |
+|---|---|---|
+| Route p99, ms | 18.2, 16.5, 16.5 | 20.6, 20.1, 24.1 |
+| Cores | 14.4, 13.1, 13.6 | 16.7, 16.5, 16.5 |
+| Route p99 while a worker is slow, ms | 16, 20, 29 | 170, 178, 163 |
+| While the busiest node is killed | 47, 44, 33 | 169, 144, 139 |
+| While the leader of lane 0 is killed | 121, 81, 61 | 209, 245, 211 |
+| Outside those faults, in the same runs | 18, 18, 19 | 137, 91, 115 |
+
+So a healthy cluster pays a fifth more cores and about 4 ms, and each node's fault now holds routes for 0.1 to 0.2 s. The last row was not traced: the seconds with long waits lie just after faults, and at the run's end.
+The second run of 4b60a0f waited 109 s for the host's processors, against 3 to 12 in the others.

@@ -37,9 +37,9 @@ type exposure struct {
 	reached map[model.JobID]string
 	tainted map[channel]bool
 
-	// reads and writes are the contacts that last while a job is live, and projects says who pays.
+	// reads and writes are the contacts that last while a job is live, and projects lists who has paid, with the present payer last.
 	reads, writes []contact
-	projects      map[model.JobID]string
+	projects      map[model.JobID][]string
 	ended         map[model.JobID]bool
 	// asked are the present epoch's bookings and claims.
 	asked []contact
@@ -52,7 +52,7 @@ type exposure struct {
 
 func newExposure(g *grid.Grid, reached map[model.JobID]string) *exposure {
 	return &exposure{
-		grid: g, reached: reached, tainted: map[channel]bool{}, projects: map[model.JobID]string{}, ended: map[model.JobID]bool{},
+		grid: g, reached: reached, tainted: map[channel]bool{}, projects: map[model.JobID][]string{}, ended: map[model.JobID]bool{},
 		passages: map[passage]bool{}, specs: map[model.JobID]*reprisev1.JobSpec{},
 	}
 }
@@ -76,13 +76,13 @@ func (e *exposure) noteJob(job *reprisev1.Job) {
 	if job.EndEpoch != 0 {
 		e.ended[id] = true
 	}
-	// A job that no quota covers can be given to a project later.
+	// A job's project changes with the quotas and their members.
 	project := cmp.Or(spec.Project, job.Owner)
-	if _, known := e.projects[id]; known {
-		e.projects[id] = project
+	if payers, known := e.projects[id]; known {
+		e.projects[id] = append(slices.DeleteFunc(payers, func(name string) bool { return name == project }), project)
 		return
 	}
-	e.projects[id], e.settled = project, -1
+	e.projects[id], e.settled = []string{project}, -1
 	e.specs[id] = &reprisev1.JobSpec{Links: spec.Links, Serves: spec.Serves}
 	for _, name := range append(slices.Clone(spec.Links), spec.Serves) {
 		if name != "" {
@@ -174,9 +174,14 @@ func (e *exposure) spread(records []*reprisev1.Record) {
 		if event.Kind == reprisev1.ReservationEvent_KIND_MOVED || event.Kind == reprisev1.ReservationEvent_KIND_OFFERED {
 			reads = append(reads, contact{id, deviceChannel(event.Device)})
 		}
-		if project := e.projects[id]; quotas[project] {
+		for i, project := range e.projects[id] {
 			c := contact{id, channel{kind: "project", name: project}}
-			reads, writes = append(reads, c), append(writes, c)
+			if quotas[project] {
+				writes = append(writes, c) // An earlier payer can still be refunded.
+			}
+			if quotas[project] && i == len(e.projects[id])-1 {
+				reads = append(reads, c)
+			}
 		}
 	}
 	for size := -1; size != e.size(); {

@@ -228,6 +228,7 @@ func (g *Grid) startAgent(in *input, start *journalpb.AgentStart) reprisev1.Reas
 		}
 		d.agent, d.domain, d.size, d.retired = a, offered.Domain, offered.Size, false
 		a.devices = append(a.devices, d)
+		g.applyClosures(d)
 	}
 	return accepted
 }

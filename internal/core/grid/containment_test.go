@@ -49,10 +49,15 @@ type generator struct {
 	stretch model.Time
 	// leases draws what agents and cells say about leases, or is nil.
 	leases *rand.Rand
+	// operators draws changes to memberships and to whole providers, or is nil.
+	operators *rand.Rand
 }
 
 // Lanes from this seed on also have those inputs.
 const withLeases = 1 << 32
+
+// Lanes from this seed on have operators' changes too.
+const withOperators = 1 << 40
 
 // onceFailed are lanes that found leaks, before windows could move.
 var onceFailed = []uint64{257, 1290}
@@ -81,6 +86,9 @@ func randomLane(seed uint64) []epoch {
 	if seed >= withLeases {
 		g.leases = rand.New(rand.NewPCG(seed, 1))
 	}
+	if seed >= withOperators {
+		g.operators = rand.New(rand.NewPCG(seed, 2))
+	}
 	lane := make([]epoch, 150)
 	for i := range providerCount {
 		lane[0].inputs = append(lane[0].inputs, agentStart(agentSource(i+1, 0), providerName(i), devicesEach))
@@ -100,6 +108,9 @@ func randomLane(seed uint64) []epoch {
 		}
 		if g.leases != nil && i > 0 {
 			lane[i].inputs = g.addLeaseInputs(lane[i].inputs, uint64(i))
+		}
+		if g.operators != nil && i > 0 {
+			lane[i].inputs = g.addOperatorInputs(lane[i].inputs, uint64(i))
 		}
 		if g.stretch > 1 && i+1 < len(lane) {
 			rulesFor(seed)(d)
@@ -132,6 +143,28 @@ func (g *generator) addLeaseInputs(inputs []model.Input, sealed uint64) []model.
 		return inputs
 	}
 	return append(inputs, control(agentSource(provider+1, g.incarnations[provider]), &journalpb.Control{Kind: &journalpb.Control_Heard{Heard: heard}}))
+}
+
+// addOperatorInputs moves researchers between projects, and plans maintenance, some of it late, while devices come and go.
+func (g *generator) addOperatorInputs(inputs []model.Input, sealed uint64) []model.Input {
+	r := &generator{Rand: g.operators}
+	provider, change := r.IntN(providerCount), &journalpb.Control{SeenEpoch: sealed - min(sealed, r.Uint64N(20))}
+	switch n := r.IntN(100); {
+	case n < 15:
+		change.Kind = &journalpb.Control_Quota{Quota: &journalpb.Quota{
+			Project: pick(r, "x", "y", "bob"), Members: []string{pick(r, "ada", "bob"), pick(r, "bob", "cy")},
+			Allowance: int64(pick(r, -1, 700*ms, 2000*ms) * g.stretch), Period: int64(900 * ms * g.stretch),
+		}}
+	case n < 30:
+		change.Kind = &journalpb.Control_Maintenance{Maintenance: &journalpb.Maintenance{
+			Device: pick(r, providerName(provider), r.device(provider)), RequestId: pick(r, "a", "b"), End: int64(pick(r, 0, g.now+400*ms*g.stretch)),
+		}}
+	case n < 35:
+		return append(inputs, agentStart(agentSource(provider+1, g.incarnations[provider]), providerName(provider), 1+r.IntN(devicesEach)))
+	default:
+		return inputs
+	}
+	return append(inputs, control(journalSource, change))
 }
 
 // acceptOffers returns the one answer that the cells give, since an offer that is ignored holds up the next.
@@ -379,6 +412,8 @@ func TestDeletingAFaultChangesNoOutsider(t *testing.T) {
 	for seed := range uint64(*seeds) {
 		if tried = append(tried, *firstSeed+seed); seed%2 == 0 {
 			tried = append(tried, withLeases+*firstSeed+seed)
+		} else if seed%4 == 1 {
+			tried = append(tried, withOperators+*firstSeed+seed)
 		}
 	}
 	for _, seed := range tried {
@@ -457,9 +492,11 @@ func playAware(t *testing.T, lane []epoch, omit uint64, handOver func(*journalpb
 }
 
 func TestSavingAndAskingChangeNothing(t *testing.T) {
-	for i := range uint64(*seeds + *seeds/2) {
+	for i := range uint64(2 * *seeds) {
 		seed := i
-		if i >= uint64(*seeds) {
+		if i >= uint64(*seeds+*seeds/2) {
+			seed += withOperators
+		} else if i >= uint64(*seeds) {
 			seed += withLeases
 		}
 		lane := randomLane(seed)

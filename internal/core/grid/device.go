@@ -78,15 +78,25 @@ func (g *Grid) devicesOf(target string) []*device {
 	if d := g.device(target); d != nil {
 		return []*device{d}
 	}
-	var devices []*device
-	g.devices.Ascend(target+"/", func(name string, d *device) bool {
-		provider, _, _ := strings.Cut(name, "/")
-		if provider == target && !d.retired {
+	return slices.DeleteFunc(g.knownDevices(target), func(d *device) bool { return d.retired })
+}
+
+// knownDevices returns all those of a provider. Faults decide which retired ones are still among them.
+func (g *Grid) knownDevices(provider string) (devices []*device) {
+	g.devices.Ascend(provider+"/", func(name string, d *device) bool {
+		within := providerOf(name) == provider
+		if within {
 			devices = append(devices, d)
 		}
-		return provider == target
+		return within
 	})
 	return devices
+}
+
+// providerOf takes the name of a device or a provider.
+func providerOf(target string) string {
+	provider, _, _ := strings.Cut(target, "/")
+	return provider
 }
 
 // allDevices returns them in order of name. The caller must not change the list.
@@ -105,38 +115,6 @@ func (d *device) firstHeld() *reservation {
 
 // allHeld returns the device's windows in order.
 func (d *device) allHeld() []*reservation { return d.appendStarting(nil, 0, never) }
-
-func spanOf(m *journalpb.Maintenance) spans.Span {
-	return spans.Span{Start: model.Time(m.Start), End: model.Time(m.End)}
-}
-
-// setMaintenance closes a span to new reservations. Windows that were granted
-// stay. An empty span removes the entry
-// with that request id.
-func (g *Grid) setMaintenance(m *journalpb.Maintenance, seen uint64) reprisev1.Reason {
-	devices := g.devicesOf(m.Device)
-	if len(devices) == 0 {
-		return reprisev1.Reason_REASON_NO_SUCH_DEVICE
-	}
-	if m.Start < 0 || m.End < 0 || len(m.RequestId) > maxName {
-		return reprisev1.Reason_REASON_MALFORMED
-	}
-	change := g.changeOf(m.Device, m.RequestId, seen, m)
-	if provider, _, _ := strings.Cut(m.Device, "/"); g.overtaken(change, m.Device) || g.overtaken(change, provider) {
-		return reprisev1.Reason_REASON_LATE
-	}
-	devices = slices.DeleteFunc(devices, func(d *device) bool { return g.overtaken(change, d.name) })
-	g.noteChange(change)
-	for _, d := range devices {
-		d.maintenance = slices.DeleteFunc(d.maintenance, func(old *journalpb.Maintenance) bool {
-			return old.RequestId == m.RequestId || model.Time(old.End) <= g.now()
-		})
-		if d.lookAt = 0; spanOf(m).Length() > 0 {
-			d.maintenance = append(d.maintenance, m)
-		}
-	}
-	return accepted
-}
 
 // devicesDown raises the fault of devices that failed together. With no agent
 // as its author, a journal node says that their agent has gone silent.

@@ -42,6 +42,8 @@ type Grid struct {
 	// firstProjects names the first project of each member. It is nil until it is needed.
 	firstProjects map[string]string
 	changes       btree.Map[string, *journalpb.GridChange]
+	// closures are the maintenance of whole providers, in the order in which it was set.
+	closures []*journalpb.GridClosure
 
 	tokens btree.Map[string, *journalpb.Token]
 	// tokenChanges serves only queries, and is not saved.

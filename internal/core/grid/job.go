@@ -27,6 +27,8 @@ type job struct {
 	// policy and project repeat the spec, which is two cache misses away.
 	policy  reprisev1.OnFault
 	project string
+	// payers has the project that it asked for, and then each other that has been its payer. It is empty while there is no other.
+	payers  []string
 	account *account
 	// apart says that it takes no freed time.
 	apart bool

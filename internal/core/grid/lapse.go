@@ -154,7 +154,7 @@ func (g *Grid) starved(id uint64, j *job, s *journalpb.Starved) {
 	lost := min(max(model.Time(s.Lost), 0), MaxWindow)
 	if project := g.projectOf(j); project != nil {
 		_, since := g.usage(project)
-		g.refundInName(id, j, payment{int64(lost), since}, lost)
+		g.refundInName(id, j, j.payment(int64(lost), since), lost)
 	}
 	if id == g.omitted {
 		return

@@ -55,6 +55,12 @@ func (g *Grid) load(state *journalpb.GridState) error {
 		}
 		g.projects.Set(project.Quota.Project, project)
 	}
+	for _, c := range state.Closures {
+		if c.Maintenance == nil {
+			return errors.New("a provider's maintenance is empty")
+		}
+	}
+	g.closures = state.Closures
 	for _, f := range state.Faults {
 		if f.Fault == nil {
 			return errors.New("a fault is empty")
@@ -120,7 +126,7 @@ func (g *Grid) loadDevices(state *journalpb.GridState) error {
 		d.doubt = doubt{spanBetween(saved.Doubt.GetStart(), saved.Doubt.GetEnd()), model.Epoch(saved.Doubt.GetEpoch()), model.JobID(saved.Doubt.GetJob())}
 		for _, w := range saved.Past {
 			d.past = append(d.past, pastWindow{
-				windowName{model.CellID(w.Cell), w.Id}, spanBetween(w.Start, w.End), payment{w.Charged, w.ChargedSince}, model.Time(w.Expired),
+				windowName{model.CellID(w.Cell), w.Id}, spanBetween(w.Start, w.End), payment{w.Charged, w.ChargedSince, w.Payer}, model.Time(w.Expired),
 			})
 		}
 		for _, o := range saved.Outages {
@@ -176,6 +182,7 @@ func (g *Grid) loadJob(saved *journalpb.GridJob, devices []*device) error {
 		id: model.JobID(info.Id), info: info, encodedInfo: saved.Info,
 		finishing: saved.Finishing, drained: saved.Drained, stopped: saved.Stopped, failed: saved.Failed, verdict: saved.Verdict,
 		terminatedBy: saved.TerminatedBy, loss: saved.Loss, prepaid: model.Time(saved.Prepaid), refusal: saved.Refusal, weight: saved.Weight,
+		payers: saved.Payers,
 	}
 	g.jobs.Load(j.id, j)
 	if len(saved.Parts) == 0 {
@@ -224,7 +231,7 @@ func (g *Grid) loadReservations(p *part, packed []byte, devices []*device) error
 			movable: flags&flagMovable != 0, spread: flags&flagSpread != 0,
 			stated: flags&flagStated != 0, awaited: flags&flagAwaited != 0, kept: flags&flagKept != 0, delayed: flags&flagDelayed != 0,
 			epoch: model.Epoch(fields[fieldEpoch]), fault: uint64(fields[fieldFault]),
-			payment: payment{fields[fieldCharged], fields[fieldChargedSince]}, unanswered: flags&flagUnanswered != 0,
+			payment: payment{charged: fields[fieldCharged], chargedSince: fields[fieldChargedSince]}, unanswered: flags&flagUnanswered != 0,
 		}
 		if flags&flagAsked != 0 {
 			var n int
@@ -232,6 +239,13 @@ func (g *Grid) loadReservations(p *part, packed []byte, devices []*device) error
 				return errors.New("a reservation is cut short")
 			}
 			packed = packed[n:]
+		}
+		if flags&flagPayer != 0 {
+			payer, n := binary.Uvarint(packed)
+			if n <= 0 || payer >= uint64(len(p.job.payers)) {
+				return errors.New("a reservation has an unknown payer")
+			}
+			r.payer, packed = uint32(payer), packed[n:]
 		}
 		if r.End > g.now() {
 			if next, found := r.device.held.EndingAfter(r.Start); r.Length() == 0 || found && next.Start < r.End {

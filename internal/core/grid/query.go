@@ -48,6 +48,8 @@ func (g *Grid) Query(q *journalpb.Query) *journalpb.Answer {
 	case *journalpb.Query_AgentOf:
 		if devices := g.devicesOf(kind.AgentOf); len(devices) > 0 {
 			answer.Agent = uint32(devices[0].agent.node)
+		} else if a := g.agentOfProvider(kind.AgentOf); a != nil && g.Rules().ClosesProviders() {
+			answer.Agent = uint32(a.node)
 		}
 	case *journalpb.Query_Agents:
 		answer.Agents = map[uint32]string{}

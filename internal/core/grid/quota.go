@@ -1,10 +1,6 @@
 package grid
 
 import (
-	"slices"
-
-	"google.golang.org/protobuf/proto"
-
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -32,40 +28,6 @@ func (g *Grid) setQuota(q *journalpb.Quota, seen uint64) reprisev1.Reason {
 		g.projects.Set(q.Project, &journalpb.GridProject{Quota: q, Since: int64(g.now())})
 	}
 	return accepted
-}
-
-// mayCharge reports whether a researcher may use a project. Everyone has one of their own name.
-func (g *Grid) mayCharge(researcher, name string) bool {
-	project, known := g.projects.Get(name)
-	return name == "" || name == researcher || known && slices.Contains(project.Quota.Members, researcher)
-}
-
-// projectOf returns the project that pays for a job, or nil if no quota applies.
-func (g *Grid) projectOf(j *job) *journalpb.GridProject {
-	project, _ := g.projects.Get(j.project)
-	return project
-}
-
-// choosePayer gives a job that no quota covers to its owner's first project, for good.
-func (g *Grid) choosePayer(j *job) {
-	if g.projects.Len() == 0 || j.project != j.info.Owner || !g.Rules().ChargesMembers() || g.projectOf(j) != nil {
-		return
-	}
-	if g.firstProjects == nil {
-		g.firstProjects = map[string]string{}
-		g.projects.Reverse(func(name string, project *journalpb.GridProject) bool {
-			for _, member := range project.Quota.Members {
-				g.firstProjects[member] = name
-			}
-			return true
-		})
-	}
-	if name := g.firstProjects[j.info.Owner]; name != "" {
-		// Earlier outcomes and answers share the old message.
-		j.info.Spec = proto.CloneOf(j.info.Spec)
-		j.info.Spec.Project, j.project = name, name
-		g.touchJob(j)
-	}
 }
 
 // usage returns what a project has booked in the present period, and since when that counts.
@@ -115,14 +77,14 @@ func (g *Grid) pay(r *reservation, paid model.Time) {
 	if project, due := g.projectOf(j), int64(length-prepaid); project != nil && due > 0 {
 		g.turnPeriod(project)
 		project.Used += due
-		r.charged, r.chargedSince = due, project.Since
+		r.payment = j.payment(due, project.Since)
 		g.drawRefunds(project, r)
 	}
 }
 
 // refund returns time to the period that paid for it, unless that is over, and returns how much.
 func (g *Grid) refund(j *job, paid payment, freed model.Time) (amount int64) {
-	project := g.projectOf(j)
+	project := g.payerOf(j, paid)
 	if project != nil && g.Rules().SharesFreedTime() {
 		g.turnPeriod(project)
 	}

@@ -28,7 +28,7 @@ func (g *Grid) refundInName(fault uint64, j *job, paid payment, lost model.Time)
 	if amount == 0 {
 		return 0
 	}
-	project := g.projectOf(j)
+	project := g.payerOf(j, paid)
 	i, listed := refundIndex(project, j.id)
 	if !listed {
 		project.Refunds = slices.Insert(project.Refunds, i, &journalpb.GridRefund{Job: uint64(j.id)})

@@ -23,9 +23,6 @@ const (
 	suspended
 )
 
-// payment is what a project paid for a window, in the period that began at chargedSince.
-type payment struct{ charged, chargedSince int64 }
-
 type reservation struct {
 	spans.Span
 	part                 *part

@@ -68,7 +68,7 @@ func (g *Grid) piecesButJobs() (pieces []func() []byte) {
 	for tokens := range slices.Chunk(g.tokens.Values(), stepWeight/jobWeight) {
 		later(&journalpb.GridState{Tokens: tokens})
 	}
-	tail := &journalpb.GridState{Projects: g.projects.Values(), Admissions: g.admissions, Pressure: g.pressure.save(), Bounds: g.saveBounds()}
+	tail := &journalpb.GridState{Projects: g.projects.Values(), Admissions: g.admissions, Closures: g.closures, Pressure: g.pressure.save(), Bounds: g.saveBounds()}
 	if g.Rules() != (rules.Set{}) {
 		tail.Semantics = g.Rules().Version()
 	}
@@ -128,6 +128,7 @@ func (d *device) save(set rules.Set) *journalpb.GridDevice {
 	for _, w := range d.past {
 		saved.Past = append(saved.Past, &journalpb.GridPastWindow{
 			Cell: uint64(w.cell), Id: w.id, Start: int64(w.Start), End: int64(w.End), Charged: w.charged, ChargedSince: w.chargedSince, Expired: int64(w.expired),
+			Payer: w.payer,
 		})
 	}
 	for _, o := range d.outages {
@@ -148,7 +149,7 @@ func (j *job) save() *journalpb.GridJob {
 	saved := &journalpb.GridJob{
 		Info: j.encodedInfo, Serving: j.serving,
 		Finishing: j.finishing, Drained: j.drained, Stopped: j.stopped, Failed: j.failed, Verdict: j.verdict,
-		TerminatedBy: j.terminatedBy, Loss: j.loss, Prepaid: int64(j.prepaid), Refusal: j.refusal, Weight: j.weight,
+		TerminatedBy: j.terminatedBy, Loss: j.loss, Prepaid: int64(j.prepaid), Refusal: j.refusal, Weight: j.weight, Payers: j.payers,
 	}
 	for _, id := range j.links {
 		saved.Links = append(saved.Links, uint64(id))
@@ -202,6 +203,8 @@ const (
 	// flagAsked says that one more varint follows.
 	flagAsked
 	flagUnanswered
+	// flagPayer says that one more varint follows, after that of flagAsked.
+	flagPayer
 	flagsEnd
 	statusMask = 3
 )
@@ -236,12 +239,15 @@ func (w *reservationPacker) pack(p *part) []byte {
 		}
 		fields[fieldFlags] |= flagIf(r.borrowed, flagBorrowed) | flagIf(r.supervised, flagSupervised) | flagIf(r.movable, flagMovable) |
 			flagIf(r.spread, flagSpread) | flagIf(r.stated, flagStated) | flagIf(r.awaited, flagAwaited) | flagIf(r.kept, flagKept) |
-			flagIf(r.delayed, flagDelayed) | flagIf(r.asked != 0, flagAsked) | flagIf(r.unanswered, flagUnanswered)
+			flagIf(r.delayed, flagDelayed) | flagIf(r.asked != 0, flagAsked) | flagIf(r.unanswered, flagUnanswered) | flagIf(r.payer != 0, flagPayer)
 		for _, v := range fields {
 			buf = binary.AppendVarint(buf, v)
 		}
 		if r.asked != 0 {
 			buf = binary.AppendUvarint(buf, r.asked)
+		}
+		if r.payer != 0 {
+			buf = binary.AppendUvarint(buf, uint64(r.payer))
 		}
 	}
 	w.buf = buf

@@ -11,6 +11,9 @@ func (g *Grid) adopt(before rules.Set) {
 	if g.Rules().LeasesWindows() && !before.LeasesWindows() {
 		g.beginLeases()
 	}
+	if g.Rules().ClosesProviders() && !before.ClosesProviders() {
+		g.beginClosures()
+	}
 	if g.Rules().FollowsOutages() && !before.FollowsOutages() {
 		for _, d := range g.devices.Values() {
 			for _, id := range d.down { // each has revoked all that it could

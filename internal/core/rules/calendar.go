@@ -25,3 +25,11 @@ func (s Set) WeighsDodging() bool { return s.Version() >= 3 }
 
 // FillsGapsBeforeMaintenance says that a window which may be shortened can end where maintenance begins. Before, it went behind that.
 func (s Set) FillsGapsBeforeMaintenance() bool { return s.Version() >= 3 }
+
+// FollowsMembership says that each booking is charged to the project that pays for its job then, and refunded to the one that paid.
+// Before, a job kept its project though that was removed, or its owner had left.
+func (s Set) FollowsMembership() bool { return s.Version() >= 3 }
+
+// ClosesProviders says that a provider's maintenance holds for all its devices, whenever they are offered.
+// Before, adding or removing it reached only those on offer at that moment.
+func (s Set) ClosesProviders() bool { return s.Version() >= 3 }

@@ -45,9 +45,11 @@ type GridState struct {
 	// Submissions that wait for an epoch with room for their programs.
 	Admissions []*Submit `protobuf:"bytes,15,rep,name=admissions,proto3" json:"admissions,omitempty"`
 	// The version of the rules in force, left out if it is 1.
-	Semantics     uint32        `protobuf:"varint,16,opt,name=semantics,proto3" json:"semantics,omitempty"`
-	Pressure      *GridPressure `protobuf:"bytes,41,opt,name=pressure,proto3" json:"pressure,omitempty"`
-	Bounds        *GridBounds   `protobuf:"bytes,60,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	Semantics uint32 `protobuf:"varint,16,opt,name=semantics,proto3" json:"semantics,omitempty"`
+	// Since semantics 3.
+	Closures      []*GridClosure `protobuf:"bytes,17,rep,name=closures,proto3" json:"closures,omitempty"`
+	Pressure      *GridPressure  `protobuf:"bytes,41,opt,name=pressure,proto3" json:"pressure,omitempty"`
+	Bounds        *GridBounds    `protobuf:"bytes,60,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +194,13 @@ func (x *GridState) GetSemantics() uint32 {
 		return x.Semantics
 	}
 	return 0
+}
+
+func (x *GridState) GetClosures() []*GridClosure {
+	if x != nil {
+		return x.Closures
+	}
+	return nil
 }
 
 func (x *GridState) GetPressure() *GridPressure {
@@ -596,6 +605,60 @@ func (x *GridDevice) GetClosedUntil() int64 {
 	return 0
 }
 
+// Maintenance of a whole provider, which also holds for devices that come on offer later.
+type GridClosure struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Maintenance *Maintenance           `protobuf:"bytes,1,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
+	// The devices for which a later change to that name stands, in order.
+	Excepted      []string `protobuf:"bytes,2,rep,name=excepted,proto3" json:"excepted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GridClosure) Reset() {
+	*x = GridClosure{}
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GridClosure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GridClosure) ProtoMessage() {}
+
+func (x *GridClosure) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GridClosure.ProtoReflect.Descriptor instead.
+func (*GridClosure) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GridClosure) GetMaintenance() *Maintenance {
+	if x != nil {
+		return x.Maintenance
+	}
+	return nil
+}
+
+func (x *GridClosure) GetExcepted() []string {
+	if x != nil {
+		return x.Excepted
+	}
+	return nil
+}
+
 // Time that is closed until the device's agent confirms an epoch.
 type GridDoubt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -610,7 +673,7 @@ type GridDoubt struct {
 
 func (x *GridDoubt) Reset() {
 	*x = GridDoubt{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +685,7 @@ func (x *GridDoubt) String() string {
 func (*GridDoubt) ProtoMessage() {}
 
 func (x *GridDoubt) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +698,7 @@ func (x *GridDoubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridDoubt.ProtoReflect.Descriptor instead.
 func (*GridDoubt) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GridDoubt) GetStart() int64 {
@@ -676,14 +739,16 @@ type GridPastWindow struct {
 	Charged      int64                  `protobuf:"varint,5,opt,name=charged,proto3" json:"charged,omitempty"`
 	ChargedSince int64                  `protobuf:"varint,6,opt,name=charged_since,json=chargedSince,proto3" json:"charged_since,omitempty"`
 	// When the grid let go of it.
-	Expired       int64 `protobuf:"varint,7,opt,name=expired,proto3" json:"expired,omitempty"`
+	Expired int64 `protobuf:"varint,7,opt,name=expired,proto3" json:"expired,omitempty"`
+	// An index into its job's payers.
+	Payer         uint32 `protobuf:"varint,8,opt,name=payer,proto3" json:"payer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GridPastWindow) Reset() {
 	*x = GridPastWindow{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +760,7 @@ func (x *GridPastWindow) String() string {
 func (*GridPastWindow) ProtoMessage() {}
 
 func (x *GridPastWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +773,7 @@ func (x *GridPastWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridPastWindow.ProtoReflect.Descriptor instead.
 func (*GridPastWindow) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GridPastWindow) GetCell() uint64 {
@@ -760,6 +825,13 @@ func (x *GridPastWindow) GetExpired() int64 {
 	return 0
 }
 
+func (x *GridPastWindow) GetPayer() uint32 {
+	if x != nil {
+		return x.Payer
+	}
+	return 0
+}
+
 // How far a fault has come through one device's calendar.
 type GridOutage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -777,7 +849,7 @@ type GridOutage struct {
 
 func (x *GridOutage) Reset() {
 	*x = GridOutage{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +861,7 @@ func (x *GridOutage) String() string {
 func (*GridOutage) ProtoMessage() {}
 
 func (x *GridOutage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +874,7 @@ func (x *GridOutage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridOutage.ProtoReflect.Descriptor instead.
 func (*GridOutage) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GridOutage) GetFault() uint64 {
@@ -852,26 +924,28 @@ type GridJob struct {
 	// A reprise.v1.Job, kept encoded so that saving need not encode it again.
 	Info []byte `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
 	// Empty once the job has ended.
-	Parts         []*GridPart        `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
-	Links         []uint64           `protobuf:"varint,3,rep,packed,name=links,proto3" json:"links,omitempty"`
-	Serving       bool               `protobuf:"varint,4,opt,name=serving,proto3" json:"serving,omitempty"`
-	Finishing     bool               `protobuf:"varint,5,opt,name=finishing,proto3" json:"finishing,omitempty"`
-	Drained       bool               `protobuf:"varint,6,opt,name=drained,proto3" json:"drained,omitempty"`
-	Stopped       bool               `protobuf:"varint,7,opt,name=stopped,proto3" json:"stopped,omitempty"`
-	Failed        bool               `protobuf:"varint,8,opt,name=failed,proto3" json:"failed,omitempty"`
-	Verdict       reprisev1.JobState `protobuf:"varint,9,opt,name=verdict,proto3,enum=reprise.v1.JobState" json:"verdict,omitempty"`
-	TerminatedBy  []uint64           `protobuf:"varint,10,rep,packed,name=terminated_by,json=terminatedBy,proto3" json:"terminated_by,omitempty"`
-	Prepaid       int64              `protobuf:"varint,11,opt,name=prepaid,proto3" json:"prepaid,omitempty"`
-	Refusal       reprisev1.Reason   `protobuf:"varint,12,opt,name=refusal,proto3,enum=reprise.v1.Reason" json:"refusal,omitempty"`
-	Weight        int64              `protobuf:"varint,13,opt,name=weight,proto3" json:"weight,omitempty"`
-	Loss          uint64             `protobuf:"varint,60,opt,name=loss,proto3" json:"loss,omitempty"`
+	Parts        []*GridPart        `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
+	Links        []uint64           `protobuf:"varint,3,rep,packed,name=links,proto3" json:"links,omitempty"`
+	Serving      bool               `protobuf:"varint,4,opt,name=serving,proto3" json:"serving,omitempty"`
+	Finishing    bool               `protobuf:"varint,5,opt,name=finishing,proto3" json:"finishing,omitempty"`
+	Drained      bool               `protobuf:"varint,6,opt,name=drained,proto3" json:"drained,omitempty"`
+	Stopped      bool               `protobuf:"varint,7,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Failed       bool               `protobuf:"varint,8,opt,name=failed,proto3" json:"failed,omitempty"`
+	Verdict      reprisev1.JobState `protobuf:"varint,9,opt,name=verdict,proto3,enum=reprise.v1.JobState" json:"verdict,omitempty"`
+	TerminatedBy []uint64           `protobuf:"varint,10,rep,packed,name=terminated_by,json=terminatedBy,proto3" json:"terminated_by,omitempty"`
+	Prepaid      int64              `protobuf:"varint,11,opt,name=prepaid,proto3" json:"prepaid,omitempty"`
+	Refusal      reprisev1.Reason   `protobuf:"varint,12,opt,name=refusal,proto3,enum=reprise.v1.Reason" json:"refusal,omitempty"`
+	Weight       int64              `protobuf:"varint,13,opt,name=weight,proto3" json:"weight,omitempty"`
+	// The project that it asked for, and then each other that has been its payer. Empty while there is no other. Since semantics 3.
+	Payers        []string `protobuf:"bytes,14,rep,name=payers,proto3" json:"payers,omitempty"`
+	Loss          uint64   `protobuf:"varint,60,opt,name=loss,proto3" json:"loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GridJob) Reset() {
 	*x = GridJob{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +957,7 @@ func (x *GridJob) String() string {
 func (*GridJob) ProtoMessage() {}
 
 func (x *GridJob) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +970,7 @@ func (x *GridJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridJob.ProtoReflect.Descriptor instead.
 func (*GridJob) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GridJob) GetInfo() []byte {
@@ -990,6 +1064,13 @@ func (x *GridJob) GetWeight() int64 {
 	return 0
 }
 
+func (x *GridJob) GetPayers() []string {
+	if x != nil {
+		return x.Payers
+	}
+	return nil
+}
+
 func (x *GridJob) GetLoss() uint64 {
 	if x != nil {
 		return x.Loss
@@ -1003,7 +1084,7 @@ type GridPart struct {
 	Idle  *Idle                  `protobuf:"bytes,2,opt,name=idle,proto3" json:"idle,omitempty"`
 	// Encoded decisions that did not fit into their epoch.
 	Deferred [][]byte `protobuf:"bytes,3,rep,name=deferred,proto3" json:"deferred,omitempty"`
-	// Nine varints for each reservation, and a tenth if its flags say so.
+	// Nine varints for each reservation, and up to two more if its flags say so.
 	Reservations  []byte        `protobuf:"bytes,4,opt,name=reservations,proto3" json:"reservations,omitempty"`
 	Borrows       bool          `protobuf:"varint,5,opt,name=borrows,proto3" json:"borrows,omitempty"`
 	Plans         bool          `protobuf:"varint,6,opt,name=plans,proto3" json:"plans,omitempty"`
@@ -1014,7 +1095,7 @@ type GridPart struct {
 
 func (x *GridPart) Reset() {
 	*x = GridPart{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1107,7 @@ func (x *GridPart) String() string {
 func (*GridPart) ProtoMessage() {}
 
 func (x *GridPart) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1120,7 @@ func (x *GridPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridPart.ProtoReflect.Descriptor instead.
 func (*GridPart) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GridPart) GetEnded() bool {
@@ -1102,7 +1183,7 @@ type GridClearing struct {
 
 func (x *GridClearing) Reset() {
 	*x = GridClearing{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1195,7 @@ func (x *GridClearing) String() string {
 func (*GridClearing) ProtoMessage() {}
 
 func (x *GridClearing) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1208,7 @@ func (x *GridClearing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridClearing.ProtoReflect.Descriptor instead.
 func (*GridClearing) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GridClearing) GetForfeit() bool {
@@ -1154,7 +1235,7 @@ type GridFault struct {
 
 func (x *GridFault) Reset() {
 	*x = GridFault{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1247,7 @@ func (x *GridFault) String() string {
 func (*GridFault) ProtoMessage() {}
 
 func (x *GridFault) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1260,7 @@ func (x *GridFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridFault.ProtoReflect.Descriptor instead.
 func (*GridFault) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GridFault) GetFault() *reprisev1.Fault {
@@ -1209,7 +1290,7 @@ type GridProgram struct {
 
 func (x *GridProgram) Reset() {
 	*x = GridProgram{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1302,7 @@ func (x *GridProgram) String() string {
 func (*GridProgram) ProtoMessage() {}
 
 func (x *GridProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1315,7 @@ func (x *GridProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridProgram.ProtoReflect.Descriptor instead.
 func (*GridProgram) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GridProgram) GetHash() []byte {
@@ -1281,7 +1362,7 @@ type GridProject struct {
 
 func (x *GridProject) Reset() {
 	*x = GridProject{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1374,7 @@ func (x *GridProject) String() string {
 func (*GridProject) ProtoMessage() {}
 
 func (x *GridProject) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1387,7 @@ func (x *GridProject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridProject.ProtoReflect.Descriptor instead.
 func (*GridProject) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GridProject) GetQuota() *Quota {
@@ -1355,7 +1436,7 @@ type GridRefund struct {
 
 func (x *GridRefund) Reset() {
 	*x = GridRefund{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1448,7 @@ func (x *GridRefund) String() string {
 func (*GridRefund) ProtoMessage() {}
 
 func (x *GridRefund) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1461,7 @@ func (x *GridRefund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridRefund.ProtoReflect.Descriptor instead.
 func (*GridRefund) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GridRefund) GetAmount() int64 {
@@ -1416,7 +1497,7 @@ type GridPressure_Owner struct {
 
 func (x *GridPressure_Owner) Reset() {
 	*x = GridPressure_Owner{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1509,7 @@ func (x *GridPressure_Owner) String() string {
 func (*GridPressure_Owner) ProtoMessage() {}
 
 func (x *GridPressure_Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1550,7 @@ var File_reprise_journal_v1_grid_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/journal/v1/grid.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/decision.proto\x1a\x16reprise/v1/types.proto\"\x9a\x06\n" +
+	"\x1dreprise/journal/v1/grid.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/decision.proto\x1a\x16reprise/v1/types.proto\"\xd7\x06\n" +
 	"\tGridState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -1490,7 +1571,8 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\n" +
 	"admissions\x18\x0f \x03(\v2\x1a.reprise.journal.v1.SubmitR\n" +
 	"admissions\x12\x1c\n" +
-	"\tsemantics\x18\x10 \x01(\rR\tsemantics\x12<\n" +
+	"\tsemantics\x18\x10 \x01(\rR\tsemantics\x12;\n" +
+	"\bclosures\x18\x11 \x03(\v2\x1f.reprise.journal.v1.GridClosureR\bclosures\x12<\n" +
 	"\bpressure\x18) \x01(\v2 .reprise.journal.v1.GridPressureR\bpressure\x126\n" +
 	"\x06bounds\x18< \x01(\v2\x1e.reprise.journal.v1.GridBoundsR\x06bounds\"\xdc\x01\n" +
 	"\fGridPressure\x12\x16\n" +
@@ -1540,12 +1622,15 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\x05doubt\x18\x13 \x01(\v2\x1d.reprise.journal.v1.GridDoubtR\x05doubt\x126\n" +
 	"\x04past\x18\x14 \x03(\v2\".reprise.journal.v1.GridPastWindowR\x04past\x12#\n" +
 	"\rvacated_until\x18\x15 \x01(\x03R\fvacatedUntil\x12!\n" +
-	"\fclosed_until\x18\x16 \x01(\x03R\vclosedUntil\"[\n" +
+	"\fclosed_until\x18\x16 \x01(\x03R\vclosedUntil\"l\n" +
+	"\vGridClosure\x12A\n" +
+	"\vmaintenance\x18\x01 \x01(\v2\x1f.reprise.journal.v1.MaintenanceR\vmaintenance\x12\x1a\n" +
+	"\bexcepted\x18\x02 \x03(\tR\bexcepted\"[\n" +
 	"\tGridDoubt\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x10\n" +
-	"\x03job\x18\x04 \x01(\x04R\x03job\"\xb5\x01\n" +
+	"\x03job\x18\x04 \x01(\x04R\x03job\"\xcb\x01\n" +
 	"\x0eGridPastWindow\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -1553,7 +1638,8 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\x03end\x18\x04 \x01(\x03R\x03end\x12\x18\n" +
 	"\acharged\x18\x05 \x01(\x03R\acharged\x12#\n" +
 	"\rcharged_since\x18\x06 \x01(\x03R\fchargedSince\x12\x18\n" +
-	"\aexpired\x18\a \x01(\x03R\aexpired\"\x9a\x01\n" +
+	"\aexpired\x18\a \x01(\x03R\aexpired\x12\x14\n" +
+	"\x05payer\x18\b \x01(\rR\x05payer\"\x9a\x01\n" +
 	"\n" +
 	"GridOutage\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12\x14\n" +
@@ -1561,7 +1647,7 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\areached\x18\x03 \x01(\x03R\areached\x12\x1a\n" +
 	"\brestored\x18\x04 \x01(\x03R\brestored\x12\x16\n" +
 	"\x06extent\x18\x05 \x01(\x03R\x06extent\x12\x12\n" +
-	"\x04over\x18\x06 \x01(\bR\x04over\"\xb4\x03\n" +
+	"\x04over\x18\x06 \x01(\bR\x04over\"\xcc\x03\n" +
 	"\aGridJob\x12\x12\n" +
 	"\x04info\x18\x01 \x01(\fR\x04info\x122\n" +
 	"\x05parts\x18\x02 \x03(\v2\x1c.reprise.journal.v1.GridPartR\x05parts\x12\x14\n" +
@@ -1576,7 +1662,8 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	" \x03(\x04R\fterminatedBy\x12\x18\n" +
 	"\aprepaid\x18\v \x01(\x03R\aprepaid\x12,\n" +
 	"\arefusal\x18\f \x01(\x0e2\x12.reprise.v1.ReasonR\arefusal\x12\x16\n" +
-	"\x06weight\x18\r \x01(\x03R\x06weight\x12\x12\n" +
+	"\x06weight\x18\r \x01(\x03R\x06weight\x12\x16\n" +
+	"\x06payers\x18\x0e \x03(\tR\x06payers\x12\x12\n" +
 	"\x04loss\x18< \x01(\x04R\x04loss\"\xfc\x01\n" +
 	"\bGridPart\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12,\n" +
@@ -1622,70 +1709,73 @@ func file_reprise_journal_v1_grid_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_grid_proto_rawDescData
 }
 
-var file_reprise_journal_v1_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_reprise_journal_v1_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_reprise_journal_v1_grid_proto_goTypes = []any{
 	(*GridState)(nil),          // 0: reprise.journal.v1.GridState
 	(*GridPressure)(nil),       // 1: reprise.journal.v1.GridPressure
 	(*GridAgent)(nil),          // 2: reprise.journal.v1.GridAgent
 	(*GridDevice)(nil),         // 3: reprise.journal.v1.GridDevice
-	(*GridDoubt)(nil),          // 4: reprise.journal.v1.GridDoubt
-	(*GridPastWindow)(nil),     // 5: reprise.journal.v1.GridPastWindow
-	(*GridOutage)(nil),         // 6: reprise.journal.v1.GridOutage
-	(*GridJob)(nil),            // 7: reprise.journal.v1.GridJob
-	(*GridPart)(nil),           // 8: reprise.journal.v1.GridPart
-	(*GridClearing)(nil),       // 9: reprise.journal.v1.GridClearing
-	(*GridFault)(nil),          // 10: reprise.journal.v1.GridFault
-	(*GridProgram)(nil),        // 11: reprise.journal.v1.GridProgram
-	(*GridProject)(nil),        // 12: reprise.journal.v1.GridProject
-	(*GridRefund)(nil),         // 13: reprise.journal.v1.GridRefund
-	(*GridPressure_Owner)(nil), // 14: reprise.journal.v1.GridPressure.Owner
-	(*Token)(nil),              // 15: reprise.journal.v1.Token
-	(*Submit)(nil),             // 16: reprise.journal.v1.Submit
-	(*GridBounds)(nil),         // 17: reprise.journal.v1.GridBounds
-	(reprisev1.Domain)(0),      // 18: reprise.v1.Domain
-	(*Maintenance)(nil),        // 19: reprise.journal.v1.Maintenance
-	(reprisev1.JobState)(0),    // 20: reprise.v1.JobState
-	(reprisev1.Reason)(0),      // 21: reprise.v1.Reason
-	(*Idle)(nil),               // 22: reprise.journal.v1.Idle
-	(*Ended)(nil),              // 23: reprise.journal.v1.Ended
-	(*reprisev1.Fault)(nil),    // 24: reprise.v1.Fault
-	(*Program)(nil),            // 25: reprise.journal.v1.Program
-	(*StartRef)(nil),           // 26: reprise.journal.v1.StartRef
-	(*Quota)(nil),              // 27: reprise.journal.v1.Quota
+	(*GridClosure)(nil),        // 4: reprise.journal.v1.GridClosure
+	(*GridDoubt)(nil),          // 5: reprise.journal.v1.GridDoubt
+	(*GridPastWindow)(nil),     // 6: reprise.journal.v1.GridPastWindow
+	(*GridOutage)(nil),         // 7: reprise.journal.v1.GridOutage
+	(*GridJob)(nil),            // 8: reprise.journal.v1.GridJob
+	(*GridPart)(nil),           // 9: reprise.journal.v1.GridPart
+	(*GridClearing)(nil),       // 10: reprise.journal.v1.GridClearing
+	(*GridFault)(nil),          // 11: reprise.journal.v1.GridFault
+	(*GridProgram)(nil),        // 12: reprise.journal.v1.GridProgram
+	(*GridProject)(nil),        // 13: reprise.journal.v1.GridProject
+	(*GridRefund)(nil),         // 14: reprise.journal.v1.GridRefund
+	(*GridPressure_Owner)(nil), // 15: reprise.journal.v1.GridPressure.Owner
+	(*Token)(nil),              // 16: reprise.journal.v1.Token
+	(*Submit)(nil),             // 17: reprise.journal.v1.Submit
+	(*GridBounds)(nil),         // 18: reprise.journal.v1.GridBounds
+	(reprisev1.Domain)(0),      // 19: reprise.v1.Domain
+	(*Maintenance)(nil),        // 20: reprise.journal.v1.Maintenance
+	(reprisev1.JobState)(0),    // 21: reprise.v1.JobState
+	(reprisev1.Reason)(0),      // 22: reprise.v1.Reason
+	(*Idle)(nil),               // 23: reprise.journal.v1.Idle
+	(*Ended)(nil),              // 24: reprise.journal.v1.Ended
+	(*reprisev1.Fault)(nil),    // 25: reprise.v1.Fault
+	(*Program)(nil),            // 26: reprise.journal.v1.Program
+	(*StartRef)(nil),           // 27: reprise.journal.v1.StartRef
+	(*Quota)(nil),              // 28: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
 	2,  // 0: reprise.journal.v1.GridState.agents:type_name -> reprise.journal.v1.GridAgent
 	3,  // 1: reprise.journal.v1.GridState.devices:type_name -> reprise.journal.v1.GridDevice
-	7,  // 2: reprise.journal.v1.GridState.jobs:type_name -> reprise.journal.v1.GridJob
-	10, // 3: reprise.journal.v1.GridState.faults:type_name -> reprise.journal.v1.GridFault
-	11, // 4: reprise.journal.v1.GridState.programs:type_name -> reprise.journal.v1.GridProgram
-	15, // 5: reprise.journal.v1.GridState.tokens:type_name -> reprise.journal.v1.Token
-	12, // 6: reprise.journal.v1.GridState.projects:type_name -> reprise.journal.v1.GridProject
-	16, // 7: reprise.journal.v1.GridState.admissions:type_name -> reprise.journal.v1.Submit
-	1,  // 8: reprise.journal.v1.GridState.pressure:type_name -> reprise.journal.v1.GridPressure
-	17, // 9: reprise.journal.v1.GridState.bounds:type_name -> reprise.journal.v1.GridBounds
-	14, // 10: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
-	18, // 11: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
-	19, // 12: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
-	6,  // 13: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
-	4,  // 14: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
-	5,  // 15: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
-	8,  // 16: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
-	20, // 17: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
-	21, // 18: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
-	22, // 19: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
-	9,  // 20: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
-	23, // 21: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
-	24, // 22: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
-	25, // 23: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
-	26, // 24: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
-	27, // 25: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
-	13, // 26: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	8,  // 2: reprise.journal.v1.GridState.jobs:type_name -> reprise.journal.v1.GridJob
+	11, // 3: reprise.journal.v1.GridState.faults:type_name -> reprise.journal.v1.GridFault
+	12, // 4: reprise.journal.v1.GridState.programs:type_name -> reprise.journal.v1.GridProgram
+	16, // 5: reprise.journal.v1.GridState.tokens:type_name -> reprise.journal.v1.Token
+	13, // 6: reprise.journal.v1.GridState.projects:type_name -> reprise.journal.v1.GridProject
+	17, // 7: reprise.journal.v1.GridState.admissions:type_name -> reprise.journal.v1.Submit
+	4,  // 8: reprise.journal.v1.GridState.closures:type_name -> reprise.journal.v1.GridClosure
+	1,  // 9: reprise.journal.v1.GridState.pressure:type_name -> reprise.journal.v1.GridPressure
+	18, // 10: reprise.journal.v1.GridState.bounds:type_name -> reprise.journal.v1.GridBounds
+	15, // 11: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
+	19, // 12: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
+	20, // 13: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
+	7,  // 14: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
+	5,  // 15: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
+	6,  // 16: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
+	20, // 17: reprise.journal.v1.GridClosure.maintenance:type_name -> reprise.journal.v1.Maintenance
+	9,  // 18: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
+	21, // 19: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
+	22, // 20: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
+	23, // 21: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
+	10, // 22: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
+	24, // 23: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
+	25, // 24: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
+	26, // 25: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
+	27, // 26: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
+	28, // 27: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
+	14, // 28: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_grid_proto_init() }
@@ -1702,7 +1792,7 @@ func file_reprise_journal_v1_grid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_grid_proto_rawDesc), len(file_reprise_journal_v1_grid_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

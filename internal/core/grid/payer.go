@@ -1,0 +1,88 @@
+package grid
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// payment is what a project paid for a window, in the period that began at chargedSince.
+type payment struct {
+	charged, chargedSince int64
+	// payer is that project's place among the job's payers.
+	payer uint32
+}
+
+// payment returns one by the job's present project.
+func (j *job) payment(charged, since int64) payment {
+	return payment{charged, since, uint32(max(slices.Index(j.payers, j.project), 0))}
+}
+
+// mayCharge reports whether a researcher may use a project. Everyone has one of their own name.
+func (g *Grid) mayCharge(researcher, name string) bool {
+	project, known := g.projects.Get(name)
+	return name == "" || name == researcher || known && slices.Contains(project.Quota.Members, researcher)
+}
+
+// projectOf returns the project that pays for a job, or nil if no quota applies.
+func (g *Grid) projectOf(j *job) *journalpb.GridProject {
+	project, _ := g.projects.Get(j.project)
+	return project
+}
+
+// payerOf returns the project that made a payment for a job, or nil if that has no quota now.
+func (g *Grid) payerOf(j *job, paid payment) *journalpb.GridProject {
+	if int(paid.payer) >= len(j.payers) {
+		return g.projectOf(j)
+	}
+	project, _ := g.projects.Get(j.payers[paid.payer])
+	return project
+}
+
+// choosePayer must come before a charge. It looks only at the job's spec and the quotas, so no fault sways it.
+func (g *Grid) choosePayer(j *job) {
+	if g.projects.Len() == 0 || !g.Rules().ChargesMembers() {
+		return
+	}
+	asked := j.project
+	if len(j.payers) > 0 {
+		asked = j.payers[0]
+	}
+	follows, name := g.Rules().FollowsMembership(), asked
+	if owner := j.info.Owner; asked == owner || follows && !g.mayCharge(owner, asked) {
+		name = g.usualProject(owner)
+	}
+	if name == j.project {
+		return
+	}
+	if follows && len(j.payers) == 0 {
+		j.payers = []string{asked}
+	}
+	if follows && !slices.Contains(j.payers, name) {
+		j.payers = append(j.payers, name)
+	}
+	// Earlier outcomes and answers share the old message.
+	j.info.Spec = proto.CloneOf(j.info.Spec)
+	j.info.Spec.Project, j.project = name, name
+	g.touchJob(j)
+}
+
+// usualProject returns a researcher's own name, unless that has no quota and they belong to another project: then the first of those.
+func (g *Grid) usualProject(researcher string) string {
+	if _, known := g.projects.Get(researcher); known {
+		return researcher
+	}
+	if g.firstProjects == nil {
+		g.firstProjects = map[string]string{}
+		g.projects.Reverse(func(name string, project *journalpb.GridProject) bool {
+			for _, member := range project.Quota.Members {
+				g.firstProjects[member] = name
+			}
+			return true
+		})
+	}
+	return cmp.Or(g.firstProjects[researcher], researcher)
+}

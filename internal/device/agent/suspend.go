@@ -5,8 +5,11 @@ import "github.com/reprise-grid/reprise/internal/core/model"
 // An agent cannot tell whether the control lane is down or has given its devices to a successor, which the grid makes wait
 // for model.RunOn past the lease. So by then it lets go of each device. The window and its queued commands wait for news.
 
+// OutOfNews reports whether it has gone without news for so long that it must let go of its devices.
+func (a *Agent) OutOfNews() bool { return a.holdLeft() <= 0 }
+
 func (a *Agent) suspendOrResume(now model.Time, w *window) {
-	switch holds := a.holdLeft() > 0; {
+	switch holds := !a.OutOfNews(); {
 	case w == nil:
 	case !w.suspended && !holds:
 		w.suspended, w.suspendedAt = true, now

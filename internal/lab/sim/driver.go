@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
 const (
@@ -54,15 +55,23 @@ type driver struct {
 	provider int
 	rand     *rand.Rand
 
-	// incarnation counts among its provider's. open has each device's window, and released the one before.
-	incarnation    int
-	open, released map[int]*agent.Window
+	// incarnation counts among its provider's. open has each device's window, and suspended the one that it has just lost for want of news.
+	incarnation     int
+	open, suspended map[int]*agent.Window
+	outOfNews       func() bool
 
 	nextPoll model.Time
 	commands []*agent.Command
 	unsaved  map[*agent.Window][]int64
 	down     []int
 	upAt     model.Time
+}
+
+func (w *world) newAgent(env actor.Env, provider int) *agent.Agent {
+	d := newDriver(w, provider, env.Rand())
+	a := agent.New(env, w.topology, d)
+	d.outOfNews = a.OutOfNews
+	return a
 }
 
 func newDriver(w *world, provider int, r *rand.Rand) *driver {
@@ -74,7 +83,7 @@ func newDriver(w *world, provider int, r *rand.Rand) *driver {
 	*heard = heardReplies{replies: map[outputID]bool{}, excused: heard.replies != nil}
 	return &driver{
 		world: w, provider: provider, rand: r, unsaved: map[*agent.Window][]int64{},
-		incarnation: w.devices.incarnations[provider], open: map[int]*agent.Window{}, released: map[int]*agent.Window{},
+		incarnation: w.devices.incarnations[provider], open: map[int]*agent.Window{}, suspended: map[int]*agent.Window{},
 	}
 }
 
@@ -87,16 +96,19 @@ func (d *driver) Describe() (provider string, devices []*reprisev1.Device) {
 
 func (d *driver) Acquire(now model.Time, window *agent.Window) {
 	d.world.checkPunctual(now)
-	if resumed := d.released[window.Device] == window && now < window.End; !resumed {
+	if resumed := d.suspended[window.Device] == window && now < window.End; !resumed {
 		d.world.noteOpened(window)
 	}
+	delete(d.suspended, window.Device)
 	d.open[window.Device] = window
 	d.noteTaken(window)
 }
 
 func (d *driver) Release(_ model.Time, window *agent.Window) {
 	delete(d.open, window.Device)
-	d.released[window.Device] = window
+	if d.outOfNews() {
+		d.suspended[window.Device] = window
+	}
 }
 
 func (d *driver) Reply(_ model.Time, reply agent.Reply) {

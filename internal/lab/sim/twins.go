@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -34,6 +33,6 @@ func (w *world) replaceAgent(provider int, delay, cut time.Duration) {
 	w.net.After(delay, func() {
 		w.result.Coverage.Faults++
 		w.log.Info("fault", "at", w.net.Now(), "kind", "second agent", "node", n.ID(), "cut until", until)
-		n.Spawn(twinPort, func(env actor.Env) actor.Actor { return agent.New(env, w.topology, newDriver(w, provider, env.Rand())) })
+		n.Spawn(twinPort, func(env actor.Env) actor.Actor { return w.newAgent(env, provider) })
 	})
 }

@@ -167,7 +167,7 @@ func (w *world) start() {
 	}
 	for i := range providers {
 		w.agents = append(w.agents, w.net.Add(model.NodeOf(model.Agent, i+1), func(n *simnet.Node) {
-			n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor { return agent.New(env, w.topology, newDriver(w, i, env.Rand())) })
+			n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor { return w.newAgent(env, i) })
 		}))
 	}
 	w.client = &client{world: w}

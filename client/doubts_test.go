@@ -59,7 +59,7 @@ func TestASendWhoseContextEndedCanBeRepeated(t *testing.T) {
 		}
 	}
 	expect(map[uint64]int64{1: 7, 2: 7})
-	if pending, ok := errors.AsType[*PendingError](first); !ok || pending.Wait(t.Context()) == nil {
+	if pending, ok := errors.AsType[*PendingError](first); !ok || !errors.Is(pending.Wait(t.Context()), errRepeated) {
 		t.Errorf("%v is not pending, or its message was acknowledged to two callers", first)
 	}
 }

@@ -29,6 +29,7 @@ def test_a_client_is_told_that_history_went_back(grid, tmp_path):
         job.send("kept")
         saved = session.submit([BELL])
         outcomes = saved.result(60)
+        assert [outcome.ok for outcome in outcomes] == [True]
         session.hold(60)
     with grid.killed(*NODES):
         shutil.copytree(data / "journal-1", tmp_path / "image")

@@ -68,6 +68,19 @@ func (c *Cell) keepPlaces(fault *journalpb.FaultNotice) (keep, forfeit []uint64)
 	return keep, forfeit
 }
 
+// redeem hands back the receipts of windows that a fault has stopped, but for those that the cell had given up.
+func (c *Cell) redeem(fault uint64, receipts ...*journalpb.Receipt) {
+	lost := &journalpb.Lost{Fault: fault}
+	for _, receipt := range receipts {
+		if r := c.current(receipt.Id); r != nil && r.held() || model.Time(receipt.End) <= c.now {
+			lost.Receipts = append(lost.Receipts, receipt)
+		}
+	}
+	if len(lost.Receipts) > 0 {
+		c.tell(&journalpb.Request{Kind: &journalpb.Request_Lost{Lost: lost}})
+	}
+}
+
 func (c *Cell) keep(ids ...uint64) {
 	if len(ids) > 0 {
 		c.tell(&journalpb.Request{Kind: &journalpb.Request_Keep{Keep: &journalpb.ReservationSet{Ids: ids}}})

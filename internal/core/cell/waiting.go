@@ -12,6 +12,9 @@ import (
 // waiting handles a request that landed on a device that is down. If any device
 // of a domain would do, it tries the others.
 func (c *Cell) waiting(notice *journalpb.Waiting) {
+	if notice.Receipt != nil {
+		c.redeem(notice.Fault, notice.Receipt)
+	}
 	r := c.current(notice.Id)
 	if r == nil || !r.pending() {
 		return

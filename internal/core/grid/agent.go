@@ -202,7 +202,7 @@ func (g *Grid) startAgent(in *input, start *journalpb.AgentStart) reprisev1.Reas
 	if a.incarnation != in.source {
 		g.outwait(a)
 	}
-	if losses := g.unaccounted(in.ordinal, a); in.ordinal != g.omitted {
+	if losses := g.unaccounted(in.ordinal, a, a.incarnation != in.source); in.ordinal != g.omitted {
 		g.revokeAtRestart(in, a, start, losses)
 	}
 	if a.incarnation != in.source {
@@ -283,7 +283,7 @@ func (g *Grid) revokeAtRestart(in *input, a *agent, start *journalpb.AgentStart,
 	if len(lost)+len(passed) > 0 {
 		f := g.newFault(in.ordinal, reprisev1.Reason_REASON_AGENT_RESTART, "")
 		f.info.Devices = names
-		g.revoke(f, lost)
+		g.revoke(f, lost, g.now())
 		g.addLosers(in.ordinal, passed)
 	}
 }

@@ -56,7 +56,7 @@ type generator struct {
 // Lanes from this seed on also have those inputs.
 const withLeases = 1 << 32
 
-// Lanes from this seed on have operators' changes too.
+// Lanes from this seed on have operators' changes too, and cells that hand back their receipts.
 const withOperators = 1 << 40
 
 // onceFailed are lanes that found leaks, before windows could move.
@@ -94,6 +94,7 @@ func randomLane(seed uint64) []epoch {
 		lane[0].inputs = append(lane[0].inputs, agentStart(agentSource(i+1, 0), providerName(i), devicesEach))
 	}
 	d := newDriver()
+	var late []model.Input
 	for i := range lane {
 		lane[i].after = pick[model.Time](g, 1, 10, 10, 10, 30, 80) * ms
 		if g.stretch > 1 && g.IntN(12) == 0 {
@@ -115,7 +116,13 @@ func randomLane(seed uint64) []epoch {
 		if g.stretch > 1 && i+1 < len(lane) {
 			rulesFor(seed)(d)
 			d.apply(lane[i].inputs...)
-			lane[i+1].inputs = acceptOffers(d.seal(lane[i].after))
+			outcome := d.seal(lane[i].after)
+			if lane[i+1].inputs = acceptOffers(outcome); g.operators != nil {
+				late = append(late, receiptsOf(outcome)...)
+			}
+			if len(late) > 0 && g.operators.IntN(4) == 0 {
+				lane[i+1].inputs, late = append(lane[i+1].inputs, late...), nil
+			}
 		}
 	}
 	return lane
@@ -175,6 +182,21 @@ func acceptOffers(outcome *grid.Outcome) (answers []model.Input) {
 		for _, decision := range all.Decisions {
 			if id := decision.GetOffer(); id != 0 {
 				answers = append(answers, requests(in.Cell, &journalpb.Request{Kind: &journalpb.Request_Advance{Advance: id}}))
+			}
+		}
+	}
+	return answers
+}
+
+// receiptsOf returns the requests that hand back an epoch's receipts.
+func receiptsOf(outcome *grid.Outcome) (answers []model.Input) {
+	for _, in := range outcome.Decisions {
+		var all journalpb.Decisions
+		_ = proto.Unmarshal(in.Body, &all) // the grid has just encoded it
+		for _, decision := range all.Decisions {
+			if notice := decision.GetFault(); len(notice.GetReceipts()) > 0 {
+				lost := &journalpb.Lost{Fault: notice.Fault, Receipts: notice.Receipts}
+				answers = append(answers, requests(in.Cell, &journalpb.Request{Kind: &journalpb.Request_Lost{Lost: lost}}))
 			}
 		}
 	}

@@ -138,7 +138,7 @@ func (g *Grid) devicesDown(id uint64, author *agent, down *journalpb.DevicesDown
 		g.touchAgent(d.agent)
 		g.recordDevice(d, id)
 	}
-	g.revoke(f, lost)
+	g.revoke(f, lost, g.failedAt(author, down))
 	return reason
 }
 

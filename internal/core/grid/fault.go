@@ -20,6 +20,8 @@ type hit struct {
 	// lost are the job's holdings that the fault voids, device by device.
 	lost []*reservation
 	few  [8]*reservation // room for lost
+	// from is the time up to which the job could use them.
+	from model.Time
 	// through is the job whose policy reached this one, which holds nothing that failed.
 	through model.JobID
 	// own says that the fault arose in this job.
@@ -34,12 +36,12 @@ func shorten(text string, limit int) string {
 	return strings.Clone(strings.ToValidUTF8(text[:limit], ""))
 }
 
-// revoke voids windows, and applies the policy of each job that holds one.
+// revoke voids windows from some time on, and applies the policy of each job that holds one.
 // Holdings that an earlier fault voided count too, so that no fault's scope
 // depends on another's.
-func (g *Grid) revoke(f *fault, lost []*reservation) {
+func (g *Grid) revoke(f *fault, lost []*reservation, from model.Time) {
 	f.info.Revoked = uint32(len(lost))
-	g.strike(f, g.hitsOf(lost))
+	g.strike(f, g.hitsOf(lost, from))
 }
 
 // revokeMore is revoke for windows that an earlier fault has only now reached.
@@ -49,7 +51,7 @@ func (g *Grid) revokeMore(id uint64, lost []*reservation) {
 		return
 	}
 	f.info.Revoked += uint32(len(lost))
-	hits := g.hitsOf(lost)
+	hits := g.hitsOf(lost, 0)
 	g.strikeMore(f, hits)
 	g.sweepGroups(f, hits)
 }
@@ -85,7 +87,7 @@ func (g *Grid) strikeMore(f *fault, hits []*hit) {
 }
 
 // hitsOf returns what the loss of some windows does to their holders and to those jobs' groups.
-func (g *Grid) hitsOf(lost []*reservation) []*hit {
+func (g *Grid) hitsOf(lost []*reservation, from model.Time) []*hit {
 	// Finding a holder waits for memory twice. In a loop of their own, those waits overlap.
 	holders := make([]*job, len(lost))
 	for i, r := range lost {
@@ -96,7 +98,7 @@ func (g *Grid) hitsOf(lost []*reservation) []*hit {
 		j := holders[i]
 		h := j.hit
 		if h == nil {
-			h = &hit{job: j, id: j.id, action: reprisev1.Action_ACTION_TERMINATE}
+			h = &hit{job: j, id: j.id, action: reprisev1.Action_ACTION_TERMINATE, from: from}
 			h.lost = h.few[:0]
 			if j.policy == reprisev1.OnFault_ON_FAULT_RETRY {
 				h.action = reprisev1.Action_ACTION_NOTIFY
@@ -181,12 +183,14 @@ func (g *Grid) notify(f *fault, h *hit) {
 	notice := &g.out.notice
 	revoked, kept, devices := g.out.revoked[:len(h.job.parts)], g.out.kept[:len(h.job.parts)], g.out.devices[:0]
 	var holds [model.MaxParts]bool
+	receipts := g.out.receipts[:len(h.job.parts)]
 	for _, r := range h.lost {
 		part := r.part.cell.Part()
 		holds[part], wholeJob = true, wholeJob || !r.supervised
 		if len(devices) == 0 || devices[len(devices)-1] != r.device.name {
 			devices = append(devices, r.device.name)
 		}
+		receipts[part] = g.addReceipt(receipts[part], r, h.from)
 		told := g.interrupt(f, r, h.action == reprisev1.Action_ACTION_TERMINATE)
 		if told {
 			revoked[part] = append(revoked[part], r.id)
@@ -205,11 +209,11 @@ func (g *Grid) notify(f *fault, h *hit) {
 		if wholeJob || holds[i] {
 			*notice = journalpb.FaultNotice{
 				Fault: f.info.Id, Reason: f.info.Reason, Action: h.action,
-				Devices: named, Revoked: revoked[i], Kept: kept[i], WholeJob: wholeJob,
+				Devices: named, Revoked: revoked[i], Kept: kept[i], WholeJob: wholeJob, Receipts: receipts[i],
 			}
 			g.send(p, g.encode(faultField, notice), h.action == reprisev1.Action_ACTION_TERMINATE)
 		}
-		revoked[i], kept[i] = revoked[i][:0], kept[i][:0]
+		revoked[i], kept[i], receipts[i] = revoked[i][:0], kept[i][:0], nil
 	}
 }
 

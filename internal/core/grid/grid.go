@@ -294,6 +294,8 @@ func (g *Grid) executeCalendarRequest(in *input, p *part, request *journalpb.Req
 		g.unanswered(p, request.GetUnanswered())
 	case request.GetStarved() != nil && set.LeasesWindows() && len(in.requests.Requests) == 1:
 		g.starved(in.ordinal, p.job, request.GetStarved())
+	case request.GetLost() != nil && set.RefundsFromTheFault():
+		g.redeem(p, request.GetLost())
 	case request.GetAwait() != 0 && set.SharesFreedTime():
 		g.await(p, request.GetAwait())
 	case request.GetAdvance() != 0 && set.SharesFreedTime():

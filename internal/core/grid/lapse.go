@@ -191,10 +191,15 @@ func (g *Grid) addLosers(fault uint64, losses []loss) {
 	}
 }
 
-// unaccounted makes good the windows that have ended since an incarnation, which is being replaced, last spoke for them, and open ones since a stop.
-func (g *Grid) unaccounted(fault uint64, a *agent) []loss {
+// unaccounted makes good, at an agent's start, the time since it last spoke for its windows. An open one has lost time only by a stop, or if
+// the incarnation is replaced. That one cannot have been gone for much longer than Silence, or this would have been made good already.
+func (g *Grid) unaccounted(fault uint64, a *agent, replaced bool) []loss {
 	if !g.Rules().LeasesWindows() {
 		return nil
 	}
-	return g.makeGood(fault, a, spans.Span{Start: a.madeGood, End: g.now()}, nil, a.idleSince(g.now()))
+	lastSeen := g.now()
+	if replaced {
+		lastSeen -= Silence + model.Lease
+	}
+	return g.makeGood(fault, a, spans.Span{Start: a.madeGood, End: g.now()}, nil, a.idleSince(lastSeen))
 }

@@ -48,6 +48,7 @@ type output struct {
 	// Room for the decision that is being made.
 	notice         journalpb.FaultNotice
 	revoked, kept  [model.MaxParts][]uint64
+	receipts       [model.MaxParts][]*journalpb.Receipt
 	devices        []string
 	inner, encoded []byte
 }

@@ -64,7 +64,7 @@ func (g *Grid) stopSuspects() {
 			continue
 		}
 		if lost := j.usableWindows(); len(lost) > 0 || s.passed && !j.stopped {
-			j.hit = &hit{job: j, id: j.id, action: reprisev1.Action_ACTION_TERMINATE, lost: lost}
+			j.hit = &hit{job: j, id: j.id, action: reprisev1.Action_ACTION_TERMINATE, lost: lost, from: g.now()}
 			hits = append(hits, j.hit)
 		}
 	}

@@ -33,3 +33,6 @@ func (s Set) FollowsMembership() bool { return s.Version() >= 3 }
 // ClosesProviders says that a provider's maintenance holds for all its devices, whenever they are offered.
 // Before, adding or removing it reached only those on offer at that moment.
 func (s Set) ClosesProviders() bool { return s.Version() >= 3 }
+
+// RefundsFromTheFault says that a window is refunded from when a fault stopped it. Before, that began only when its cell's answer reached the grid.
+func (s Set) RefundsFromTheFault() bool { return s.Version() >= 3 }

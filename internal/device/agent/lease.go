@@ -136,9 +136,15 @@ func (a *Agent) sendHeard(lapse *journalpb.Lapse) {
 	a.lease.seq = a.outbox.control(&journalpb.Control{Kind: &journalpb.Control_Heard{Heard: heard}})
 }
 
-// account says that the windows which have ended were run. Otherwise the next incarnation's start would count them as lost.
+// account says that windows have been run so far: when one has ended, and about once in a lease while
+// one is open. Otherwise the next incarnation's start would count that time as lost.
 func (a *Agent) account() {
-	if l := &a.lease; l.inForce && l.lapsedAt == 0 && l.accounted < min(l.lastEnd, a.gridTime) && a.applied >= l.seq {
+	l := &a.lease
+	unreported := func(d *device) bool {
+		return d.acquired != nil && max(l.accounted, d.acquired.Start)+model.Lease <= a.gridTime
+	}
+	due := l.accounted < min(l.lastEnd, a.gridTime) || slices.ContainsFunc(a.devices, unreported)
+	if l.inForce && l.lapsedAt == 0 && due && a.applied >= l.seq {
 		a.sendHeard(nil)
 	}
 }

@@ -71,6 +71,23 @@ func TestALapseCostsAWindowWhoseCommandsNeverCameButNotOneThatRunsFreely(t *test
 	}
 }
 
+// Its successor's start refunds the window from there.
+func TestAnAgentSpeaksForAnOpenWindowAboutOnceASecond(t *testing.T) {
+	w := newWorld(t, 1)
+	w.schedule.Leased = true
+	w.grant(1, 0, 3*time.Second, time.Minute)
+	w.runTo(9 * time.Second)
+	var through []model.Time
+	for _, control := range w.controls {
+		if heard := control.GetHeard(); heard != nil {
+			through = append(through, model.Time(heard.GetThrough()))
+		}
+	}
+	if n := len(through); n < 4 || n > 6 || through[0] < at(4*time.Second) || through[n-1] < at(7500*ms) {
+		t.Errorf("it spoke for the times through %v", through)
+	}
+}
+
 func TestFarWindowsAreForgottenWhenLeasesBegin(t *testing.T) {
 	w := newWorld(t, 1)
 	w.grant(1, 0, 5*time.Second, 6*time.Second)

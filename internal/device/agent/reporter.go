@@ -94,6 +94,7 @@ func (r reporter) Outage(o Outage) {
 	}
 	r.report(changed, &journalpb.Control{Kind: &journalpb.Control_DevicesDown{DevicesDown: &journalpb.DevicesDown{
 		Devices: names(changed), Reason: o.Reason, Detail: strings.ToValidUTF8(o.Detail, "?"), Until: int64(o.Until), ForGood: o.ForGood,
+		At: int64(o.At),
 	}}})
 }
 

@@ -1063,7 +1063,9 @@ type DevicesDown struct {
 	// When the provider expects them back, or 0 if it cannot say. Every window that starts before then is revoked at once.
 	Until int64 `protobuf:"varint,4,opt,name=until,proto3" json:"until,omitempty"`
 	// Every window is revoked, however far away, and none is given back.
-	ForGood       bool `protobuf:"varint,5,opt,name=for_good,json=forGood,proto3" json:"for_good,omitempty"`
+	ForGood bool `protobuf:"varint,5,opt,name=for_good,json=forGood,proto3" json:"for_good,omitempty"`
+	// When they failed, or 0 if that is not known. Since semantics 3.
+	At            int64 `protobuf:"varint,6,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1131,6 +1133,13 @@ func (x *DevicesDown) GetForGood() bool {
 		return x.ForGood
 	}
 	return false
+}
+
+func (x *DevicesDown) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
 }
 
 type DevicesUp struct {
@@ -1873,13 +1882,14 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12,\n" +
 	"\adevices\x18\x02 \x03(\v2\x12.reprise.v1.DeviceR\adevices\"%\n" +
 	"\rRemovedAgents\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\x9c\x01\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\xac\x01\n" +
 	"\vDevicesDown\x12\x18\n" +
 	"\adevices\x18\x01 \x03(\tR\adevices\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05until\x18\x04 \x01(\x03R\x05until\x12\x19\n" +
-	"\bfor_good\x18\x05 \x01(\bR\aforGood\"%\n" +
+	"\bfor_good\x18\x05 \x01(\bR\aforGood\x12\x0e\n" +
+	"\x02at\x18\x06 \x01(\x03R\x02at\"%\n" +
 	"\tDevicesUp\x12\x18\n" +
 	"\adevices\x18\x01 \x03(\tR\adevices\"\xfb\x01\n" +
 	"\n" +

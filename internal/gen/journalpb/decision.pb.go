@@ -85,6 +85,7 @@ type Request struct {
 	//	*Request_Together
 	//	*Request_Unanswered
 	//	*Request_Starved
+	//	*Request_Lost
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -253,6 +254,15 @@ func (x *Request) GetStarved() *Starved {
 	return nil
 }
 
+func (x *Request) GetLost() *Lost {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Lost); ok {
+			return x.Lost
+		}
+	}
+	return nil
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -323,6 +333,11 @@ type Request_Starved struct {
 	Starved *Starved `protobuf:"bytes,14,opt,name=starved,proto3,oneof"`
 }
 
+type Request_Lost struct {
+	// It comes before the windows are kept or given up. Since semantics 3.
+	Lost *Lost `protobuf:"bytes,15,opt,name=lost,proto3,oneof"`
+}
+
 func (*Request_Book) isRequest_Kind() {}
 
 func (*Request_Claim) isRequest_Kind() {}
@@ -351,6 +366,156 @@ func (*Request_Unanswered) isRequest_Kind() {}
 
 func (*Request_Starved) isRequest_Kind() {}
 
+func (*Request_Lost) isRequest_Kind() {}
+
+// Asks for a refund of the time that windows have lost to a fault so far.
+type Lost struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fault         uint64                 `protobuf:"varint,1,opt,name=fault,proto3" json:"fault,omitempty"`
+	Receipts      []*Receipt             `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lost) Reset() {
+	*x = Lost{}
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lost) ProtoMessage() {}
+
+func (x *Lost) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lost.ProtoReflect.Descriptor instead.
+func (*Lost) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Lost) GetFault() uint64 {
+	if x != nil {
+		return x.Fault
+	}
+	return 0
+}
+
+func (x *Lost) GetReceipts() []*Receipt {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+// What a window had cost when a fault stopped it. The cell hands it back, by when the grid may have let the window go.
+type Receipt struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Device string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`
+	End    int64                  `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	// What its project had paid, in which period, and that project's place among the job's payers.
+	Charged      int64  `protobuf:"varint,4,opt,name=charged,proto3" json:"charged,omitempty"`
+	ChargedSince int64  `protobuf:"varint,5,opt,name=charged_since,json=chargedSince,proto3" json:"charged_since,omitempty"`
+	Payer        uint32 `protobuf:"varint,6,opt,name=payer,proto3" json:"payer,omitempty"`
+	// The part of that which was for time before the fault.
+	Owed          int64 `protobuf:"varint,7,opt,name=owed,proto3" json:"owed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Receipt) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Receipt) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
+func (x *Receipt) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *Receipt) GetCharged() int64 {
+	if x != nil {
+		return x.Charged
+	}
+	return 0
+}
+
+func (x *Receipt) GetChargedSince() int64 {
+	if x != nil {
+		return x.ChargedSince
+	}
+	return 0
+}
+
+func (x *Receipt) GetPayer() uint32 {
+	if x != nil {
+		return x.Payer
+	}
+	return 0
+}
+
+func (x *Receipt) GetOwed() int64 {
+	if x != nil {
+		return x.Owed
+	}
+	return 0
+}
+
 // A device has stood idle to the end of a window, although the cell had long sent the next command.
 type Starved struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -363,7 +528,7 @@ type Starved struct {
 
 func (x *Starved) Reset() {
 	*x = Starved{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +540,7 @@ func (x *Starved) String() string {
 func (*Starved) ProtoMessage() {}
 
 func (x *Starved) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +553,7 @@ func (x *Starved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Starved.ProtoReflect.Descriptor instead.
 func (*Starved) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Starved) GetDevice() string {
@@ -415,7 +580,7 @@ type Together struct {
 
 func (x *Together) Reset() {
 	*x = Together{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +592,7 @@ func (x *Together) String() string {
 func (*Together) ProtoMessage() {}
 
 func (x *Together) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +605,7 @@ func (x *Together) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Together.ProtoReflect.Descriptor instead.
 func (*Together) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Together) GetBooks() []*Book {
@@ -478,7 +643,7 @@ type Book struct {
 
 func (x *Book) Reset() {
 	*x = Book{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +655,7 @@ func (x *Book) String() string {
 func (*Book) ProtoMessage() {}
 
 func (x *Book) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +668,7 @@ func (x *Book) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Book.ProtoReflect.Descriptor instead.
 func (*Book) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Book) GetId() uint64 {
@@ -604,7 +769,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +781,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +794,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Resume) GetId() uint64 {
@@ -664,7 +829,7 @@ type ReservationSet struct {
 
 func (x *ReservationSet) Reset() {
 	*x = ReservationSet{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +841,7 @@ func (x *ReservationSet) String() string {
 func (*ReservationSet) ProtoMessage() {}
 
 func (x *ReservationSet) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +854,7 @@ func (x *ReservationSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationSet.ProtoReflect.Descriptor instead.
 func (*ReservationSet) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReservationSet) GetIds() []uint64 {
@@ -718,7 +883,7 @@ type Escalate struct {
 
 func (x *Escalate) Reset() {
 	*x = Escalate{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +895,7 @@ func (x *Escalate) String() string {
 func (*Escalate) ProtoMessage() {}
 
 func (x *Escalate) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +908,7 @@ func (x *Escalate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escalate.ProtoReflect.Descriptor instead.
 func (*Escalate) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Escalate) GetProcess() uint64 {
@@ -778,7 +943,7 @@ type Idle struct {
 
 func (x *Idle) Reset() {
 	*x = Idle{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +955,7 @@ func (x *Idle) String() string {
 func (*Idle) ProtoMessage() {}
 
 func (x *Idle) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +968,7 @@ func (x *Idle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Idle.ProtoReflect.Descriptor instead.
 func (*Idle) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Idle) GetSent() []uint64 {
@@ -831,7 +996,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +1008,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +1021,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ended) GetState() reprisev1.JobState {
@@ -883,7 +1048,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +1060,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1073,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Decisions) GetDecisions() []*Decision {
@@ -947,7 +1112,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1124,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1137,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Decision) GetKind() isDecision_Kind {
@@ -1277,7 +1442,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1454,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1467,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Succession) GetProvider() string {
@@ -1331,7 +1496,7 @@ type Slow struct {
 
 func (x *Slow) Reset() {
 	*x = Slow{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1508,7 @@ func (x *Slow) String() string {
 func (*Slow) ProtoMessage() {}
 
 func (x *Slow) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1521,7 @@ func (x *Slow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slow.ProtoReflect.Descriptor instead.
 func (*Slow) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Slow) GetWorker() uint32 {
@@ -1396,7 +1561,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1573,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1586,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Start) GetOwner() string {
@@ -1511,7 +1676,7 @@ type StartRef struct {
 
 func (x *StartRef) Reset() {
 	*x = StartRef{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1688,7 @@ func (x *StartRef) String() string {
 func (*StartRef) ProtoMessage() {}
 
 func (x *StartRef) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1701,7 @@ func (x *StartRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRef.ProtoReflect.Descriptor instead.
 func (*StartRef) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StartRef) GetCell() uint64 {
@@ -1565,7 +1730,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1742,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1755,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Link) GetName() string {
@@ -1637,7 +1802,7 @@ type Granted struct {
 
 func (x *Granted) Reset() {
 	*x = Granted{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1814,7 @@ func (x *Granted) String() string {
 func (*Granted) ProtoMessage() {}
 
 func (x *Granted) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1827,7 @@ func (x *Granted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Granted.ProtoReflect.Descriptor instead.
 func (*Granted) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Granted) GetId() uint64 {
@@ -1726,7 +1891,7 @@ type Moved struct {
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1903,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1916,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Moved) GetId() uint64 {
@@ -1791,7 +1956,7 @@ type Shared struct {
 
 func (x *Shared) Reset() {
 	*x = Shared{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1968,7 @@ func (x *Shared) String() string {
 func (*Shared) ProtoMessage() {}
 
 func (x *Shared) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1981,7 @@ func (x *Shared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shared.ProtoReflect.Descriptor instead.
 func (*Shared) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Shared) GetId() uint64 {
@@ -1857,7 +2022,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +2034,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +2047,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{20}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Refused) GetId() uint64 {
@@ -1910,14 +2075,16 @@ type Waiting struct {
 	// A quota has paid for the window, so the cell should ask to keep it.
 	Paid bool `protobuf:"varint,5,opt,name=paid,proto3" json:"paid,omitempty"`
 	// The job could not have the other windows of its joint booking again, so the cell should not give them up. Since semantics 3.
-	HoldTogether  bool `protobuf:"varint,6,opt,name=hold_together,json=holdTogether,proto3" json:"hold_together,omitempty"`
+	HoldTogether bool `protobuf:"varint,6,opt,name=hold_together,json=holdTogether,proto3" json:"hold_together,omitempty"`
+	// Since semantics 3.
+	Receipt       *Receipt `protobuf:"bytes,7,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2096,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2109,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{21}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Waiting) GetId() uint64 {
@@ -1987,6 +2154,13 @@ func (x *Waiting) GetHoldTogether() bool {
 	return false
 }
 
+func (x *Waiting) GetReceipt() *Receipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
 type FaultNotice struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Fault   uint64                 `protobuf:"varint,1,opt,name=fault,proto3" json:"fault,omitempty"`
@@ -1998,14 +2172,16 @@ type FaultNotice struct {
 	// Act on every process, not only on the subtrees of the holders' supervisors.
 	WholeJob bool `protobuf:"varint,6,opt,name=whole_job,json=wholeJob,proto3" json:"whole_job,omitempty"`
 	// Those of the revoked reservations that come back with their device, in the same order.
-	Kept          []uint64 `protobuf:"varint,7,rep,packed,name=kept,proto3" json:"kept,omitempty"`
+	Kept []uint64 `protobuf:"varint,7,rep,packed,name=kept,proto3" json:"kept,omitempty"`
+	// For those that a quota has paid for. Since semantics 3.
+	Receipts      []*Receipt `protobuf:"bytes,8,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FaultNotice) Reset() {
 	*x = FaultNotice{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2193,7 @@ func (x *FaultNotice) String() string {
 func (*FaultNotice) ProtoMessage() {}
 
 func (x *FaultNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2206,7 @@ func (x *FaultNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultNotice.ProtoReflect.Descriptor instead.
 func (*FaultNotice) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{22}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FaultNotice) GetFault() uint64 {
@@ -2082,6 +2258,13 @@ func (x *FaultNotice) GetKept() []uint64 {
 	return nil
 }
 
+func (x *FaultNotice) GetReceipts() []*Receipt {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
 // A window, as its device's agent sees it.
 type Window struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2103,7 +2286,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2298,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2311,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{23}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Window) GetCell() uint64 {
@@ -2218,7 +2401,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2413,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2426,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{24}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Schedule) GetAgent() uint32 {
@@ -2308,7 +2491,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"!reprise/journal/v1/decision.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x16reprise/v1/types.proto\"C\n" +
 	"\bRequests\x127\n" +
-	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xb1\x05\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xe1\x05\n" +
 	"\aRequest\x12.\n" +
 	"\x04book\x18\x01 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x04book\x120\n" +
 	"\x05claim\x18\x02 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x05claim\x12>\n" +
@@ -2326,8 +2509,20 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"unanswered\x18\r \x01(\x04H\x00R\n" +
 	"unanswered\x127\n" +
-	"\astarved\x18\x0e \x01(\v2\x1b.reprise.journal.v1.StarvedH\x00R\astarvedB\x06\n" +
-	"\x04kind\"5\n" +
+	"\astarved\x18\x0e \x01(\v2\x1b.reprise.journal.v1.StarvedH\x00R\astarved\x12.\n" +
+	"\x04lost\x18\x0f \x01(\v2\x18.reprise.journal.v1.LostH\x00R\x04lostB\x06\n" +
+	"\x04kind\"U\n" +
+	"\x04Lost\x12\x14\n" +
+	"\x05fault\x18\x01 \x01(\x04R\x05fault\x127\n" +
+	"\breceipts\x18\x02 \x03(\v2\x1b.reprise.journal.v1.ReceiptR\breceipts\"\xac\x01\n" +
+	"\aReceipt\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
+	"\x06device\x18\x02 \x01(\tR\x06device\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\x03R\x03end\x12\x18\n" +
+	"\acharged\x18\x04 \x01(\x03R\acharged\x12#\n" +
+	"\rcharged_since\x18\x05 \x01(\x03R\fchargedSince\x12\x14\n" +
+	"\x05payer\x18\x06 \x01(\rR\x05payer\x12\x12\n" +
+	"\x04owed\x18\a \x01(\x03R\x04owed\"5\n" +
 	"\aStarved\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\x03R\x04lost\":\n" +
@@ -2440,14 +2635,15 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\arevoked\x18\x04 \x01(\bR\arevoked\"E\n" +
 	"\aRefused\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\"\x9d\x01\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\"\xd4\x01\n" +
 	"\aWaiting\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12\x14\n" +
 	"\x05fault\x18\x03 \x01(\x04R\x05fault\x12\x1b\n" +
 	"\talso_down\x18\x04 \x03(\tR\balsoDown\x12\x12\n" +
 	"\x04paid\x18\x05 \x01(\bR\x04paid\x12#\n" +
-	"\rhold_together\x18\x06 \x01(\bR\fholdTogether\"\xe0\x01\n" +
+	"\rhold_together\x18\x06 \x01(\bR\fholdTogether\x125\n" +
+	"\areceipt\x18\a \x01(\v2\x1b.reprise.journal.v1.ReceiptR\areceipt\"\x99\x02\n" +
 	"\vFaultNotice\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\x12*\n" +
@@ -2455,7 +2651,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\adevices\x18\x04 \x03(\tR\adevices\x12\x18\n" +
 	"\arevoked\x18\x05 \x03(\x04R\arevoked\x12\x1b\n" +
 	"\twhole_job\x18\x06 \x01(\bR\bwholeJob\x12\x12\n" +
-	"\x04kept\x18\a \x03(\x04R\x04kept\"\xc8\x01\n" +
+	"\x04kept\x18\a \x03(\x04R\x04kept\x127\n" +
+	"\breceipts\x18\b \x03(\v2\x1b.reprise.journal.v1.ReceiptR\breceipts\"\xc8\x01\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -2489,87 +2686,93 @@ func file_reprise_journal_v1_decision_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_decision_proto_rawDescData
 }
 
-var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*Requests)(nil),          // 0: reprise.journal.v1.Requests
 	(*Request)(nil),           // 1: reprise.journal.v1.Request
-	(*Starved)(nil),           // 2: reprise.journal.v1.Starved
-	(*Together)(nil),          // 3: reprise.journal.v1.Together
-	(*Book)(nil),              // 4: reprise.journal.v1.Book
-	(*Resume)(nil),            // 5: reprise.journal.v1.Resume
-	(*ReservationSet)(nil),    // 6: reprise.journal.v1.ReservationSet
-	(*Escalate)(nil),          // 7: reprise.journal.v1.Escalate
-	(*Idle)(nil),              // 8: reprise.journal.v1.Idle
-	(*Ended)(nil),             // 9: reprise.journal.v1.Ended
-	(*Decisions)(nil),         // 10: reprise.journal.v1.Decisions
-	(*Decision)(nil),          // 11: reprise.journal.v1.Decision
-	(*Succession)(nil),        // 12: reprise.journal.v1.Succession
-	(*Slow)(nil),              // 13: reprise.journal.v1.Slow
-	(*Start)(nil),             // 14: reprise.journal.v1.Start
-	(*StartRef)(nil),          // 15: reprise.journal.v1.StartRef
-	(*Link)(nil),              // 16: reprise.journal.v1.Link
-	(*Granted)(nil),           // 17: reprise.journal.v1.Granted
-	(*Moved)(nil),             // 18: reprise.journal.v1.Moved
-	(*Shared)(nil),            // 19: reprise.journal.v1.Shared
-	(*Refused)(nil),           // 20: reprise.journal.v1.Refused
-	(*Waiting)(nil),           // 21: reprise.journal.v1.Waiting
-	(*FaultNotice)(nil),       // 22: reprise.journal.v1.FaultNotice
-	(*Window)(nil),            // 23: reprise.journal.v1.Window
-	(*Schedule)(nil),          // 24: reprise.journal.v1.Schedule
-	(reprisev1.Domain)(0),     // 25: reprise.v1.Domain
-	(reprisev1.Reason)(0),     // 26: reprise.v1.Reason
-	(reprisev1.JobState)(0),   // 27: reprise.v1.JobState
-	(*reprisev1.Payload)(nil), // 28: reprise.v1.Payload
-	(*reprisev1.JobSpec)(nil), // 29: reprise.v1.JobSpec
-	(*Program)(nil),           // 30: reprise.journal.v1.Program
-	(*Loan)(nil),              // 31: reprise.journal.v1.Loan
-	(reprisev1.Action)(0),     // 32: reprise.v1.Action
+	(*Lost)(nil),              // 2: reprise.journal.v1.Lost
+	(*Receipt)(nil),           // 3: reprise.journal.v1.Receipt
+	(*Starved)(nil),           // 4: reprise.journal.v1.Starved
+	(*Together)(nil),          // 5: reprise.journal.v1.Together
+	(*Book)(nil),              // 6: reprise.journal.v1.Book
+	(*Resume)(nil),            // 7: reprise.journal.v1.Resume
+	(*ReservationSet)(nil),    // 8: reprise.journal.v1.ReservationSet
+	(*Escalate)(nil),          // 9: reprise.journal.v1.Escalate
+	(*Idle)(nil),              // 10: reprise.journal.v1.Idle
+	(*Ended)(nil),             // 11: reprise.journal.v1.Ended
+	(*Decisions)(nil),         // 12: reprise.journal.v1.Decisions
+	(*Decision)(nil),          // 13: reprise.journal.v1.Decision
+	(*Succession)(nil),        // 14: reprise.journal.v1.Succession
+	(*Slow)(nil),              // 15: reprise.journal.v1.Slow
+	(*Start)(nil),             // 16: reprise.journal.v1.Start
+	(*StartRef)(nil),          // 17: reprise.journal.v1.StartRef
+	(*Link)(nil),              // 18: reprise.journal.v1.Link
+	(*Granted)(nil),           // 19: reprise.journal.v1.Granted
+	(*Moved)(nil),             // 20: reprise.journal.v1.Moved
+	(*Shared)(nil),            // 21: reprise.journal.v1.Shared
+	(*Refused)(nil),           // 22: reprise.journal.v1.Refused
+	(*Waiting)(nil),           // 23: reprise.journal.v1.Waiting
+	(*FaultNotice)(nil),       // 24: reprise.journal.v1.FaultNotice
+	(*Window)(nil),            // 25: reprise.journal.v1.Window
+	(*Schedule)(nil),          // 26: reprise.journal.v1.Schedule
+	(reprisev1.Domain)(0),     // 27: reprise.v1.Domain
+	(reprisev1.Reason)(0),     // 28: reprise.v1.Reason
+	(reprisev1.JobState)(0),   // 29: reprise.v1.JobState
+	(*reprisev1.Payload)(nil), // 30: reprise.v1.Payload
+	(*reprisev1.JobSpec)(nil), // 31: reprise.v1.JobSpec
+	(*Program)(nil),           // 32: reprise.journal.v1.Program
+	(*Loan)(nil),              // 33: reprise.journal.v1.Loan
+	(reprisev1.Action)(0),     // 34: reprise.v1.Action
 }
 var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Requests.requests:type_name -> reprise.journal.v1.Request
-	4,  // 1: reprise.journal.v1.Request.book:type_name -> reprise.journal.v1.Book
-	4,  // 2: reprise.journal.v1.Request.claim:type_name -> reprise.journal.v1.Book
-	6,  // 3: reprise.journal.v1.Request.release:type_name -> reprise.journal.v1.ReservationSet
-	6,  // 4: reprise.journal.v1.Request.forfeit:type_name -> reprise.journal.v1.ReservationSet
-	7,  // 5: reprise.journal.v1.Request.escalate:type_name -> reprise.journal.v1.Escalate
-	8,  // 6: reprise.journal.v1.Request.idle:type_name -> reprise.journal.v1.Idle
-	9,  // 7: reprise.journal.v1.Request.ended:type_name -> reprise.journal.v1.Ended
-	6,  // 8: reprise.journal.v1.Request.keep:type_name -> reprise.journal.v1.ReservationSet
-	3,  // 9: reprise.journal.v1.Request.together:type_name -> reprise.journal.v1.Together
-	2,  // 10: reprise.journal.v1.Request.starved:type_name -> reprise.journal.v1.Starved
-	4,  // 11: reprise.journal.v1.Together.books:type_name -> reprise.journal.v1.Book
-	25, // 12: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
-	5,  // 13: reprise.journal.v1.Book.resume:type_name -> reprise.journal.v1.Resume
-	26, // 14: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
-	27, // 15: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
-	28, // 16: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
-	11, // 17: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
-	14, // 18: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
-	17, // 19: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
-	20, // 20: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
-	21, // 21: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
-	22, // 22: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
-	27, // 23: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
-	18, // 24: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
-	19, // 25: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
-	12, // 26: reprise.journal.v1.Decision.succession:type_name -> reprise.journal.v1.Succession
-	13, // 27: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
-	29, // 28: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
-	30, // 29: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
-	16, // 30: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
-	15, // 31: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
-	31, // 32: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
-	25, // 33: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
-	26, // 34: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
-	26, // 35: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
-	32, // 36: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
-	23, // 37: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
-	23, // 38: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	6,  // 1: reprise.journal.v1.Request.book:type_name -> reprise.journal.v1.Book
+	6,  // 2: reprise.journal.v1.Request.claim:type_name -> reprise.journal.v1.Book
+	8,  // 3: reprise.journal.v1.Request.release:type_name -> reprise.journal.v1.ReservationSet
+	8,  // 4: reprise.journal.v1.Request.forfeit:type_name -> reprise.journal.v1.ReservationSet
+	9,  // 5: reprise.journal.v1.Request.escalate:type_name -> reprise.journal.v1.Escalate
+	10, // 6: reprise.journal.v1.Request.idle:type_name -> reprise.journal.v1.Idle
+	11, // 7: reprise.journal.v1.Request.ended:type_name -> reprise.journal.v1.Ended
+	8,  // 8: reprise.journal.v1.Request.keep:type_name -> reprise.journal.v1.ReservationSet
+	5,  // 9: reprise.journal.v1.Request.together:type_name -> reprise.journal.v1.Together
+	4,  // 10: reprise.journal.v1.Request.starved:type_name -> reprise.journal.v1.Starved
+	2,  // 11: reprise.journal.v1.Request.lost:type_name -> reprise.journal.v1.Lost
+	3,  // 12: reprise.journal.v1.Lost.receipts:type_name -> reprise.journal.v1.Receipt
+	6,  // 13: reprise.journal.v1.Together.books:type_name -> reprise.journal.v1.Book
+	27, // 14: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
+	7,  // 15: reprise.journal.v1.Book.resume:type_name -> reprise.journal.v1.Resume
+	28, // 16: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
+	29, // 17: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
+	30, // 18: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
+	13, // 19: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
+	16, // 20: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
+	19, // 21: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
+	22, // 22: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
+	23, // 23: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
+	24, // 24: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
+	29, // 25: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
+	20, // 26: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
+	21, // 27: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
+	14, // 28: reprise.journal.v1.Decision.succession:type_name -> reprise.journal.v1.Succession
+	15, // 29: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
+	31, // 30: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
+	32, // 31: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
+	18, // 32: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
+	17, // 33: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
+	33, // 34: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
+	27, // 35: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
+	28, // 36: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
+	3,  // 37: reprise.journal.v1.Waiting.receipt:type_name -> reprise.journal.v1.Receipt
+	28, // 38: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
+	34, // 39: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
+	3,  // 40: reprise.journal.v1.FaultNotice.receipts:type_name -> reprise.journal.v1.Receipt
+	25, // 41: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
+	25, // 42: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_decision_proto_init() }
@@ -2593,8 +2796,9 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Request_Together)(nil),
 		(*Request_Unanswered)(nil),
 		(*Request_Starved)(nil),
+		(*Request_Lost)(nil),
 	}
-	file_reprise_journal_v1_decision_proto_msgTypes[11].OneofWrappers = []any{
+	file_reprise_journal_v1_decision_proto_msgTypes[13].OneofWrappers = []any{
 		(*Decision_Start)(nil),
 		(*Decision_Granted)(nil),
 		(*Decision_Refused)(nil),
@@ -2620,7 +2824,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_decision_proto_rawDesc), len(file_reprise_journal_v1_decision_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

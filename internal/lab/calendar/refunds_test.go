@@ -1,0 +1,67 @@
+package calendar_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// stall lets time go by in which no request reaches the grid.
+func (s *story) stall(seconds float64) {
+	s.Lateness = 1
+	s.pass(seconds)
+	s.Lateness = 0
+}
+
+// The window has 20 s. It is still held after the shortest stall, lately over after the next, and forgotten after the longest.
+func TestTimeThatAFaultTookIsRefundedHoweverLateTheCellAnswers(t *testing.T) {
+	for _, policy := range []reprisev1.OnFault{reprisev1.OnFault_ON_FAULT_RETRY, reprisev1.OnFault_ON_FAULT_ABORT} {
+		for _, stall := range []float64{10, 20, 40} {
+			t.Run(fmt.Sprint(policy, stall), func(t *testing.T) {
+				tell(t, present, func(s *story) {
+					s.Lateness = 0
+					s.setQuota(3600)
+					s.start("bob", "book('q/0', 100)"+stay, nil)
+					s.start("ada", "book('p/0', 20)"+stay, &reprisev1.JobSpec{OnFault: policy})
+					s.pass(3)
+					s.Fail("p/0")
+					s.stall(stall)
+					s.pass(1)
+					s.wantUsed(103)
+				})
+			})
+		}
+	}
+}
+
+func TestAWindowThatWaitsForItsDeviceIsRefundedHoweverLateTheCellAnswers(t *testing.T) {
+	tell(t, present, func(s *story) {
+		s.Lateness = 0
+		s.setQuota(3600)
+		s.Fail("p/0")
+		s.pass(0.1)
+		_, err := s.Submit("ada", "def main(args):\n  book('p/0', 20)\n  sleep(100)", inLab)
+		must(t, err)
+		s.Run(2)
+		s.stall(10)
+		s.wantUsed(20)
+		s.pass(1)
+		s.wantUsed(0)
+	})
+}
+
+func TestARefundBeginsWhenTheDeviceFailed(t *testing.T) {
+	tell(t, present, func(s *story) {
+		s.Lateness = 0
+		s.setQuota(3600)
+		s.start("ada", "book('p/0', 20)"+stay, nil)
+		s.pass(3)
+		failed := s.Now()
+		s.pass(2)
+		s.Report(&journalpb.DevicesDown{Devices: []string{"p/0"}, At: int64(failed)})
+		s.pass(1)
+		s.wantUsed(3)
+	})
+}

@@ -258,7 +258,11 @@ type LocalReplica struct {
 	// How many packs of the lane's checkpoints it has yet to fetch. The others cannot rely on it until there are none.
 	MissingPacks uint32 `protobuf:"varint,9,opt,name=missing_packs,json=missingPacks,proto3" json:"missing_packs,omitempty"`
 	// In lane 0, the epoch that the node's grid has reached; 0 until that has started.
-	GridEpoch     uint64 `protobuf:"varint,10,opt,name=grid_epoch,json=gridEpoch,proto3" json:"grid_epoch,omitempty"`
+	GridEpoch uint64 `protobuf:"varint,10,opt,name=grid_epoch,json=gridEpoch,proto3" json:"grid_epoch,omitempty"`
+	// It has yet to index the lane, or in lane 0, to build its catalog of jobs. A new replica needs the archive for that.
+	LacksHistory bool `protobuf:"varint,11,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`
+	// It is the lane's only replica, and cannot read the archive that a successor would need.
+	Irreplaceable bool `protobuf:"varint,12,opt,name=irreplaceable,proto3" json:"irreplaceable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +365,20 @@ func (x *LocalReplica) GetGridEpoch() uint64 {
 		return x.GridEpoch
 	}
 	return 0
+}
+
+func (x *LocalReplica) GetLacksHistory() bool {
+	if x != nil {
+		return x.LacksHistory
+	}
+	return false
+}
+
+func (x *LocalReplica) GetIrreplaceable() bool {
+	if x != nil {
+		return x.Irreplaceable
+	}
+	return false
 }
 
 // One change to a cluster's shape. Each is harmless to repeat.
@@ -1196,7 +1214,7 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\x13trusted_authorities\x18\x14 \x03(\tR\x12trustedAuthorities\x12/\n" +
 	"\x13issuing_authorities\x18\x15 \x03(\tR\x12issuingAuthorities\x12N\n" +
 	"\x15credentials_expire_at\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\x13credentialsExpireAt\x12J\n" +
-	"\x13certificate_ends_at\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\x11certificateEndsAt\"\xaf\x02\n" +
+	"\x13certificate_ends_at\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\x11certificateEndsAt\"\xfa\x02\n" +
 	"\fLocalReplica\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -1210,7 +1228,9 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\rmissing_packs\x18\t \x01(\rR\fmissingPacks\x12\x1d\n" +
 	"\n" +
 	"grid_epoch\x18\n" +
-	" \x01(\x04R\tgridEpoch\"\x8c\x04\n" +
+	" \x01(\x04R\tgridEpoch\x12#\n" +
+	"\rlacks_history\x18\v \x01(\bR\flacksHistory\x12$\n" +
+	"\rirreplaceable\x18\f \x01(\bR\rirreplaceable\"\x8c\x04\n" +
 	"\x15ChangeTopologyRequest\x12\x16\n" +
 	"\x05lanes\x18\x01 \x01(\rH\x00R\x05lanes\x125\n" +
 	"\breplicas\x18\x02 \x01(\v2\x17.reprise.v1.SetReplicasH\x00R\breplicas\x129\n" +

@@ -78,7 +78,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 		return fmt.Errorf("operator_token_hash: %w", err)
 	}
 	history, err := keeper.Start(keeper.Config{
-		Self: o.ID, Dir: filepath.Join(o.DataDir, historyFolder), Journal: journal, Disk: fs, Changes: journal.Changes(), Mesh: mesh, Log: o.Log,
+		Self: o.ID, Dir: filepath.Join(o.DataDir, keeper.Folder), Journal: journal, Disk: fs, Changes: journal.Changes(), Mesh: mesh, Log: o.Log,
 		Archive: o.Cluster.ArchiveLocation(), KeepLocal: time.Duration(o.Cluster.KeepLocal), Term: journal.Log().Term,
 		Client: &http.Client{Transport: credentials.APITransport()}, Cluster: o.identity, FirstToken: bootstrap[:],
 	})

@@ -58,6 +58,7 @@ func (h *journalHealth) probe(ctx context.Context, status *reprisev1.NodeStatus)
 			}
 			// The store is asked after the replica, and so has heard of every checkpoint that the replica had applied.
 			replica.MissingPacks = h.missingPacks(ctx, id)
+			replica.LacksHistory, replica.Irreplaceable = h.history.LacksHistory(id), h.history.Irreplaceable(id)
 			replica.ArchivedEpoch, status.Replicas[i] = uint64(h.history.Archived(id)), replica
 		})
 	}

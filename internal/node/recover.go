@@ -17,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
+	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/server"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
@@ -28,11 +29,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
-const (
-	// historyFolder, in a journal node's data folder, holds its indexes and its catalog.
-	historyFolder = "history"
-	headersWithin = 10 * time.Second
-)
+const headersWithin = 10 * time.Second
 
 // recovery is the node's part in one, which only answers its peers unless the node accepts a loss.
 func (o *Options) recovery(credentials *pki.Credentials, members *access.Members, fs disk.FS) *restore.Recovery {
@@ -49,7 +46,7 @@ func (o *Options) recovery(credentials *pki.Credentials, members *access.Members
 // readyLog comes before a journal node runs any lane. It returns the entries that lanes go on from after an accepted loss.
 func (o *Options) readyLog(ctx context.Context, r *restore.Recovery, credentials *pki.Credentials, members *access.Members) (map[model.LaneID]wal.Entry, error) {
 	finish := func() error {
-		if err := restore.Finish(o.DataDir, r.FS, historyFolder, lane.LedgersFolder); err != nil {
+		if err := restore.Finish(o.DataDir, r.FS, keeper.Folder, lane.LedgersFolder); err != nil {
 			return fmt.Errorf("installing the recovered log: %w", err)
 		}
 		saved, err := server.LoadTopology(r.FS)

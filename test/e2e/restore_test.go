@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -152,4 +154,15 @@ func TestInitRefusesAnAddressOrAProviderTwice(t *testing.T) {
 	u.fails("both listen at", "init", "j1.invalid:7400", "j1.invalid:7401")
 	u.fails("used once", "init", "--providers", "alpha,alpha", "j1.invalid")
 	u.ok("init", "j1.invalid:7400", "j1.invalid:7402")
+}
+
+func TestAPathAfterABucketIsRefused(t *testing.T) {
+	t.Parallel()
+	const location, meant = "s3://journal/cluster-a?region=eu-west-1&use_path_style=true&endpoint=", "s3://journal?prefix=cluster-a/"
+	store := httptest.NewServer(http.NotFoundHandler())
+	defer store.Close()
+	u := newUser(t).with("AWS_ACCESS_KEY_ID", "test").with("AWS_SECRET_ACCESS_KEY", "test").with("AWS_EC2_METADATA_DISABLED", "true")
+	u.fails(meant, "init", "--archive", location+store.URL, "127.0.0.1:1")
+	u.fails(meant, "restore", "--from", location+store.URL, "--dir", "drill")
+	u.fails(meant, "replay", "--archive", location+store.URL)
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/node"
 	"github.com/reprise-grid/reprise/internal/replay"
 )
@@ -102,6 +103,9 @@ func replayJob(ctx context.Context, r remote, job uint64) error {
 }
 
 func (o *replayOptions) replayArchive(ctx context.Context, out *printer) error {
+	if err := archive.CheckLocation(o.archive); err != nil {
+		return err
+	}
 	archived, release, err := openArchive(ctx, o.archive, nil)
 	if err != nil {
 		return err

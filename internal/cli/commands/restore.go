@@ -99,7 +99,7 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 	for _, name := range names {
 		fmt.Fprintf(command.ErrOrStderr(), "Restoring %s...\n", name)
 		options := restore.Options{
-			From: r.from, Archive: cluster.ArchiveLocation(), Topology: cluster.Topology(), Node: config.ID(name), Dir: dirOf(name),
+			From: r.from, Archive: cluster.ArchiveLocation(), Setting: cluster.Archive, Topology: cluster.Topology(), Node: config.ID(name), Dir: dirOf(name),
 			Added: cluster.AddedJournals(), Cluster: cluster.ID, FirstToken: firstToken[:], AuthoritySince: authoritySince, Partial: r.partial,
 		}
 		if end, err = restore.Node(command.Context(), options); err == nil {

@@ -350,6 +350,69 @@ func (x *Origin) GetFirstTokens() [][]byte {
 	return nil
 }
 
+// A journal node's file "origin": a copy of its archive's, for the archive that takes the place of a lost one.
+type KeptOrigin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of this layout.
+	Format uint32 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	// As in the name of the cluster whose origin it is.
+	Restore       string  `protobuf:"bytes,2,opt,name=restore,proto3" json:"restore,omitempty"`
+	Origin        *Origin `protobuf:"bytes,3,opt,name=origin,proto3" json:"origin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptOrigin) Reset() {
+	*x = KeptOrigin{}
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptOrigin) ProtoMessage() {}
+
+func (x *KeptOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptOrigin.ProtoReflect.Descriptor instead.
+func (*KeptOrigin) Descriptor() ([]byte, []int) {
+	return file_reprise_history_v1_archive_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *KeptOrigin) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *KeptOrigin) GetRestore() string {
+	if x != nil {
+		return x.Restore
+	}
+	return ""
+}
+
+func (x *KeptOrigin) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
 var File_reprise_history_v1_archive_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_archive_proto_rawDesc = "" +
@@ -379,7 +442,12 @@ const file_reprise_history_v1_archive_proto_rawDesc = "" +
 	"\x06extent\x18\x04 \x03(\x04R\x06extent\x128\n" +
 	"\btopology\x18\x05 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x12\x14\n" +
 	"\x05forks\x18\x06 \x03(\rR\x05forks\x12!\n" +
-	"\ffirst_tokens\x18\a \x03(\fR\vfirstTokensB8Z6github.com/reprise-grid/reprise/internal/gen/historypbb\x06proto3"
+	"\ffirst_tokens\x18\a \x03(\fR\vfirstTokens\"r\n" +
+	"\n" +
+	"KeptOrigin\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
+	"\arestore\x18\x02 \x01(\tR\arestore\x122\n" +
+	"\x06origin\x18\x03 \x01(\v2\x1a.reprise.history.v1.OriginR\x06originB8Z6github.com/reprise-grid/reprise/internal/gen/historypbb\x06proto3"
 
 var (
 	file_reprise_history_v1_archive_proto_rawDescOnce sync.Once
@@ -393,26 +461,28 @@ func file_reprise_history_v1_archive_proto_rawDescGZIP() []byte {
 	return file_reprise_history_v1_archive_proto_rawDescData
 }
 
-var file_reprise_history_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_reprise_history_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_reprise_history_v1_archive_proto_goTypes = []any{
 	(*Receipt)(nil),            // 0: reprise.history.v1.Receipt
 	(*Frame)(nil),              // 1: reprise.history.v1.Frame
 	(*Fork)(nil),               // 2: reprise.history.v1.Fork
 	(*Origin)(nil),             // 3: reprise.history.v1.Origin
-	(*Section)(nil),            // 4: reprise.history.v1.Section
-	(*journalpb.Topology)(nil), // 5: reprise.journal.v1.Topology
+	(*KeptOrigin)(nil),         // 4: reprise.history.v1.KeptOrigin
+	(*Section)(nil),            // 5: reprise.history.v1.Section
+	(*journalpb.Topology)(nil), // 6: reprise.journal.v1.Topology
 }
 var file_reprise_history_v1_archive_proto_depIdxs = []int32{
 	1, // 0: reprise.history.v1.Receipt.frames:type_name -> reprise.history.v1.Frame
-	4, // 1: reprise.history.v1.Receipt.state:type_name -> reprise.history.v1.Section
+	5, // 1: reprise.history.v1.Receipt.state:type_name -> reprise.history.v1.Section
 	1, // 2: reprise.history.v1.Receipt.stripes:type_name -> reprise.history.v1.Frame
-	4, // 3: reprise.history.v1.Frame.section:type_name -> reprise.history.v1.Section
-	5, // 4: reprise.history.v1.Origin.topology:type_name -> reprise.journal.v1.Topology
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 3: reprise.history.v1.Frame.section:type_name -> reprise.history.v1.Section
+	6, // 4: reprise.history.v1.Origin.topology:type_name -> reprise.journal.v1.Topology
+	3, // 5: reprise.history.v1.KeptOrigin.origin:type_name -> reprise.history.v1.Origin
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_reprise_history_v1_archive_proto_init() }
@@ -427,7 +497,7 @@ func file_reprise_history_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_history_v1_archive_proto_rawDesc), len(file_reprise_history_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -259,3 +259,20 @@ func TestUnknownSchemesAreRefused(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+func TestANewReplicaKeepsWhatItGoesOnFrom(t *testing.T) {
+	location, script := t.TempDir(), historytest.NewScript(1, 1, 0, lastEpoch, 100)
+	old := startReplica(t, location, script, replicaOptions{})
+	old.awaitCompacted(t)
+	added := startReplica(t, location, script, replicaOptions{number: 1, compacted: old.first() - 1})
+	noError(t, added.Index.Reach(t.Context(), uint64(len(script.Entries))))
+	added.stop()
+
+	restarted := index.New(index.Config{Lane: 1, Journal: added.journal, FS: added.disk, Log: added.Index.Log})
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() { restarted.Run(ctx) })
+	noError(t, restarted.Reach(ctx, uint64(len(script.Entries))))
+}

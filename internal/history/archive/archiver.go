@@ -52,6 +52,8 @@ type Archiver struct {
 	owned    bool
 	// tokenNoted says that the archive has had FirstToken.
 	tokenNoted bool
+	// originNoted says that Cluster has had the archive's origin.
+	originNoted bool
 	// archived and released count the segments that are known to be in the
 	// archive, and those that the log has let go.
 	archived, released uint64
@@ -118,20 +120,8 @@ func (a *Archiver) report(err error) {
 // step archives the next segment, if there is one, and compacts what it can.
 func (a *Archiver) step(ctx context.Context) (busy bool, err error) {
 	lane := a.Index
-	if first := lane.Journal.First(lane.Lane); first > 1 {
-		// The log also shrinks when the leader sends a snapshot, and may have before a restart.
-		if _, err := lane.Await(ctx, (*historypb.Position).GetIndex, first-1); err != nil {
-			return false, err
-		}
-		oldest, err := lane.Find((*historypb.Position).GetIndex, first)
-		if gone := oldest.GetNumber(); err == nil && gone > a.released {
-			err = lane.Evict(gone)
-			a.archived, a.released = max(a.archived, gone), gone
-		}
-		if err != nil {
-			return false, err
-		}
-	}
+	behind := a.noteReleased(ctx)
+	// An index that is behind may be waiting for a new archive to say where the earlier segments are.
 	if !a.owned {
 		if err := a.checkOwner(ctx); errors.Is(err, history.ErrBehind) {
 			return false, nil
@@ -139,6 +129,9 @@ func (a *Archiver) step(ctx context.Context) (busy bool, err error) {
 			return false, err
 		}
 		a.owned = true
+	}
+	if behind != nil {
+		return false, behind
 	}
 	if err := a.leaveAbandoned(ctx); err != nil && !errors.Is(err, errDamaged) {
 		return false, err
@@ -149,7 +142,26 @@ func (a *Archiver) step(ctx context.Context) (busy bool, err error) {
 			err = a.nameOwn(ctx)
 		}
 	}
-	return busy, errors.Join(err, a.noteFirstToken(ctx, busy && err == nil), a.noteEpoch(), a.compact(ctx))
+	confirmed := busy && err == nil
+	return busy, errors.Join(err, a.noteOrigin(confirmed), a.noteFirstToken(ctx, confirmed), a.noteEpoch(), a.compact(ctx))
+}
+
+// noteReleased counts the segments that the log has let go. It also shrinks when the leader sends a snapshot, and may have before a restart.
+func (a *Archiver) noteReleased(ctx context.Context) error {
+	lane := a.Index
+	first := lane.Journal.First(lane.Lane)
+	if first <= 1 {
+		return nil
+	}
+	if _, err := lane.Await(ctx, (*historypb.Position).GetIndex, first-1); err != nil {
+		return err
+	}
+	oldest, err := lane.Find((*historypb.Position).GetIndex, first)
+	if gone := oldest.GetNumber(); err == nil && gone > a.released {
+		err = lane.Evict(gone)
+		a.archived, a.released = max(a.archived, gone), gone
+	}
+	return err
 }
 
 func (a *Archiver) noteEpoch() error {

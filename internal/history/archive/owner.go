@@ -36,6 +36,9 @@ type Cluster interface {
 	// HasArchive reports whether some node has seen its archive, and NoteArchive records that this one has.
 	HasArchive() bool
 	NoteArchive()
+	// Origin is the node's copy of its archive's, or nil, and NoteOrigin keeps one.
+	Origin() *historypb.Origin
+	NoteOrigin(*historypb.Origin) error
 }
 
 // Standing is how an archive that no other cluster has named stands to a node's.
@@ -138,16 +141,12 @@ func (a *Archiver) checkOwner(ctx context.Context) (err error) {
 	if a.Cluster == nil {
 		return nil
 	}
-	lane, isNew := a.Index, !a.Cluster.HasArchive()
-	a.standing, err = a.Archive.Belongs(ctx, a.Cluster)
-	switch {
-	case !errors.Is(err, ErrUnclaimed):
-	case !isNew || lane.Journal.First(lane.Lane) > 1:
-		return fmt.Errorf("%w. It is not new, so nothing is written there; if it is lost for good, set another location", err)
-	case lane.Lane != model.ControlLane || lane.Status().Position.GetIndex() == 0:
-		return history.ErrBehind
-	default:
-		if _, err = a.Archive.name(ctx, a.Cluster.Name(), false); err == nil {
+	isNew := !a.Cluster.HasArchive()
+	if a.standing, err = a.Archive.Belongs(ctx, a.Cluster); errors.Is(err, ErrUnclaimed) {
+		if !isNew {
+			return fmt.Errorf("%w. It is not new, so nothing is written there; if it is lost for good, set another location", err)
+		}
+		if err = a.begin(ctx, err); err == nil {
 			a.standing, err = a.Archive.Belongs(ctx, a.Cluster)
 		}
 	}

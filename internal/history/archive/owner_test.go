@@ -26,6 +26,8 @@ func (o *owner) Name() *journalpb.ClusterName          { return &journalpb.Clust
 func (o *owner) Owns(name *journalpb.ClusterName) bool { return proto.Equal(name, o.Name()) }
 func (o *owner) HasArchive() bool                      { return o.archived.Load() }
 func (o *owner) NoteArchive()                          { o.archived.Store(true) }
+func (o *owner) Origin() *historypb.Origin             { return nil }
+func (o *owner) NoteOrigin(*historypb.Origin) error    { return nil }
 
 func (o *owner) start(t *testing.T, location string, lane model.LaneID) *replica {
 	return startReplica(t, location, historytest.NewScript(1, lane, 0, lastEpoch, 100), replicaOptions{cluster: o})

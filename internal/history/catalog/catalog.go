@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -43,6 +44,8 @@ type Catalog struct {
 	store   *store
 	seal    model.Seal
 	savedAt time.Time
+	// saved is the epoch that the files reach, and wanted one that they should soon.
+	saved, wanted model.Epoch
 	// deriving says that the catalog's own grid is running.
 	deriving bool
 	// busy says that readers must not change the store, as Run is working on it without the lock.
@@ -52,11 +55,13 @@ type Catalog struct {
 	// abandon ends the use of the present files.
 	abandon  context.CancelCauseFunc
 	progress progress
+	// hurry ends the rest of Run.
+	hurry chan struct{}
 }
 
 // New returns a catalog that is kept in a folder of fs. It answers nothing until Run is called.
 func New(fs disk.FS, src history.Source, live *history.Changes, log *slog.Logger) *Catalog {
-	return &Catalog{fs: fs, src: src, live: live, log: log, changed: make(chan struct{})}
+	return &Catalog{fs: fs, src: src, live: live, log: log, changed: make(chan struct{}), hurry: make(chan struct{}, 1)}
 }
 
 // Run follows the control lane until the context ends, and retries after any failure.
@@ -88,13 +93,17 @@ func (c *Catalog) follow(ctx context.Context) error {
 	defer abandon(nil)
 	c.mu.Lock()
 	c.store, c.seal, c.savedAt, c.abandon, c.deriving = s, model.Seal{}, time.Now(), abandon, true
+	c.saved = s.opened.Epoch
 	c.mu.Unlock()
 
-	// The file's own epoch is always derived again, to check it.
-	err = c.derive(ctx, s.opened.Epoch, max(s.opened.Epoch, c.live.Since()))
+	err = c.derive(ctx, c.resume(ctx, s.opened), max(s.opened.Epoch, c.live.Since()))
 	for err == nil && ctx.Err() == nil {
 		if err = c.keepUp(ctx); err == nil {
-			history.Sleep(ctx, history.UntilBeat(takeEvery))
+			select {
+			case <-time.After(history.UntilBeat(takeEvery)):
+			case <-c.hurry:
+			case <-ctx.Done():
+			}
 		}
 	}
 	abandon(err)
@@ -106,6 +115,27 @@ func (c *Catalog) follow(ctx context.Context) error {
 		return errors.Join(err, s.Close())
 	}
 	return errors.Join(err, s.save(c.seal), s.Close())
+}
+
+// timedSource gives the times of seals without their epochs' inputs.
+type timedSource interface {
+	Times(ctx context.Context, from, through model.Epoch) ([]model.Time, error)
+}
+
+// resume returns the first epoch to derive. Unless its seal shows the files to be of this history, that is their own, which checks
+// them. To derive it takes the checkpoint before it, which only the archive may have.
+func (c *Catalog) resume(ctx context.Context, opened model.Seal) model.Epoch {
+	src, timed := c.src.(timedSource)
+	if opened.Epoch == 0 || !timed {
+		return opened.Epoch
+	}
+	if times, err := src.Times(ctx, opened.Epoch, opened.Epoch); err != nil || !slices.Equal(times, []model.Time{opened.Time}) {
+		return opened.Epoch
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.note(history.Batch{Seal: opened})
+	return opened.Epoch + 1
 }
 
 // keepUp takes the live grid's changes, or derives those that it no longer holds.
@@ -126,7 +156,7 @@ func (c *Catalog) keepUp(ctx context.Context) error {
 }
 
 func (c *Catalog) derive(ctx context.Context, from, through model.Epoch) error {
-	if through > 0 {
+	if through >= max(from, 1) {
 		if err := c.deriveAround(ctx, from, through, func(seal model.Seal, outcome *grid.Outcome) error {
 			if err := c.derived(seal, outcome); err != nil {
 				return err
@@ -138,6 +168,13 @@ func (c *Catalog) derive(ctx context.Context, from, through model.Epoch) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	// What was derived may have come from the archive, which may be down after a crash.
+	if through >= max(from, 1) && c.seal.Epoch > 0 {
+		c.savedAt = time.Time{}
+		if err := c.saveIfDue(); err != nil {
+			return err
+		}
+	}
 	c.deriving = false
 	c.wake()
 	return nil
@@ -199,7 +236,8 @@ func (c *Catalog) wake() {
 // saveIfDue gives up the lock while it writes, since submissions wait for answers.
 func (c *Catalog) saveIfDue() error {
 	few := len(c.store.jobs)+len(c.store.faults) < maxUnsaved && c.store.bulkBytes < maxUnsavedBytes
-	if c.seal.Epoch == 0 || few && time.Since(c.savedAt) < saveEvery {
+	wanted := c.saved < c.wanted && c.wanted <= c.seal.Epoch
+	if c.seal.Epoch == 0 || few && !wanted && time.Since(c.savedAt) < saveEvery {
 		return nil
 	}
 	c.savedAt, c.busy = time.Now(), true
@@ -208,6 +246,7 @@ func (c *Catalog) saveIfDue() error {
 	c.mu.Lock()
 	if c.busy = false; err == nil {
 		c.store.forgetSaved()
+		c.saved = c.seal.Epoch
 	}
 	c.wake()
 	return err

@@ -35,3 +35,10 @@ func (c *Catalog) Progress(goal model.Epoch) stall.Mark {
 	}
 	return mark
 }
+
+// Whole reports whether the catalog has read all the history before the node's grid began.
+func (c *Catalog) Whole() bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.store != nil && !c.deriving && c.seal.Epoch > 0
+}

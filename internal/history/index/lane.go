@@ -174,7 +174,7 @@ func (l *Lane) fileName(segment uint64) string {
 // resume opens the segment after the last sound one, keeping no more than keep.
 func (l *Lane) resume(ctx context.Context, keep uint64) error {
 	if l.rows == nil {
-		name := fmt.Sprintf("lane-%d/segments", l.Lane)
+		name := l.rowsName()
 		rows, err := l.FS.Open(name)
 		if errors.Is(err, fs.ErrNotExist) {
 			rows, err = l.FS.Create(name)
@@ -312,7 +312,8 @@ func (l *Lane) importSegments(ctx context.Context, first uint64) error {
 	if l.Archive == nil {
 		return fmt.Errorf("entries before %d are only in the archive; give this node the cluster's archive setting", first)
 	}
-	for count, end := l.open.number, uint64(0); end+1 < first; count++ {
+	count := l.open.number
+	for end := uint64(0); end+1 < first; count++ {
 		row, err := l.Archive.ReadIndex(ctx, l.Lane, count, 0, RowBytes)
 		if err != nil {
 			return err
@@ -326,6 +327,10 @@ func (l *Lane) importSegments(ctx context.Context, first uint64) error {
 		}
 		end = summary.End.Index
 		l.imported.Add(1)
+	}
+	// A restart goes on from the last one's file, and the archive may then be down.
+	if err := l.fetchFile(ctx, l.FS, count-1); err != nil {
+		return err
 	}
 	return l.resume(ctx, none)
 }

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -33,6 +34,9 @@ import (
 // watchLanesEvery is how often the keeper looks for lanes that the node has gained or lost.
 // A question about a lane that it lacks makes it look at once.
 const watchLanesEvery = time.Second
+
+// Folder, in a journal node's data folder, holds its indexes and its catalog.
+const Folder = "history"
 
 // Config connects a keeper to its node.
 type Config struct {
@@ -87,8 +91,10 @@ type replica struct {
 	catalog *catalog.Catalog
 	// archiver is set if there is an archive.
 	archiver *archive.Archiver
-	stop     context.CancelFunc
-	running  sync.WaitGroup
+	// archiveRead is when a lane's only replica last read the archive, in nanoseconds since 1970.
+	archiveRead atomic.Int64
+	stop        context.CancelFunc
+	running     sync.WaitGroup
 }
 
 // Start begins following the node's lanes.
@@ -108,6 +114,9 @@ func start(config Config, at *historypb.Origin) (*Keeper, error) {
 		var err error
 		if kept, err = archive.Open(config.Archive); err != nil {
 			return nil, err
+		}
+		if err := archive.CheckLocation(config.Archive); err != nil {
+			config.Log.Warn("using the archive's location as earlier releases did", "problem", err)
 		}
 		if at != nil {
 			kept.Pin(at.Forks)
@@ -259,10 +268,14 @@ func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 			Archive: k.archive, Self: k.config.Self, Index: r.index, Await: k.source.Await, Term: k.config.Term, Cluster: k.config.Cluster,
 			KeepLocal: cmp.Or(k.config.KeepLocal, archive.DefaultKeepLocal), FirstToken: k.config.FirstToken,
 			Compact: func(index uint64, state []byte) {
+				if r.catalog != nil {
+					r.catalog.Secure(ctx, model.Epoch(r.index.Lasting()[0].GetEpoch()))
+				}
 				k.config.Mesh.Post(actor.Addr{Node: k.config.Self, Port: actor.LanePort(id)}, lane.Compact{Index: index, State: state})
 			},
 		}
 		r.running.Go(func() { r.archiver.Run(ctx) })
+		r.running.Go(func() { k.watchArchive(ctx, r) })
 	}
 	return r
 }

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/operators"
 	"github.com/reprise-grid/reprise/internal/journal/server"
@@ -135,11 +136,15 @@ func (r *Record) resume(saved *journalpb.Identity, journal bool) error {
 }
 
 // Restored marks the folder of a journal node that a restore is filling, and drops what the old cluster has left there.
-func Restored(files disk.FS, name *journalpb.ClusterName, founding *journalpb.Topology) error {
+// archive is the setting of the one that has been given that origin.
+func Restored(files disk.FS, name *journalpb.ClusterName, founding *journalpb.Topology, archive string, origin *historypb.Origin) error {
 	if err := forget(files); err != nil {
 		return err
 	}
-	return write(files, &journalpb.Identity{Format: format, Name: name, Founding: founding})
+	if err := writeOrigin(files, name, origin); err != nil {
+		return err
+	}
+	return write(files, &journalpb.Identity{Format: format, Name: name, Founding: founding, Archive: archive})
 }
 
 func holdsJournal(files disk.FS) bool {
@@ -149,7 +154,7 @@ func holdsJournal(files disk.FS) bool {
 
 // forget drops the files that would mislead a node in another cluster.
 func forget(files disk.FS) error {
-	return errors.Join(witness.Forget(files), operators.Forget(files), server.ForgetTopology(files), files.SyncDir("."))
+	return errors.Join(witness.Forget(files), operators.Forget(files), server.ForgetTopology(files), forgetOrigin(files), files.SyncDir("."))
 }
 
 func load(files disk.FS) (*journalpb.Identity, error) {
@@ -227,9 +232,10 @@ func (r *Record) Owns(name *journalpb.ClusterName) bool {
 }
 
 // HasArchive reports whether some node has seen the configured archive to be the cluster's, so that it cannot be new.
+// A restored cluster has had one from the start, so a node that does not know which takes any to be that.
 func (r *Record) HasArchive() bool {
 	known := r.introduction.Load()
-	return known.Archive == r.Archive || known.Name.Restore != ""
+	return known.Archive == r.Archive || known.Archive == "" && known.Name.Restore != ""
 }
 
 // NoteArchive records that this node has seen that.

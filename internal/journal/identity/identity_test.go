@@ -87,7 +87,7 @@ func journals(t *testing.T, restore string) (all []*node) {
 	for i := range 3 {
 		n := newNode(t, model.Journal, i+1)
 		if restore != "" {
-			n.must(Restored(n.cfg.Disk, &journalpb.ClusterName{Id: "ours", Restore: restore}, n.cfg.Founding))
+			n.must(Restored(n.cfg.Disk, &journalpb.ClusterName{Id: "ours", Restore: restore}, n.cfg.Founding, "", nil))
 			n.work()
 		}
 		all = append(all, n.start().work())

@@ -13,12 +13,15 @@ import (
 func MayStop(status *reprisev1.GetClusterResponse, node model.NodeID) (reasons []string) {
 	name := node.String()
 	replaceable := node.Role() == model.Worker && Indispensable(status, node) == ""
-	for _, lane := range status.Lanes {
+	for i, lane := range status.Lanes {
 		if lane.Leader == "" {
 			reasons = append(reasons, fmt.Sprintf("lane %d has no leader", lane.Lane))
 			continue
 		}
 		reasons = append(reasons, laneProblems(lane, name)...)
+		if last := lastWithHistory(status, i, name); last != "" {
+			reasons = append(reasons, last)
+		}
 		if workers := workersOf(lane); replaceable && slices.Contains(workers, name) {
 			// A worker that has just died is still up by its last word, but has no copies.
 			others := slices.DeleteFunc(workers, func(w string) bool {

@@ -97,7 +97,10 @@ func (p *plan) move(lane int, target []uint32) {
 	step := slices.Clone(target)
 	leavers := slices.DeleteFunc(slices.Clone(config.Replicas), func(id uint32) bool { return slices.Contains(target, id) })
 	// Those that are of least use go first, so that a newcomer that never came can always be given up.
-	slices.SortStableFunc(leavers, func(a, b uint32) int { return count(sound, a) - count(sound, b) })
+	informed := func(id uint32) bool { return !localReplica(p.status, name(id), lane).GetLacksHistory() }
+	slices.SortStableFunc(leavers, func(a, b uint32) int {
+		return cmp.Or(count(sound, a)-count(sound, b), count(informed, a)-count(informed, b))
+	})
 	step = append(step, leavers[min(1, len(leavers)):]...)
 	joiners := slices.DeleteFunc(slices.Clone(target), func(id uint32) bool { return slices.Contains(config.Replicas, id) })
 	for _, id := range joiners[min(1, len(joiners)):] {
@@ -106,11 +109,17 @@ func (p *plan) move(lane int, target []uint32) {
 	// The grid runs only on the wanted replicas, so enough of them must be working already.
 	newcomers, working := len(step)-count(voter, step...), count(sound, step...)
 	outgoing := len(status.Replicas) - count(func(id uint32) bool { return findReplica(status, name(id)) != nil }, step...)
-	switch givingUp := len(leavers) > 0 && !voter(leavers[0]); {
+	givingUp, kept := len(leavers) > 0 && !voter(leavers[0]), ""
+	if len(leavers) > 0 && !givingUp {
+		kept = historyKeeps(p.status, lane, name(leavers[0]))
+	}
+	switch {
 	case !givingUp && (newcomers > 1 || outgoing > 1):
 		p.awaitSettled(lane)
 	case working <= len(step)/2 && working < len(step)-1:
 		p.await("lane %d would have %d working replicas of %d; start those that are down, or move them first", lane, working, len(step))
+	case kept != "":
+		p.await("%s", kept)
 	default:
 		// A newcomer may be given up while the one whose place it was to take is still a voter.
 		config.StillLeaving = nil

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
@@ -35,7 +37,7 @@ func Found(dir string, c *Cluster, providers []string) error {
 	c.ID, c.Semantics = rand.Text(), model.Semantics
 	token := pki.NewToken()
 	c.OperatorTokenHash = pki.HashToken(token).String()
-	if err := c.validate(); err != nil {
+	if err := cmp.Or(c.validate(), c.checkArchive()); err != nil {
 		return err
 	}
 	if err := c.checkDistinct(providers); err != nil {
@@ -84,6 +86,18 @@ func (c *Cluster) checkDistinct(providers []string) error {
 		}
 	}
 	return nil
+}
+
+// checkArchive refuses a location that no node could open, or that does not mean what it says.
+func (c *Cluster) checkArchive() error {
+	if c.Archive == "" {
+		return nil
+	}
+	kept, err := archive.Open(c.ArchiveLocation())
+	if err != nil {
+		return err
+	}
+	return cmp.Or(kept.Close(), archive.CheckLocation(c.Archive))
 }
 
 // checkVacant refuses a folder that has any part of a cluster, since its keys and its token may be the only copies.

@@ -5,6 +5,7 @@ import (
 	"os"
 
 	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/history/rederive"
 )
@@ -19,6 +20,9 @@ type Old struct {
 
 // Describe reads that from the old cluster's archive.
 func Describe(ctx context.Context, location string) (Old, error) {
+	if err := archive.CheckLocation(location); err != nil {
+		return Old{}, err
+	}
 	indexes, err := os.MkdirTemp("", "reprise-restore-")
 	if err != nil {
 		return Old{}, err

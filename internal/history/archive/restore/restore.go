@@ -47,6 +47,8 @@ type Options struct {
 	From string
 	// Archive is the new cluster's own. It must be empty when the first node is restored.
 	Archive string
+	// Setting is that archive as the configuration has it.
+	Setting string
 	// Topology is the one that the new cluster is configured with.
 	Topology *journalpb.Topology
 	// Added are the journal nodes in its configuration that are no founders. They begin with no replicas.
@@ -76,6 +78,9 @@ type End struct {
 func Node(ctx context.Context, o Options) (End, error) {
 	if o.Archive == "" {
 		return End{}, errors.New("a restored cluster needs an archive of its own, which records where its earlier history is; set one")
+	}
+	if err := cmp.Or(archive.CheckLocation(o.From), archive.CheckLocation(o.Archive)); err != nil {
+		return End{}, err
 	}
 	dir, err := disk.OpenDir(o.Dir)
 	if err != nil {
@@ -130,12 +135,15 @@ func Node(ctx context.Context, o Options) (End, error) {
 	if err == nil {
 		err = r.writeLog(ctx, work)
 	}
+	if err == nil {
+		err = r.writeHistory(ctx, work)
+	}
 	if err != nil {
 		return End{}, err
 	}
 	name, err := own.NameRestored(ctx, o.Cluster)
 	if err == nil {
-		err = identity.Restored(dir, name, o.Topology)
+		err = identity.Restored(dir, name, o.Topology, o.Setting, r.origin)
 	}
 	if err != nil {
 		return End{}, err
@@ -158,6 +166,8 @@ type restorer struct {
 	topology *journalpb.Topology
 	// lanes are those that have any history.
 	lanes []lanePlan
+	// origin is what plan has recorded.
+	origin *historypb.Origin
 }
 
 // plan finds the cut, and records it in the new archive. That fails for a node
@@ -192,6 +202,7 @@ func (r *restorer) plan(ctx context.Context, own *archive.Archive, begun *histor
 	if origin.FirstTokens, err = r.firstTokens(ctx, begun); err != nil {
 		return err
 	}
+	r.origin = origin
 	return own.SetOrigin(ctx, origin)
 }
 
@@ -270,7 +281,7 @@ func (r *restorer) writeLog(ctx context.Context, folder string, more ...*wal.Wri
 		return err
 	}
 	for _, plan := range r.lanes {
-		if err == nil && slices.Contains(r.topology.Lanes[plan.index.Lane].Founders, uint32(r.Node)) {
+		if err == nil && r.founds(plan.index.Lane) {
 			err = r.writeLane(ctx, log, plan)
 		}
 	}
@@ -278,6 +289,10 @@ func (r *restorer) writeLog(ctx context.Context, folder string, more ...*wal.Wri
 		err = errors.Join(err, log.Seed(write))
 	}
 	return errors.Join(err, log.Close())
+}
+
+func (r *restorer) founds(lane model.LaneID) bool {
+	return slices.Contains(r.topology.Lanes[lane].Founders, uint32(r.Node))
 }
 
 // install puts a finished log in its place.

@@ -111,7 +111,7 @@ func wantJob(t *testing.T, c *nodetest.Cluster, job *reprisev1.Job, logs []*repr
 func restoreAll(t *testing.T, c *nodetest.Cluster, from string, between func()) (end restore.End) {
 	t.Helper()
 	for _, id := range nodesOf(c, model.Journal) {
-		options := restore.Options{From: from, Archive: c.ArchiveLocation(), Topology: c.Topology(), Node: id, Dir: c.DataDir(id), Cluster: c.ID}
+		options := restore.Options{From: from, Archive: c.ArchiveLocation(), Setting: c.Archive, Topology: c.Topology(), Node: id, Dir: c.DataDir(id), Cluster: c.ID}
 		got, err := restore.Node(t.Context(), options)
 		if err != nil || (end.Epoch != 0 && got != end) {
 			t.Fatalf("%s was restored through %+v, %v; others through %+v", id, got, err, end)

@@ -10,4 +10,4 @@
 
 **Test.** `python/tests/test_rejections.py`.
 
-**Cost.** Each change between `send` and `ask` on a connection waits for the next epoch, up to 10 ms. Answered questions still share epochs, so one that was rejected, and got a spare reply of that same epoch, can be mistaken for the next.
+**Cost.** Each change between `send` and `ask` on a connection waits for the next epoch, up to 10 ms. Answered questions still share epochs, which left [one more case](ask-blamed-after-a-spare-reply.md).

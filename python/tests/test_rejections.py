@@ -1,5 +1,7 @@
 """A rejection names only a sender and a tag, which many of a connection's messages share."""
 
+import json
+
 import pytest
 
 import reprise
@@ -60,3 +62,24 @@ def main(args):
         connection.send("never taken", key=0)
         with pytest.raises(reprise.ApiError, match="this message or another"):
             connection.ask("taken", key=1, timeout=20)
+
+
+def ask_and_take_a_spare_reply_of_the_same_epoch(connection, value, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(connection, "_next", lambda _, question: reprise.Reply("spare", 0, question.epochs[-1]))
+        assert connection.ask(value, timeout=20) == "spare"
+
+
+@pytest.mark.parametrize("rejected", [LARGE, json.loads("[" * 300 + "]" * 300)], ids=["large", "deep"])
+def test_ask_is_not_blamed_for_one_that_took_a_reply_of_its_own_epoch(client, monkeypatch, rejected):
+    with client.submit(source=SLOW, memory_mib=16).connect() as connection:
+        ask_and_take_a_spare_reply_of_the_same_epoch(connection, rejected, monkeypatch)
+        assert connection.ask(5, timeout=20) == 5
+
+
+def test_a_rejection_in_an_epoch_that_questions_share_is_not_called_this_ones(client, monkeypatch):
+    monkeypatch.setattr("reprise._sender._is_risky", lambda _: False)  # as a short one that meets a full mailbox
+    with client.submit(source=SLOW.replace("0.6", "600"), memory_mib=16).connect() as connection:
+        ask_and_take_a_spare_reply_of_the_same_epoch(connection, LARGE, monkeypatch)
+        with pytest.raises(reprise.ApiError, match="this message or another"):
+            connection.ask(5, timeout=20)

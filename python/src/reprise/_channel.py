@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from ._fork import PerProcess
 from ._listener import Listener, Pushes
-from ._sender import Sender
+from ._sender import Place, Sender
 from ._transport import Transport
 from ._wire import Deadline, Json, enum_name
 from .errors import ApiError, JobEnded, Unavailable
@@ -55,13 +55,14 @@ class Posted:
     A rejection names only an address and a tag. One that is made on arrival is told from others' by its epoch.
     """
 
-    def __init__(self, transport: Transport, job: int, address: str, tag: int, epochs: range, sender: Sender) -> None:
+    def __init__(self, transport: Transport, job: int, address: str, tag: int, place: Place, sender: Sender) -> None:
         self._log = LogReader(transport, job, ["rejection"])
-        self._log.through_epoch = max(epochs.start - 1, 0)
+        self._log.through_epoch = max(place.epochs.start - 1, 0)
         self._looks = _Looks()
         self._looks.soon()
         self._job, self._tag, self.address = job, tag, address
-        self.epochs, self._sender = epochs, sender
+        self.epochs, self._shared_through = place
+        self._sender = sender
 
     def check(self, deadline: Deadline) -> None:
         """Raises ApiError if one was rejected. That the job has ended is for JobEnded to say."""
@@ -79,7 +80,7 @@ class Posted:
         if reason in _ON_ARRIVAL and epoch not in self.epochs:
             return
         code, why = _ON_ARRIVAL.get(reason, ("failed_precondition", "its records say more"))
-        if reason not in _ON_ARRIVAL and self._sender.mixed:
+        if epoch <= self._shared_through if reason in _ON_ARRIVAL else self._sender.mixed:
             which = f"this message or another of the connection with tag {self._tag}"
             raise ApiError(code, f"job {self._job} rejected {which} as {reason}; see its records before you send again")
         raise ApiError(code, f"job {self._job} rejected the message as {reason}; {why}")
@@ -167,9 +168,9 @@ class Channel(PerProcess):
         """Saves messages that want replies. Rejections are not mistaken for those of another ``series``."""
         address, sender = self.listen(), self._sender
         self.check_history()
-        epochs = sender.send(values, self._part, key, tag, want_reply=True, series=series)
+        place = sender.send(values, self._part, key, tag, want_reply=True, series=series)
         self._looks.soon()
-        return Posted(self._transport, self._job, address, tag, epochs, sender)
+        return Posted(self._transport, self._job, address, tag, place, sender)
 
     def tell(self, value: object, key: int, tag: int = 0) -> None:
         """Saves a message that wants no reply of its own."""

@@ -4,6 +4,7 @@ import operator
 import secrets
 import threading
 from collections.abc import Iterable, Iterator
+from typing import NamedTuple
 
 from ._fork import PerProcess
 from ._transport import Transport
@@ -14,6 +15,15 @@ _REQUEST_BYTES = 1 << 20
 _MESSAGE_OVERHEAD_BYTES = 128
 # Every attempt of a request gets these refusals, if one does.
 _NEVER_SAVED = frozenset({"invalid_argument", "not_found", "resource_exhausted"})
+# A job takes a message this short and shallow, unless its mailbox is all but full.
+_SHORT_BYTES, _SHALLOW = 4096, 100
+
+
+class Place(NamedTuple):
+    """Messages lie in these ``epochs``. Earlier ones of their sender may too, up to ``shared_through``."""
+
+    epochs: range
+    shared_through: int
 
 
 class Sender(PerProcess):
@@ -39,28 +49,34 @@ class Sender(PerProcess):
         self._in_doubt: dict[int, Json] = {}
         self._saved_epoch = 0
         self._series: int | None = None
+        self._last_was_risky = False
         self.mixed = False
         """Says whether it has sent messages of more than one series."""
         self.session = secrets.token_hex(16)
 
-    def send(self, values: Iterable[object], part: int, key: int, tag: int, want_reply: bool, series: int = 0) -> range:
-        """Returns the epochs in which the messages lie. None of those has a message of another ``series``."""
+    def send(self, values: Iterable[object], part: int, key: int, tag: int, want_reply: bool, series: int = 0) -> Place:
+        """The messages share no epoch with those of another ``series``.
+
+        Questions have a series other than 0. One that its job may well reject shares no epoch with any.
+        """
         # Whatever cannot be encoded must fail here, before its request is in doubt and has to be repeated.
         part, key, tag = map(operator.index, (part, key, tag))
         common = {"job": self._job, "part": part, "key": key, "tag": tag, "wantReply": want_reply}
         payloads = [encode_payload(value) for value in values]
+        risky = bool(series) and any(map(_is_risky, payloads))
         with self._lock:
             try:
                 self._transport.check_history(self._recovery, "this message was not sent")
                 # Their numbers may be taken, and a new message under one of them would be dropped as a repeat.
                 if part in self._in_doubt:
                     self._settle(part)
-                if self._series not in (None, series):
-                    self.seen_epoch, self.mixed = max(self.seen_epoch, self._saved_epoch + 1), True
-                self._series, first = series, self.earliest_epoch()
+                before, switched = self._saved_epoch, self._series not in (None, series)
+                if switched or risky or self._last_was_risky:
+                    self.seen_epoch, self.mixed = max(self.seen_epoch, before + 1), self.mixed or switched
+                self._series, self._last_was_risky, first = series, risky, self.earliest_epoch()
                 for group in _request_sized(payloads):
                     self._save(part, [common | {"payload": payload} for payload in group])
-                return range(first, self._saved_epoch + 1)
+                return Place(range(first, self._saved_epoch + 1), before)
             except ApiError as error:
                 if error.code == "data_loss":  # The caller has been told, and the lane may lack this session's numbers.
                     self._begin_session()
@@ -104,6 +120,11 @@ class Sender(PerProcess):
     def _pass(self, part: int) -> None:
         self._acknowledged[part] = self._in_doubt[part]["messages"][-1]["seq"]
         del self._in_doubt[part]
+
+
+def _is_risky(payload: dict[str, str]) -> bool:
+    (text,) = payload.values()
+    return len(text) > _SHORT_BYTES or text.count("[") + text.count("{") > _SHALLOW
 
 
 def _request_sized(payloads: list[dict[str, str]]) -> Iterator[list[dict[str, str]]]:

@@ -17,7 +17,7 @@ or once it has computed for another quarter of a second, which the kernel times.
 ## Why not every backend
 
 A remote backend has open connections and background threads, which a fork would share or lose, and killing its process would not stop its
-job. So only Aer, `BasicSimulator` and Qiskit's fake backends, with their subclasses, are isolated unless the provider says
+job. So only Aer, `BasicSimulator` and Qiskit's fake backends, without a provider's subclasses, are isolated unless the provider says
 otherwise. For the rest, the device is down while a command outstays its window, and a provider that is frozen for two minutes exits.
 
 Two ways to guess that another backend is a simulator [were tried and withdrawn](bugs/a-backend-forked-unasked.md).

@@ -8,4 +8,4 @@
 - **Fix.** Both are gone. No search can find every tie, since any code that runs later may make one. Only a backend whose class is a known simulator's is moved unasked.
 - **Test.** `test_a_backend_of_the_providers_own_sees_what_its_program_changes`.
 - **Cost and limits.** A provider's own simulator, or its wrapper around Aer, holds up the other devices as in the last release, unless it is served with `isolated=True`.
-  Equipment that is a subclass of a simulator or a fake backend needs `isolated=False`.
+  Subclasses of simulators [were still moved](a-forked-simulator-missed-changes.md).

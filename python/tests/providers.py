@@ -32,6 +32,8 @@ class Dial(provider.Device):
             command.abandoned.wait()
         if "seconds" in command.program:
             command.check(command.program["seconds"] * 10)
+        if "lock" in command.program:
+            ctypes.PyDLL(None).usleep(int(command.program["lock"] * 1e6))
         if "late" in command.program:
             late.append(command)
         for earlier in late[:-1]:
@@ -89,6 +91,9 @@ def backends():
     from qiskit.providers.basic_provider import BasicSimulator
     from qiskit.providers.fake_provider import GenericBackendV2
     from qiskit_aer import AerSimulator
+    from qiskit_aer.noise import NoiseModel
+
+    from reprise.qiskit.agent import BackendDevice
 
     class Counted(AerSimulator):
         def run(self, circuit, **options):
@@ -131,14 +136,29 @@ def backends():
             circuit.rx(self.angle, 0)
             return BasicSimulator().run(circuit.measure_all(inplace=False), **options)
 
-    tuned = {"tuned": Tuned(), "modelled": Tuned(BasicSimulator())}
-    signal.signal(signal.SIGHUP, lambda *_: [setattr(each, "angle", math.pi) for each in tuned.values()])
+    class Derived(GenericBackendV2):
+        """The same, which takes its target from a fake backend."""
+
+        angle, run = 0, Tuned.run
+
+    tuned = {"tuned": Tuned(), "modelled": Tuned(BasicSimulator()), "derived": Derived(2)}
+    drifting, flips = AerSimulator(), NoiseModel()
+    flips.add_all_qubit_readout_error([[0, 1], [1, 0]])
+
+    def tune(*_):
+        for each in tuned.values():
+            each.angle = math.pi
+        drifting.set_options(noise_model=flips)
+
+    signal.signal(signal.SIGHUP, tune)
 
     # A provider may have used its libraries, and so started their threads, before it serves.
     AerSimulator().run(transpile(QuantumCircuit(1).measure_all(inplace=False), AerSimulator())).result()
     pairs = [[0, 1], [1, 2], [2, 3], [3, 4]]
     line = Line(5, ["rz", "sx", "x", "ecr"], coupling_map=pairs, control_flow=True, seed=1)
-    return {"aer": Counted(), "line": line, "basic": BasicSimulator(), "own": Own(backend_version="1"), **tuned}
+    by_default = {"basic": BasicSimulator(), "drifting": drifting, "own": Own(backend_version="1"), **tuned}
+    isolated = [BackendDevice("aer", Counted(), isolated=True), BackendDevice("line", line, isolated=True)]
+    return isolated + [BackendDevice(*each) for each in by_default.items()]
 
 
 if kind == "dial":
@@ -147,6 +167,4 @@ elif kind == "odd":
     ones = [Ones(name, 1) for name in ("counts", "rich", "sifted", "mute", "live", "half")]
     provider.serve([Scripted("scripted", 1, "analog"), *ones], node, cluster)
 else:
-    from reprise.qiskit.agent import serve
-
-    serve(backends(), node, cluster)
+    provider.serve(backends(), node, cluster)

@@ -9,7 +9,7 @@ import sys
 import threading
 import time
 from collections import Counter
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -28,6 +28,7 @@ from reprise.qiskit import Estimator, Sampler, get_backend
 from reprise.qiskit.agent import _awaited
 
 FLIP = "qubit[2] q; bit[2] c; x q[0]; c = measure q;"
+ENDLESS = "qubit q; bit c; while (!c) { z q; c = measure q; } x q; c = measure q;"
 
 
 class Provider:
@@ -199,7 +200,7 @@ def test_a_circuit_too_long_for_its_window_never_reaches_the_backend(client, lab
 def test_an_endless_circuit_fails_only_itself(client, lab):
     before = len(lab.runs())
     with client.book("lab/aer", 600) as endless:
-        batch = endless.submit(["qubit q; bit c; while (!c) { z q; c = measure q; } x q; c = measure q;"], shots=1)
+        batch = endless.submit([ENDLESS], shots=1)
         eventually(lambda: len(lab.runs()) > before)
         with client.session("lab/basic") as other:
             for _ in range(5):
@@ -210,7 +211,7 @@ def test_an_endless_circuit_fails_only_itself(client, lab):
         assert session.run(FLIP, shots=5, timeout=30).counts == {"01": 5}
 
 
-@pytest.mark.parametrize("device", ["lab/tuned", "lab/modelled"])
+@pytest.mark.parametrize("device", ["lab/tuned", "lab/modelled", "lab/derived", "lab/drifting"])
 def test_a_backend_of_the_providers_own_sees_what_its_program_changes(client, lab, device):
     lab.process.send_signal(signal.SIGHUP)
     with client.session(device) as session:
@@ -459,3 +460,32 @@ def test_a_command_is_not_blamed_for_its_providers_pause(client, dial, begun, ag
             for process in paused:
                 process.resume()
         assert batch.result(60)[0].error is None
+
+
+def test_a_command_is_not_blamed_for_a_pause_of_its_isolated_process(client, lab):
+    with client.session("lab/aer", 2) as session:
+        before = len(lab.runs())
+        with lab.being("hold"):
+            batch = session.submit([FLIP], shots=1)
+            eventually(lambda: len(lab.runs()) > before)
+            workers = [each for keeper in psutil.Process(lab.process.pid).children() for each in keeper.children()]
+            for worker in workers:
+                worker.suspend()
+        time.sleep(2.5)
+        for worker in workers:
+            with suppress(psutil.NoSuchProcess):
+                worker.resume()
+        assert batch.result(60)[0].error is None
+
+
+def test_an_isolated_process_that_keeps_the_lock_is_not_taken_for_paused(client, lab):
+    with client.session("lab/aer", 10) as session:
+        (outcome,) = session.submit([ENDLESS], shots=1).result(60)
+    assert "needs more than its window" in outcome.error
+
+
+@pytest.mark.known_bug("'needs more than its window' in 'window_ended'")
+def test_a_device_that_keeps_the_providers_lock_is_not_taken_for_paused(client, dial):
+    with client.book("dial/dial", 1) as booking:
+        (outcome,) = booking.submit([{"step": 1, "lock": 1.5}], shots=1).result(60)
+    assert "needs more than its window" in outcome.error

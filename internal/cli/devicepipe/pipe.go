@@ -228,7 +228,7 @@ func (r *remote) run(ctx context.Context, c *provider.Command) (any, error) {
 		running, over := context.WithCancel(ctx)
 		defer over()
 		go runner.WatchProcess(running, func() {
-			_, _ = r.ask(context.WithoutCancel(ctx), call{Call: "ping"}, func(answer) {}) // If the process has ended, the run says so.
+			_, _ = r.ask(context.WithoutCancel(ctx), call{Call: "ping", Device: r.Name}, func(answer) {}) // If the process has ended, the run says so.
 		})
 	}
 	a, err := r.ask(ctx, call{Call: "run", Device: r.Name, command: sent}, func(a answer) {

@@ -3,6 +3,8 @@
 A simulator may hold the interpreter's lock for as long as it computes, and may compute for ever. The process is
 forked, since a device need not be picklable. A process with threads cannot fork safely, so a keeper is forked once,
 before there are any, and it forks each worker.
+
+A worker that computes is told from one that is paused by a signal. Python writes each to a socket without its lock.
 """
 
 import os
@@ -28,7 +30,7 @@ Run = Callable[[Json, threading.Event, Write], bytes]
 # One that only waits, as for a job elsewhere to be cancelled, has longer.
 _HEARING_S, _COMPUTING_S, _WAITING_S = 0.5, 0.25, 60.0
 _POLL_S = 0.05
-_PID_BYTES = 4
+_PID_BYTES, _PULSE_BYTES = 4, 4096
 _controls: list[socket.socket] = []
 
 
@@ -38,14 +40,19 @@ class Apart:
     def __init__(self, prepare: Callable[[], None], run: Run) -> None:
         self._control, theirs = socket.socketpair()
         _controls.append(self._control)
-        self._keeper = _fork(lambda: _keep(theirs, prepare, run))
+        self._pulse, their_pulse = socket.socketpair()
+        self._pulse.settimeout(_POLL_S)
+        self._keeper = _fork(lambda: _keep(theirs, their_pulse, prepare, run))
         theirs.close()
+        their_pulse.close()
+        self._busy = False
         self._worker: Connection | None = None
         self._worker_pid = 0
 
     def close(self) -> None:
         _controls.remove(self._control)
         self._control.close()
+        self._pulse.close()
         with suppress(ChildProcessError):
             os.waitpid(self._keeper, 0)
 
@@ -59,10 +66,22 @@ class Apart:
     def run(self, call: Json, abandoned: threading.Event, write: Write) -> bytes:
         """Is a :data:`Run`, for one call at a time."""
         try:
-            return self._relay(self._idle_worker(), call, abandoned, write)
+            worker, self._busy = self._idle_worker(), True
+            return self._relay(worker, call, abandoned, write)
         except (EOFError, OSError) as error:
             self._replace_worker()
             raise RepriseError("the simulator's process ended during the command; it may lack memory") from error
+        finally:
+            self._busy = False
+
+    def ping(self) -> None:
+        """Returns once the worker has shown that it is not paused, or has no command."""
+        with suppress(OSError):  # It has ended.
+            while self._busy:
+                os.kill(self._worker_pid, signal.SIGURG)
+                with suppress(TimeoutError):
+                    self._pulse.recv(_PULSE_BYTES)
+                    return
 
     def _idle_worker(self) -> Connection:
         with suppress(EOFError, OSError):
@@ -126,7 +145,7 @@ def _flush() -> None:
             stream.flush()
 
 
-def _keep(control: socket.socket, prepare: Callable[[], None], run: Run) -> None:
+def _keep(control: socket.socket, pulse: socket.socket, prepare: Callable[[], None], run: Run) -> None:
     """Replaces the worker whenever it is sent a socket for one."""
     for each in _controls:
         each.close()
@@ -140,7 +159,7 @@ def _keep(control: socket.socket, prepare: Callable[[], None], run: Run) -> None
 
         def work(line: int = sockets[0]) -> None:
             control.close()
-            _work(Connection(line), run)
+            _work(Connection(line), pulse, run)
 
         worker = _fork(work)
         with suppress(ProcessLookupError):
@@ -154,7 +173,11 @@ def _keep(control: socket.socket, prepare: Callable[[], None], run: Run) -> None
             os.waitpid(worker, 0)
 
 
-def _work(server: Connection, run: Run) -> None:
+def _work(server: Connection, pulse: socket.socket, run: Run) -> None:
+    pulse.setblocking(False)
+    signal.set_wakeup_fd(pulse.fileno(), warn_on_full_buffer=False)
+    signal.signal(signal.SIGURG, lambda *_: None)
+    signal.siginterrupt(signal.SIGURG, False)
     # Simulators draw their seeds from NumPy's generator, of which every worker inherits the same state.
     if numpy_random := sys.modules.get("numpy.random"):
         numpy_random.seed()

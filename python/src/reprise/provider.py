@@ -159,6 +159,13 @@ class Device(ABC):
     def _forked(self) -> None:  # noqa: B027
         """Is called in an isolated device's process, before any command."""
 
+    def _state(self) -> dict[str, bytes]:
+        """What an isolated device's process is told before each command, since the provider may have changed it."""
+        return {}
+
+    def _adopt(self, state: dict[str, bytes]) -> None:  # noqa: B027
+        """Is given that, in the isolated process."""
+
 
 def serve(devices: Iterable[Device], node: str, cluster: str | os.PathLike[str] = "reprise.toml") -> None:
     """Serves as the agent ``node``, until it is stopped or removed. Raises RepriseError if it fails.
@@ -237,7 +244,7 @@ class _Server:
                 abandoned.set()
             return
         if call["call"] == "ping":  # This thread must not wait for a full pipe.
-            threading.Thread(target=self._write, args=(_done(call, {}),), daemon=True).start()
+            threading.Thread(target=self._answer_ping, args=(call,), daemon=True).start()
             return
         if (apart := self._apart.get(call["device"])) and apart.broken:
             raise RepriseError(f"the process of device {call['device']} was killed; start the provider again")
@@ -245,12 +252,17 @@ class _Server:
             self._running[call["id"]] = threading.Event()
         threading.Thread(target=self._finish, args=(call,), daemon=True).start()
 
+    def _answer_ping(self, call: Json) -> None:
+        if apart := self._apart.get(call["device"]):
+            apart.ping()
+        self._write(_done(call, {}))
+
     def _finish(self, call: Json) -> None:
         device, abandoned = self._devices[call["device"]], self._running.get(call["id"])
         if abandoned is None:
             last = _last_line(call, lambda: self._check(device, call))
         elif apart := self._apart.get(device.name):
-            last = _last_line(call, lambda: apart.run(call, abandoned, self._write))
+            last = _last_line(call, lambda: apart.run(call | {"state": device._state()}, abandoned, self._write))
         else:
             last = _carry_out(device, call, abandoned, self._write)
         self._write(last)
@@ -296,6 +308,8 @@ def _last_line(call: Json, work: Callable[[], bytes]) -> bytes:
 
 def _carry_out(device: Device, call: Json, abandoned: threading.Event, write: Write) -> bytes:
     def run() -> bytes:
+        if "state" in call:
+            device._adopt(call["state"])
         command = Command(call, abandoned, write)
         command.check()  # This process may have been paused since the agent wrote.
         try:

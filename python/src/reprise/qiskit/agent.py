@@ -8,6 +8,7 @@ import functools
 import logging
 import math
 import os
+import pickle
 import pkgutil
 import random
 import signal
@@ -36,6 +37,7 @@ _FETCH_RETRIES = 3
 # A backend keeps all of a result's different outcomes, or with memory all its shots, in several copies.
 _MAX_RESULT_BITS = 1 << 27
 # These compute in the process that calls them. Not all of their packages need be installed.
+_SIMULATORS_PACKAGES = frozenset({"qiskit", "qiskit_aer", "qiskit_ibm_runtime"})
 _LOCAL_SIMULATORS = frozenset({"AerBackend", "BasicSimulator", "GenericBackendV2", "FakeBackendV2"})
 _log = logging.getLogger("reprise.provider")
 
@@ -46,7 +48,8 @@ class BackendDevice(provider.Device):
     A circuit that is native already runs as it is. Any other is transpiled, on the same qubits if it names physical
     ones. ``shot_seconds`` is what a shot takes besides its instructions; it defaults to the backend's repetition delay.
     ``qubits`` defaults to the backend's, or to 24 if it states none.
-    ``isolated`` is as for :class:`reprise.provider.Device`, and defaults to whether the backend is a local simulator.
+    ``isolated`` is as for :class:`reprise.provider.Device`, and defaults to whether the backend is one of Qiskit's
+    local simulators, with neither it nor this class extended. An isolated one follows changes to its options only.
     """
 
     def __init__(
@@ -62,7 +65,7 @@ class BackendDevice(provider.Device):
         if not isinstance(backend, BackendV2):
             raise TypeError(f"device {name} needs a BackendV2, not a {type(backend).__name__}")
         if isolated is None:
-            isolated = _is_local_simulator(backend)
+            isolated = type(self) is BackendDevice and _is_local_simulator(backend)
         super().__init__(name, qubits or backend.num_qubits or 24, isolated=isolated)
         self.backend, self._run_options = backend, run_options
         if shot_seconds is None:
@@ -76,6 +79,20 @@ class BackendDevice(provider.Device):
         os.environ.pop("QISKIT_FORCE_THREADS", None)
         if aer_jobs := sys.modules.get("qiskit_aer.jobs.aerjob"):
             vars(aer_jobs)["DEFAULT_EXECUTOR"] = ThreadPoolExecutor(max_workers=1)
+        self._inherited = self._state()
+
+    def _state(self) -> dict[str, bytes]:
+        pickled = {}
+        for name, value in list(self.backend.options.items()):
+            with suppress(Exception):  # An executor, for one, cannot be sent.
+                pickled[name] = pickle.dumps(value)
+        return pickled
+
+    def _adopt(self, state: dict[str, bytes]) -> None:
+        changed = {name: pickle.loads(value) for name, value in state.items() if value != self._inherited.get(name)}
+        if changed:
+            self.backend.set_options(**changed)
+        self._inherited = state
 
     def check(self) -> provider.Status:
         if hasattr(self.backend, "status") and not (status := self.backend.status()).operational:
@@ -128,8 +145,9 @@ class BackendDevice(provider.Device):
 
 
 def _is_local_simulator(backend: BackendV2) -> bool:
-    """Goes by its class alone. Equipment may hold a simulator as its model, and would be cut off by a fork."""
-    return any(kind.__name__ in _LOCAL_SIMULATORS for kind in type(backend).__mro__)
+    """Equipment may hold a simulator as its model, or extend one for its target, and would be cut off by a fork."""
+    is_stock = type(backend).__module__.partition(".")[0] in _SIMULATORS_PACKAGES and "run" not in vars(backend)
+    return is_stock and any(kind.__name__ in _LOCAL_SIMULATORS for kind in type(backend).__mro__)
 
 
 def _awaited(job: JobV1, command: provider.Command) -> Any:

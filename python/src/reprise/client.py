@@ -20,7 +20,7 @@ from ._transport import Transport
 from ._wire import Json, Seconds, encode_json, seconds_of
 from .admin import Admin
 from .config import Config
-from .errors import DeviceError, JobFailed, NotFound
+from .errors import ApiError, DeviceError, JobFailed, NotFound
 from .job import Job
 from .past import Counterfactual
 from .session import Batch, Session, Together, _found_batch
@@ -28,6 +28,8 @@ from .target import DeviceTarget
 from .views import Device, Fault, Reservation, State, Status, Usage
 
 _SESSION_PROGRAM = "session.star"
+# Under semantics 1 no window moves or ends early, and the language lacks this.
+_REFRESH = "\ndef refresh(window):\n    return window\n"
 _DEFAULT_MEMORY_MIB = 256
 # Of a session's memory, queued commands may take this much. The rest is for results.
 _QUEUE_SHARE = 3 / 8
@@ -207,7 +209,12 @@ class Client(Portable):
         source = files(__package__).joinpath(_SESSION_PROGRAM).read_text(encoding="utf-8")
         room = int(((options.get("memory_mib") or _DEFAULT_MEMORY_MIB) << 20) * _QUEUE_SHARE)
         args = {"seconds": seconds_of(seconds), "room": room, **rules}
-        return self._submit(_SESSION_PROGRAM, source, args, None, options), args
+        try:
+            return self._submit(_SESSION_PROGRAM, source, args, None, options), args
+        except ApiError as error:
+            if "undefined: refresh" not in error.message:
+                raise
+        return self._submit(_SESSION_PROGRAM, source + _REFRESH, args, None, options), args
 
     def attach(self, id: int, position: int | None = None) -> Session:
         """Finds a session again, to go on with it or to read its batches.

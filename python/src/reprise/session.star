@@ -57,7 +57,7 @@ def log(event, **details):
 def describe(window):
     return {"id": window.id, "device": window.device, "start": window.start, "end": window.end}
 
-def reclaim(state, args):
+def reclaim(state, args, to):
     """Books what is left of a window that was interrupted, once its device is back. Returns None if that is gone."""
     device, start = state["revoked"].device, max(state["start"], now() + RECLAIM_LEAD)
     seconds = state["end"] - start - MOMENT
@@ -68,24 +68,27 @@ def reclaim(state, args):
     if state["lost"] == "window_ended" and refresh(state["revoked"]).ok:
         # The grid takes both requests together, so nobody else can get that time.
         release(state["revoked"])
-        window = book(device, seconds, at_least = MOMENT, movable = False)
+        window = book(device, seconds, at_least = MOMENT, movable = False, to = to)
         if window.ok and window.start >= state["end"]:  # it has been closed for maintenance
             release(window)
             return None
     elif args["at"] or state["start"] <= now():
-        window = book(device, seconds, at = start, at_least = MOMENT)
+        window = book(device, seconds, at = start, at_least = MOMENT, to = to)
     else:  # it may have been brought forward, to a time that the session has not seen
-        window = book(device, seconds)
+        window = book(device, seconds, to = to)
     return window if window.ok else None
 
-def book_window(state, args):
-    """Is a process of its own, since a booking waits for as long as its device is down. None says that no more is to be booked."""
+def book_window(state, args, to):
+    """Is a process of its own, since a booking waits for as long as its device is down. None says that no more is to be booked.
+
+    Shots go "to" the session. Under semantics 1 they would otherwise go to this process, which has ended by then.
+    """
 
     # The grid keeps a revoked window's place, and gives what is left of it to the next booking.
-    window = reclaim(state, args) if state["revoked"] else None
+    window = reclaim(state, args, to) if state["revoked"] else None
     if window != None or (state["lost"] and not args["renew"]):
         return window
-    return book(state["stay"] or args["device"], args["seconds"], at = args["at"])
+    return book(state["stay"] or args["device"], args["seconds"], at = args["at"], to = to)
 
 def hold(state, args, request):
     """Makes sure of a window, and returns why there is none, or None. If the request is cancelled, the booking goes on."""
@@ -96,7 +99,7 @@ def hold(state, args, request):
     if not state["booker"]:
         if state["lost"] and not state["revoked"] and not args["renew"]:
             return state["lost"]
-        state["booker"] = spawn(book_window, dict(state, backlog = None), args, domain = args["domain"], name = "booking", watch = True)
+        state["booker"] = spawn(book_window, dict(state, backlog = None), args, [me()], domain = args["domain"], name = "booking", watch = True)
         state["revoked"] = None
     holds, cancelled = [], False
     while state["booker"] and not cancelled:
@@ -144,15 +147,23 @@ def let_go(state, args, rule):
     window = state["window"] or state["revoked"]
 
     # A command that is longer than the rest of a window ends that early. A booking takes the rest as a new one, in which only that command fails.
-    ended_early = rule == "window_ended" and not args["renew"] and refresh(window).ok and now() < state["end"]
+    ended_early = rule == "window_ended" and not args["renew"] and note_times(state, window) and now() < state["end"]
     interrupted = ended_early or rule in ("revoked", "outcome_unknown")
     if not interrupted:
         release(window)
     log("detached", rule = rule, id = window.id)
     state.update(window = None, lost = rule, revoked = window if interrupted else None)
 
+def note_times(state, window):
+    """The grid may have brought a window forward while its commands waited. Says whether it is still held."""
+    current = refresh(window)
+    if current.ok and current.start < state["start"]:
+        state.update(start = current.start, end = current.end)
+    return current.ok
+
 def note_open(state):
-    """A window opens early if the grid has brought it forward while its commands waited."""
+    """A result can come before the word that its window has moved."""
+    note_times(state, state["window"])
     early = state["start"] - now()
     if early > LEAST_MOVE:
         state.update(start = state["start"] - early, end = state["end"] - early)

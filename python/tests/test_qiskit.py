@@ -251,3 +251,10 @@ def test_a_gate_that_is_given_by_an_array_is_refused_with_advice(client):
     circuit.append(PermutationGate([1, 2, 0]), [0, 1, 2])
     with pytest.raises(QiskitError, match="transpile it first"):
         get_backend(client=client).run(circuit.measure_all(inplace=False))
+
+
+def test_a_retrieved_result_is_named_after_the_device_that_ran_it(client):
+    job = get_backend("alpha/q0", client=client).run(QuantumCircuit(1).measure_all(inplace=False))
+    for device, name in ("alpha/q0", "alpha/q0"), ("beta/q1", "alpha/q0"), ("quantum", "quantum"):
+        found = get_backend(device, client=client).retrieve_job(job.job_id())
+        assert found.result(60).backend_name == f"reprise:{name}"

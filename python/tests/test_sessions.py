@@ -7,9 +7,12 @@ from datetime import UTC, datetime, timedelta
 import pytest
 from cluster import events, eventually, granted
 from programs import BELL, DICE
+from qiskit import QuantumCircuit
+from qiskit.providers import JobStatus
 
 import reprise
 from reprise import Command
+from reprise.qiskit import get_backend
 
 
 def test_one_circuit_of_ten_fails_and_nine_stay_readable(client):
@@ -197,3 +200,41 @@ def test_a_batch_is_listed_though_its_outcome_came_before_the_log_had_it(cluster
             batch.result(60)
             wait([listed := pool.submit(session.batches)], 1)
         assert [each.id for each in listed.result(60)] == [batch.id]
+
+
+def test_a_booking_that_has_moved_takes_no_more_than_its_rest(client, admin):
+    admin.tune("beta/q0", shot_s=0.001)
+    try:
+        ahead = client.book("beta/q0", 600)
+        with client.book("beta/q0", 20) as booking:
+            batch = booking.submit([Command(BELL, shots=n) for n in (2100, 19_000, 10)])
+            eventually(lambda: list(booking.job.commands()))
+            ahead.cancel()
+            first, long, short = batch.result(60)
+            assert first.ok and short.ok and "shots that fit" in long.error
+    finally:
+        admin.tune("beta/q0", shot_s=0.000002)
+    moves = [record.fields for record in booking.job.records("reservation") if record.fields["kind"] == "moved"]
+    assert granted(booking.job)[-1]["end"] <= moves[-1]["end"]
+
+
+def test_outcomes_that_a_faulty_worker_touched_are_not_returned_as_sound(client, monkeypatch):
+    backend = get_backend(client=client)
+    done = backend.run(QuantumCircuit(1).measure_all(inplace=False), shots=3)
+    done.result(60)
+    session = client.session()
+    session.run(BELL, timeout=60)
+    call = client._transport.call
+
+    def marked(method, *request, **options):
+        answer = call(method, *request, **options)
+        return {"job": answer["job"] | {"mismatch": {"fault": "3"}}} if method == "GetJob" else answer
+
+    with monkeypatch.context() as patch:
+        patch.setattr(client._transport, "call", marked)
+        batch, found = client.batch(done.job_id()), backend.retrieve_job(done.job_id())
+        for read in batch.result, found.result, lambda: found.result(partial=True), lambda: session.__exit__(None):
+            with pytest.raises(reprise.JobEnded, match=r"fault 3.* may be wrong"):
+                read()
+        assert found.status() == JobStatus.ERROR
+        assert sum(batch.so_far()[0].counts.values()) == 3

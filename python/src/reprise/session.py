@@ -20,7 +20,7 @@ from ._channel import Channel, Posted
 from ._pickling import Portable, Recipe
 from ._transport import Transport
 from ._wire import MAX_PAYLOAD_BYTES, Deadline, Json, Seconds, decode_payload, encode_json
-from .errors import ApiError, DeviceError, JobEnded, RepriseError, Unavailable
+from .errors import ApiError, DeviceError, JobEnded, JobFailed, RepriseError, Unavailable
 from .job import Job
 from .records import LogReader, records_of
 
@@ -202,12 +202,16 @@ class Batch:
         return self.session._await(self._answers, Deadline(0))
 
     def result(self, timeout: Seconds | None = None) -> list[Outcome]:
-        """Waits for every outcome, and returns them in order. A failed command is an outcome too."""
+        """Waits for every outcome, and returns them in order. A failed command is an outcome too.
+
+        Raises JobFailed if the session's job is known to be untrusted.
+        """
         return self._result(Deadline(timeout))
 
     def _result(self, deadline: Deadline) -> list[Outcome]:
         if not self.session._await(self._answers, deadline):
             raise self.session._still_busy(self._answers)
+        self.session._check_trust()
         return list(self.so_far().values())
 
     def cancel(self) -> None:
@@ -216,7 +220,7 @@ class Batch:
             self.session._tell({"cancel": True}, self._tag)
 
     def so_far(self) -> dict[int, Outcome]:
-        """The outcomes that there are now, by position. It works on a cancelled session too."""
+        """The outcomes that there are now, by position. It works on a cancelled or untrusted session too."""
         with suppress(JobEnded):
             self.done()
         return dict(sorted(self._answers.outcomes.copy().items()))
@@ -298,6 +302,7 @@ class Session(Portable):
         if failure is None:
             self.close()
             self.job.wait()
+            self._check_trust()
         else:
             # The cluster may be what failed, and the first error is the one to show.
             with suppress(RepriseError):
@@ -443,6 +448,11 @@ class Session(Portable):
     def _tell(self, request: Json, tag: int = 0) -> None:
         for key in self._keys:
             self._channel.tell(request, key, tag)
+
+    def _check_trust(self) -> None:
+        """Goes by the status that was last read, so outcomes stay readable without the cluster."""
+        if (status := self.job._line.status).mismatch is not None:
+            raise JobFailed(status)
 
     def _is_closed(self) -> RepriseError:
         return RepriseError(f"session {self.id} is closed; open another")

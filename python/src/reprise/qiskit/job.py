@@ -16,6 +16,8 @@ from ..session import Batch, Outcome, bits_of
 from ..views import State
 from .errors import JobTimeout, as_qiskit
 
+_ANY_DEVICE = "reprise:quantum"
+
 
 class RepriseJob(JobV1):
     """The circuits of one ``run``. ``batch.session.job`` is the Reprise job that runs them."""
@@ -63,6 +65,7 @@ class RepriseJob(JobV1):
         except JobEnded as ended:
             missing = str(ended)
         finished = self.batch.so_far()
+        self.batch.session._check_trust()
         if not finished and not partial:
             raise JobError(missing)
         outcomes = [
@@ -72,13 +75,21 @@ class RepriseJob(JobV1):
         metadata = self._circuit_metadata or [outcome.label.get("metadata", {}) for outcome in outcomes]
         success = bool(outcomes) and all(outcome.ok for outcome in outcomes)
         return Result(
-            backend_name=self.backend().name,
+            backend_name=_true_name(self.backend().name, outcomes),
             backend_version=self.backend().backend_version,
             job_id=self.job_id(),
             success=success,
             status="COMPLETED" if success else "PARTIAL COMPLETED",
             results=[_experiment(*each) for each in zip(outcomes, metadata, strict=True)],
         )
+
+
+def _true_name(name: str, outcomes: list[Outcome]) -> str:
+    """A job may be retrieved through the backend of another device."""
+    used = {f"reprise:{outcome.device}" for outcome in outcomes if outcome.device}
+    if name == _ANY_DEVICE or used <= {name}:
+        return name
+    return used.pop() if len(used) == 1 else _ANY_DEVICE
 
 
 def checked(outcome: Outcome) -> Outcome:

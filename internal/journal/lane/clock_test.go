@@ -195,3 +195,23 @@ func TestAStartThatWouldPassOverAWindowWaitsAsARunningClusterDoes(t *testing.T) 
 		}
 	}
 }
+
+// One replica is down from just after the start, so only the two other clocks can end its doubt.
+func TestOneWrongClockLeavesNoStartInDoubt(t *testing.T) {
+	for name, c := range map[string]struct{ stopped, first, wrong time.Duration }{
+		"a true stop":             {stopped: time.Hour, wrong: 10 * time.Minute},
+		"one clock was set right": {first: time.Hour, wrong: time.Hour},
+	} {
+		r := newTimeRig(t)
+		r.last, r.booked = trueStart-model.Time(c.stopped), true
+		if r.run(time.Second, c.first, c.first, c.first); !r.helm.doubted {
+			t.Fatalf("%s: the start had no doubt", name)
+		}
+		if r.run(tieBreakWait-time.Second, 0, c.wrong, unheard); !r.helm.doubted {
+			t.Errorf("%s: the doubt ended without a wait for the third clock", name)
+		}
+		if off := r.run(time.Minute, 0, c.wrong, unheard); r.helm.doubted || off.Abs() > time.Second {
+			t.Errorf("%s: logical time is %v off, and doubted: %t", name, off, r.helm.doubted)
+		}
+	}
+}

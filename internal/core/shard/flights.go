@@ -11,8 +11,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
-// lookAhead is how much further a slot knows its cell's flights, which covers a long trip of the cell or a stall of its lane.
-const lookAhead = model.Time(5 * time.Second)
+// LookAhead is how much further a slot knows its cell's flights, which covers a long trip of the cell or a stall of its lane.
+const LookAhead = model.Time(5 * time.Second)
 
 // flying is the part of a slot that knows its cell's commands while the cell cannot be asked.
 type flying struct {
@@ -30,7 +30,7 @@ type filedFlight struct {
 // Flights returns the next commands without an outcome, of each window that its agent knows by now. It leaves no cell out.
 // The grid's time may be later than the cells' by some lag.
 func (s *Set) Flights(lag time.Duration) (flights []cell.Flight) {
-	near := model.LeaseEnd(s.time + min(model.Time(lag), lookAhead))
+	near := model.LeaseEnd(s.time + min(model.Time(lag), LookAhead))
 	for _, sl := range s.slots {
 		switch {
 		case sl.image != nil:
@@ -50,7 +50,7 @@ func (s *Set) Flights(lag time.Duration) (flights []cell.Flight) {
 }
 
 func (s *Set) noteFlights(sl *slot) {
-	sl.flying = flying{flights: sl.cell.AppendFlights(nil, model.LeaseEnd(s.time)+lookAhead)}
+	sl.flying = flying{flights: sl.cell.AppendFlights(nil, model.LeaseEnd(s.time)+LookAhead)}
 }
 
 // fileFlights writes a cell's flights at the end of a file.

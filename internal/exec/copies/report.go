@@ -40,7 +40,7 @@ type reporter struct {
 	shelf   shelf              // near < epoch <= through
 
 	oldest, near, through model.Epoch
-	sent, acked           model.Epoch
+	sent, acked, compared model.Epoch
 	sentAt, ackedAt       time.Duration
 }
 
@@ -132,8 +132,11 @@ func (f *Subscriber) acknowledged(m *meshpb.ReportAck) {
 		return
 	}
 	r := &f.reporter
-	r.acked, r.ackedAt = model.Epoch(m.Have), f.env.Uptime()
+	r.acked, r.ackedAt, r.compared = model.Epoch(m.Have), f.env.Uptime(), max(r.compared, model.Epoch(m.Compared))
 	if m.Gap {
 		r.sent = r.acked
 	}
 }
+
+// Compared returns the epoch through which a leader has found this run of the copy to agree with another.
+func (f *Subscriber) Compared() model.Epoch { return f.reporter.compared }

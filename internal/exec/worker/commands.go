@@ -6,8 +6,10 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/shard"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/replies"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 	lookEvery = model.Lease / 3
 	// markedEvery is the most time between two markers of a lane that is well.
 	markedEvery = 500 * time.Millisecond
+	// A lane whose marker is silentAfter overdue may be down. No more windows come near once it is silentUntil overdue.
+	silentAfter, silentUntil = 50 * time.Millisecond, time.Duration(shard.LookAhead + model.Lease)
 )
 
 // commandSender decides when a copy sends its cells' commands.
@@ -26,9 +30,13 @@ type commandSender struct {
 	windows map[windowKey]*sentCommands
 	// markedAt is the time of the latest marker, and lookedAt what that was at the last look.
 	markedAt, lookedAt model.Time
-	// freshAt is the uptime of the first look at that marker.
+	// freshAt is the uptime at which that marker came, and silent says that the next was overdue at the last look.
 	freshAt time.Duration
+	silent  bool
 }
+
+// stranded goes from a copy to the manager, with commands that their lane may be unable to pass on.
+type stranded struct{ *meshpb.Outputs }
 
 type windowKey struct{ cell, reservation uint64 }
 
@@ -46,10 +54,18 @@ func (s *commandSender) due() bool { return s.markedAt-s.lookedAt >= lookEvery }
 
 // lag returns how far the grid has gone on, at least, if the lane has stalled. Its agents hear of new windows all the same.
 func (s *commandSender) lag(now time.Duration) time.Duration {
-	if s.markedAt != s.lookedAt {
-		s.freshAt = now
-	}
 	return max(0, now-s.freshAt-markedEvery)
+}
+
+// noteSilence has every window sent again as the lane falls silent, since what went its way just before may be lost.
+func (s *commandSender) noteSilence(lag time.Duration) {
+	silent := silentAfter < lag && lag < silentUntil
+	if silent && !s.silent {
+		for _, w := range s.windows {
+			w.resendAt = 0
+		}
+	}
+	s.silent = silent
 }
 
 // note records that an output is being sent.
@@ -115,9 +131,27 @@ func (c *shardCopy) sendCommands() {
 		return
 	}
 	now := c.env.Uptime()
-	for _, command := range c.commands.look(c.cells.Flights(c.commands.lag(now)), now) {
-		if model.CellID(command.Cell) != c.orders.quarantined {
-			c.ready.outputs = append(c.ready.outputs, command)
+	lag := c.commands.lag(now)
+	c.commands.noteSilence(lag)
+	var agreed []*meshpb.Output
+	for _, command := range c.commands.look(c.cells.Flights(lag), now) {
+		if model.CellID(command.Cell) == c.orders.quarantined {
+			continue
 		}
+		// One from a compared epoch rests on committed entries and on two copies, so it can do without the lane.
+		if c.ready.outputs = append(c.ready.outputs, command); c.commands.silent && model.Epoch(command.Epoch) <= c.subscriber.Compared() {
+			agreed = append(agreed, command)
+		}
+	}
+	for m := range c.replies.Batches(agreed) {
+		m.Stranded = true
+		c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain}, stranded{m})
+	}
+}
+
+// relayStranded uses the control lane's nodes, of which most are up whenever an agent may start a command.
+func (m *Manager) relayStranded(commands stranded) {
+	for _, node := range m.producer.Topology().Lanes[model.ControlLane].Replicas {
+		m.env.Send(actor.Addr{Node: model.NodeID(node), Port: actor.PortMain}, commands.Outputs)
 	}
 }

@@ -261,7 +261,7 @@ func (c *shardCopy) RestoreStaged(state, outboxed stored.Bytes) (err error) {
 		return cmp.Or(bug, err)
 	}
 	cells.PaceCommands()
-	c.commands, c.twinning = commandSender{}, twinning{}
+	c.commands, c.twinning = commandSender{freshAt: c.env.Uptime()}, twinning{}
 	c.cells = cells.Govern(&c.governor)
 	c.throttle()
 	return unpack(outboxed, c.Crossing)
@@ -272,7 +272,7 @@ func (c *shardCopy) Advance(marker model.Seal, in *model.Input) error {
 	c.undelivered.advance(marker)
 	c.twinning.advance(marker)
 	c.questions.epoch = marker.Epoch
-	c.commands.markedAt = marker.Time
+	c.commands.markedAt, c.commands.freshAt = marker.Time, c.env.Uptime()
 	return c.cells.Push(in)
 }
 

@@ -123,6 +123,8 @@ func (m *Manager) Receive(from actor.Addr, msg any) {
 	case *crossings:
 		msg.of.sent.add(m.producer, msg)
 		msg.of.bytes, m.news = msg.bytes, true
+	case stranded:
+		m.relayStranded(msg)
 	case census:
 		msg.of.census = msg
 	case loads:

@@ -930,9 +930,11 @@ func (x *Delivered) GetPort() uint32 {
 // Those with replies are numbered, and kept until they are confirmed. One with a number and no outputs
 // is a probe: it names the latest, and is answered with OutputsTaken.
 type Outputs struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Outputs       []*Output              `protobuf:"bytes,1,rep,name=outputs,proto3" json:"outputs,omitempty"`
-	Batch         *Batch                 `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Outputs []*Output              `protobuf:"bytes,1,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	Batch   *Batch                 `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
+	// These are commands whose lane is silent, from epochs in which their copy has agreed with another. They go on without that lane.
+	Stranded      bool `protobuf:"varint,4,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,6 +981,13 @@ func (x *Outputs) GetBatch() *Batch {
 		return x.Batch
 	}
 	return nil
+}
+
+func (x *Outputs) GetStranded() bool {
+	if x != nil {
+		return x.Stranded
+	}
+	return false
 }
 
 type Batch struct {
@@ -2268,10 +2277,11 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\tDelivered\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aongoing\x18\x02 \x01(\bR\aongoing\x12\x12\n" +
-	"\x04port\x18\x03 \x01(\rR\x04port\"p\n" +
+	"\x04port\x18\x03 \x01(\rR\x04port\"\x8c\x01\n" +
 	"\aOutputs\x121\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x17.reprise.mesh.v1.OutputR\aoutputs\x12,\n" +
-	"\x05batch\x18\x03 \x01(\v2\x16.reprise.mesh.v1.BatchR\x05batchJ\x04\b\x02\x10\x03\"\xbb\x02\n" +
+	"\x05batch\x18\x03 \x01(\v2\x16.reprise.mesh.v1.BatchR\x05batch\x12\x1a\n" +
+	"\bstranded\x18\x04 \x01(\bR\bstrandedJ\x04\b\x02\x10\x03\"\xbb\x02\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +

@@ -644,7 +644,9 @@ type ReportAck struct {
 	// Report what comes after this epoch.
 	Have uint64 `protobuf:"varint,2,opt,name=have,proto3" json:"have,omitempty"`
 	// The report did not follow on from have, and was dropped.
-	Gap           bool `protobuf:"varint,3,opt,name=gap,proto3" json:"gap,omitempty"`
+	Gap bool `protobuf:"varint,3,opt,name=gap,proto3" json:"gap,omitempty"`
+	// The copy's digests are those that are agreed, through this epoch.
+	Compared      uint64 `protobuf:"varint,4,opt,name=compared,proto3" json:"compared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,6 +700,13 @@ func (x *ReportAck) GetGap() bool {
 		return x.Gap
 	}
 	return false
+}
+
+func (x *ReportAck) GetCompared() uint64 {
+	if x != nil {
+		return x.Compared
+	}
+	return 0
 }
 
 // From a worker to the control lane's leader.
@@ -1600,11 +1609,12 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x04wake\x18\a \x01(\x03R\x04wake\x12\x1e\n" +
 	"\n" +
 	"millicores\x18\b \x01(\rR\n" +
-	"millicores\"K\n" +
+	"millicores\"g\n" +
 	"\tReportAck\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04have\x18\x02 \x01(\x04R\x04have\x12\x10\n" +
-	"\x03gap\x18\x03 \x01(\bR\x03gap\"\xa7\x01\n" +
+	"\x03gap\x18\x03 \x01(\bR\x03gap\x12\x1a\n" +
+	"\bcompared\x18\x04 \x01(\x04R\bcompared\"\xa7\x01\n" +
 	"\x06Enlist\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12\x1f\n" +
 	"\vshare_bytes\x18\x02 \x01(\x04R\n" +

@@ -17,7 +17,7 @@ import (
 // A reply or command on one copy's word leaves once its receipt is committed, so that it is audited whoever dies.
 const (
 	// After receiptPatience, which outlasts an election, it is dropped, and so sent again. Only one whose epoch was verified when
-	// it came leaves anyway, as a window's queued commands must while their lane is down. Only this replica's memory then has its receipt.
+	// it came leaves anyway, as replies must while the disks are full. Only this replica's memory then has its receipt.
 	receiptPatience = 500 * time.Millisecond
 	// receiptsAgainAfter without an answer, they are offered again.
 	receiptsAgainAfter = 100 * time.Millisecond
@@ -36,10 +36,10 @@ type receipting struct {
 }
 
 // TakeOutputs gives a worker's message to the node's replica of its lane, which passes it on to the relay
-// in due course. It reports false if the rules ask for no receipts.
+// in due course. It reports false if the message needs no receipts.
 func TakeOutputs(env actor.Env, topology *journalpb.Topology, m *meshpb.Outputs) bool {
 	inForce, err := rules.For(topology.Semantics)
-	if err != nil || !inForce.ChecksSends() {
+	if err != nil || !inForce.ChecksSends() || m.Stranded {
 		return false
 	}
 	lane := replies.SenderOf(m.Batch).Port.ShardLane()

@@ -67,7 +67,7 @@ func (l *leader) reported(from actor.Addr, m *meshpb.Report) {
 		l.evict(int(m.Shard), loss)
 	}
 	l.verifier.news = true
-	l.env.Send(from, &meshpb.ReportAck{Session: m.Session, Have: uint64(run.Have), Gap: !follows})
+	l.env.Send(from, &meshpb.ReportAck{Session: m.Session, Have: uint64(run.Have), Gap: !follows, Compared: uint64(run.Compared(shard))})
 }
 
 // evict journals that a copy was outvoted. The copy stops when its feed reaches

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -41,6 +42,33 @@ func TestAWindowThatALongStallOfItsLaneCostsIsAFault(t *testing.T) {
 	for _, f := range p.faults {
 		if len(p.faults) > 1 || !grid.IsLapse(f) || !strings.Contains(f.Detail, "p0/q1 in the last 200 ms") {
 			t.Errorf("of %d faults, one is %v", len(p.faults), f)
+		}
+	}
+}
+
+// The grid and the agent are well, and the commands were queued over a second before.
+func TestQueuedCommandsKeepTheirWindowsWhileTheirLaneIsDown(t *testing.T) {
+	t.Parallel()
+	ofDataLane := func(a actor.Addr) bool {
+		lane, ok := a.Port.Lane()
+		return ok && lane != model.ControlLane && a.Node.Role() == model.Journal
+	}
+	for name, cut := range map[string]func(from, to actor.Addr) bool{
+		"no majority": func(from, to actor.Addr) bool { return ofDataLane(from) && ofDataLane(to) && from.Node != to.Node },
+		"no replica":  func(from, to actor.Addr) bool { return ofDataLane(from) || ofDataLane(to) && from.Node != to.Node },
+	} {
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
+				t.Parallel()
+				w := cast(seed, map[time.Duration]string{500: "queues"})
+				from := 2*time.Second + time.Duration(seed)*170*time.Millisecond
+				w.tamper = append(w.tamper, func(sender, to actor.Addr, _ any) bool {
+					return sender == to || !cut(sender, to) || w.net.Now() < from || w.net.Now() >= 6*time.Second
+				})
+				if mustKeepPromises(t, w); len(w.devices.runs) != 40 {
+					t.Errorf("%d of 40 commands ran", len(w.devices.runs))
+				}
+			})
 		}
 	}
 }

@@ -5,6 +5,7 @@ a connection belongs to one request at a time, and is used again only if that re
 """
 
 import os
+import re
 import socket
 import ssl
 import urllib.request
@@ -116,7 +117,7 @@ def _take(idle: _Idle) -> httpcore.ConnectionInterface | None:
 
 def _proxy(host: str, port: int) -> httpcore.Proxy | None:
     proxies = urllib.request.getproxies()
-    if not (named := proxies.get("https") or proxies.get("all")) or urllib.request.proxy_bypass(f"{host}:{port}"):
+    if not (named := proxies.get("https") or proxies.get("all")) or _is_exempt(host, port, proxies.get("no", "")):
         return None
     url = httpx.URL(named if "://" in named else f"http://{named}")
     if url.scheme not in ("http", "https") and not (url.scheme in ("socks5", "socks5h") and find_spec("socksio")):
@@ -124,6 +125,12 @@ def _proxy(host: str, port: int) -> httpcore.Proxy | None:
         raise ConfigError(f"a proxy must be {kinds}, not {url.scheme}://; change HTTPS_PROXY, or set NO_PROXY={host}")
     proxy = httpx.Proxy(url)
     return httpcore.Proxy(str(proxy.url), proxy.raw_auth)
+
+
+def _is_exempt(host: str, port: int, no_proxy: str) -> bool:
+    """httpx also takes an entry with a scheme or a mask, and a * among others."""
+    entries = {re.sub(r"^(https|all)://|/\d*$", "", each.strip().lower()) for each in no_proxy.split(",")}
+    return bool(entries & {"*", host, f"{host}:{port}"} or urllib.request.proxy_bypass(f"{host}:{port}"))
 
 
 def _on_the_wire(step: Callable[[], T]) -> T:

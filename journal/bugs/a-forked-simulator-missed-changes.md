@@ -6,8 +6,10 @@
 
 **Cause.** Both ran in a process that was forked at `serve`.
 
-**Fix.** Only Qiskit's own classes are isolated by default, and only in a plain `BackendDevice`. An isolated backend is sent its options with each command.
+**Fix.** Only Qiskit's own classes are isolated by default, and only in a plain `BackendDevice`. An isolated backend is sent its options, and the device's run options, with each command.
 
-**Test.** `test_a_backend_of_the_providers_own_sees_what_its_program_changes`, for `lab/derived` and `lab/drifting`.
+**Test.** `test_a_backend_of_the_providers_own_sees_what_its_program_changes`, for `lab/derived`, `lab/drifting` and `lab/edited`.
 
-**Cost.** A subclass of Aer holds up the provider's other devices, as in the last release, unless it is served with `isolated=True`. Options are pickled for each command: 0.1 ms without noise, and 0.1 s for the noise model of 27 qubits, in one run each. An isolated backend still misses changes to anything else, such as its target, or an option that cannot be pickled; a provider who makes those passes `isolated=False`.
+**Cost.** A subclass of Aer holds up the provider's other devices, as in the last release, unless it is served with `isolated=True`. Options are pickled for each command: 0.1 ms without noise, and 0.1 s for the noise model of 27 qubits, in one run each.
+
+**Open.** An isolated backend still misses other changes: to its target, to an option that cannot be pickled, or a new `backend` on its device. A provider who makes those passes `isolated=False`. To send the whole backend each time would need it to be picklable, and would lose what it has prepared. `test_a_simulator_that_is_isolated_by_default_can_be_replaced` is expected to fail.

@@ -145,7 +145,11 @@ def backends():
     drifting, flips = AerSimulator(), NoiseModel()
     flips.add_all_qubit_readout_error([[0, 1], [1, 0]])
 
+    edited, replaced = NoiseModel(), BackendDevice("replaced", BasicSimulator())
+
     def tune(*_):
+        edited.add_all_qubit_readout_error([[0, 1], [1, 0]], warnings=False)
+        replaced.backend = drifting
         for each in tuned.values():
             each.angle = math.pi
         drifting.set_options(noise_model=flips)
@@ -158,6 +162,7 @@ def backends():
     line = Line(5, ["rz", "sx", "x", "ecr"], coupling_map=pairs, control_flow=True, seed=1)
     by_default = {"basic": BasicSimulator(), "drifting": drifting, "own": Own(backend_version="1"), **tuned}
     isolated = [BackendDevice("aer", Counted(), isolated=True), BackendDevice("line", line, isolated=True)]
+    isolated += [BackendDevice("edited", AerSimulator(), noise_model=edited), replaced]
     return isolated + [BackendDevice(*each) for each in by_default.items()]
 
 

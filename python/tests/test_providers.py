@@ -211,11 +211,19 @@ def test_an_endless_circuit_fails_only_itself(client, lab):
         assert session.run(FLIP, shots=5, timeout=30).counts == {"01": 5}
 
 
-@pytest.mark.parametrize("device", ["lab/tuned", "lab/modelled", "lab/derived", "lab/drifting"])
+@pytest.mark.parametrize("device", ["lab/tuned", "lab/modelled", "lab/derived", "lab/drifting", "lab/edited"])
 def test_a_backend_of_the_providers_own_sees_what_its_program_changes(client, lab, device):
     lab.process.send_signal(signal.SIGHUP)
     with client.session(device) as session:
         eventually(lambda: session.run("qubit q; bit c; c = measure q;", shots=5, timeout=30).counts == {"1": 5})
+
+
+@pytest.mark.known_bug("Options field .* is not valid for this backend")
+def test_a_simulator_that_is_isolated_by_default_can_be_replaced(client, lab):
+    test_a_backend_of_the_providers_own_sees_what_its_program_changes(client, lab, "lab/drifting")
+    with client.session("lab/replaced") as session:
+        outcome = session.run("qubit q; bit c; c = measure q;", shots=5, timeout=30)
+    assert outcome.counts == {"1": 5}
 
 
 @pytest.mark.known_bug("TimeoutError: session .* is still busy")

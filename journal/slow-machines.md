@@ -22,3 +22,11 @@ was revoked; a directed test showed the same. After a second's silence of its ow
 Most packages keep one or two cores busy, and the simulator's tests ran one after another, starting late. With eight cores or more, the longest packages now start first, each has four cores,
 and Python's tests and the checks that wait for no clock run beside them. Running their tests side by side took the simulator's package from 176 to 79 s and the replica's from 107 to 21, the later runs at a lower load.
 A rarer collection saves about a fifth of the simulator's processor time. On fewer cores nothing overlaps, as tests on real clocks would starve.
+
+## Three more, at a load of 200
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestSendersAreRunAgainFromTheirCheckpoints` | It asked once for a checkpoint, which a starved shard may skip for a later one. Six at once on two cores failed 5 of 12 times. | It asks as `reprise checkpoint` does, within the same minute. Six at once then passed 6 of 6 times. |
+| `TestSummariesAgreeWithTheLogs` | Its client did not retry when a node that was held up said `unavailable` | The tests of views retry that |
+| `TestAJobThatQueuedOpensOnItsWork` | Its job met two faults and took 7.5 s, probably as the agent was held up | None. It has not failed at an ordinary load. |

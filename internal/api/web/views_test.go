@@ -1,9 +1,11 @@
 package web_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -13,18 +15,34 @@ import (
 	"github.com/reprise-grid/reprise/client"
 )
 
-func viewsOf(api *client.Client) reprisev1connect.ViewServiceClient {
-	return reprisev1connect.NewViewServiceClient(api.HTTP(), api.Endpoints()[0])
+// whileUnavailable repeats a call that a node refuses because a busy machine has held it up, as clients are told to.
+func whileUnavailable[T any](call func() (T, error)) (T, error) {
+	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+		if answer, err := call(); connect.CodeOf(err) != connect.CodeUnavailable || time.Now().After(deadline) {
+			return answer, err
+		}
+	}
 }
 
-func timelineOf(t *testing.T, api *client.Client, request *reprisev1.GetTimelineRequest) (last *reprisev1.Timeline, err error) {
-	stream, err := viewsOf(api).GetTimeline(t.Context(), connect.NewRequest(request))
-	must(t, err)
-	defer stream.Close()
-	for stream.Receive() {
-		last = stream.Msg().Timeline
-	}
-	return last, stream.Err()
+func viewsOf(api *client.Client) reprisev1connect.ViewServiceClient {
+	retries := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			return whileUnavailable(func() (connect.AnyResponse, error) { return next(ctx, request) })
+		}
+	})
+	return reprisev1connect.NewViewServiceClient(api.HTTP(), api.Endpoints()[0], connect.WithInterceptors(retries))
+}
+
+func timelineOf(t *testing.T, api *client.Client, request *reprisev1.GetTimelineRequest) (*reprisev1.Timeline, error) {
+	return whileUnavailable(func() (last *reprisev1.Timeline, err error) {
+		stream, err := viewsOf(api).GetTimeline(t.Context(), connect.NewRequest(request))
+		must(t, err)
+		defer stream.Close()
+		for stream.Receive() {
+			last = stream.Msg().Timeline
+		}
+		return last, stream.Err()
+	})
 }
 
 func sum(counts []uint32) (total int) {

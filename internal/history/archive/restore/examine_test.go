@@ -2,12 +2,13 @@ package restore_test
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
@@ -42,14 +43,12 @@ func examineRally(t *testing.T, ballast int) {
 	c.Start(c.Nodes()...)
 	sender := model.CellOf(model.JobID(c.Submit(rally, &reprisev1.JobSpec{Parts: 2, ArgsJson: fmt.Sprintf(`{"ballast": %d}`, ballast)}).Id), 1, 2)
 	awaitRally(t, c, sender.Job())
-	taken, err := client.CallSlow(t.Context(), c.Client, time.Second, client.API.Checkpoint, &reprisev1.CheckpointRequest{})
-	if err != nil {
+	// A shard that is behind may skip the checkpoint that was asked for, and this asks again.
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := operator.Checkpoint(ctx, c.Client); err != nil {
 		t.Fatal(err)
 	}
-	historytest.Eventually(t, "the checkpoint", func() bool {
-		epoch, _, err := c.History().Checkpoint(t.Context(), sender.Lane(), sender.Shard(), model.Epoch(taken.Epoch))
-		return err == nil && uint64(epoch) == taken.Epoch
-	})
 	awaitRally(t, c, sender.Job())
 	c.Stop(c.Nodes()...)
 

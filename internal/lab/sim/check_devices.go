@@ -8,6 +8,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
 // run is a command's start at its device.
@@ -36,12 +38,26 @@ type takenWindow struct {
 	incarnation int
 }
 
+// noteIncarnation sees each message. The grid hears of a process that was cut off after one that started later, and its order counts.
+func (l *deviceLog) noteIncarnation(_, _ actor.Addr, msg any) bool {
+	if update, ok := msg.(*meshpb.ScheduleUpdate); ok && update.Schedule != nil {
+		fence := update.Schedule.Incarnation
+		l.namedAt[fence] = cmp.Or(l.namedAt[fence], update.Time)
+	}
+	return true
+}
+
+// succeeds reports whether a window was opened by a later incarnation than another.
+func (l *deviceLog) succeeds(window, other *agent.Window) bool {
+	return l.namedAt[window.Fence] > l.namedAt[other.Fence]
+}
+
 func (d *driver) noteTaken(window *agent.Window) {
 	log, name := &d.world.devices, deviceName(d.provider, window.Device)
 	if log.taken == nil {
 		log.taken = map[string]takenWindow{}
 	}
-	if before := log.taken[name]; before.incarnation < d.incarnation {
+	if before := log.taken[name]; before.Window == nil || log.succeeds(window, before.Window) {
 		log.taken[name] = takenWindow{window, d.incarnation}
 	}
 }
@@ -54,7 +70,7 @@ func (d *driver) checkAlone(now model.Time) {
 			continue
 		}
 		name := deviceName(d.provider, device)
-		if other := d.world.devices.taken[name]; other.incarnation > d.incarnation && other.Start+grid.Lead < now {
+		if other := d.world.devices.taken[name]; other.Window != nil && d.world.devices.succeeds(other.Window, own) && other.Start+grid.Lead < now {
 			d.world.violated(Containment, "%s is still at work for reservation %d of %s, %v into reservation %d of %s under a successor",
 				name, own.Reservation, own.Cell, time.Duration(now-other.Start), other.Reservation, other.Cell)
 		}

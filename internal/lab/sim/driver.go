@@ -42,6 +42,8 @@ type deviceLog struct {
 	runs  []run
 	// incarnations counts each provider's.
 	incarnations map[int]int
+	// namedAt has, by fence, the time of the first schedule that put an incarnation in charge.
+	namedAt map[uint64]int64
 }
 
 type commandID struct {
@@ -76,7 +78,8 @@ func (w *world) newAgent(env actor.Env, provider int) *agent.Agent {
 
 func newDriver(w *world, provider int, r *rand.Rand) *driver {
 	if w.devices.incarnations == nil {
-		w.devices.incarnations = map[int]int{}
+		w.devices.incarnations, w.devices.namedAt = map[int]int{}, map[uint64]int64{}
+		w.tamper = append(w.tamper, w.devices.noteIncarnation)
 	}
 	w.devices.incarnations[provider]++
 	heard := &w.heard[provider]

@@ -27,5 +27,8 @@ A doubted seal has one more byte, and an agent must heed a new field.
 
 **What failed.** The agent first reported its devices as down, so that new bookings would wait. But an outage revokes the windows that are near, and so those that time then jumped into, or that came just after the clocks were set right.
 
-**Limits.** Windows still [run late after a sleep](windows-run-late-after-a-sleep.md) of the whole cluster.
-Clocks that are ahead at a start are still believed if nothing is booked in between, and the simulator allows that one jump: `TestPromisesHoldThroughAPowerCutWithClocksAnHourAhead`.
+**Limits.** A [sleep](windows-run-late-after-a-sleep.md) of the whole cluster needed a fix of its own.
+
+Clocks that are ahead at a start are still believed if nothing is booked in between, and the simulator allows that one jump: `TestPromisesHoldThroughAPowerCutWithClocksAnHourAhead`. That breaks no promise. Time neither stops nor goes back,
+no window is missed or late, and it takes a majority of wrong clocks, for which the manual names this jump. Nor can a rule avoid it: such a start is the same as one after a true stop, which has to reach the clocks' time in the end.
+Waiting first would only put the jump off, and idle every device after each night's stop.

@@ -34,6 +34,8 @@ func (d *desk) Now() model.Time       { return at(d.now) }
 func (d *desk) Uptime() time.Duration { return d.now }
 func (d *desk) Rand() *rand.Rand      { return d.random }
 
+func (*desk) Slept() time.Duration { return 0 }
+
 func (*desk) Learn(model.NodeID, string) {}
 
 func (*desk) Loss(model.NodeID) float64 { return 0 }

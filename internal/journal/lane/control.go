@@ -77,7 +77,9 @@ func (c *controlDuties) receive(from actor.Addr, msg any) {
 		c.enlist(from.Node, m)
 	}
 	if m, ok := msg.(*meshpb.GetTime); ok && c.helm.steered {
-		c.env.Send(from, &meshpb.Time{Question: m, Time: int64(c.logical.now(c.env.Uptime()))})
+		if c.watchForSleep(); !c.sleep.waking {
+			c.env.Send(from, &meshpb.Time{Question: m, Time: int64(c.logical.now(c.env.Uptime()))})
+		}
 	}
 	if from.Node.Role() != model.Journal {
 		return
@@ -141,7 +143,11 @@ func (c *controlDuties) busy(now time.Duration) bool {
 
 func (c *controlDuties) trySeal() bool {
 	wall, uptime := c.wallTime()
-	first := !c.helm.steered
+	if c.sleep.waking && !wall.known {
+		return false
+	}
+	first := !c.helm.steered || c.sleep.waking
+	c.sleep.waking = false
 	now, known := c.helm.steer(wall, c.seal.Time, uptime)
 	if !known {
 		return false

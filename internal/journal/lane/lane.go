@@ -85,6 +85,7 @@ type Lane struct {
 	// What the control lane's replicas hear from others, so that any can take over at once.
 	clocks  wallClocks
 	logical logicalClock
+	sleep   sleep
 	reports []*laneReport
 	meter   balance.Meter
 	// chainNews says that a report has come since the leader last tried to extend the hash chain.

@@ -67,13 +67,18 @@ func (c wallClocks) read(replicas []uint32, self model.NodeID, own model.Time, u
 }
 
 func (l *Lane) tellClocks() {
+	l.watchForSleep()
 	l.toControlReplicas(actor.LanePort(l.ID), &meshpb.ClockSample{
 		Now: int64(l.env.Now()), Logical: int64(l.logical.now(l.env.Uptime())), Doubted: l.logical.doubted,
 	})
 }
 
 func (l *Lane) noteClock(node model.NodeID, m *meshpb.ClockSample) {
+	l.watchForSleep()
 	uptime := l.env.Uptime()
+	if l.sleep.outdates(model.Time(m.Now), l.env.Now(), uptime) {
+		return
+	}
 	if m.Logical != 0 && node.Role() == model.Journal && (!l.logical.known || l.leader == nil && node == l.knownLeader) {
 		l.logical.hear(model.Time(m.Logical), uptime)
 		l.logical.doubted = m.Doubted
@@ -86,9 +91,10 @@ func (l *Lane) noteClock(node model.NodeID, m *meshpb.ClockSample) {
 }
 
 func (c *controlDuties) wallTime() (wallTime, time.Duration) {
+	c.watchForSleep()
 	own, uptime := c.env.Now(), c.env.Uptime()
 	wall := c.clocks.read(c.topology.Lanes[model.ControlLane].Replicas, c.env.Self().Node, own, uptime)
-	wall.vouched = model.Time(c.topology.TrueTime)
+	wall.vouched = max(model.Time(c.topology.TrueTime), c.sleep.vouched)
 	return c.consultCalendar(c.helm.await(wall, uptime), uptime), uptime
 }
 

@@ -9,9 +9,9 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 var bookingJob = compiled("booking.star", []byte(`
@@ -84,15 +84,63 @@ func TestWindowsRunOnceAStartsClocksAreSetRight(t *testing.T) {
 	}
 }
 
-// Every machine sleeps for an hour, which its monotonic clock leaves out.
+// sleep suspends every machine for a time, which its monotonic clock leaves out.
+func (w *world) sleep(d time.Duration) {
+	w.calm, w.clocks.skipped = false, w.clocks.skipped+d
+	for _, n := range w.machines() {
+		n.Sleep(d)
+	}
+}
+
 func TestNoWindowRunsLateAfterEveryMachineHasSlept(t *testing.T) {
-	knownbug.Fails(t, `late in true time`)
+	t.Parallel()
 	w := cast(0, map[time.Duration]string{500: "queues"})
-	w.net.After(time.Second, func() {
-		w.calm, w.clocks.skipped = false, time.Hour
-		w.setClocks(time.Hour, w.machines())
-	})
+	w.net.After(time.Second, func() { w.sleep(time.Hour) })
 	mustKeepPromises(t, w)
+}
+
+func TestLogicalTimeJumpsAtOnceAfterEachSleep(t *testing.T) {
+	t.Parallel()
+	w := calmWorld(0, anyWorld)
+	// This client's retries do not say how old they are, as a gateway's do, so none may span a sleep.
+	w.client.finish()
+	w.net.Run(time.Second)
+	for _, d := range []time.Duration{time.Hour, 10 * time.Second, 48 * time.Hour} {
+		w.sleep(d)
+		w.net.Run(time.Second)
+		if seal := w.journal.ledgers[model.ControlLane].Seal; seal.Doubted || time.Duration(w.trueTime()-seal.Time) > time.Second {
+			t.Errorf("after a sleep of %v, logical time is %v behind; doubted: %t", d, time.Duration(w.trueTime()-seal.Time), seal.Doubted)
+		}
+	}
+	if len(w.result.Violations) > 0 {
+		t.Error(w.result.Violations)
+	}
+}
+
+// Each journal node in turn, and so the leader too, has a clock that counts a year for a moment's sleep.
+func TestOneMachinesWrongSleepMovesNoTime(t *testing.T) {
+	t.Parallel()
+	w := calmWorld(0, func(w *world) bool { return len(w.journals) == 3 })
+	w.calm = false
+	for _, n := range w.journals {
+		n.Sleep(year)
+		w.net.Run(3 * time.Second)
+		if seal := w.journal.ledgers[model.ControlLane].Seal; seal.Doubted || time.Duration(w.trueTime()-seal.Time).Abs() > time.Second {
+			t.Errorf("logical time is %v behind; doubted: %t", time.Duration(w.trueTime()-seal.Time), seal.Doubted)
+		}
+		n.Skew = 0
+		w.net.Run(4 * time.Second)
+	}
+}
+
+func TestPromisesHoldThroughASleep(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		w := newWorld(seed, nil)
+		w.calm = true
+		w.net.After(w.between(time.Second, 3*time.Second), func() { w.sleep(6 * time.Minute) })
+		mustKeepPromises(t, w)
+	}
 }
 
 // stopped has a seed's load meet a true stop of six minutes, and then the restart of a journal node, which may be the leader.

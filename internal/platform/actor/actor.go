@@ -44,6 +44,8 @@ type Env interface {
 	Now() model.Time
 	// Uptime is a monotonic clock. It keeps counting while the node is paused.
 	Uptime() time.Duration
+	// Slept is how long the machine has been suspended since the node started, which Uptime leaves out.
+	Slept() time.Duration
 	// Send never blocks. A message for another node must be a proto.Message.
 	Send(to Addr, msg any)
 	// SendWithin is Send for a message that no route waits for. It shares the next packet to that

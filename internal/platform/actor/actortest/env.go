@@ -45,6 +45,9 @@ func (e *Env) Now() model.Time { return model.Time(e.Clock) }
 // Uptime implements actor.Env.
 func (e *Env) Uptime() time.Duration { return e.Clock }
 
+// Slept implements actor.Env.
+func (*Env) Slept() time.Duration { return 0 }
+
 // Send implements actor.Env.
 func (e *Env) Send(_ actor.Addr, msg any) { e.sent = append(e.sent, msg) }
 

@@ -78,17 +78,19 @@ type receiver interface {
 
 // Node is one process's actors and connections. It is safe for concurrent use.
 type Node struct {
-	config    Config
-	id        model.NodeID
-	log       *slog.Logger
-	began     time.Time
-	ctx       context.Context
-	stop      context.CancelCauseFunc
-	ports     sync.Map // actor.Port to receiver
-	peers     sync.Map // model.NodeID to *peer
-	nextPort  atomic.Uint32
-	refusals  warning
-	unhurried unhurried
+	config Config
+	id     model.NodeID
+	log    *slog.Logger
+	began  time.Time
+	// sleptBefore is how long the machine had been suspended by then.
+	sleptBefore time.Duration
+	ctx         context.Context
+	stop        context.CancelCauseFunc
+	ports       sync.Map // actor.Port to receiver
+	peers       sync.Map // model.NodeID to *peer
+	nextPort    atomic.Uint32
+	refusals    warning
+	unhurried   unhurried
 
 	// launching keeps goroutines from starting once Close has begun to wait.
 	launching sync.RWMutex
@@ -106,7 +108,7 @@ func Start(config Config) (*Node, error) {
 		}
 		config.Listener = listener
 	}
-	n := &Node{config: config, id: config.TLS.Node, log: cmp.Or(config.Log, slog.Default()), began: time.Now()}
+	n := &Node{config: config, id: config.TLS.Node, log: cmp.Or(config.Log, slog.Default()), began: time.Now(), sleptBefore: machineSlept()}
 	n.unhurried.node = n
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	// A late answer to the process before this one must not match a new request.

@@ -237,6 +237,8 @@ func (p *process) Now() model.Time { return model.Time(time.Now().UnixNano()) }
 
 func (p *process) Uptime() time.Duration { return p.node.uptime() }
 
+func (p *process) Slept() time.Duration { return max(0, machineSlept()-p.node.sleptBefore) }
+
 func (p *process) Send(to actor.Addr, msg any) { p.node.send(p.self.Port, to, msg, p.later, 0) }
 
 func (p *process) SendWithin(d time.Duration, to actor.Addr, msg any) {

@@ -37,6 +37,7 @@ type Node struct {
 // boot is one life of a node's process.
 type boot struct {
 	began  time.Duration
+	slept  time.Duration
 	actors map[actor.Port]*process
 	// dialled holds the workers and agents that have connected.
 	dialled map[model.NodeID]*boot
@@ -104,6 +105,13 @@ func (n *Node) halt(stopDisk func(*disk.Mem)) {
 func (n *Node) Pause() {
 	if n.boot != nil {
 		n.boot.paused = true
+	}
+}
+
+// Sleep has the machine wake from a suspension that took no virtual time, and that its uptime leaves out.
+func (n *Node) Sleep(d time.Duration) {
+	if n.Skew += d; n.boot != nil {
+		n.boot.slept += d
 	}
 }
 

@@ -101,6 +101,8 @@ func (p *process) Now() model.Time { return Origin + model.Time(p.time()+p.node.
 
 func (p *process) Uptime() time.Duration { return p.time() - p.boot.began }
 
+func (p *process) Slept() time.Duration { return p.boot.slept }
+
 func (p *process) Send(to actor.Addr, msg any) {
 	if p.node.boot == p.boot {
 		p.node.send(p.self.Port, to, msg, p.time())

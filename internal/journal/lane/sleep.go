@@ -1,0 +1,40 @@
+package lane
+
+import (
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+// Uptime leaves out a machine's sleep, and so does logical time. The length of that sleep comes from one machine's
+// clock, so it moves nothing by itself. It vouches for a majority of the wall clocks, as an operator would.
+
+// sleep is what a control replica knows of its machine's sleeps.
+type sleep struct {
+	// total is how long they have lasted, and latest how long the last one did, which was noticed at the uptime wokeAt.
+	total, latest, wokeAt time.Duration
+	// vouched is the logical time with them counted.
+	vouched model.Time
+	// waking says that it has sealed nothing since. Until then it tells no agent the time.
+	waking bool
+}
+
+// watchForSleep comes before each use of logical time or of others' clocks.
+func (l *Lane) watchForSleep() {
+	s, uptime := &l.sleep, l.env.Uptime()
+	slept := l.env.Slept() - s.total
+	if slept <= clockTolerance {
+		return
+	}
+	*s = sleep{total: s.total + slept, latest: slept, wokeAt: uptime, vouched: s.vouched, waking: true}
+	clear(l.clocks)
+	if l.logical.known {
+		s.vouched, l.logical.doubted = max(s.vouched, l.logical.now(uptime))+model.Time(slept), true
+	}
+	l.tellClocks()
+}
+
+// outdates reports whether a reading may have lain in a socket throughout the last sleep.
+func (s *sleep) outdates(reading, own model.Time, uptime time.Duration) bool {
+	return s.latest > 0 && uptime < s.wokeAt+slowTickEvery && time.Duration(own-reading) > s.latest/2
+}

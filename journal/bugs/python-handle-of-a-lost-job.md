@@ -7,6 +7,8 @@
   reads the job, and compares its owner, program and time of submission. If they match it goes on, and otherwise it raises `data_loss`. Every status is compared so.
   A stream that has begun ends with `data_loss`. Pickles of connections and sessions keep the recovery that they were opened under.
 - **Also.** `reprise restore` did not raise that number, so under the old addresses and credentials no client was told. It now holds the second of the restore, above the era of the last recovery.
-- **Test.** `test_a_handle_never_takes_another_job_for_its_own`, `test_a_restore_under_the_same_addresses_and_credentials_is_told_too`.
-- **Cost and limits.** One more read for each handle after a recovery. `client.job(id)` finds whichever job has that id now. If a second restore runs on a clock that reads
-  earlier than the first did, a client that lived through both is told of it only by a job's status.
+- **Found later.** A second restore on a clock that read earlier than the first's had a lower number, so a client that had lived through both could act on another job. No count can order two
+  restores from one backup, as neither knows of the other. A node now refuses every request that names another restore than its own, earlier or later.
+- **Test.** `TestARequestOfAnotherRestoreIsRefusedWhicheverClockReadLater`, `test_a_handle_never_takes_another_job_for_its_own`, `test_a_restore_under_the_same_addresses_and_credentials_is_told_too`.
+- **Cost and limits.** One more read for each handle after a recovery. `client.job(id)` finds whichever job has that id now. After a restore on an earlier clock, a client that knew
+  the one before gets `data_loss` for every job until it is opened anew. Two restores whose clocks read the very same second have one number.

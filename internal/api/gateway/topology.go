@@ -27,8 +27,11 @@ const EndpointsHeader = "Reprise-Endpoints"
 
 // RecoveryHeader, once the cluster has recovered from a lost majority or been restored, holds a number that rises with each of those.
 // Epochs and the numbers of replies that a client saw before then may be given out again, and so may jobs' ids.
-// A request that has it, with the number that its sender knows or 0, is refused after a later recovery.
+// A request that has it, with the number that its sender knows or 0, is refused after a later recovery, or another restore.
 const RecoveryHeader = "Reprise-Recovery"
+
+// restoreShift is where that number has the second of the restore.
+const restoreShift = 32
 
 // ChangeTopology takes the next step of a change, and says what is still awaited.
 func (g *Gateway) ChangeTopology(ctx context.Context, req *connect.Request[reprisev1.ChangeTopologyRequest]) (*connect.Response[reprisev1.ChangeTopologyResponse], error) {
@@ -88,7 +91,7 @@ func (g *Gateway) recoveryNumber(topology *journalpb.Topology) uint64 {
 	}
 	number := archive.EraOf(term)
 	if g.name != nil {
-		number |= uint64(archive.RestoredAt(g.name())) << 32
+		number |= uint64(archive.RestoredAt(g.name())) << restoreShift
 	}
 	return number
 }
@@ -102,6 +105,9 @@ func sameHistory(header string, recovery uint64) error {
 		return invalid("%s must be 0, or the number that a response gave", RecoveryHeader)
 	} else if known < recovery {
 		return refuse(connect.CodeDataLoss, "the cluster was recovered, and may have lost its latest inputs; a job's id may now be another's")
+	} else if restore := recovery >> restoreShift; restore != 0 && known>>restoreShift > restore {
+		// Only clocks order two restores, and the client's number cannot fall.
+		return refuse(connect.CodeDataLoss, "this is another restore of the cluster than this client has known, and a job's id may now be another's; open a new client")
 	}
 	return nil
 }

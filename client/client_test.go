@@ -31,6 +31,7 @@ type node struct {
 	sendFrom func(peer string)
 	logs     func(*reprisev1.LogsRequest, func(*reprisev1.LogsResponse) error) error
 	replies  func(context.Context, func(*reprisev1.RepliesResponse) error) error
+	links    map[uint64][]string
 }
 
 func (n *node) Submit(ctx context.Context, r *connect.Request[reprisev1.SubmitRequest]) (*connect.Response[reprisev1.SubmitResponse], error) {

@@ -84,14 +84,12 @@ func (s *Session) recoverReplies() error {
 		streams, asked, address, needless := slices.Clone(b.streams), maps.Clone(b.asked), b.address, b.someWhole()
 		// A long session has asked many jobs, and those that it still talks to should not wait for the others.
 		jobs := slices.SortedFunc(maps.Keys(asked), func(x, y uint64) int { return cmp.Compare(b.lastAsked[y], b.lastAsked[x]) })
-		for job, from := range asked {
-			asked[job] = max(from, b.through+1)
-		}
+		vouched := b.through
 		b.state.Unlock()
 		if needless {
 			continue
 		}
-		if err := s.readReplies(jobs, asked, address); err != nil {
+		if err := s.readReplies(jobs, asked, vouched, address); err != nil {
 			return fmt.Errorf("replies may have been missed, and cannot be read from the jobs' logs: %w", err)
 		}
 		b.state.Lock()
@@ -105,26 +103,49 @@ func (s *Session) recoverReplies() error {
 	}
 }
 
-func (s *Session) readReplies(jobs []uint64, asked map[uint64]uint64, address uint64) error {
+// readReplies reads those of the epochs after the vouched one, from the jobs and then from the services that they have called since they were asked.
+func (s *Session) readReplies(jobs []uint64, asked map[uint64]uint64, vouched, address uint64) error {
 	now, err := Call(s.ctx, s.client, API.GetCluster, &reprisev1.GetClusterRequest{})
 	if err != nil {
 		return err
 	}
-	readers, ctx := errgroup.WithContext(s.ctx)
-	readers.SetLimit(parallelRecoveries)
-	for _, job := range jobs {
-		from := asked[job]
-		// The epoch after the last sealed one is open.
-		request := &reprisev1.LogsRequest{Job: job, FromEpoch: from, ThroughEpoch: max(from, now.Epoch+1), Kinds: []string{"sent"}}
-		readers.Go(func() error {
-			return s.readLog(ctx, request, func(block *reprisev1.Block, record *reprisev1.Record) {
-				if reply := replyTo(address, job, block, record); reply != nil {
-					s.replies.pass(reply, true)
+	served := map[uint64]bool{}
+	for len(jobs) > 0 {
+		called := make([][]uint64, len(jobs))
+		readers, ctx := errgroup.WithContext(s.ctx)
+		readers.SetLimit(parallelRecoveries)
+		for i, job := range jobs {
+			from := max(asked[job], vouched+1)
+			// The epoch after the last sealed one is open.
+			request := &reprisev1.LogsRequest{Job: job, FromEpoch: from, ThroughEpoch: max(from, now.Epoch+1), Kinds: []string{"sent"}}
+			readers.Go(func() error {
+				err := s.readLog(ctx, request, func(block *reprisev1.Block, record *reprisev1.Record) {
+					if reply := replyTo(address, job, block, record); reply != nil {
+						s.replies.pass(reply, !served[job])
+					}
+				})
+				if err == nil {
+					called[i], err = s.services(ctx, job, asked[job], request.ThroughEpoch)
 				}
+				return err
 			})
-		})
+		}
+		if err := readers.Wait(); err != nil {
+			return err
+		}
+		callers := jobs
+		jobs = nil
+		for i, caller := range callers {
+			for _, service := range called[i] {
+				if since, read := asked[service]; !read || asked[caller] < since {
+					jobs, asked[service], served[service] = append(jobs, service), asked[caller], true
+				}
+			}
+		}
+		slices.Sort(jobs)
+		jobs = slices.Compact(jobs)
 	}
-	return readers.Wait()
+	return nil
 }
 
 // FirstReply returns, by the job's log, the first reply to a session whose only message to that job got the given one.

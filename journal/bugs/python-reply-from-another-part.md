@@ -4,6 +4,11 @@
 - **Found by.** A tester of the fix for [an address passed on by a service](an-address-passed-on-by-a-service.md), on the running system.
 - **Cause.** Each part numbers its own replies, but a connection kept one last number for all. It also read only its own part's replies from the log.
 - **Fix.** It keeps a number for each part and job, and a second place in the log for the job's other parts. That place moves only as it is read, so a wait with a deadline or a push reads only some of what is left.
-- **Test.** `test_each_parts_replies_come_once_and_in_order_whichever_are_pushed`, `test_a_services_reply_hides_none_of_the_jobs`.
-- **Cost and limits.** For a job of several parts, a silence costs a second read of the log. `Status` has `parts`. What a service replies straight to a client is in the service's log,
-  which that client may not read, so it comes only if it is pushed.
+- **Found later.** What a service replied straight to a client came only if it was pushed, to a connection and to a Go session alike. Nodes push only the replies of the client's own jobs and of those that it has written to, whose logs
+  it may read. Both now find the services that the job has called, and that those have, in the `sent` records, and read their logs too. A service is always older than its callers, which tells a call from an answer.
+- **Test.** `test_a_services_replies_come_once_and_in_order_whichever_are_pushed`, `TestAServicesReplyThatBothStreamsMissedIsReadFromItsLog`, `test_each_parts_replies_come_once_and_in_order_whichever_are_pushed`, `test_a_services_reply_hides_none_of_the_jobs`.
+- **Cost.** For a job of several parts or with links, a silence costs a connection a second read of the log, and one of each service's. A service's reply behind a gap waits until its epoch is verified. `Status` has `parts` and `links`.
+  A Go session that has lost both streams also reads each job that it has asked, and if that has links, its log from the first question until all have been called.
+- **What remains.** An address can also travel up, in a service's answer, or outside the cluster, in another job's arguments. That job's reply is lost if no later one is pushed, and
+  `test_a_callers_reply_to_its_services_client_comes_though_it_is_not_pushed` is expected to fail. To follow answers too, a client of a service would read the logs of all its callers at each silence, and would still miss the other way.
+  Another researcher's job that the client has not written to is never pushed to it, by design: any program may name any address.

@@ -56,3 +56,70 @@ def main(args):
     with client.submit(source=caller, args={"service": user}, links=[user]).connect() as connection:
         connection.send(None)
         assert sorted(connection.receive(20).value for _ in range(2)) == ["own", "served"]
+
+
+# It replies to the address that it is given, or passes that on to the next service.
+RELAY = """
+def main(args):
+    while True:
+        m = recv()
+        if m.kind == "finish":
+            return
+        address, value = (m.origin, m.value) if m.kind == "client" else m.value
+        if args["next"]:
+            call(args["next"], [address, value])
+        else:
+            reply(address, value)
+        if m.kind == "call":
+            reply(m.origin)
+"""
+
+
+@pytest.mark.parametrize("keeps", [lambda n: n % 3 == 1, lambda n: False], ids=["some", "none"])
+def test_a_services_replies_come_once_and_in_order_whichever_are_pushed(client, user, monkeypatch, keeps):
+    add, pushed = Pushes.add, count()
+    monkeypatch.setattr(Pushes, "add", lambda self, replies: add(self, [r for r in replies if keeps(next(pushed))]))
+    last, middle = f"{user}-last", f"{user}-middle"
+    client.submit(source=RELAY, args={"next": None}, serves=last)
+    client.submit(source=RELAY, args={"next": last}, serves=middle, links=[last])
+    job = client.submit(source=RELAY, args={"next": middle}, links=[middle])
+    with job.connect() as connection:
+        connection.send_all(range(10))
+        assert [connection.receive(20).value for _ in range(10)] == list(range(10))
+        job.cancel()
+        with pytest.raises(reprise.JobEnded):
+            connection.receive(20)
+
+
+def test_a_service_whose_log_is_closed_to_the_client_holds_up_no_reply(cluster, client, user, monkeypatch):
+    monkeypatch.setattr(Pushes, "add", lambda self, replies: None)
+    cluster.operator.submit(source=RELAY, args={"next": None}, serves=user, allow=["*"])
+    caller = """
+def main(args):
+    origin = recv().origin
+    call(args["service"], [0, None])
+    reply(origin, "own")
+"""
+    with client.submit(source=caller, args={"service": user}, links=[user]).connect() as connection:
+        assert connection.ask(None, timeout=20) == "own"
+        with pytest.raises(reprise.JobEnded):
+            connection.receive(20)
+
+
+@pytest.mark.known_bug("the job has not replied yet")
+def test_a_callers_reply_to_its_services_client_comes_though_it_is_not_pushed(client, user, monkeypatch):
+    monkeypatch.setattr(Pushes, "add", lambda self, replies: None)
+    service = """
+def main(args):
+    address = recv(kind = "client").origin
+    reply(recv(kind = "call").origin, address)
+    recv()
+"""
+    caller = """
+def main(args):
+    reply(call(args["service"], None).value, "from the caller")
+"""
+    with client.submit(source=service, serves=user).connect() as connection:
+        connection.send(None)
+        client.submit(source=caller, args={"service": user}, links=[user]).result(20)
+        assert connection.receive(3).value == "from the caller"

@@ -4,11 +4,12 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterable, Iterator
-from itertools import takewhile
+from itertools import chain, takewhile
 from typing import TypeVar
 
 from ._fork import PerProcess
 from ._listener import Listener, Pushes
+from ._others import OtherLogs
 from ._sender import Place, Sender
 from ._transport import Transport
 from ._wire import Deadline, Json, enum_name
@@ -99,7 +100,7 @@ class Channel(PerProcess):
     one is taken only if it is the next. Gaps and silences are filled from the job's log.
     While ``only_own`` says so, a gap is passed over if the push says that it was all for others.
 
-    The part may pass an address on, so the same goes for each other part. A service's replies come only by push.
+    The part may pass an address on, so the same goes for each other part, and for each service that is called.
 
     KeyboardInterrupt can come at any line, so a reply is first stored, and only then counted as taken.
     """
@@ -123,8 +124,9 @@ class Channel(PerProcess):
         self._only_own = only_own
         self._sender = Sender(transport, job, since_epoch)
         # A push says nothing of what other parts have sent, so their place in the log is kept apart.
-        self._log, self._siblings_log = LogReader(transport, job, ["sent"]), LogReader(transport, job, ["sent"])
-        self._log.through_epoch = self._siblings_log.through_epoch = max(since_epoch - 1, 0)
+        self._log = LogReader(transport, job, ["sent"])
+        self._log.through_epoch = max(since_epoch - 1, 0)
+        self._others = OtherLogs(transport, job, self._log.through_epoch)
         self._last_numbers: dict[Source, int] = {}
         self.recovery = recovery
         self.last_epoch = 0
@@ -246,10 +248,10 @@ class Channel(PerProcess):
         skips = pushed and len(self._addresses) == 1 and self._only_own()
         for _ in range(pushed):
             reply = untaken[0]
-            job, part = source = source_of(reply)
+            source = source_of(reply)
             previous = _previous(reply) if skips else int(reply["number"]) - 1
-            if job == self._job and previous > self._last_numbers.get(source, 0):
-                log = self._log if part == self._part else self._siblings_log
+            if previous > self._last_numbers.get(source, 0):
+                log = self._log if source == (self._job, self._part) else self._others.of(source[0])
                 through = max(int(reply["epoch"]), int(untaken[-1]["epoch"]))
                 if not fill_gaps or not self._await_log(keep, log, through, deadline):
                     return
@@ -260,11 +262,11 @@ class Channel(PerProcess):
     def _look(self, keep: Keep, deadline: Deadline) -> Status | None:
         status = self._status(deadline)
         self.check_history()
-        logs = [self._log, self._siblings_log] if status.parts > 1 else [self._log]
         found_own = False
-        for log in logs:
+        for log in chain([self._log], self._others.each(status)):
             blocks = self._in_time(log, log.blocks(deadline=deadline), lambda: deadline.passed or self._pushes.untaken)
             found_own |= self._read_log(keep, log, blocks)
+        logs = chain([self._log], self._others.each(status))
         if status.state.final and all(self._await_log(keep, log, status.end_epoch, deadline) for log in logs):
             return status
         if found_own and (listener := self._listener):
@@ -282,7 +284,7 @@ class Channel(PerProcess):
         return log is self._log or log.through_epoch >= through_epoch or not deadline.passed
 
     def _in_time(self, log: LogReader, blocks: Iterator[Json], hurry: Callable[[], object]) -> Iterator[Json]:
-        """The other parts' log may be unread for hours back, so in a hurry only some of it is read."""
+        """Another's log may be unread for hours back, so in a hurry only some of it is read."""
         start = log.through_epoch
         return blocks if log is self._log else takewhile(lambda _: log.through_epoch == start or not hurry(), blocks)
 
@@ -290,8 +292,9 @@ class Channel(PerProcess):
         """Says whether it found a new reply that should have been pushed."""
         found_own = False
         for block in blocks:
-            source = {"job": self._job, "part": block.get("part", 0)}
-            if (source["part"] == self._part) == (log is self._log):
+            source = {"job": block["job"], "part": block.get("part", 0)}
+            self._others.note_calls(block)
+            if (source_of(source) == (self._job, self._part)) == (log is self._log):
                 for reply in (record["sent"] for record in block["records"]):
                     if reply.get("address") and self._accept(keep, reply | source, int(block["epoch"])):
                         found_own = found_own or self.is_own(reply)

@@ -49,6 +49,7 @@ class Status:
     mismatch: int | None = None
     """A fault in which a worker sent something to or for this job that no log shows. Its result may then be wrong."""
     parts: int = 1
+    links: tuple[str, ...] = ()
 
     @classmethod
     def _parse(cls, job: Json) -> Self:
@@ -69,6 +70,7 @@ class Status:
             program_hash=base64.b64decode(job.get("programHash", "")).hex(),
             mismatch=int(job["mismatch"].get("fault", 0)) if "mismatch" in job else None,
             parts=job.get("spec", {}).get("parts", 1),
+            links=tuple(job.get("spec", {}).get("links", ())),
         )
 
 

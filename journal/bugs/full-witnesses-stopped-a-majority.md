@@ -9,9 +9,15 @@
 
 **Fix.** A witness keeps 64 KiB in the file `witness.spare`. If it cannot save, it deletes that, saves, and takes the room again.
 
-**Test.** `TestWitnessesWithFullDisksStillSaveAnAbsence`, and those seeds.
+**Found later.** It took that room only once it had saved, so a disk that filled before then had no spare. A worker now takes it as its process starts, before it can spill. The simulator's workers do not.
 
-**Cost.** 64 KiB and one more write at each witness's start. A disk that is full before its witness first saves has no spare, and another writer may take the room in the moment
-that it is free. If that leaves fewer than two witnesses, the lane [waits](waiting-for-a-lost-machine.md) as before.
+**Tests.** `TestWitnessesWithFullDisksStillSaveAnAbsence`, `TestAWitnessSavesOnADiskThatFilledBeforeItsFirstSave`, and those seeds.
+
+**Cost.** 64 KiB on every worker, and on each journal node.
+
+**Limits.** A disk that has had no room since its node first started can save nothing, and another writer may take the room in the moment that it is free. That witness then says so, and tries again every 5 s.
+An absence held in memory alone would not outlive the power cut that it is there for. If that leaves fewer than two witnesses, the lane [waits](waiting-for-a-lost-machine.md) as before.
 
 **What failed.** At first the simulator stopped filling disks in runs that lose a machine, and gave the workers of its bursts 3 MiB in place of 2. Both are undone.
+
+Taking the room at the witness's first tick shifted the timing of every simulated run, and seven tests of other things then failed. That version was dropped, and those failures have yet to be traced.

@@ -225,14 +225,22 @@ func (w *Witness) save() error {
 		w.hasSpare, err = false, disk.WriteChecked(w.disk, fileName, data)
 	}
 	if !w.hasSpare {
-		w.hasSpare = w.takeRoom(max(roomBytes-len(data), 0)) == nil
+		w.hasSpare = takeRoom(w.disk, max(roomBytes-len(data), 0)) == nil
 	}
 	return err
 }
 
+// Reserve takes the room for a first save. A worker calls it before it runs anything that could fill its disk.
+func Reserve(files disk.FS) error {
+	if spare, err := disk.ReadFile(files, spareName); err == nil && len(spare) > 0 {
+		return nil
+	}
+	return takeRoom(files, roomBytes)
+}
+
 // takeRoom syncs nothing, since every run writes the spare again. On a full disk it keeps as much as it gets.
-func (w *Witness) takeRoom(bytes int) error {
-	spare, err := w.disk.Create(spareName)
+func takeRoom(files disk.FS, bytes int) error {
+	spare, err := files.Create(spareName)
 	if err != nil {
 		return err
 	}

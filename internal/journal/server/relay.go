@@ -47,7 +47,7 @@ type relay struct {
 	wards     map[actor.Port]ward
 	// waiting are the listeners that have something to flush.
 	waiting []*listener
-	// early holds the outputs that found no listener, by address. It is nil after earlyUntil.
+	// early holds, by address, the outputs that found no listener, and all replies to sessions, which may have several. It is nil after earlyUntil.
 	early      map[uint64][]*meshpb.Output
 	earlySize  int
 	earlyUntil time.Duration
@@ -94,6 +94,8 @@ func (l *listener) send(env actor.Env, m *meshpb.Outputs) {
 type lease struct {
 	holder  *listener
 	expires time.Duration
+	// fed says that a reply has gone to its holder.
+	fed bool
 }
 
 // detour takes a message between a listener and a relay that do not reach each other.
@@ -122,7 +124,7 @@ func (r *relay) listenVia(env actor.Env, from actor.Addr, via model.NodeID, m *m
 	}
 	l := r.listeners[from]
 	if l == nil {
-		l = &listener{Sender: replies.NewSender(env, r.early == nil || r.earlySize >= earlyBytes), addr: from}
+		l = &listener{Sender: replies.NewSender(env, !r.keepsEarly()), addr: from}
 		if r.listeners[from] = l; r.now < r.lostUntil {
 			l.Lost(r.lost)
 		}
@@ -134,21 +136,14 @@ func (r *relay) listenVia(env actor.Env, from actor.Addr, via model.NodeID, m *m
 		if from.Node.Role() != model.Journal && address != model.AgentAddress(from.Node) {
 			continue
 		}
-		held := len(r.leases[address])
-		others := slices.DeleteFunc(r.leases[address], func(other lease) bool { return other.holder == l })
 		_, missed := r.missed[address]
-		missed = missed || len(others) == held && r.now < r.overflowUntil
-		r.leases[address] = append(others, lease{l, l.expires})
+		missed = r.renew(l, address) || missed
 		reply.Addresses = append(reply.Addresses, address)
 		if missed && from.Node.Role() == model.Agent {
 			delete(r.missed, address)
 			l.Lost(replies.AllBefore(r.now))
 		} else if missed {
 			reply.Missed = append(reply.Missed, address)
-		}
-		if waiting := r.early[address]; waiting != nil {
-			delete(r.early, address)
-			r.forward(waiting)
 		}
 	}
 	// The listener takes the probe to cover all that has come so far.
@@ -159,6 +154,27 @@ func (r *relay) listenVia(env actor.Env, from actor.Addr, via model.NodeID, m *m
 	}
 	replies.ByWayOf(env, via).Send(from, reply)
 }
+
+// renew gives a listener that is new to an address what was kept for it, and reports whether that may not be all.
+func (r *relay) renew(l *listener, address uint64) (missed bool) {
+	leases := r.leases[address]
+	if at := slices.IndexFunc(leases, func(held lease) bool { return held.holder == l }); at >= 0 {
+		leases[at].expires = l.expires
+		return false
+	}
+	missed = r.now < r.overflowUntil || !r.keepsEarly() && isSession(address) && slices.ContainsFunc(leases, func(other lease) bool { return other.fed })
+	r.leases[address] = append(leases, lease{l, l.expires, len(r.early[address]) > 0})
+	if l.outgoing = append(l.outgoing, r.early[address]...); !isSession(address) {
+		delete(r.early, address)
+	}
+	return missed
+}
+
+func (r *relay) keepsEarly() bool { return r.early != nil && r.earlySize < earlyBytes }
+
+func isAgent(address uint64) bool { return address == model.AgentAddress(model.NodeID(address)) }
+
+func isSession(address uint64) bool { return !isAgent(address) && !model.IsOwnAddress(address) }
 
 func (r *relay) noteDelivered(env actor.Env, from actor.Addr, m *meshpb.Delivered) {
 	port, forCopy := from.Port, from.Node.Role() == model.Journal
@@ -187,7 +203,9 @@ func (r *relay) expire(now time.Duration) {
 	if r.now = now; now > r.earlyUntil {
 		for _, address := range slices.Sorted(maps.Keys(r.early)) {
 			for _, output := range r.early[address] {
-				r.miss(output)
+				if len(r.leases[address]) == 0 {
+					r.miss(output)
+				}
 			}
 		}
 		r.early = nil
@@ -260,22 +278,24 @@ func (r *relay) stray() {
 func (r *relay) forward(outputs []*meshpb.Output) {
 	for _, output := range outputs {
 		address := model.Mailbox(output.Address)
-		if len(r.leases[address]) == 0 && replies.Promised(output) {
+		leases := r.leases[address]
+		awaited := len(leases) == 0 || r.early != nil && isSession(output.Address)
+		if awaited && replies.Promised(output) {
 			r.stray()
 		}
 		switch {
-		case len(r.leases[address]) > 0:
-		case r.early != nil && r.earlySize < earlyBytes:
+		case awaited && r.keepsEarly():
 			r.early[address] = append(r.early[address], output)
 			r.earlySize += replies.Size(output)
-		default:
+		case len(leases) == 0:
 			r.miss(output)
 		}
-		for _, l := range r.leases[address] {
-			if len(l.holder.outgoing) == 0 {
-				r.waiting = append(r.waiting, l.holder)
+		for i := range leases {
+			l := leases[i].holder
+			if len(l.outgoing) == 0 {
+				r.waiting = append(r.waiting, l)
 			}
-			l.holder.outgoing = append(l.holder.outgoing, output)
+			l.outgoing, leases[i].fed = append(l.outgoing, output), true
 		}
 	}
 }
@@ -285,7 +305,7 @@ func (r *relay) miss(output *meshpb.Output) {
 	case output.Reservation != 0:
 	case len(r.missed) >= maxMissed:
 		r.overflowUntil = r.now + replies.LongestTransit
-	case address == model.AgentAddress(model.NodeID(address)):
+	case isAgent(address):
 		r.missed[address] = math.MaxInt64
 	default:
 		r.missed[address] = r.now + listenLease

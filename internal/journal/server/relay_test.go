@@ -122,3 +122,35 @@ func TestACopyKeepsAReplyUntilItsListenerHasIt(t *testing.T) {
 		t.Errorf("it keeps the reply before it is confirmed: %v, and after: %v", before, after)
 	}
 }
+
+// A session listens at two nodes, and one of them reaches a relay that has just started before the other does.
+func TestASessionsSecondListenerGetsItsRepliesOrWordOfTheirLoss(t *testing.T) {
+	address := model.SessionAddress(1 << 40)
+	listen := &meshpb.Listen{Addresses: []uint64{address}}
+	first := actor.Addr{Node: model.NodeOf(model.Journal, 1), Port: actor.PortGateway}
+	second := actor.Addr{Node: model.NodeOf(model.Journal, 2), Port: actor.PortGateway}
+	for renewsAfter, want := range map[time.Duration]int{earlyFor / 2: 2, 2 * earlyFor: 0} {
+		env, r := actortest.NewEnv(actor.Addr{}), newRelay(0)
+		r.forward([]*meshpb.Output{{Address: address, Number: 1}})
+		r.listen(env, first, listen)
+		r.forward([]*meshpb.Output{{Address: address, Number: 2}})
+		r.listen(env, first, listen)
+		actortest.Take[any](env)
+
+		env.Clock = renewsAfter
+		r.expire(env.Clock)
+		r.listen(env, second, listen)
+		got, told := 0, false
+		for _, msg := range actortest.Take[any](env) {
+			switch m := msg.(type) {
+			case *meshpb.Outputs:
+				got += len(m.Outputs)
+			case *meshpb.Listening:
+				told = len(m.Missed) > 0
+			}
+		}
+		if got != want || told != (want == 0) {
+			t.Errorf("after %v, it got %d of 2 replies, and was told of a loss: %t", renewsAfter, got, told)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
@@ -92,5 +93,23 @@ func TestNothingWrongTakesEffectWhileTheTwinIsLate(t *testing.T) {
 	m.vanish()
 	if accused := m.mustRun(t).accusations(); len(accused) > 0 {
 		t.Errorf("these took effect on one copy's word: %v", accused)
+	}
+}
+
+// The wrong replies reach a follower only once their epoch is verified, and its lane saves no receipt.
+func TestAReplyThatLeavesWithoutASavedReceiptIsAudited(t *testing.T) {
+	t.Parallel()
+	m := newUnsaved()
+	m.hearReplies()
+	m.net.After(6*time.Second, func() {
+		for _, out := range m.outputs {
+			if cell := model.CellID(out.Cell); m.has(cell.Job()) {
+				follower := model.NodeID(m.topology.Lanes[cell.Lane()].Replicas[1])
+				m.workers[0].Post(actor.Addr{Node: follower, Port: actor.PortMain}, &meshpb.Outputs{Outputs: []*meshpb.Output{out}})
+			}
+		}
+	})
+	if len(m.mustRun(t).accusations()) == 0 {
+		t.Error("no wrong reply was found")
 	}
 }

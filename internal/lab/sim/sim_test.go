@@ -231,11 +231,10 @@ func TestOneBadCopyIsOutvotedAndReplayStillMatches(t *testing.T) {
 	}
 }
 
-func TestABadCopyThatDiesUncomparedLeavesARecord(t *testing.T) {
-	t.Parallel()
+// dyingUncompared has a worker with bad memory, whose reports are lost until it restarts.
+func dyingUncompared() *world {
 	w := newWorld(1, nil)
 	w.spared = "bad memory"
-	w.skipTwins()
 	bad := model.NodeOf(model.Worker, 2)
 	w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
 		if w.net.Now() > faultsFor/2 {
@@ -255,11 +254,23 @@ func TestABadCopyThatDiesUncomparedLeavesARecord(t *testing.T) {
 		w.net.Node(bad).Crash()
 		w.net.Node(bad).Start()
 	})
-	if result := w.run(); len(result.Violations) > 0 {
-		t.Fatal(result.Violations)
-	}
-	divergences := w.journal.ledgers[0].Divergences
-	if len(divergences) == 0 || slices.ContainsFunc(divergences, func(d *journalpb.Divergence) bool { return !d.Unbalanced }) {
-		t.Errorf("want only unbalanced epochs, and some; got %v", divergences)
+	return w
+}
+
+// While its twins keep up, it may get nothing stamped.
+func TestABadCopyThatDiesUncomparedLeavesARecord(t *testing.T) {
+	t.Parallel()
+	for _, alone := range []bool{false, true} {
+		w := dyingUncompared()
+		if alone {
+			w.skipTwins()
+		}
+		if result := w.run(); len(result.Violations) > 0 {
+			t.Fatal(alone, result.Violations)
+		}
+		divergences := w.journal.ledgers[0].Divergences
+		if alone && len(divergences) == 0 || slices.ContainsFunc(divergences, func(d *journalpb.Divergence) bool { return !d.Unbalanced }) {
+			t.Errorf("alone %t: want only unbalanced epochs, and some if it is alone; got %v", alone, divergences)
+		}
 	}
 }

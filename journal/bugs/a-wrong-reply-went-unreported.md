@@ -16,5 +16,11 @@ Only one whose epoch was already verified leaves that way, since a window's queu
 **Cost.** Two new kinds of entry, and a commit before an output leaves on one copy's word. While every reply had a receipt, they were 1.2% of the journal of `corvane --scale 0.1`.
 When a lane goes down, the outputs of its unverified epochs wait for its return.
 
-**Limits.** These were read from the code, and have no tests. A receipt is given up without a fault if no copy remembers its epoch, or if 131,072 of its shard are already waiting.
-A wrong copy that outlives the verification of its epoch uncompared can still send on a receipt in memory, while its lane can save none.
+**Receipts that were given up.** One was dropped if 131,072 of its shard were already waiting. It now stays in the log until there is room: `TestReceiptsThatFindNoRoomAreReadFromTheLogLater`.
+One was also dropped if every copy had started after its epoch. A copy now [goes back](stamps-that-no-copy-remembers.md) to run it: `TestAWrongReplyIsAFaultThoughEveryCopyStartsAfterIt`.
+
+**What remains.** Both tests are expected to fail.
+
+- If no copy can go back, a receipt is still given up without a fault: `TestAWrongReplyIsAFaultThoughNoCopyCanGoBack`. Unlike a stamp, it has no balance to show that anything was wrong, so a fault would mark sound jobs after ordinary power cuts.
+- A wrong copy that outlives the verification of its epoch uncompared can send on a receipt in memory, while its lane can save none. If that relay stops too, no fault comes: `TestAWrongReplyOfAVerifiedEpochIsAFaultThoughItsReceiptIsLost`.
+  A right copy that has restarted is just as uncompared, and its queued commands must run while the lane is down. The relay could hold the copy's sum of that epoch against the journal's, but has those of only 1,000 epochs, and commands queue for hours.

@@ -1,4 +1,4 @@
-# Stamps that no copy remembers (open for sound jobs)
+# Stamps that no copy remembers (open where no copy can go back)
 
 **How it showed.** A wrong crossing was stamped, and the copies that knew its epoch were gone before the audit. Its jobs were put in a fault's scope, but were neither marked nor ended, so one could give a wrong result or hang.
 
@@ -10,11 +10,17 @@
 
 **Tests.** `TestAWrongStampIsFoundThoughNoCopyRemembersItsEpoch` and `TestAnInquestIsNotHeldTwice`. The simulator at first took the cluster's word that a stamp could not be checked. It now demands to have seen two copies start after that epoch.
 
-**What remains.** Sound jobs that sent something in those epochs are then marked and ended too, in the fault's scope. In seed 48 there were 68 accusations, and 10 wrong stamps. It takes a wrong copy whose twin was late, and then
-a checkpoint and the loss of both copies, all before the inquest closes, which takes about a second. `TestNoSoundJobIsEndedThoughNoCopyRemembersItsStamps` is expected to fail. These were weighed, and not built:
+**Found later.** Sound jobs that had sent something in those epochs were then marked and ended too. In seed 48 there were 68 accusations, and 10 wrong stamps. A copy that is asked about an epoch before its checkpoint now
+starts again from an earlier one, runs that epoch, and answers. It first asks whether there is one, and tries once. That also finds [wrong replies](a-wrong-reply-went-unreported.md) that no copy remembered.
+The tests are `TestNoSoundJobIsEndedThoughNoCopyRemembersItsStamps` and `TestAWrongStampIsFoundThoughNoCopyCanGoBack`.
+
+**Cost.** Both copies of a shard may go back together, and its jobs then wait while up to 7,000 epochs are run again. That needs a checkpoint and the loss of both copies between a send and its audit, which are about a second apart.
+
+**What remains.** Sound jobs are still ended if the earlier checkpoint is gone or further back than that, or if the shard has since sent 131,072 things, or the lane has chained 1,000 epochs.
+`TestNoSoundJobIsEndedThoughNoCopyCanGoBack` is expected to fail. Without the state before an epoch, nothing can say which of its stamps were right. These were weighed, and not built:
 
 | Option | Against |
 |---|---|
 | Mark them, but end none | The job that did send wrongly may hang, and its end may be dropped as a repeat |
 | Keep each checkpoint back until its epochs are chained and audited | One lane's outage would hold up all lanes' checkpoints, which a full disk needs |
-| Have a copy go back to an earlier checkpoint | Nearly every shard would lose a copy just after a power cut, and that checkpoint may be gone |
+| Go back however far it takes | The checkpoint before may be an hour old, and every job of the shard would wait for that replay |

@@ -175,10 +175,10 @@ func (f *Subscriber) gotPiece(from model.NodeID, m *meshpb.GotPiece) {
 }
 
 func (f *Subscriber) found(from actor.Addr, m *meshpb.FoundCheckpoint) {
-	if m.Session != f.session || f.Restored() || f.restore.ref != nil {
+	store := actor.Addr{Node: from.Node, Port: actor.PacksPort(f.lane)}
+	if m.Session != f.session || f.Restored() && (from != store || !f.recalled(m)) || f.restore.ref != nil {
 		return
 	}
-	store := actor.Addr{Node: from.Node, Port: actor.PacksPort(f.lane)}
 	if f.setbacks.rejects(m.Checkpoint) {
 		// A store of an earlier release names the same one again.
 		if from != store {

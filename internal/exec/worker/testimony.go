@@ -86,8 +86,23 @@ func (t *testimony) answer(m *meshpb.Audit, complete model.Epoch) *meshpb.Audite
 	return answer
 }
 
+// firstProvable returns the earliest epoch of a question of which a copy that remembers it may speak.
+func firstProvable(m *meshpb.Audit) (model.Epoch, bool) {
+	switch {
+	case len(m.Agreed) > 0:
+		return model.Epoch(m.Agreed[0].Epoch), true
+	case m.Unproven || len(m.Epochs) == 0:
+		return 0, false
+	}
+	return model.Epoch(slices.Min(m.Epochs)), true
+}
+
 func (c *shardCopy) testify(m *meshpb.Audit) {
 	if m.Session != c.subscriber.Session() || !c.subscriber.Restored() || len(m.Marks) != len(m.Epochs) {
+		return
+	}
+	// A stamp that nobody vouches for ends its job, and a wrong reply that nobody denies goes unreported.
+	if first, provable := firstProvable(m); provable && c.subscriber.Recall(first) {
 		return
 	}
 	if answer := c.twinning.testimony.answer(m, c.complete()); answer != nil {

@@ -24,7 +24,7 @@ const (
 	askAgainAfter = 400 * time.Millisecond
 	// After maxDoubts answers, each copy has had its turn.
 	maxDoubts = 4
-	// These bound one question, one finding, and what waits for each shard.
+	// These bound one question, one finding, and what waits for each shard before the log is read no further.
 	maxAsked, maxFound, maxReceipts = 1 << 15, 1024, 1 << 17
 )
 
@@ -119,10 +119,24 @@ func (l *Lane) keepChecks(index uint64, entry []byte) {
 	}
 	l.checks.sums.advance(index, l.ledger.Seal.Chained)
 	for in := range model.Inputs(entry) {
-		if l.checks.sums.note(in); l.leader != nil {
+		switch l.checks.sums.note(in); {
+		case l.leader == nil || in.Kind != model.KindReceipts:
+		case l.checks.crowded():
+			l.leader.auditor.putOff(index)
+		default:
 			l.enterSaved(index, in)
 		}
 	}
+}
+
+// crowded reports whether receipts must stay in the log for now.
+func (c *checks) crowded() bool {
+	for _, d := range c.dockets {
+		if len(d.waiting) >= maxReceipts {
+			return true
+		}
+	}
+	return false
 }
 
 // enterSaved takes an input's receipts, if it has any.
@@ -154,7 +168,7 @@ func (l *Lane) enter(r receipt) {
 		d = new(docket)
 		c.dockets[id] = d
 	}
-	if len(d.waiting) < maxReceipts {
+	if len(d.waiting) < maxReceipts || r.index != 0 || r.kind == journalpb.WrongSend_KIND_CROSSING {
 		d.waiting = append(d.waiting, r)
 	}
 	l.auditSoon()

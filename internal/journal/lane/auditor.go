@@ -23,7 +23,7 @@ const (
 // auditor is the leader's part in checks. All that it has yet to audit is in the log, where the next leader finds it.
 type auditor struct {
 	saved recentMarks
-	// The entries from first up to unread have receipts of earlier terms, and are yet to be read.
+	// The entries from first up to unread have receipts of earlier terms, or that found no room, and are yet to be read.
 	first, unread uint64
 	inquests      []*inquest
 	closeAt       time.Duration
@@ -41,6 +41,14 @@ func (a *auditor) inherit(audits ledger.Audits) {
 	if audits.Open() {
 		a.first, a.unread = audits.First, audits.Last+1
 	}
+}
+
+// putOff leaves the receipts of the latest entry to be read from the log.
+func (a *auditor) putOff(index uint64) {
+	if a.unread == 0 {
+		a.first = index
+	}
+	a.unread = index + 1
 }
 
 // announceInquests repeats itself, in case a message is lost or a lane changes its leader.
@@ -70,10 +78,12 @@ func (l *leader) openInquest(from, through model.Epoch) {
 // reviewAudits is called at each tick.
 func (l *leader) reviewAudits() {
 	a := &l.auditor
-	a.unread = l.readBack(a.first, a.unread, func(index uint64, in *model.Input) bool {
-		l.enterSaved(index, in)
-		return true
-	})
+	if !l.checks.crowded() {
+		a.unread = l.readBack(a.first, a.unread, func(index uint64, in *model.Input) bool {
+			l.enterSaved(index, in)
+			return true
+		})
+	}
 	a.inquests = slices.DeleteFunc(a.inquests, func(q *inquest) bool { return l.ledger.Audits.Closed(q.through) })
 	if at := slices.IndexFunc(a.inquests, func(q *inquest) bool { return q.unread != 0 }); at >= 0 {
 		l.recallStamps(a.inquests[at])

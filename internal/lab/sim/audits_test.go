@@ -10,7 +10,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 const (
@@ -152,7 +151,7 @@ func TestAnInquestIsNotHeldTwice(t *testing.T) {
 
 // The power is cut before the inquest has had an answer, and every copy then starts from a later checkpoint.
 func TestNoSoundJobIsEndedThoughNoCopyRemembersItsStamps(t *testing.T) {
-	knownbug.Fails(t, `was never misled, and is JOB_STATE_TERMINATED`)
+	t.Parallel()
 	const cutAt = 9 * time.Second
 	m := newMisled(misledCall)
 	m.linger = 14 * time.Second

@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/test/knownbug"
+)
+
+// newForgotten cuts the power before any audit has had an answer, so that every copy starts from a later checkpoint.
+func newForgotten(rest string) *misled {
+	const cutAt = 9 * time.Second
+	m := newMisled(rest)
+	m.linger = 14 * time.Second
+	m.vanish()
+	m.drop(func(_ model.NodeID, msg any) bool {
+		_, audit := msg.(*meshpb.Audit)
+		return audit && m.net.Now() < cutAt
+	})
+	m.net.After(cutAt, func() { m.cutPower(m.bad) })
+	return m
+}
+
+// hideEarlierCheckpoints leaves a copy none to go back to.
+func (m *misled) hideEarlierCheckpoints() {
+	m.drop(func(_ model.NodeID, msg any) bool {
+		find, _ := msg.(*meshpb.FindCheckpoint)
+		return find.GetBefore() != 0
+	})
+}
+
+// hearRelayed has the bad worker's replies checked, if a relay passes them on.
+func (m *misled) hearRelayed() {
+	observe := m.net.Observe
+	m.net.Observe = func(from, to actor.Addr, msg any) {
+		observe(from, to, msg)
+		outputs, _ := msg.(*meshpb.Outputs)
+		for _, out := range outputs.GetOutputs() {
+			if from.Node == to.Node && to.Port == actor.PortMain && outputs.Batch.GetNode() == uint32(m.bad) && m.has(model.CellID(out.Cell).Job()) {
+				m.outputs = append(m.outputs, out)
+			}
+		}
+	}
+}
+
+func TestAWrongReplyIsAFaultThoughEveryCopyStartsAfterIt(t *testing.T) {
+	t.Parallel()
+	m := newForgotten(misledReply)
+	m.hearRelayed()
+	if accused := m.mustRun(t).accusations(); len(accused) == 0 {
+		t.Error("no reply was found wrong")
+	}
+}
+
+func TestAWrongStampIsFoundThoughNoCopyCanGoBack(t *testing.T) {
+	t.Parallel()
+	m := newForgotten(misledCall)
+	m.hideEarlierCheckpoints()
+	if accused := m.mustRun(t).accusations(); !slices.ContainsFunc(accused, (*journalpb.WrongSend).GetUnchecked) {
+		t.Errorf("accused: %v", accused)
+	}
+}
+
+func TestNoSoundJobIsEndedThoughNoCopyCanGoBack(t *testing.T) {
+	knownbug.Fails(t, `was never misled, and is JOB_STATE_TERMINATED`)
+	m := newForgotten(misledCall)
+	m.hideEarlierCheckpoints()
+	m.mustRun(t)
+	for _, j := range m.jobs {
+		if !m.told[model.JobID(j.job.Id)] && j.job.State != reprisev1.JobState_JOB_STATE_SUCCEEDED {
+			t.Errorf("job %d was never misled, and is %s", j.job.Id, j.job.State)
+		}
+	}
+}
+
+func TestAWrongReplyIsAFaultThoughNoCopyCanGoBack(t *testing.T) {
+	knownbug.Fails(t, `sent out .* but the journal gives`)
+	m := newForgotten(misledReply)
+	m.hideEarlierCheckpoints()
+	m.hearRelayed()
+	m.mustRun(t)
+}
+
+type idle struct{}
+
+func (idle) Receive(actor.Addr, any) {}
+func (idle) Flush()                  {}
+
+// The bad worker is never compared, its replies come only after their epochs are verified, and no receipt is saved.
+func TestAWrongReplyOfAVerifiedEpochIsAFaultThoughItsReceiptIsLost(t *testing.T) {
+	knownbug.Fails(t, `sent out .* but the journal gives`)
+	const lateAt, latePort = 8 * time.Second, twinPort
+	m := newMisled(misledReply)
+	m.linger = 12 * time.Second
+	m.drop(func(from model.NodeID, msg any) bool {
+		switch msg.(type) {
+		case *meshpb.SaveReceipts:
+			return true
+		case *meshpb.Report, *meshpb.Claims:
+			return m.corrupted && from == m.bad
+		}
+		return false
+	})
+	var held []func()
+	m.tamper = append(m.tamper, func(from, to actor.Addr, msg any) bool {
+		outputs, _ := msg.(*meshpb.Outputs)
+		if tentative, ok := msg.(*meshpb.Tentative); ok {
+			outputs = tentative.Outputs
+		}
+		if from.Node != m.bad || !m.corrupted || len(outputs.GetOutputs()) == 0 || !m.has(model.CellID(outputs.Outputs[0].Cell).Job()) {
+			return true
+		}
+		if epoch, lane := outputs.Outputs[0].Epoch, model.CellID(outputs.Outputs[0].Cell).Lane(); m.net.Now() > lateAt {
+			return m.journal.ledgers[lane].Verified >= model.Epoch(epoch)
+		}
+		held = append(held, func() {
+			m.net.Node(m.bad).Spawn(latePort, func(env actor.Env) actor.Actor { env.Send(to, msg); return idle{} })
+		})
+		return false
+	})
+	m.net.After(lateAt+time.Millisecond, func() {
+		for i, send := range held {
+			m.net.After(time.Duration(i)*time.Millisecond, send)
+		}
+	})
+	m.cutPowerAtAWrongReply(t)
+	m.mustRun(t)
+}

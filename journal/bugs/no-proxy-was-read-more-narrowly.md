@@ -8,6 +8,8 @@
 
 **Fix.** It takes those forms too. httpx's reader is private.
 
+**Found later.** A tester of this fix compared both readers, and found that `https://*.example.com` and `https://[::1]` were still missed. Wildcards and brackets are now read too.
+
 **Test.** `test_a_host_is_exempt_however_httpx_lets_that_be_written`.
 
 **Cost.** None.

@@ -61,7 +61,7 @@ def test_a_proxy_of_another_kind_is_refused_by_name(cluster, tunnels, monkeypatc
         client.devices()
 
 
-@pytest.mark.parametrize("exempt", ["other, *", "https://127.0.0.1", "127.0.0.1/8", "127.0.0.1:{port}"])
+@pytest.mark.parametrize("exempt", ["other, *", "https://127.0.0.1", "127.0.0.1/8", "127.0.0.1:{port}", "all://*.0.1"])
 def test_a_host_is_exempt_however_httpx_lets_that_be_written(cluster, tunnels, monkeypatch, exempt):
     monkeypatch.setenv("no_proxy", exempt.format(port=cluster.config.endpoints[0].rpartition(":")[2]))
     with reprise.connect(cluster.config) as client:

@@ -13,6 +13,7 @@ import weakref
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from fnmatch import fnmatchcase
 from http.cookiejar import CookieJar
 from importlib.util import find_spec
 from typing import Any, TypeVar
@@ -128,9 +129,10 @@ def _proxy(host: str, port: int) -> httpcore.Proxy | None:
 
 
 def _is_exempt(host: str, port: int, no_proxy: str) -> bool:
-    """httpx also takes an entry with a scheme or a mask, and a * among others."""
-    entries = {re.sub(r"^(https|all)://|/\d*$", "", each.strip().lower()) for each in no_proxy.split(",")}
-    return bool(entries & {"*", host, f"{host}:{port}"} or urllib.request.proxy_bypass(f"{host}:{port}"))
+    """httpx also takes an entry with a scheme, a mask or a wildcard, and a * among others."""
+    entries = [re.sub(r"^(https|all)://|/\d*$|[][]", "", each.strip().lower()) for each in no_proxy.split(",")]
+    is_listed = any(fnmatchcase(name, entry) for name in (host, f"{host}:{port}") for entry in entries)
+    return is_listed or bool(urllib.request.proxy_bypass(f"{host}:{port}"))
 
 
 def _on_the_wire(step: Callable[[], T]) -> T:

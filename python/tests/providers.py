@@ -9,6 +9,7 @@ import math
 import signal
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -163,6 +164,7 @@ def backends():
     by_default = {"basic": BasicSimulator(), "drifting": drifting, "own": Own(backend_version="1"), **tuned}
     isolated = [BackendDevice("aer", Counted(), isolated=True), BackendDevice("line", line, isolated=True)]
     isolated += [BackendDevice("edited", AerSimulator(), noise_model=edited), replaced]
+    isolated += [BackendDevice("pooled", AerSimulator(), noise_model=edited, executor=ThreadPoolExecutor(1))]
     return isolated + [BackendDevice(*each) for each in by_default.items()]
 
 

@@ -25,7 +25,7 @@ from qiskit.quantum_info import SparsePauliOp, Statevector
 
 import reprise
 from reprise.qiskit import Estimator, Sampler, get_backend
-from reprise.qiskit.agent import _awaited
+from reprise.qiskit.agent import _awaited, serve
 
 FLIP = "qubit[2] q; bit[2] c; x q[0]; c = measure q;"
 ENDLESS = "qubit q; bit c; while (!c) { z q; c = measure q; } x q; c = measure q;"
@@ -211,16 +211,16 @@ def test_an_endless_circuit_fails_only_itself(client, lab):
         assert session.run(FLIP, shots=5, timeout=30).counts == {"01": 5}
 
 
-@pytest.mark.parametrize("device", ["lab/tuned", "lab/modelled", "lab/derived", "lab/drifting", "lab/edited"])
+@pytest.mark.parametrize("device", ["tuned", "modelled", "derived", "drifting", "edited", "pooled"])
 def test_a_backend_of_the_providers_own_sees_what_its_program_changes(client, lab, device):
     lab.process.send_signal(signal.SIGHUP)
-    with client.session(device) as session:
+    with client.session(f"lab/{device}") as session:
         eventually(lambda: session.run("qubit q; bit c; c = measure q;", shots=5, timeout=30).counts == {"1": 5})
 
 
 @pytest.mark.known_bug("Options field .* is not valid for this backend")
 def test_a_simulator_that_is_isolated_by_default_can_be_replaced(client, lab):
-    test_a_backend_of_the_providers_own_sees_what_its_program_changes(client, lab, "lab/drifting")
+    test_a_backend_of_the_providers_own_sees_what_its_program_changes(client, lab, "drifting")
     with client.session("lab/replaced") as session:
         outcome = session.run("qubit q; bit c; c = measure q;", shots=5, timeout=30)
     assert outcome.counts == {"1": 5}
@@ -437,6 +437,15 @@ def test_each_command_reaches_aer_at_most_once_through_kills_and_restarts(client
     # The session asks anew for what was in the device at a kill or a pause, and for nothing else that had run.
     assert len(runs) <= 43
     assert session.job.replay().identical
+
+
+def test_backends_are_served_by_their_names(monkeypatch):
+    served, backend = [], GenericBackendV2(3)
+    monkeypatch.setattr("reprise.provider.serve", lambda *arguments: served.extend(arguments))
+    serve({"fake": backend}, "agent-3", "grid.toml")
+    (device,), *place = served
+    assert (device.name, device.size, device.backend, device.isolated) == ("fake", 3, backend, True)
+    assert place == ["agent-3", "grid.toml"]
 
 
 def test_the_agents_command_names_its_mistakes(grid):

@@ -39,7 +39,7 @@ _MAX_RESULT_BITS = 1 << 27
 # These compute in the process that calls them. Not all of their packages need be installed.
 _SIMULATORS_PACKAGES = frozenset({"qiskit", "qiskit_aer", "qiskit_ibm_runtime"})
 _LOCAL_SIMULATORS = frozenset({"AerBackend", "BasicSimulator", "GenericBackendV2", "FakeBackendV2"})
-_RUN_OPTIONS = "run options"
+_RUN_OPTION = "run option "
 _log = logging.getLogger("reprise.provider")
 
 
@@ -84,14 +84,16 @@ class BackendDevice(provider.Device):
 
     def _state(self) -> dict[str, bytes]:
         pickled = {}
-        for name, value in [*self.backend.options.items(), (_RUN_OPTIONS, self._run_options)]:
+        run_options = [(_RUN_OPTION + name, value) for name, value in self._run_options.items()]
+        for name, value in [*self.backend.options.items(), *run_options]:
             with suppress(Exception):  # An executor, for one, cannot be sent.
                 pickled[name] = pickle.dumps(value)
         return pickled
 
     def _adopt(self, state: dict[str, bytes]) -> None:
         changed = {name: pickle.loads(value) for name, value in state.items() if value != self._inherited.get(name)}
-        self._run_options = changed.pop(_RUN_OPTIONS, self._run_options)
+        for name, value in self._run_options.items():
+            self._run_options[name] = changed.pop(_RUN_OPTION + name, value)
         if changed:
             self.backend.set_options(**changed)
         self._inherited = state

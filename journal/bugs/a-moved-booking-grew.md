@@ -11,3 +11,7 @@
 **Test.** `test_a_booking_that_has_moved_takes_no_more_than_its_rest`.
 
 **Cost.** None.
+
+**Open.** A booking that was made under semantics 1 can move once the cluster is switched, and then still grows by up to its first command's length. A tester of this fix showed it on the running system.
+Its job keeps a language without `refresh`, and is told nothing of the move. To give up the rest would fail the commands that wait, and after a fault would lose what both releases take back.
+`test_a_booking_that_moves_after_the_switch_does_not_grow` is expected to fail.

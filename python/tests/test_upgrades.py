@@ -2,9 +2,13 @@
 
 import re
 import shutil
+import time
 
-from cluster import Cluster
+import pytest
+from cluster import Cluster, eventually, granted
 from programs import BELL
+
+from reprise import Command
 
 
 class Unswitched(Cluster):
@@ -19,11 +23,45 @@ class Unswitched(Cluster):
         return printed
 
 
-def test_sessions_run_and_stream_under_the_first_semantics(cluster, tmp_path):
-    grid = Unswitched(cluster.binary, tmp_path / "grid")
-    try:
-        assert grid.cli_json("cluster")["semantics"] == 1
-        with grid.operator.book("alpha/q0", 30) as booking:
-            assert len(booking.run(BELL, shots=3, stream=True, timeout=60).shots) == 3
-    finally:
-        grid.stop()
+@pytest.fixture(scope="module")
+def grid(cluster, tmp_path_factory):
+    grid = Unswitched(cluster.binary, tmp_path_factory.mktemp("grid"))
+    yield grid
+    grid.stop()
+
+
+@pytest.fixture
+def client(grid):
+    """The last test switches the rules, which cannot be undone."""
+    assert grid.cli_json("cluster")["semantics"] == 1
+    return grid.operator
+
+
+def test_sessions_run_and_stream_under_the_first_semantics(client):
+    with client.book("alpha/q0", 30) as booking:
+        assert len(booking.run(BELL, shots=3, stream=True, timeout=60).shots) == 3
+
+
+def test_a_booking_takes_back_its_rest_under_the_first_semantics(client):
+    with client.book("alpha/q1", 600) as booking:
+        booking.run(BELL, timeout=60)
+        client.admin.fail("alpha/q1")
+        eventually(lambda: client.device("alpha/q1").down)
+        batch = booking.submit([BELL])
+        eventually(lambda: booking.job.status().waiting_for)
+        time.sleep(0.2)  # The time that it has asked for passes.
+        client.admin.restore("alpha/q1")
+        assert batch.result(60)[0].error is None
+
+
+@pytest.mark.known_bug("the booking has grown")
+def test_a_booking_that_moves_after_the_switch_does_not_grow(grid, client):
+    client.admin.tune("beta/q0", shot_s=0.001)
+    ahead = client.book("beta/q0", 600)
+    booking = client.book("beta/q0", 20)
+    batch = booking.submit([Command(BELL, shots=n) for n in (2100, 19_000)])
+    grid.cli("cluster", "semantics", 3)
+    ahead.cancel()
+    eventually(lambda: len(granted(booking.job)) > 1 or batch.done())
+    moves = [record.fields for record in booking.job.records("reservation") if record.fields["kind"] == "moved"]
+    assert all(each["end"] <= moves[-1]["end"] for each in granted(booking.job)[1:]), "the booking has grown"

@@ -28,7 +28,7 @@ from .target import DeviceTarget
 from .views import Device, Fault, Reservation, State, Status, Usage
 
 _SESSION_PROGRAM = "session.star"
-# Under semantics 1 no window moves or ends early, and the language lacks this.
+# The language of semantics 1 lacks this. No window moves or ends early there, until the cluster is switched.
 _REFRESH = "\ndef refresh(window):\n    return window\n"
 _DEFAULT_MEMORY_MIB = 256
 # Of a session's memory, queued commands may take this much. The rest is for results.

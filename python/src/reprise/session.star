@@ -74,6 +74,11 @@ def reclaim(state, args, to):
             return None
     elif args["at"] or state["start"] <= now():
         window = book(device, seconds, at = start, at_least = MOMENT, to = to)
+
+        # Semantics 1 refuses a start that has passed while the device was down.
+        while window.error == "window_missed" and start < now() and now() + 2 * RECLAIM_LEAD < state["end"]:
+            start = now() + RECLAIM_LEAD
+            window = book(device, state["end"] - start - MOMENT, at = start, at_least = MOMENT, to = to)
     else:  # it may have been brought forward, to a time that the session has not seen
         window = book(device, seconds, to = to)
     return window if window.ok else None

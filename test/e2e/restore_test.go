@@ -147,6 +147,16 @@ func TestNoClusterIsFoundedOverAFailedRestore(t *testing.T) {
 	}
 }
 
+func TestAnInterruptedRestoreSaysWhichNodesAreLeft(t *testing.T) {
+	t.Parallel()
+	u := archivingOperator(t, "--providers", "", "--journals", "3")
+	u.stopOnceArchived()
+	restore := []string{"restore", "--from", ".reprise/archive", "--dir", "drill"}
+	u.ok(append(restore, "journal-1")...)
+	u.fails("has left: journal-2 journal-3", restore...)
+	u.ok(append(restore, "journal-2", "journal-3")...)
+}
+
 func TestInitRefusesAnAddressOrAProviderTwice(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -106,7 +107,7 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 			err = restore.MarkFinished(options.Dir)
 		}
 		if err != nil {
-			return fmt.Errorf("restoring %s: %w", name, err)
+			return fmt.Errorf("restoring %s: %w%s", name, err, howToGoOn(names, dirOf))
 		}
 	}
 	at, hash := end.Time.Format(time.RFC3339Nano), hex.EncodeToString(end.Hash[:])
@@ -117,6 +118,15 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 		"The restored history is verified through epoch %d, sealed at %s, whose hash is %s.\nWhat the old cluster did after that is not in it.\n",
 		end.Epoch, at, hash)
 	return err
+}
+
+// howToGoOn is empty unless the same command would stop at a node that is done.
+func howToGoOn(names []string, dirOf func(string) string) string {
+	left := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !restore.Unfinished(dirOf(name)) })
+	if len(left) == 0 || len(left) == len(names) {
+		return ""
+	}
+	return ". To finish a restore that was interrupted, name only the nodes that it has left: " + strings.Join(left, " ")
 }
 
 // cluster reads the new cluster's configuration, or founds one on this machine.

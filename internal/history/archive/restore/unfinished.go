@@ -38,9 +38,12 @@ func MarkFinished(folder string) error {
 	return nil
 }
 
+// Unfinished reports whether a restore has yet to fill a folder.
+func Unfinished(folder string) bool { return exists(folder, unfinished) && !exists(folder, wal.Dir) }
+
 // CheckFinished comes before a node starts.
 func CheckFinished(folder string) error {
-	if exists(folder, unfinished) && !exists(folder, wal.Dir) {
+	if Unfinished(folder) {
 		return fmt.Errorf("a restore into %s has not finished; run `reprise restore` again, or to start without it, delete %s there", folder, unfinished)
 	}
 	return MarkFinished(folder)

@@ -3,6 +3,8 @@ package grid
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -113,11 +115,21 @@ func (g *Grid) beginClosures() {
 			}
 		}
 	}
-	for _, d := range g.allDevices() {
-		for _, m := range d.maintenance {
-			if i := g.closureIndex(m); i >= 0 && m.Device == d.name {
-				except(g.closures[i], d.name)
+	for _, c := range g.closures {
+		for _, d := range g.knownDevices(c.Maintenance.Device) {
+			if d.departsFrom(c.Maintenance, g.now()) {
+				except(c, d.name)
 			}
 		}
 	}
+}
+
+// departsFrom reports whether a device on offer lacks its provider's entry, or a retired one has its own of that name to come.
+func (d *device) departsFrom(m *journalpb.Maintenance, now model.Time) bool {
+	if !d.retired {
+		return !slices.ContainsFunc(d.maintenance, func(has *journalpb.Maintenance) bool { return proto.Equal(has, m) })
+	}
+	return slices.ContainsFunc(d.maintenance, func(has *journalpb.Maintenance) bool {
+		return has.RequestId == m.RequestId && has.Device == d.name && model.Time(has.End) > now
+	})
 }

@@ -37,10 +37,12 @@ type exposure struct {
 	reached map[model.JobID]string
 	tainted map[channel]bool
 
-	// reads and writes are the contacts that last while a job is live, and projects lists who has paid, with the present payer last.
+	// reads and writes are the contacts that last while a job is live, and projects says who pays.
 	reads, writes []contact
-	projects      map[model.JobID][]string
+	projects      map[model.JobID]string
 	ended         map[model.JobID]bool
+	// payers has, for each job that has been reached, those that had paid for its windows then, and its projects since in either run.
+	payers map[model.JobID][]string
 	// asked are the present epoch's bookings and claims.
 	asked []contact
 	// passages are the present epoch's, in either run, and specs says which lie along a link.
@@ -52,8 +54,8 @@ type exposure struct {
 
 func newExposure(g *grid.Grid, reached map[model.JobID]string) *exposure {
 	return &exposure{
-		grid: g, reached: reached, tainted: map[channel]bool{}, projects: map[model.JobID][]string{}, ended: map[model.JobID]bool{},
-		passages: map[passage]bool{}, specs: map[model.JobID]*reprisev1.JobSpec{},
+		grid: g, reached: reached, tainted: map[channel]bool{}, projects: map[model.JobID]string{}, ended: map[model.JobID]bool{},
+		passages: map[passage]bool{}, specs: map[model.JobID]*reprisev1.JobSpec{}, payers: map[model.JobID][]string{},
 	}
 }
 
@@ -78,11 +80,11 @@ func (e *exposure) noteJob(job *reprisev1.Job) {
 	}
 	// A job's project changes with the quotas and their members.
 	project := cmp.Or(spec.Project, job.Owner)
-	if payers, known := e.projects[id]; known {
-		e.projects[id] = append(slices.DeleteFunc(payers, func(name string) bool { return name == project }), project)
+	if _, known := e.projects[id]; known {
+		e.projects[id] = project
 		return
 	}
-	e.projects[id], e.settled = []string{project}, -1
+	e.projects[id], e.settled = project, -1
 	e.specs[id] = &reprisev1.JobSpec{Links: spec.Links, Serves: spec.Serves}
 	for _, name := range append(slices.Clone(spec.Links), spec.Serves) {
 		if name != "" {
@@ -100,6 +102,23 @@ func (e *exposure) noteJob(job *reprisev1.Job) {
 	e.writes = append(e.writes, contact{id, successorChannel(job.Id)})
 	if spec.Replaces != 0 {
 		e.reads = append(e.reads, contact{id, successorChannel(spec.Replaces)})
+	}
+}
+
+// notePayers takes the jobs that have changed in an epoch, in either run.
+func (e *exposure) notePayers(changed []*reprisev1.Job) {
+	if len(e.payers) < len(e.reached) {
+		for id := range e.reached {
+			if e.payers[id] == nil {
+				e.payers[id] = append(e.grid.Payers(id), e.projects[id])
+			}
+		}
+	}
+	for _, job := range changed {
+		id, project := model.JobID(job.Id), cmp.Or(job.Spec.GetProject(), job.Owner)
+		if payers := e.payers[id]; payers != nil && !slices.Contains(payers, project) {
+			e.payers[id] = append(payers, project)
+		}
 	}
 }
 
@@ -174,13 +193,13 @@ func (e *exposure) spread(records []*reprisev1.Record) {
 		if event.Kind == reprisev1.ReservationEvent_KIND_MOVED || event.Kind == reprisev1.ReservationEvent_KIND_OFFERED {
 			reads = append(reads, contact{id, deviceChannel(event.Device)})
 		}
-		for i, project := range e.projects[id] {
+		if project := e.projects[id]; quotas[project] {
 			c := contact{id, channel{kind: "project", name: project}}
+			reads, writes = append(reads, c), append(writes, c)
+		}
+		for _, project := range e.payers[id] {
 			if quotas[project] {
-				writes = append(writes, c) // An earlier payer can still be refunded.
-			}
-			if quotas[project] && i == len(e.projects[id])-1 {
-				reads = append(reads, c)
+				writes = append(writes, contact{id, channel{kind: "project", name: project}})
 			}
 		}
 	}
@@ -192,6 +211,7 @@ func (e *exposure) spread(records []*reprisev1.Record) {
 			e.follow(e.reads, e.writes)
 		}
 	}
+	e.notePayers(nil)
 }
 
 func (e *exposure) dropEnded() {

@@ -118,6 +118,7 @@ func (j *judge) endEpoch(epoch model.Epoch, actual, imagined *grid.Outcome, chan
 		}
 	}
 	if j.exposure != nil {
+		j.exposure.notePayers(slices.Concat(actual.Jobs, imagined.Jobs))
 		j.exposure.spread(slices.Concat(runs[0], runs[1]))
 	}
 	for _, id := range changedCells {

@@ -131,6 +131,51 @@ func TestSharedQuotaIsAnExposurePath(t *testing.T) {
 	}
 }
 
+// Job 1 is in the fault's scope, and leaves the project x for y after its first booking. Job 2 books under x, and job 3 under y.
+func TestAQuotaIsAnExposurePathWhileItPaysForAWindow(t *testing.T) {
+	const lose = "book('p/0', 1.0, at=now()+600)\n  "
+	for name, c := range map[string]struct {
+		program  string
+		policy   reprisev1.OnFault
+		changed  []model.JobID
+		compared int
+	}{
+		"it releases what x paid for": {
+			program: "far = book('p/1', 9.0, at=now()+900)\n  sleep(0.2)\n  " + lose + "recv(kind='fault')\n  release(far)", changed: []model.JobID{1, 2}, compared: 1,
+		},
+		"it would have booked under y": {
+			program: lose + "sleep(1)\n  book('p/1', 9.0, at=now()+900)", policy: reprisev1.OnFault_ON_FAULT_ABORT, changed: []model.JobID{1, 3}, compared: 1,
+		},
+		"it has nothing left from x": {program: "book('p/1', 0.01)\n  sleep(0.2)\n  " + lose, changed: []model.JobID{1}, compared: 2},
+	} {
+		j := journaltest.New(34, 1)
+		j.StartAgent("p", reprisev1.Domain_DOMAIN_QUANTUM, 4)
+		setQuota := func(project string, members ...string) {
+			j.Control(&journalpb.Control{Kind: &journalpb.Control_Quota{Quota: &journalpb.Quota{Project: project, Members: members, Allowance: 11e9}}})
+		}
+		setQuota("x", "ada", "bob")
+		setQuota("y", "ada", "cy")
+		for _, job := range [][2]string{{"ada", c.program}, {"bob", "sleep(1.5)\n  book('p/2', 5.0)"}, {"cy", "sleep(1.5)\n  book('p/3', 5.0)"}, {"zed", "pass"}} {
+			_, err := j.Submit(job[0], "def main(args):\n  "+job[1]+"\n  recv(kind='finish')\n", &reprisev1.JobSpec{OnFault: c.policy})
+			must(t, err)
+		}
+		j.CheckpointEvery = 10
+		j.Run(10)
+		setQuota("x", "bob")
+		j.Run(45)
+		j.Report(&journalpb.DevicesDown{Devices: []string{"p/0"}, ForGood: true})
+		j.Run(150)
+		for _, from := range []model.Epoch{0, 50} {
+			got, err := replay.WhatIf(t.Context(), j, firstFault(j).Id, replay.WhatIfOptions{Test: replay.DeriveCrossings, From: from})
+			must(t, err)
+			same := slices.EqualFunc(got.Changed, c.changed, func(change replay.Change, id model.JobID) bool { return change.Job == id })
+			if !got.Contained() || !same || got.Compared != c.compared {
+				t.Errorf("%s, from epoch %d: %d compared, and changes %v", name, from, got.Compared, got.Changed)
+			}
+		}
+	}
+}
+
 // A fault moves a service's answer to a caller that has ended, and whose cell logs that it rejects it.
 func TestAnswerReachesAnEndedCaller(t *testing.T) {
 	const service = "book('p/0', 5.0)\n  m = recv(kind='call')\n  %s\n  reply(m.origin, 1)\n  recv(kind='finish')"

@@ -9,7 +9,7 @@ A job also went on spending a project that its owner had been taken out of.
 
 **Fix.** From semantics 3 (`FollowsMembership`), each charge chooses anew: the project that the job named, while that exists and has its owner, or else the one that a new job would get.
 A window notes who paid for it, so a refund goes there. Otherwise releasing an old window would have made room in the new project.
-The choice reads only the job and the quotas, so no fault sways it. `reprise whatif` counts an earlier payer among the projects that a job can refund.
+The choice reads only the job and the quotas, so no fault sways it. `reprise whatif` [follows a job's other payers](whatif-missed-payers.md) too.
 
 **Test.** `internal/core/grid/testdata/payers.txt`. The random lanes of `TestDeletingAFaultChangesNoOutsider` now change memberships too.
 

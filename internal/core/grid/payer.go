@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -40,6 +41,22 @@ func (g *Grid) payerOf(j *job, paid payment) *journalpb.GridProject {
 	}
 	project, _ := g.projects.Get(j.payers[paid.payer])
 	return project
+}
+
+// Payers returns the projects other than its present one that have paid for windows which a job holds.
+func (g *Grid) Payers(id model.JobID) (projects []string) {
+	j := g.job(id)
+	if j == nil || len(j.payers) == 0 {
+		return nil
+	}
+	for _, p := range j.parts {
+		for _, r := range p.held.All() {
+			if name := j.payers[r.payer]; r.charged > 0 && name != j.project && !slices.Contains(projects, name) {
+				projects = append(projects, name)
+			}
+		}
+	}
+	return projects
 }
 
 // choosePayer must come before a charge. It looks only at the job's spec and the quotas, so no fault sways it.

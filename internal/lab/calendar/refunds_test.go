@@ -6,6 +6,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // stall lets time go by in which no request reaches the grid.
@@ -63,5 +64,37 @@ func TestARefundBeginsWhenTheDeviceFailed(t *testing.T) {
 		s.Report(&journalpb.DevicesDown{Devices: []string{"p/0"}, At: int64(failed)})
 		s.pass(1)
 		s.wantUsed(3)
+	})
+}
+
+func TestTimeIsRefundedOnceIfAnAgentRestartsBeforeTheCellAnswers(t *testing.T) {
+	knownbug.Fails(t, `the lab has used 1m37\S*, want 103 s`)
+	tell(t, present, func(s *story) {
+		s.Lateness = 0
+		s.setQuota(3600)
+		s.start("bob", "book('q/0', 100)"+stay, nil)
+		s.start("ada", "book('p/0', 20)"+stay, nil)
+		s.pass(3)
+		s.Fail("p/0")
+		s.Lateness = 1
+		s.pass(10)
+		s.StartAgent("p", reprisev1.Domain_DOMAIN_QUANTUM, 2)
+		s.stall(30)
+		s.pass(1)
+		s.wantUsed(103)
+	})
+}
+
+func TestEveryWindowOfALargeNoticeIsRefundedHoweverLateTheCellAnswers(t *testing.T) {
+	knownbug.Fails(t, `the lab has used 2\.2s, want 0 s`)
+	tell(t, present, func(s *story) {
+		s.Lateness = 0
+		s.setQuota(3600)
+		s.start("ada", "for i in range(300): book('p/0', 0.05, at=AT(10 + i / 20), wait=False)"+stay, nil)
+		s.pass(1)
+		s.failFor(30, "p/0")
+		s.stall(30)
+		s.pass(1)
+		s.wantUsed(0)
 	})
 }

@@ -74,7 +74,7 @@ def main(args):
 def test_a_program_hears_at_once_that_its_command_would_meet_the_windows_end(client, slow):
     job = client.submit(source=LATE, args={"program": BELL, "device": slow})
     assert job.result(50) == [["window_ended", True]] * 3 + [[None, False]]
-    cause = next(job.commands()).error.removeprefix("device_error: ")
+    cause = next(job.commands()).error
     assert cause.startswith("window_ended: the command needs 59 s, and its window has ")
     assert job.replay().identical
 

@@ -106,6 +106,8 @@ func (c *command) describe(in model.CellID) *reprisev1.Command {
 		switch d.Noisy = item.Flags&model.FlagNoisy != 0; {
 		case item.Flags&model.FlagTimeout != 0:
 			d.Error = cell.ErrorName(reprisev1.Reason_REASON_DEVICE_TIMEOUT)
+		case model.EndsWindow(item.Flags, item.Payload): // the words begin with the name of the error
+			d.Error = strings.ToValidUTF8(string(item.Payload), "\uFFFD")
 		case item.Flags&model.FlagError != 0:
 			d.Error = cell.ErrorName(reprisev1.Reason_REASON_DEVICE_ERROR) + ": " + strings.ToValidUTF8(string(item.Payload), "\uFFFD")
 		default:

@@ -8,7 +8,7 @@
 
 **Fix.** A stamp of an unbalanced epoch that no copy vouches for counts as wrong. An inquest is journaled as closed as soon as it is done, so it is not held again when those copies are gone.
 
-**Tests.** `TestAWrongStampIsFoundThoughNoCopyRemembersItsEpoch` and `TestAnInquestIsNotHeldTwice`. The simulator at first took the cluster's word that a stamp could not be checked. It now demands to have seen two copies start after that epoch.
+**Tests.** `TestAWrongStampIsFoundThoughNoCopyRemembersItsEpoch` and `TestAnInquestIsNotHeldTwice`. The simulator at first took the cluster's word that a stamp could not be checked. It now demands to have seen two copies start after that epoch, before the blame.
 
 **Found later.** Sound jobs that had sent something in those epochs were then marked and ended too. In seed 48 there were 68 accusations, and 10 wrong stamps. A copy that is asked about an epoch before its checkpoint now
 starts again from an earlier one, runs that epoch, and answers. It first asks whether there is one, and tries once. That also finds [wrong replies](a-wrong-reply-went-unreported.md) that no copy remembered.

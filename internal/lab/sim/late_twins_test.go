@@ -113,3 +113,19 @@ func TestAReplyThatLeavesWithoutASavedReceiptIsAudited(t *testing.T) {
 		t.Error("no wrong reply was found")
 	}
 }
+
+// The planted bug is copies that disown what they remember. That they all start again afterwards is no excuse.
+func TestAStampThatIsBlamedThoughACopyRemembersItIsNoticed(t *testing.T) {
+	t.Parallel()
+	m := newMisled(misledCall)
+	m.linger = 14 * time.Second
+	m.vanish()
+	m.tamper = append(m.tamper, func(_, _ actor.Addr, msg any) bool {
+		if answer, ok := msg.(*meshpb.Audited); ok && len(answer.Denied) > 0 {
+			answer.Denied, answer.Unknown = nil, answer.Denied
+		}
+		return true
+	})
+	m.net.After(13*time.Second, func() { m.cutPower(m.bad) })
+	mustViolate(t, m.world, Containment, "though a copy could vouch for it")
+}

@@ -23,21 +23,23 @@ func (w *world) awaitAudits() bool {
 	return w.settle()
 }
 
-// noteStart keeps the epoch of the checkpoint from which each worker's copy of a shard last started.
+// noteStart keeps the epochs of the checkpoints from which each worker's copies of a shard have started.
 func (w *world) noteStart(to actor.Addr, msg any) {
 	if m, ok := msg.(*meshpb.FoundCheckpoint); ok {
 		if w.starts == nil {
-			w.starts = map[actor.Addr]model.Epoch{}
+			w.starts = map[actor.Addr][]model.Epoch{}
 		}
-		w.starts[to] = model.Epoch(m.Checkpoint.GetEpoch())
+		w.starts[to] = append(w.starts[to], model.Epoch(m.Checkpoint.GetEpoch()))
 	}
 }
 
-// forgot reports whether two workers' copies of a cell have started after an epoch, so that neither can say what it sent there.
-func (w *world) forgot(cell model.CellID, epoch model.Epoch) bool {
+// forgot reports whether two workers' copies of a cell had started after an epoch by the time
+// that it was blamed, and have not gone back, so that neither could say what it sent there.
+func (w *world) forgot(cell model.CellID, epoch, blamedIn model.Epoch) bool {
 	copies := 0
 	for _, n := range w.workers {
-		if w.starts[actor.Addr{Node: n.ID(), Port: actor.ShardPort(cell.Lane(), cell.Shard())}] >= epoch {
+		starts := w.starts[actor.Addr{Node: n.ID(), Port: actor.ShardPort(cell.Lane(), cell.Shard())}]
+		if slices.ContainsFunc(starts, func(from model.Epoch) bool { return epoch <= from && from <= blamedIn }) && starts[len(starts)-1] >= epoch {
 			copies++
 		}
 	}
@@ -67,11 +69,16 @@ func (p *past) wrongStamps() (wrong []model.Input) {
 // accusations returns what replicas have reported as wrong.
 func (p *past) accusations() (sends []*journalpb.WrongSend) {
 	for _, in := range p.inputs[0] {
-		if in.Kind == model.KindControl {
-			sends = append(sends, must[journalpb.Control](in.Body).GetDivergence().GetSends()...)
-		}
+		sends = append(sends, in.accusations()...)
 	}
 	return sends
+}
+
+func (in *placed) accusations() []*journalpb.WrongSend {
+	if in.Kind != model.KindControl {
+		return nil
+	}
+	return must[journalpb.Control](in.Body).GetDivergence().GetSends()
 }
 
 // distrusts reports whether a job is marked for a mismatch in that epoch or later, and is in the scope of the fault that says so.
@@ -101,10 +108,14 @@ func (w *world) checkMismatches(p *past) {
 			}
 		}
 	}
-	for _, s := range p.accusations() {
-		if s.Unchecked && !w.forgot(model.CellID(s.Cell), model.Epoch(s.Epoch)) {
-			w.violated(Containment, "%s is blamed for an unchecked stamp, though a copy could vouch for it: %v", model.CellID(s.Cell), s)
+	for _, in := range p.inputs[0] {
+		for _, s := range in.accusations() {
+			if s.Unchecked && !w.forgot(model.CellID(s.Cell), model.Epoch(s.Epoch), in.in) {
+				w.violated(Containment, "%s is blamed for an unchecked stamp, though a copy could vouch for it: %v", model.CellID(s.Cell), s)
+			}
 		}
+	}
+	for _, s := range p.accusations() {
 		certain := s.Kind == journalpb.WrongSend_KIND_CROSSING && !s.Unchecked
 		if !w.corrupted || certain && !slices.ContainsFunc(wrong, func(in model.Input) bool {
 			return in.Source == s.Cell && uint64(in.Cell) == s.To && uint64(in.Epoch) == s.Epoch

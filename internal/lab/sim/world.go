@@ -78,7 +78,7 @@ type world struct {
 	heard     [providers]heardReplies
 	// forgetsEpochs says that a test keeps every copy from vouching for some stamps.
 	forgetsEpochs bool
-	starts        map[actor.Addr]model.Epoch
+	starts        map[actor.Addr][]model.Epoch
 	// unbudgeted stands for a bug that leaves crossings out of the workers' accounts.
 	unbudgeted bool
 	// misread, if set, stands for a bug between the journal and its readers.

@@ -148,24 +148,53 @@ func (s *Session) readReplies(jobs []uint64, asked map[uint64]uint64, vouched, a
 	return nil
 }
 
-// FirstReply returns, by the job's log, the first reply to a session whose only message to that job got the given one.
+// FirstReply returns, by the logs, the first reply to a session whose only message went to a job, and got the known one.
 // A resumed session gets new replies while it still reads the old ones, so the first to come need not be the first.
-func (s *Session) FirstReply(ctx context.Context, known *reprisev1.Reply) (*reprisev1.Reply, error) {
+func (s *Session) FirstReply(ctx context.Context, job uint64, known *reprisev1.Reply) (*reprisev1.Reply, error) {
+	var (
+		first           *reprisev1.Reply
+		delivered, from = uint64(0), known.Epoch
+		err             error
+	)
+	// The whole log may be years long, and no reply comes before the message's delivery.
+	for back := uint64(firstLookBack); delivered == 0 && from > 0; back *= lookBackGrowth {
+		from = known.Epoch - min(back, known.Epoch)
+		if first, delivered, err = s.firstIn(ctx, job, from, known.Epoch); err != nil {
+			return nil, err
+		}
+	}
+	first = cmp.Or(first, known)
+	// A service that was given the address may have replied sooner.
+	for i, jobs := 0, slices.Compact([]uint64{job, known.Job}); i < len(jobs); i++ {
+		if i > 0 {
+			own, _, err := s.firstIn(ctx, jobs[i], delivered, first.Epoch)
+			if err != nil {
+				return nil, err
+			} else if own != nil && (own.Epoch < first.Epoch || own.Job >= first.Job) {
+				first = own
+			}
+		}
+		called, err := s.services(ctx, jobs[i], delivered, first.Epoch)
+		if err != nil {
+			return nil, err
+		}
+		jobs = append(jobs, slices.DeleteFunc(called, func(service uint64) bool { return slices.Contains(jobs, service) })...)
+	}
+	return first, nil
+}
+
+// firstIn returns a job's first reply to the session in some epochs, or nil, and the epoch in which it got the session's message, or 0.
+func (s *Session) firstIn(ctx context.Context, job, from, through uint64) (first *reprisev1.Reply, delivered uint64, err error) {
 	s.replies.state.Lock()
 	address := s.replies.address
 	s.replies.state.Unlock()
-	// The whole log may be years long, and no reply comes before the message's delivery.
-	for back := uint64(firstLookBack); ; back *= lookBackGrowth {
-		var first *reprisev1.Reply
-		from, delivered := known.Epoch-min(back, known.Epoch), false
-		request := &reprisev1.LogsRequest{Job: known.Job, FromEpoch: from, ThroughEpoch: known.Epoch, Kinds: []string{"delivery", "sent"}}
-		err := s.readLog(ctx, request, func(block *reprisev1.Block, record *reprisev1.Record) {
-			first, delivered = cmp.Or(first, replyTo(address, known.Job, block, record)), delivered || record.GetDelivery().GetSender() == address
-		})
-		if err != nil || delivered || from == 0 {
-			return cmp.Or(first, known), err
+	request := &reprisev1.LogsRequest{Job: job, FromEpoch: from, ThroughEpoch: through, Kinds: []string{"delivery", "sent"}}
+	err = s.readLog(ctx, request, func(block *reprisev1.Block, record *reprisev1.Record) {
+		if first = cmp.Or(first, replyTo(address, job, block, record)); record.GetDelivery().GetSender() == address {
+			delivered = block.Epoch
 		}
-	}
+	})
+	return first, delivered, err
 }
 
 // replyTo returns the reply that a record sends to an address, or nil.

@@ -250,7 +250,7 @@ func TestTheFirstReplyIsSoughtNoFurtherBackThanItsMessage(t *testing.T) {
 		}}
 		c, _ := serve(t, n)
 		s := &Session{client: c, replies: &inbox{address: address}}
-		if first, err := s.FirstReply(t.Context(), &reprisev1.Reply{Job: 1, Number: 2, Epoch: latest}); err != nil || first.Number != 1 {
+		if first, err := s.FirstReply(t.Context(), 1, &reprisev1.Reply{Job: 1, Number: 2, Epoch: latest}); err != nil || first.Number != 1 {
 			t.Errorf("for a message of %d epochs ago, the first reply is %v: %v", age, first, err)
 		}
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,5 +59,38 @@ func TestAServicesReplyThatBothStreamsMissedIsReadFromItsLog(t *testing.T) {
 		}
 	case <-time.After(10 * time.Second):
 		t.Errorf("the service's reply never came: %v", s.Err())
+	}
+}
+
+// Job 2 gets the message and calls job 1. Each replies twice, the service first.
+func TestAServicesFirstReplyIsSoughtNoFurtherBackThanTheMessage(t *testing.T) {
+	t.Parallel()
+	const address, delivered = 77, 100_000_000
+	sent := func(after uint64, sent *reprisev1.Sent) *reprisev1.Block {
+		return &reprisev1.Block{Epoch: delivered + after, Records: []*reprisev1.Record{{Kind: &reprisev1.Record_Sent{Sent: sent}}}}
+	}
+	back := &reprisev1.Sent_Address{Address: address}
+	logs := map[uint64][]*reprisev1.Block{
+		1: {sent(1, &reprisev1.Sent{Number: 1, To: back}), sent(3, &reprisev1.Sent{Number: 2, To: back})},
+		2: {
+			{Epoch: delivered, Records: []*reprisev1.Record{{Kind: &reprisev1.Record_Delivery{Delivery: &reprisev1.Delivery{Sender: address}}}}},
+			sent(0, &reprisev1.Sent{To: &reprisev1.Sent_Cell{Cell: 1<<cellJobShift | 1}}),
+			sent(2, &reprisev1.Sent{Number: 1, To: back}), sent(4, &reprisev1.Sent{Number: 2, To: back}),
+		},
+	}
+	n := &node{links: map[uint64][]string{2: {"service"}}}
+	n.logs = func(r *reprisev1.LogsRequest, send func(*reprisev1.LogsResponse) error) error {
+		if r.FromEpoch < delivered-1000 {
+			t.Errorf("job %d's log is read from epoch %d", r.Job, r.FromEpoch)
+		}
+		blocks := slices.DeleteFunc(slices.Clone(logs[r.Job]), func(b *reprisev1.Block) bool { return b.Epoch < r.FromEpoch || b.Epoch > r.ThroughEpoch })
+		return send(&reprisev1.LogsResponse{Blocks: blocks, ThroughEpoch: r.ThroughEpoch})
+	}
+	c, _ := serve(t, n)
+	s := &Session{client: c, replies: &inbox{address: address}}
+	for _, known := range []*reprisev1.Reply{{Job: 1, Number: 2, Epoch: delivered + 3}, {Job: 2, Number: 2, Epoch: delivered + 4}} {
+		if first, err := s.FirstReply(t.Context(), 2, known); err != nil || first.Job != 1 || first.Number != 1 {
+			t.Errorf("after %v, the first reply is %v: %v", known, first, err)
+		}
 	}
 }

@@ -99,7 +99,7 @@ func (o *sendOptions) run(ctx context.Context, r remote, id uint64, values []str
 	select {
 	case reply := <-replies:
 		if o.requestID != "" {
-			if reply, err = session.FirstReply(waiting, reply); err != nil {
+			if reply, err = session.FirstReply(waiting, id, reply); err != nil {
 				err = fmt.Errorf("its first reply could not be read: %w", err)
 				break
 			}

@@ -42,32 +42,48 @@ func (g *Gateway) stampNow(header http.Header) {
 	}
 }
 
-// earlierJob returns the job that has a submission's request id, if the grid may have forgotten
-// it. Otherwise it sets NewSince, by which the grid can tell whether its own memory covers the rest.
-func (g *Gateway) earlierJob(ctx context.Context, submit *journalpb.Submit, claimed string) (*reprisev1.Job, error) {
-	epoch, now := g.uplink.Jobs.Seal()
-	if since, err := strconv.ParseInt(claimed, 10, 64); err == nil && since > 0 && epoch > 0 && since > int64(now-newFor) {
-		submit.NewSince = since
+// Recent reports whether the grid, at a time, still knows every request id that was used since another. 0 is no time.
+func Recent(since, now model.Time) bool { return since > 0 && now > 0 && since > now-newFor }
+
+// EarlierRequest returns the job that has a submission's request id, if the grid may have forgotten it. Otherwise it sets
+// NewSince, by which the grid can tell whether its own memory covers the rest. The sender claims a time at which
+// the id was unused, or 0. lookUp returns the catalog's job with that id, if any, and the time that the catalog has reached.
+func EarlierRequest(submit *journalpb.Submit, claimed, now model.Time, lookUp func() (*reprisev1.Job, model.Time, error)) (*reprisev1.Job, error) {
+	if Recent(claimed, now) {
+		submit.NewSince = int64(claimed)
 		return nil, nil
 	}
+	job, reached, err := lookUp()
+	submit.NewSince = int64(reached)
+	return job, err
+}
+
+// earlierJob is EarlierRequest with the cluster's catalog, for a claim as NewSinceHeader has it.
+func (g *Gateway) earlierJob(ctx context.Context, submit *journalpb.Submit, claimed string) (*reprisev1.Job, error) {
+	epoch, now := g.uplink.Jobs.Seal()
+	since, err := strconv.ParseInt(claimed, 10, 64)
+	if err != nil || epoch == 0 {
+		since = 0
+	}
+	return EarlierRequest(submit, model.Time(since), now, func() (*reprisev1.Job, model.Time, error) { return g.findRequest(ctx, submit, epoch) })
+}
+
+func (g *Gateway) findRequest(ctx context.Context, submit *journalpb.Submit, epoch uint64) (*reprisev1.Job, model.Time, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogWait)
 	defer cancel()
 	past, err := g.lookUps.Ask(ctx, &journalpb.RequestName{Owner: submit.Owner, RequestId: submit.RequestId})
 	if err = cmp.Or(err, past.err); cluster.Damaged(err) && epoch == 0 {
-		return nil, refuse(connect.CodeUnavailable, "this node has yet to hear of an epoch; retry the same request")
+		return nil, 0, refuse(connect.CodeUnavailable, "this node has yet to hear of an epoch; retry the same request")
 	} else if cluster.Damaged(err) {
-		return nil, refuse(connect.CodeDataLoss, "request_id %q may have been used: %v. If it is new, leave it out, or send %s", submit.RequestId, err, NewSinceHeader)
-	} else if err != nil {
-		return nil, err
-	}
-	if submit.NewSince = past.time; past.job == nil || past.job.Reason == reprisev1.Reason_REASON_UNKNOWN_PROGRAM {
-		return nil, nil
+		return nil, 0, refuse(connect.CodeDataLoss, "request_id %q may have been used: %v. If it is new, leave it out, or send %s", submit.RequestId, err, NewSinceHeader)
+	} else if err != nil || past.job == nil || past.job.Reason == reprisev1.Reason_REASON_UNKNOWN_PROGRAM {
+		return nil, model.Time(past.time), err
 	}
 	job, err := g.job(ctx, past.job.Id)
 	if cluster.Damaged(err) {
 		err = refuse(connect.CodeDataLoss, "request_id %q belongs to job %d: %v", submit.RequestId, past.job.Id, err)
 	}
-	return job, err
+	return job, model.Time(past.time), err
 }
 
 // lookUps finds request ids in the catalog, which is usually on another node. Those of a burst share a question.

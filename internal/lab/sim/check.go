@@ -87,8 +87,10 @@ func (w *world) checkSaved(p *past) {
 		}
 	}
 	for _, j := range w.client.jobs {
-		if !slices.ContainsFunc(p.inputs[0], func(in placed) bool { return bytes.Equal(in.Body, j.submit.Body) }) {
-			w.violated(Saved, "%s was acknowledged, and is not in the journal", j.id)
+		for _, submit := range j.submits {
+			if !slices.ContainsFunc(p.inputs[0], func(in placed) bool { return bytes.Equal(in.Body, submit.Body) }) {
+				w.violated(Saved, "%s was acknowledged, and is not in the journal", j.id)
+			}
 		}
 	}
 }

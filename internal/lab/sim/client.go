@@ -64,10 +64,15 @@ type client struct {
 	lastTag int64
 	// newestEpoch is that of the freshest answer received.
 	newestEpoch uint64
+	catalog     requestCatalog
 }
 
 type clientJob struct {
-	submit *sentInput
+	submit *journalpb.Submit
+	// The request id was made up at madeAt. submits are its tries, of which the last knew it to be new at sentSince.
+	madeAt, sentSince model.Time
+	submits           []*sentInput
+
 	id     string
 	job    *reprisev1.Job
 	seqs   map[int]uint64
@@ -144,11 +149,12 @@ func (c *client) control(control *journalpb.Control) *sentInput {
 func (c *client) submit(spec *reprisev1.JobSpec) { c.submitProgram(jobProgram(), spec) }
 
 func (c *client) submitProgram(program *journalpb.Submit, spec *reprisev1.JobSpec) {
-	j := &clientJob{id: fmt.Sprint("request-", len(c.jobs)), seqs: map[int]uint64{}}
-	j.submit = c.control(&journalpb.Control{Kind: &journalpb.Control_Submit{Submit: &journalpb.Submit{
+	j := &clientJob{id: fmt.Sprint("request-", len(c.jobs)), madeAt: c.now(), seqs: map[int]uint64{}}
+	j.submit = &journalpb.Submit{
 		Owner: pick(c.env.Rand(), "owner-a", "owner-b"), RequestId: j.id, Spec: spec,
 		Program: program.Program, ProgramHash: program.ProgramHash,
-	}}})
+	}
+	c.trySubmission(j)
 	c.jobs = append(c.jobs, j)
 }
 
@@ -200,7 +206,7 @@ func (c *client) act() {
 		c.end(j)
 	case r.IntN(30) == 0:
 		// An acknowledgement was lost, and the researcher tries again.
-		c.send(pick(r, c.jobs...).submit.Input, 0)
+		c.trySubmission(pick(r, c.jobs...))
 		if len(c.messages) > 0 {
 			c.send(pick(r, c.messages...).Input, 0)
 		}
@@ -254,15 +260,19 @@ func (c *client) answered(answer *journalpb.Answer) {
 	}
 	c.newestEpoch = answer.Epoch
 	for _, job := range answer.Jobs {
-		j := c.jobs[slices.IndexFunc(c.jobs, func(j *clientJob) bool { return j.id == job.RequestId })]
-		switch {
-		case j.job != nil && j.job.Id != job.Id:
-			c.world.violated(Saved, "%s became both job %d and job %d", j.id, j.job.Id, job.Id)
-		case final(j.job) && job.State != j.job.State:
-			c.world.violated(Saved, "job %d went from %s to %s", job.Id, j.job.State, job.State)
-		}
-		j.job = job
+		c.noteJob(c.jobs[slices.IndexFunc(c.jobs, func(j *clientJob) bool { return j.id == job.RequestId })], job)
 	}
+	c.seekUnlisted(answer.Jobs)
+}
+
+func (c *client) noteJob(j *clientJob, job *reprisev1.Job) {
+	switch {
+	case j.job != nil && j.job.Id != job.Id:
+		c.world.violated(Saved, "%s became both job %d and job %d", j.id, j.job.Id, job.Id)
+	case final(j.job) && job.State != j.job.State:
+		c.world.violated(Saved, "job %d went from %s to %s", job.Id, j.job.State, job.State)
+	}
+	j.job = job
 }
 
 func (c *client) finish() { c.finishing = true }

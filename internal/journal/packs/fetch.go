@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -18,6 +19,8 @@ const (
 	// Once all have been asked, a pack rests: for firstRest, and each time twice as long, up to longestRest.
 	firstRest   = 250 * time.Millisecond
 	longestRest = time.Minute
+	// A pack that rests for want of a peer's answer does so for at most restAfterReturn once the peer answers again.
+	restAfterReturn = 2 * time.Second
 	// After hopelessAfter rounds in which at least half of the sources denied having it, nothing waits for a pack.
 	hopelessAfter = 5
 )
@@ -35,11 +38,15 @@ type want struct {
 	tried, denials  int
 	rest, restUntil time.Duration
 	failedRounds    int
+	// silent are the peers that did not answer in the latest round.
+	silent []model.NodeID
 	// deniedRounds counts those in a row in which all denied having it, and unarchived says that the archive lacks it too.
 	deniedRounds int
 	unarchived   bool
 	gone         bool
 }
+
+func (w *want) isOverdue(now time.Duration) bool { return w.committed && now > w.committedAt+inTransit }
 
 // transfer is a pack on its way from one source.
 type transfer struct {
@@ -51,6 +58,8 @@ type transfer struct {
 	asked, flying, missing int
 	heard                  time.Duration
 	retried                bool
+	// overdue says that it has the place which is kept for the pack that has waited longest.
+	overdue bool
 }
 
 // fetcher gets the packs that its store lacks: from the copy that uploads them, or from other replicas.
@@ -104,28 +113,53 @@ func (f *fetcher) tick() {
 		}
 		// A source that has been sending is asked again, since one lost piece is no reason to drop the rest.
 		if t.retried || t.missing == len(t.have) {
+			t.silent = append(t.silent, t.source.Node)
 			f.fail(t)
 		} else {
 			t.asked, t.flying, t.heard, t.retried = 0, 0, now, true
 		}
 	}
+	f.callSilent()
 	f.idle = false
 }
 
-func (f *fetcher) sources(w *want) (sources []actor.Addr) {
-	if w.uploader.Node != 0 && f.env.Uptime() < w.holdEnds {
-		sources = append(sources, w.uploader)
+// callSilent asks for no pack at all, which takes no place among the transfers, to learn when a peer is back.
+func (f *fetcher) callSilent() {
+	soon := f.env.Uptime() + restAfterReturn
+	for _, node := range f.peers() {
+		if slices.ContainsFunc(f.queue, func(w *want) bool { return !w.gone && w.restUntil > soon && slices.Contains(w.silent, node) }) {
+			f.env.Send(actor.Addr{Node: node, Port: actor.PacksPort(f.files.Lane)}, &meshpb.GetPiece{Pack: new(journalpb.Pack)})
+		}
 	}
+}
+
+func (f *fetcher) returned(peer model.NodeID) {
+	for _, w := range f.queue {
+		if slices.Contains(w.silent, peer) {
+			w.restUntil = min(w.restUntil, f.env.Uptime()+restAfterReturn)
+		}
+	}
+}
+
+func (f *fetcher) sources(w *want) (sources []actor.Addr) {
 	for _, node := range f.peers() {
 		sources = append(sources, actor.Addr{Node: node, Port: actor.PacksPort(f.files.Lane)})
 	}
-	return sources
+	switch now := f.env.Uptime(); {
+	case w.uploader.Node == 0 || now >= w.holdEnds:
+		return sources
+	case w.isOverdue(now): // Its worker is slow, and a majority has the pack.
+		return append(sources, w.uploader)
+	default:
+		return slices.Insert(sources, 0, w.uploader)
+	}
 }
 
 // ask begins transfers and asks for as many pieces as may be in flight. Those that an upload waits for go first, and then the newest, which copies start from.
 func (f *fetcher) ask() {
 	now := f.env.Uptime()
 	if !f.idle && len(f.transfers) < packsAtOnce && !f.log.Exhausted() {
+		f.beginOverdue()
 		for _, shard := range f.shards {
 			for _, p := range shard.hold.GetPacks() {
 				if w := f.wants[IDOf(p)]; w != nil && now < w.holdEnds {
@@ -148,6 +182,23 @@ func (f *fetcher) ask() {
 	}
 }
 
+// beginOverdue keeps one transfer for the oldest committed pack. Uploads from slow workers could take every place for good.
+func (f *fetcher) beginOverdue() {
+	if slices.ContainsFunc(f.transfers, func(t *transfer) bool { return t.overdue }) {
+		return
+	}
+	now, before := f.env.Uptime(), len(f.transfers)
+	for _, w := range f.queue {
+		if !w.isOverdue(now) {
+			continue
+		}
+		if f.begin(w); len(f.transfers) > before {
+			f.transfers[before].overdue = true
+			return
+		}
+	}
+}
+
 // mayKeep lets lasting packs use the disk's reserve, since a node needs them before it can compact.
 func (f *fetcher) mayKeep(w *want) bool { return f.log.Writable() || w.lasting && !f.log.Exhausted() }
 
@@ -160,6 +211,9 @@ func (f *fetcher) begin(w *want) {
 		return
 	}
 	if sources := f.sources(w); len(sources) > 0 {
+		if w.tried == 0 {
+			w.silent = nil
+		}
 		pieces := int(w.pack.Size+PieceBytes-1) / PieceBytes
 		f.transfers = append(f.transfers, &transfer{want: w, source: sources[w.tried%len(sources)], have: make([]bool, pieces), missing: pieces, heard: now})
 	}
@@ -179,6 +233,8 @@ func (f *fetcher) fail(t *transfer) {
 	}
 	if t.deniedRounds++; t.denials < t.tried {
 		t.deniedRounds = 0
+	} else if t.deniedRounds == 1 {
+		t.rest = 0 // What was spent waiting for silent peers must not slow the verdict.
 	}
 	now := f.env.Uptime()
 	if t.rest = min(max(firstRest, 2*t.rest), longestRest); now < t.holdEnds {
@@ -188,6 +244,10 @@ func (f *fetcher) fail(t *transfer) {
 }
 
 func (f *fetcher) got(from actor.Addr, m *meshpb.GotPiece) {
+	if m.Asked.GetPack().GetSize() == 0 {
+		f.returned(from.Node)
+		return
+	}
 	id := IDOf(m.Asked.GetPack())
 	at := slices.IndexFunc(f.transfers, func(t *transfer) bool { return t.source == from && IDOf(t.pack) == id })
 	if at < 0 {

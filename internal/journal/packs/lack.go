@@ -41,7 +41,7 @@ func (s *Store) lack(archived bool) (lack Lack) {
 		if w.gone || !w.committed || (alone || w.deniedRounds >= hopelessAfter) && !inArchive {
 			continue
 		}
-		if s.fullTicks < filledTicks || s.env.Uptime() > w.committedAt+inTransit {
+		if s.fullTicks < filledTicks || w.isOverdue(s.env.Uptime()) {
 			lack.Awaited++
 		}
 		if inArchive && (alone || w.rest > 0) && len(lack.Unsupplied) < mostUnsupplied {

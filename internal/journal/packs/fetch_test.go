@@ -1,0 +1,96 @@
+package packs
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
+)
+
+var asker, peer = model.NodeOf(model.Journal, 1), model.NodeOf(model.Journal, 2)
+
+// lackingStore starts two stores, of which the first is about to hear of a committed pack that it lacks.
+func lackingStore(t *testing.T, peerHasIt bool) (*simnet.Sim, *Store, *journalpb.Pack) {
+	s, sim := newSeries(t), simnet.New(1)
+	s.add(randomBytes(1<<16, 0))
+	ref := &journalpb.CheckpointRef{Epoch: s.epoch, Total: 1, Indexes: []uint64{1}, Layout: s.last.layout}
+	pack := ref.Layout.Packs[0]
+	data, err := s.files.Read(Whole(pack))
+	stores := map[model.NodeID]*Store{}
+	for _, id := range []model.NodeID{asker, peer} {
+		sim.Add(id, func(n *simnet.Node) {
+			if id == peer && peerHasIt && err == nil {
+				err = Files{n.Disk(), 1}.Write(pack, data)
+			}
+			log, failure := wal.Open(n.Disk(), wal.Options{})
+			if err != nil || failure != nil {
+				t.Fatal(err, failure)
+			}
+			n.Spawn(actor.PacksPort(1), func(env actor.Env) actor.Actor {
+				env.Send(env.Self(), Roles{Replicas: []model.NodeID{asker, peer}, Leader: asker})
+				env.After(100*time.Millisecond, Committed{ref})
+				stores[id] = NewStore(env, 1, log, n.Disk())
+				return stores[id]
+			})
+		}).Start()
+	}
+	sim.Run(50 * time.Millisecond)
+	return sim, stores[asker], pack
+}
+
+// A store that awaits a pack is a problem of the cluster's, and holds up whoever waits for its health.
+func TestAPackIsNotAwaitedLongAfterASilentPeerIsBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		from, until time.Duration
+		hasIt       bool
+	}{
+		"it has the pack":                      {0, 80 * time.Second, true},
+		"nobody has it":                        {0, 80 * time.Second, false},
+		"nobody has it, and one answer misses": {3 * time.Second, 6 * time.Second, false},
+		"all had denied having it":             {time.Minute, 140 * time.Second, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim, store, pack := lackingStore(t, c.hasIt)
+			sim.After(c.from, func() { sim.Isolate(peer) })
+			if sim.Run(c.until); store.lack(false).Awaited == 0 {
+				t.Fatal("nothing is awaited of a peer that is silent")
+			}
+			sim.Heal()
+			sim.Run(10 * time.Second)
+			if awaited, has := store.lack(false).Awaited, store.has(pack); awaited > 0 || has != c.hasIt {
+				t.Errorf("%d packs are awaited; it has the pack: %t", awaited, has)
+			}
+		})
+	}
+}
+
+func TestSlowUploadsDoNotKeepACommittedPackWaiting(t *testing.T) {
+	sim, store, pack := lackingStore(t, true)
+	hold := &meshpb.HoldPacks{Epoch: pack.Epoch + 1}
+	for i := range 4 * packsAtOnce {
+		hold.Packs = append(hold.Packs, &journalpb.Pack{Epoch: hold.Epoch, Size: 1, Hash: bytes.Repeat([]byte{byte(i)}, len(pack.Hash))})
+	}
+	sim.Add(model.NodeOf(model.Worker, 1), func(n *simnet.Node) {
+		n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
+			env.Send(env.Self(), storeTick{})
+			return simnet.Func(func(_ actor.Addr, msg any) {
+				if msg == (storeTick{}) {
+					env.Send(actor.Addr{Node: asker, Port: actor.PacksPort(1)}, hold)
+					env.After(storeTickEvery, msg)
+				}
+			})
+		})
+	}).Start()
+	if sim.Run(time.Second); store.has(pack) {
+		t.Error("the upload did not go first")
+	}
+	if sim.Run(4 * time.Second); !store.has(pack) {
+		t.Error("the committed pack has not been fetched")
+	}
+}

@@ -40,7 +40,7 @@ func TestEachRuleForALostMachineIsNeeded(t *testing.T) {
 			m, _ := msg.(*meshpb.Attest)
 			return m.GetRecord().GetAbsence() == nil
 		}},
-		"a lane does not know its elders": {84, "not finished", func(_ *world, _ actor.Addr, msg any) bool {
+		"a lane does not know its elders": {254, "not finished", func(_ *world, _ actor.Addr, msg any) bool {
 			if m, ok := msg.(*meshpb.SetTopology); ok {
 				clear(m.Topology.Lanes[len(m.Topology.Lanes)-1].FoundingRuns)
 			}

@@ -64,7 +64,9 @@ func (f *Subscriber) AddCrossing(in *model.Input) {
 // Status is what a copy says about itself with each report.
 type Status struct {
 	// Complete is the epoch through which every digest has been added.
-	Complete   model.Epoch
+	Complete model.Epoch
+	// Delivered is the epoch through which the shard's replies are known to be delivered.
+	Delivered  model.Epoch
 	Wake       model.Time
 	Millicores int
 }
@@ -104,7 +106,7 @@ func (f *Subscriber) Report(status Status) {
 	f.leader(&meshpb.Report{
 		Shard: uint32(f.shard), Session: f.session, After: uint64(from), Through: uint64(r.sent), Oldest: uint64(r.oldest),
 		Digests: model.AppendDigests(nil, unsent[:model.DigestsThrough(unsent, r.sent)]...),
-		Wake:    int64(status.Wake), Millicores: uint32(status.Millicores),
+		Wake:    int64(status.Wake), Millicores: uint32(status.Millicores), Delivered: uint64(status.Delivered),
 	})
 }
 

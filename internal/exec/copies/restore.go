@@ -192,7 +192,7 @@ func (f *Subscriber) found(from actor.Addr, m *meshpb.FoundCheckpoint) {
 		return
 	}
 	verified := model.Epoch(m.VerifiedEpoch)
-	f.News = News{Verified: verified, VerifiedAtStart: verified, Checkpoint: model.Epoch(m.Checkpoint.GetEpoch())}
+	f.News = News{Verified: verified, VerifiedAtStart: verified, DeliveredAtStart: model.Epoch(m.DeliveredEpoch), Checkpoint: model.Epoch(m.Checkpoint.GetEpoch())}
 	if m.Checkpoint == nil {
 		f.resume(0, 1, new(stored.Buffer))
 		return

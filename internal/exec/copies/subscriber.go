@@ -77,6 +77,8 @@ type News struct {
 	// VerifiedAtStart was Verified when this copy began. Other copies have
 	// already sent everything that the epochs through it produce.
 	VerifiedAtStart model.Epoch
+	// DeliveredAtStart is the epoch through which the lane then knew the replies to be delivered.
+	DeliveredAtStart model.Epoch
 }
 
 // New starts a copy that is fed by replica.

@@ -189,7 +189,7 @@ func (c *shardCopy) flush() {
 	c.sendOutputs()
 	if report {
 		c.telemetry.Flush(c.env)
-		c.subscriber.Report(copies.Status{Complete: c.reportable(complete), Wake: c.cells.Wake(), Millicores: c.millicores})
+		c.subscriber.Report(copies.Status{Complete: c.reportable(complete), Delivered: c.undelivered.delivered(), Wake: c.cells.Wake(), Millicores: c.millicores})
 		c.subscriber.Upload(c.orders.uploader, complete)
 	}
 	c.subscriber.Flush()

@@ -43,6 +43,7 @@ type undelivered struct {
 // inheritReplies is called as the copy starts from a checkpoint.
 func (c *shardCopy) inheritReplies() {
 	c.undelivered = inherit(c.subscriber.News.Checkpoint, c.subscriber.News.VerifiedAtStart, c.env.Uptime())
+	c.deliveredElsewhere(&meshpb.Delivered{Epoch: uint64(c.subscriber.News.DeliveredAtStart)})
 	c.nameDelivered(0)
 }
 
@@ -53,6 +54,9 @@ func inherit(checkpoint, verified model.Epoch, now time.Duration) undelivered {
 	}
 	return u
 }
+
+// delivered returns an epoch through which no copy need answer for the replies again. The lane saves it, as relays forget.
+func (u *undelivered) delivered() model.Epoch { return max(u.told, u.elsewhere) }
 
 // judging reports whether markers that have yet to come may show that nothing is unknown.
 func (u *undelivered) judging() bool { return u.verified != 0 }

@@ -480,9 +480,11 @@ type Digests struct {
 	// For each epoch, the sum of the marks of the crossings that the lane's cells sent.
 	Sent []uint64 `protobuf:"fixed64,4,rep,packed,name=sent,proto3" json:"sent,omitempty"`
 	// The checkpoints of these epochs that two copies agree on.
-	States        []*StateDigest `protobuf:"bytes,5,rep,name=states,proto3" json:"states,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	States []*StateDigest `protobuf:"bytes,5,rep,name=states,proto3" json:"states,omitempty"`
+	// Every shard's replies through this epoch are delivered, or their loss is told. 0 says nothing.
+	DeliveredEpoch uint64 `protobuf:"varint,6,opt,name=delivered_epoch,json=deliveredEpoch,proto3" json:"delivered_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Digests) Reset() {
@@ -548,6 +550,13 @@ func (x *Digests) GetStates() []*StateDigest {
 		return x.States
 	}
 	return nil
+}
+
+func (x *Digests) GetDeliveredEpoch() uint64 {
+	if x != nil {
+		return x.DeliveredEpoch
+	}
+	return 0
 }
 
 // The XXH64 of a shard's checkpoint.
@@ -1079,8 +1088,10 @@ type LaneState struct {
 	// The latest entry with receipts, and how far audits have come.
 	ReceiptsIndex uint64  `protobuf:"varint,42,opt,name=receipts_index,json=receiptsIndex,proto3" json:"receipts_index,omitempty"`
 	Audits        *Audits `protobuf:"bytes,43,opt,name=audits,proto3" json:"audits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in Digests.
+	DeliveredEpoch uint64 `protobuf:"varint,44,opt,name=delivered_epoch,json=deliveredEpoch,proto3" json:"delivered_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LaneState) Reset() {
@@ -1279,6 +1290,13 @@ func (x *LaneState) GetAudits() *Audits {
 		return x.Audits
 	}
 	return nil
+}
+
+func (x *LaneState) GetDeliveredEpoch() uint64 {
+	if x != nil {
+		return x.DeliveredEpoch
+	}
+	return 0
 }
 
 // The body of a receipts input: replies and commands that may take effect on one copy's word. The lists have one place for each.
@@ -1599,14 +1617,15 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"recoveries\"0\n" +
 	"\x04Kept\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb0\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd9\x01\n" +
 	"\aDigests\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\x12#\n" +
 	"\rthrough_epoch\x18\x02 \x01(\x04R\fthroughEpoch\x12\x14\n" +
 	"\x05cells\x18\x03 \x01(\fR\x05cells\x12\x12\n" +
 	"\x04sent\x18\x04 \x03(\x06R\x04sent\x127\n" +
-	"\x06states\x18\x05 \x03(\v2\x1f.reprise.journal.v1.StateDigestR\x06states\"Q\n" +
+	"\x06states\x18\x05 \x03(\v2\x1f.reprise.journal.v1.StateDigestR\x06states\x12'\n" +
+	"\x0fdelivered_epoch\x18\x06 \x01(\x04R\x0edeliveredEpoch\"Q\n" +
 	"\vStateDigest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1643,7 +1662,7 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\x05total\x18\x04 \x01(\rR\x05total\x12!\n" +
 	"\fresume_index\x18\x05 \x01(\x04R\vresumeIndex\x12\x18\n" +
 	"\aindexes\x18\x06 \x03(\x04R\aindexes\x122\n" +
-	"\x06layout\x18\a \x01(\v2\x1a.reprise.journal.v1.LayoutR\x06layout\"\xea\a\n" +
+	"\x06layout\x18\a \x01(\v2\x1a.reprise.journal.v1.LayoutR\x06layout\"\x93\b\n" +
 	"\tLaneState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04seal\x18\x02 \x01(\fR\x04seal\x124\n" +
@@ -1670,7 +1689,8 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"cellAgents\x12\x1c\n" +
 	"\tundecided\x18) \x01(\x04R\tundecided\x12%\n" +
 	"\x0ereceipts_index\x18* \x01(\x04R\rreceiptsIndex\x122\n" +
-	"\x06audits\x18+ \x01(\v2\x1a.reprise.journal.v1.AuditsR\x06audits\"j\n" +
+	"\x06audits\x18+ \x01(\v2\x1a.reprise.journal.v1.AuditsR\x06audits\x12'\n" +
+	"\x0fdelivered_epoch\x18, \x01(\x04R\x0edeliveredEpoch\"j\n" +
 	"\bReceipts\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\x04R\x05cells\x12\x16\n" +
 	"\x06epochs\x18\x02 \x03(\x04R\x06epochs\x12\x14\n" +

@@ -90,8 +90,10 @@ type FoundCheckpoint struct {
 	// Unset if the shard begins with the lane.
 	Checkpoint    *journalpb.CheckpointRef `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	VerifiedEpoch uint64                   `protobuf:"varint,3,opt,name=verified_epoch,json=verifiedEpoch,proto3" json:"verified_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// No copy need answer for the replies through this epoch.
+	DeliveredEpoch uint64 `protobuf:"varint,4,opt,name=delivered_epoch,json=deliveredEpoch,proto3" json:"delivered_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FoundCheckpoint) Reset() {
@@ -141,6 +143,13 @@ func (x *FoundCheckpoint) GetCheckpoint() *journalpb.CheckpointRef {
 func (x *FoundCheckpoint) GetVerifiedEpoch() uint64 {
 	if x != nil {
 		return x.VerifiedEpoch
+	}
+	return 0
+}
+
+func (x *FoundCheckpoint) GetDeliveredEpoch() uint64 {
+	if x != nil {
+		return x.DeliveredEpoch
 	}
 	return 0
 }
@@ -546,8 +555,10 @@ type Report struct {
 	// The copy has no digests at or before this epoch.
 	Oldest uint64 `protobuf:"varint,6,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	// When a cell next needs a marker; 0 if none does.
-	Wake          int64  `protobuf:"varint,7,opt,name=wake,proto3" json:"wake,omitempty"`
-	Millicores    uint32 `protobuf:"varint,8,opt,name=millicores,proto3" json:"millicores,omitempty"`
+	Wake       int64  `protobuf:"varint,7,opt,name=wake,proto3" json:"wake,omitempty"`
+	Millicores uint32 `protobuf:"varint,8,opt,name=millicores,proto3" json:"millicores,omitempty"`
+	// The shard's replies through this epoch are delivered, or their loss is told.
+	Delivered     uint64 `protobuf:"varint,9,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +645,13 @@ func (x *Report) GetWake() int64 {
 func (x *Report) GetMillicores() uint32 {
 	if x != nil {
 		return x.Millicores
+	}
+	return 0
+}
+
+func (x *Report) GetDelivered() uint64 {
+	if x != nil {
+		return x.Delivered
 	}
 	return 0
 }
@@ -1556,13 +1574,14 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x0eFindCheckpoint\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
-	"\x06before\x18\x03 \x01(\x04R\x06before\"\x95\x01\n" +
+	"\x06before\x18\x03 \x01(\x04R\x06before\"\xbe\x01\n" +
 	"\x0fFoundCheckpoint\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12A\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\v2!.reprise.journal.v1.CheckpointRefR\n" +
 	"checkpoint\x12%\n" +
-	"\x0everified_epoch\x18\x03 \x01(\x04R\rverifiedEpoch\"J\n" +
+	"\x0everified_epoch\x18\x03 \x01(\x04R\rverifiedEpoch\x12'\n" +
+	"\x0fdelivered_epoch\x18\x04 \x01(\x04R\x0edeliveredEpoch\"J\n" +
 	"\bGetChunk\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x04R\x06source\x12\x10\n" +
@@ -1598,7 +1617,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x0ecommitted_term\x18\x0e \x01(\x04R\rcommittedTerm\x12\x1b\n" +
 	"\tfrom_term\x18\x0f \x01(\x04R\bfromTerm\x12\x1d\n" +
 	"\n" +
-	"healthy_at\x18\x10 \x01(\x03R\thealthyAt\"\xce\x01\n" +
+	"healthy_at\x18\x10 \x01(\x03R\thealthyAt\"\xec\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
@@ -1609,7 +1628,8 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x04wake\x18\a \x01(\x03R\x04wake\x12\x1e\n" +
 	"\n" +
 	"millicores\x18\b \x01(\rR\n" +
-	"millicores\"g\n" +
+	"millicores\x12\x1c\n" +
+	"\tdelivered\x18\t \x01(\x04R\tdelivered\"g\n" +
 	"\tReportAck\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04have\x18\x02 \x01(\x04R\x04have\x12\x10\n" +

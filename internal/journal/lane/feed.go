@@ -148,7 +148,7 @@ func (l *Lane) expireFeeds() {
 func (l *Lane) findCheckpoint(from actor.Addr, m *meshpb.FindCheckpoint) {
 	if int(m.Shard) < l.ID.Shards() {
 		l.env.Send(from, &meshpb.FoundCheckpoint{
-			Session: m.Session, Checkpoint: l.ledger.Checkpoints[m.Shard], VerifiedEpoch: uint64(l.ledger.Verified),
+			Session: m.Session, Checkpoint: l.ledger.Checkpoints[m.Shard], VerifiedEpoch: uint64(l.ledger.Verified), DeliveredEpoch: uint64(l.ledger.Delivered),
 		})
 	}
 }

@@ -25,7 +25,9 @@ const (
 
 // verifier compares the copies of every shard.
 type verifier struct {
-	shards    []*agreement.Shard
+	shards []*agreement.Shard
+	// delivered holds the latest epoch through which a copy of each shard has seen its replies delivered.
+	delivered []model.Epoch
 	journaled model.Epoch
 	nextAt    time.Duration
 	// news says that some shard's agreement has advanced.
@@ -33,7 +35,7 @@ type verifier struct {
 }
 
 func newVerifier(lane model.LaneID, verified model.Epoch) verifier {
-	v := verifier{journaled: verified}
+	v := verifier{journaled: verified, delivered: make([]model.Epoch, lane.Shards())}
 	for range lane.Shards() {
 		v.shards = append(v.shards, agreement.New(verified))
 	}
@@ -62,6 +64,7 @@ func (l *leader) reported(from actor.Addr, m *meshpb.Report) {
 	shard := l.verifier.shards[m.Shard]
 	run := shard.Run(from.Node, m.Session, model.Epoch(m.Oldest))
 	run.Wake, run.Millicores = model.Time(m.Wake), int(m.Millicores)
+	l.verifier.delivered[m.Shard] = max(l.verifier.delivered[m.Shard], model.Epoch(m.Delivered))
 	follows := run.Add(model.Epoch(m.After), model.Epoch(m.Through), digests)
 	for _, loss := range shard.Compare(l.quorum(l.ID)) {
 		l.evict(int(m.Shard), loss)
@@ -137,7 +140,7 @@ func (v *verifier) take() *journalpb.Digests {
 	slices.SortFunc(cells, model.CompareDigests)
 	digests := &journalpb.Digests{
 		FromEpoch: uint64(v.journaled + 1), ThroughEpoch: uint64(through), Cells: model.AppendDigests(nil, cells...), Sent: sent,
-		States: states,
+		States: states, DeliveredEpoch: uint64(slices.Min(v.delivered)),
 	}
 	v.journaled = through
 	return digests

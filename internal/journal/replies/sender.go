@@ -8,7 +8,8 @@
 //
 //  1. A copy keeps a reply until its relay lets go. Until then it reports no epoch past its margin: see Timeline. A new
 //     copy answers for those epochs, unless it hears that they are delivered: it sends their replies again, and
-//     tells of a loss if they lie before its checkpoint, or over Margin epochs back. A relay gives that word for copies that are gone.
+//     tells of a loss if they lie before its checkpoint, or over Margin epochs back. A relay gives that word for copies that are gone,
+//     and the lane saves it with its digests.
 //  2. A relay lets go once its listeners have confirmed the reply, or have been out of touch for LongestTransit.
 //     In the second case it must itself have been in touch with the control lane's replicas for that long: see Presence.
 //  3. A listener that was out of touch with a relay for that long, while those replicas did not call the relay

@@ -62,6 +62,8 @@ type world struct {
 	gone model.NodeID
 	// rules are those with which the cluster is founded.
 	rules rules.Set
+	// tune, if set, changes the settings that the seed has drawn.
+	tune func(*lane.Settings)
 	// spared names a kind of fault that is not drawn.
 	spared string
 	// faultsEnd is when the last fault runs out.
@@ -147,6 +149,9 @@ func (w *world) start() {
 		CheckpointEvery:  w.between(300*time.Millisecond, 3*time.Second),
 		Limits:           w.skew(),
 		CourierBytesPerS: min(int(w.seed%4), 1), // no simulated load reaches the default
+	}
+	if w.tune != nil {
+		w.tune(&settings)
 	}
 	log := wal.Options{SegmentBytes: pick(w.rand, 16<<10, 128<<10), CacheBytes: pick(w.rand, 16<<10, 4<<20), ReserveBytes: reserveBytes}
 	for _, node := range nodes {

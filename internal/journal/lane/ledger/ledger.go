@@ -28,6 +28,8 @@ type Ledger struct {
 	Streams   Streams
 	// Verified is the epoch through which the lane's digests are saved.
 	Verified model.Epoch
+	// Delivered is the epoch, no later than Verified, through which no copy need answer for replies. See package replies.
+	Delivered model.Epoch
 	// Unchained holds the lane digests of the last epochs through Verified.
 	Unchained []model.Hash
 	// balances are for the epochs after Seal.Chained.
@@ -230,6 +232,8 @@ func (l *Ledger) applyDigests(d *journalpb.Digests) error {
 	if err := l.addStates(d.States); err != nil {
 		return err
 	}
+	// A restore may have cut the epochs short.
+	l.Delivered = max(l.Delivered, model.Epoch(min(d.DeliveredEpoch, d.ThroughEpoch)))
 	for i, marks := range d.Sent {
 		l.addBalance(model.Epoch(d.FromEpoch)+model.Epoch(i), marks)
 	}

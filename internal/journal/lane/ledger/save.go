@@ -26,7 +26,7 @@ func CheckTopology(t *journalpb.Topology) error {
 func (l *Ledger) Save() []byte {
 	state := &journalpb.LaneState{
 		Format: stateFormat, CellAgents: l.Streams.agents.save(), States: slices.Concat(l.States...), Undecided: uint64(l.Undecided),
-		Index: l.Index, Streams: l.Streams.save(), VerifiedEpoch: uint64(l.Verified),
+		Index: l.Index, Streams: l.Streams.save(), VerifiedEpoch: uint64(l.Verified), DeliveredEpoch: uint64(l.Delivered),
 		LaneDigests: model.JoinHashes(l.Unchained), Balances: l.balances, Uploads: l.uploads, Divergences: l.Divergences,
 		Inputs: l.Inputs, Crossings: l.Crossings, Bytes: l.Bytes, CarriedBytes: l.CarriedBytes,
 		Topology: l.Topology, ChainedEpoch: uint64(l.Chained), Hash: l.Hash[:], CheckpointTime: int64(l.CheckpointTime),
@@ -74,7 +74,7 @@ func Load(lane model.LaneID, saved []byte) (*Ledger, error) {
 	l.balances, l.uploads, l.Divergences = state.Balances, state.Uploads, state.Divergences
 	l.Inputs, l.Crossings, l.Bytes, l.CarriedBytes = state.Inputs, state.Crossings, state.Bytes, state.CarriedBytes
 	l.Topology, l.Chained, l.CheckpointTime = state.Topology, model.Epoch(state.ChainedEpoch), model.Time(state.CheckpointTime)
-	l.Audits = loadAudits(&state)
+	l.Audits, l.Delivered = loadAudits(&state), model.Epoch(state.DeliveredEpoch)
 	copy(l.Hash[:], state.Hash)
 	return l, nil
 }

@@ -231,7 +231,10 @@ func (c *shardCopy) tick() {
 	if !c.subscriber.Restored() {
 		return
 	}
-	c.outbox.trim()
+	if c.outbox.trim(); len(c.parked.jamming) > 0 {
+		c.parked.jamming = nil
+		c.throttle()
+	}
 	if c.replies.Waiting() {
 		c.probeReplies()
 	}

@@ -149,7 +149,7 @@ func (c *shardCopy) review() {
 
 func (c *shardCopy) throttle() {
 	if c.subscriber.Restored() {
-		c.cells.Throttle(slices.Concat(c.governor.unstamped, c.governor.unsettled, c.twinning.throttled))
+		c.cells.Throttle(slices.Concat(c.governor.unstamped, c.governor.unsettled, c.twinning.throttled, c.parked.jamming))
 	}
 }
 

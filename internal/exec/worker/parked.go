@@ -11,6 +11,8 @@ type parked struct {
 	waiting []parkedCrossing
 	// from has the cells that sent them.
 	from map[uint64]bool
+	// jamming are the cells that have sent into a jam since the last tick.
+	jamming []model.CellID
 }
 
 type parkedCrossing struct {
@@ -47,8 +49,17 @@ func (c *shardCopy) travel(p *parkedCrossing, in model.Input) {
 	}
 	if p.forgotten {
 		next.purse.Force(in.Cell.Lane(), p.bodyBytes())
+		c.stopJamming(model.CellID(in.Source))
 	}
 	to.crossings = append(to.crossings, next)
+}
+
+// stopJamming has a cell wait until the next tick, if the worker is jammed. One that catches up would send much more before the manager's throttle came.
+func (c *shardCopy) stopJamming(cell model.CellID) {
+	if c.governor.pool.Jammed() && !slices.Contains(c.parked.jamming, cell) {
+		c.parked.jamming = append(c.parked.jamming, cell)
+		c.throttle()
+	}
 }
 
 // unpark sends on those that have room by now, and drops those that another copy has delivered.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -50,4 +51,25 @@ func TestAWorkerThatKeepsABurstInMemoryIsNoticed(t *testing.T) {
 	w := burstBesideDeafLanes()
 	w.unbudgeted = true
 	mustViolate(t, w, Progress, "KiB of crossings")
+}
+
+// Once the lanes hear again, the cells have many epochs to catch up on. How far they got before a throttle came was a matter of timing.
+func TestCellsThatCatchUpDoNotOutrunTheirThrottle(t *testing.T) {
+	t.Parallel()
+	for draws := range 4 {
+		w := burstBesideDeafLanes()
+		w.net.After(100*time.Millisecond, func() {
+			for range draws {
+				w.rand.Uint64()
+			}
+		})
+		w.net.After(faultsFor/8, func() {
+			for _, n := range w.workers {
+				n.Disk().SetCapacity(0)
+			}
+		})
+		if mustKeepPromises(t, w); w.result.Coverage.Held > burstMemory/3 {
+			t.Errorf("after %d draws, a worker held up to %d KiB", draws, w.result.Coverage.Held>>10)
+		}
+	}
 }

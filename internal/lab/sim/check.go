@@ -203,6 +203,7 @@ func (w *world) checkWindows(p *past) {
 
 // checkResults demands that every part judges a device's result as the grid's records say: it is
 // never delivered once its window has been revoked, and never rejected for its window before.
+// A window that only a wrong copy has booked is the exception: the part must not take its results.
 func (w *world) checkResults(p *past) {
 	type window struct {
 		job model.JobID
@@ -220,7 +221,7 @@ func (w *world) checkResults(p *past) {
 			}
 		}
 	}
-	arrivals := p.arrivals()
+	arrivals, forged := p.arrivals(), p.forgedBookings()
 	for _, b := range p.blocks {
 		for _, r := range b.records {
 			d, rejected := r.GetDelivery(), r.GetRejection()
@@ -229,12 +230,15 @@ func (w *world) checkResults(p *past) {
 				continue
 			}
 			id := window{b.Cell.Job(), cmp.Or(d.GetSender(), rejected.GetSender())}
-			spread := model.IsShared(id.id)
+			spread, unbooked := model.IsShared(id.id), b.Epoch <= forged[commandID{cell: b.Cell, reservation: id.id}]
 			if !spread {
 				id.id = model.SharedReservation(b.Cell.Part(), id.id)
 			}
 			late := revoked[id] != 0 && revoked[id] <= arrivals[tag].epoch
 			switch reason := rejected.GetReason(); {
+			case unbooked && d != nil:
+				w.violated(Delivery, "%s delivered result %d, from a window that only a wrong copy had booked", b.Cell, tag)
+			case unbooked && reason == reprisev1.Reason_REASON_UNKNOWN_RESERVATION:
 			// A holder that had let go of the window is past being told that it is revoked.
 			case d != nil && late && (spread || !released[id]):
 				w.violated(Delivery, "%s delivered result %d, which came after its window was revoked", b.Cell, tag)

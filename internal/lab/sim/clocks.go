@@ -50,9 +50,10 @@ func (w *world) jumpClocks() (model.NodeID, func()) {
 }
 
 // allowStop takes a time that is an hour ahead for true from then on, if a majority may have started afresh with such clocks. It cannot tell them from a stop.
+// The majority is of the replicas that the control lane has now, which are fewer in a cluster that has yet to grow.
 func (w *world) allowStop(now model.Time) {
-	c := &w.clocks
-	if c.believable && c.skipped == 0 && 2*c.restarts > w.replicas && (time.Duration(now-w.trueTime())-time.Hour).Abs() <= mostAhead {
+	c, replicas := &w.clocks, len(w.latestTopology().Lanes[model.ControlLane].Replicas)
+	if c.believable && c.skipped == 0 && 2*c.restarts > replicas && (time.Duration(now-w.trueTime())-time.Hour).Abs() <= mostAhead {
 		c.skipped = time.Hour
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -116,4 +117,33 @@ func TestNoWindowRunsTwiceAfterAPowerCutThatSetsClocksBack(t *testing.T) {
 			t.Errorf("reservation %d of %s was opened twice", window.reservation, window.cell)
 		}
 	}
+}
+
+// The only replica of a cluster that has yet to grow restarts, with nothing booked and its clock an hour ahead.
+func TestALoneFounderTakesItsClockForAStop(t *testing.T) {
+	t.Parallel()
+	w := newWorld(116, nil)
+	w.calm, w.clocks.believable = true, true
+	w.tamper = append(w.tamper, func(_, _ actor.Addr, _ any) bool {
+		if founder := w.journals[0]; w.clocks.last != 0 && founder.Skew == 0 && w.clocks.restarts == 0 {
+			founder.Skew = time.Hour
+			w.net.After(0, func() { founder.Kill(); founder.Start() })
+		}
+		return true
+	})
+	w.net.After(faultsFor, func() { w.setClocks(time.Hour, w.machines()) })
+	if mustKeepPromises(t, w); w.growth.founders != 1 || w.clocks.skipped == 0 {
+		t.Errorf("%d founders skipped %v", w.growth.founders, w.clocks.skipped)
+	}
+}
+
+func TestAJumpAfterAMinorityRestartsIsNoticed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, nil)
+	w.calm, w.clocks.believable = true, true
+	w.net.After(2*time.Second, func() {
+		w.clocks.restarts = w.replicas / 2
+		w.checkTime(w.trueTime() + model.Time(time.Hour))
+	})
+	mustViolate(t, w, Progress, "has jumped")
 }

@@ -4,22 +4,31 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
+
+// inheritedWithin is how long a new copy has to send again, or tell the loss of, its predecessors' replies:
+// its longest wait for word of them, and a second for the way.
+const inheritedWithin = replies.LongestTransit + 3*time.Second
 
 // outputID names a command or a reply, which is the same whichever copy sends it.
 type outputID struct{ cell, reservation, number uint64 }
 
 func idOf(out *meshpb.Output) outputID { return outputID{out.Cell, out.Reservation, out.Number} }
 
-// noteOutputs keeps the commands and replies that leave the cluster.
+// noteOutputs keeps the commands and replies that leave the cluster, and when new copies come to answer for them.
 func (w *world) noteOutputs(to actor.Addr, msg any) {
+	if _, ok := msg.(*meshpb.FoundCheckpoint); ok && to.Node.Role() == model.Worker {
+		w.journal.copyStarts[to.Port] = copyStart{w.net.Now(), w.clocks.last}
+	}
 	if detour, ok := msg.(*meshpb.Detour); ok {
 		msg = detour.GetOutputs()
 	}
@@ -77,9 +86,34 @@ func (w *world) missingReplies(p *past) (missing []*meshpb.Output) {
 	return missing
 }
 
-// checkReplies demands that every reply to an agent came to it.
+// copyStart is when a copy was given its checkpoint, and the time of the latest seal then.
+type copyStart struct {
+	at     time.Duration
+	sealed model.Time
+}
+
+// dueAt returns the time until which a reply may be missing and untold: 0, unless a new copy has inherited it.
+func (w *world) dueAt(p *past, reply *meshpb.Output) time.Duration {
+	cell := model.CellID(reply.Cell)
+	if start := w.journal.copyStarts[actor.ShardPort(cell.Lane(), cell.Shard())]; start.sealed >= p.times[reply.Epoch-1] {
+		return start.at + inheritedWithin
+	}
+	return 0
+}
+
+// checkReplies demands that every reply to an agent came to it. The jobs may end while a new copy still waits for word of some.
 func (w *world) checkReplies(p *past) {
 	missing := w.missingReplies(p)
+	if len(missing) > 0 {
+		due := w.net.Now() + inheritedWithin
+		for _, reply := range missing {
+			due = min(due, w.dueAt(p, reply))
+		}
+		if due > w.net.Now() {
+			w.net.Run(due - w.net.Now())
+			missing = w.missingReplies(p)
+		}
+	}
 	if len(missing) > 0 {
 		first := slices.MinFunc(missing, func(a, b *meshpb.Output) int {
 			return cmp.Or(cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Number, b.Number))

@@ -143,9 +143,8 @@ func TestOneDeafListenerAlarmsNoOtherWhenWorkersRestartInTurn(t *testing.T) {
 	}
 }
 
-// The relays that could have spoken for the copies are gone too, and with them what the second agent lacks.
-func TestADeafListenerIsToldOnceItsRelaysHaveFollowedTheCopies(t *testing.T) {
-	t.Parallel()
+// loseHoldersInTurn restarts the copies while the agents are deaf, and then the relays.
+func loseHoldersInTurn() *world {
 	const deafFrom, restartAt, deafUntil = time.Second, 4 * time.Second, 5 * time.Second
 	w := newWorld(1, nil)
 	w.deafen(deafFrom, deafUntil)
@@ -161,7 +160,33 @@ func TestADeafListenerIsToldOnceItsRelaysHaveFollowedTheCopies(t *testing.T) {
 			m.Start()
 		}
 	})
+	return w
+}
+
+// The relays that could have spoken for the copies are gone too, and with them what the second agent lacks.
+func TestADeafListenerIsToldOnceItsRelaysHaveFollowedTheCopies(t *testing.T) {
+	t.Parallel()
+	w := loseHoldersInTurn()
 	if violations := w.run().Violations; len(violations) > 0 || !w.heard[0].excused && !w.heard[1].excused {
 		t.Errorf("violations: %v; agents told of a loss: %v and %v", violations, w.heard[0].excused, w.heard[1].excused)
 	}
+}
+
+// The new copies' word of the loss is held back until after the jobs have ended.
+func TestANewCopyHasOnlyItsLongestWaitToTellOfALoss(t *testing.T) {
+	t.Parallel()
+	const restartAt = 4 * time.Second
+	holdUntil := func(until time.Duration) *world {
+		w := loseHoldersInTurn()
+		w.tamper = append(w.tamper, func(from, _ actor.Addr, msg any) bool {
+			if tentative, ok := msg.(*meshpb.Tentative); ok {
+				msg = tentative.Outputs
+			}
+			m, _ := msg.(*meshpb.Outputs)
+			return m.GetBatch().GetLosses() == 0 || from.Node.Role() != model.Worker || w.net.Now() >= until
+		})
+		return w
+	}
+	mustKeepPromises(t, holdUntil(restartAt+inheritedWithin-time.Second))
+	mustViolate(t, holdUntil(restartAt+inheritedWithin+time.Second), Delivery, "replies never came")
 }

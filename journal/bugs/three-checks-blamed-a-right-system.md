@@ -1,0 +1,16 @@
+# Three of the simulator's checks blamed a right system
+
+**How it showed.** One more write to a witness's disk shifted the simulator's timing, and three checks failed. The system had done as documented each time.
+
+**Found by.** The author of a change to the witness's spare room, while running the simulator's tests.
+
+| Failure | Cause | The check now |
+|---|---|---|
+| 13 replies were lost in silence | Copies and then relays had restarted. The jobs ended while the new copies still waited for word of those replies, and the check ran just as their notice of the loss went out. Of 130 other timings 3 failed so, and each agent was told within 0.13 s more. | A reply that a new copy has inherited must come, or its loss be told, by 9 s after that copy's start: its longest wait and a second. Every other reply is due when the run ends, as before. |
+| A result was rejected as `UNKNOWN_RESERVATION` | A wrong copy had booked the window alone. The true cell had never asked for it, and so refused its results until the audit ended the job. | That reason is right only for a window that a wrong stamp booked and the cell has not. To deliver such a result is now a violation. |
+| Logical time jumped an hour, in seed 116 | The cluster had one replica and had yet to grow to three. It restarted with its clock ahead and nothing booked, which it [takes for a stop](clocks-ahead-at-a-start.md). The check asked for a majority of three. | It asks for a majority of the replicas that the control lane has at that moment. |
+
+**Tests.** `TestANewCopyHasOnlyItsLongestWaitToTellOfALoss`, `TestOnlyAForgedWindowsResultsAreUnknown`, `TestALoneFounderTakesItsClockForAStop` and `TestAJumpAfterAMinorityRestartsIsNoticed`.
+They show that each check passes the right behaviour and still catches the wrong one.
+
+**Cost.** None to the system, which is unchanged.

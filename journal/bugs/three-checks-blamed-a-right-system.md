@@ -10,6 +10,9 @@
 | A result was rejected as `UNKNOWN_RESERVATION` | A wrong copy had booked the window alone. The true cell had never asked for it, and so refused its results until the audit ended the job. | That reason is right only for a window that a wrong stamp booked and the cell has not. To deliver such a result is now a violation. |
 | Logical time jumped an hour, in seed 116 | The cluster had one replica and had yet to grow to three. It restarted with its clock ahead and nothing booked, which it [takes for a stop](clocks-ahead-at-a-start.md). The check asked for a majority of three. | It asks for a majority of the replicas that the control lane has at that moment. |
 
+**Found later.** The test of the lone founder showed a fourth. The grid drops a submission that has waited through a long stop, and numbers its retry. The check of job numbers
+gave the number to the first, and so saw numbers skipped. It now follows the specification's rule of 10 minutes, and judges the retry.
+
 **Tests.** `TestANewCopyHasOnlyItsLongestWaitToTellOfALoss`, `TestOnlyAForgedWindowsResultsAreUnknown`, `TestALoneFounderTakesItsClockForAStop` and `TestAJumpAfterAMinorityRestartsIsNoticed`.
 They show that each check passes the right behaviour and still catches the wrong one.
 

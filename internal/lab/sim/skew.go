@@ -18,6 +18,8 @@ const (
 	skewedLanes = 4
 	// steerLife is how long the grid heeds a Steer.
 	steerLife = model.Time(3 * time.Second)
+	// staleAfter is the age of its NewSince at which the grid drops a submission.
+	staleAfter = model.Time(10 * time.Minute)
 )
 
 func (w *world) skewed() bool { return w.seed%skewedEvery == skewedEvery-2 }
@@ -63,7 +65,9 @@ func (w *world) checkSteering(p *past) {
 			}
 		}
 		job := jobs[control.GetSubmit().GetRequestId()]
-		if job == nil || model.JobID(job.Id) <= last {
+		// A submission that waited through a long stop takes no number. Its retry does.
+		since := model.Time(control.GetSubmit().GetNewSince())
+		if job == nil || model.JobID(job.Id) <= last || since != 0 && since <= now-staleAfter {
 			continue
 		}
 		for last++; last <= model.JobID(job.Id); last++ {

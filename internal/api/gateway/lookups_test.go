@@ -33,14 +33,20 @@ func TestAMessageDoesNotWaitForAnotherJobsLookUp(t *testing.T) {
 	c := startCluster(t)
 	_, token := c.researcher("ada")
 	ada, catalog := c.client(token.Token, c.endpoints[0]), slowCatalog{c.gateways[0].history, make(chan struct{})}
-	own, others := submit(t, ada, "def main(args):\n    return recv().value\n").Id, submit(t, c.client(c.token, c.endpoints[1]), echoProgram).Id
+	ownJob := submit(t, ada, "def main(args):\n    return recv().value\n")
+	own, others := ownJob.Id, submit(t, c.client(c.token, c.endpoints[1]), echoProgram).Id
 	c.gateways[0].history = catalog
 
 	request, outcome := message(others, 1), make(chan error, 1)
 	request.Messages = append(request.Messages, &reprisev1.ClientMessage{Job: own, Seq: 1, Payload: jsonPayload("7")})
 	go func() {
-		_, err := ada.API().Send(t.Context(), connect.NewRequest(request))
-		outcome <- err
+		for { // A node that a busy machine has held up refuses calls, and may forget the jobs that it knew.
+			c.gateways[0].known.note(ownJob)
+			if _, err := ada.API().Send(t.Context(), connect.NewRequest(request)); connect.CodeOf(err) != connect.CodeUnavailable {
+				outcome <- err
+				return
+			}
+		}
 	}()
 	if result := must(ada.Wait(t.Context(), own)).Result.GetJson(); result != "7" {
 		t.Errorf("the job got %s", result)

@@ -43,8 +43,8 @@ type replicaOptions struct {
 	keepLocal time.Duration
 	// compacted is the index through which the log is gone from the start.
 	compacted uint64
-	// era is that of every entry.
-	era uint64
+	// era is that of every entry from eraFrom on. Those before are in era 0.
+	era, eraFrom uint64
 	// Under semantics 2 the replica derives no bodies.
 	semantics uint32
 	cluster   Cluster
@@ -73,7 +73,12 @@ func startReplica(t *testing.T, location string, script *historytest.Script, o r
 		Await: func(context.Context, model.Epoch) (history.Head, error) {
 			return history.Head{Divergences: historytest.Divergences}, nil
 		},
-		Term: func(model.LaneID, uint64) (uint64, error) { return o.era << 32, nil },
+		Term: func(_ model.LaneID, index uint64) (uint64, error) {
+			if index < o.eraFrom {
+				return 0, nil
+			}
+			return o.era << 32, nil
+		},
 		Compact: func(index uint64, state []byte) {
 			books := ledger.New(script.Lane)
 			for i, entry := range script.Entries[:index] {

@@ -57,6 +57,18 @@ func TestArchivingGoesOnBesideAnAbandonedHistory(t *testing.T) {
 	wantLast(t, folder, []uint32{}, abandoned)
 }
 
+// A recovery writes the end of a lane's log anew, and a segment may close before the first entry of the new era.
+func TestASegmentThatEndsBeforeTheNewEraIsArchived(t *testing.T) {
+	t.Parallel()
+	folder, script := t.TempDir(), forked(80, lastEpoch)
+	archivedOnly(t, folder, historytest.NewScript(1, 1, 0, lastEpoch, 100)).stop()
+	r := startReplica(t, folder, script, replicaOptions{era: 1, eraFrom: uint64(len(script.Entries))})
+	historytest.Eventually(t, "the last segment, or a problem", func() bool { return r.Epoch() == 200 || r.Problem() != nil })
+	if err := r.Problem(); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestANodeOfTheAbandonedHistoryAddsNothing(t *testing.T) {
 	t.Parallel()
 	folder := t.TempDir()

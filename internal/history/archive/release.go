@@ -151,7 +151,8 @@ func (a *Archiver) upload(ctx context.Context, segment *historypb.Summary, head 
 	if err != nil {
 		return err
 	}
-	if _, era := forkHolding(forks, segment.Number); a.eraAt(segment.End.Index) < era {
+	// A log that has committed an entry of the fork's era holds its history, even in a segment that ends before that entry.
+	if _, era := forkHolding(forks, segment.Number); max(a.eraAt(segment.End.Index), a.eraAt(a.Index.Status().Position.Index)) < era {
 		return errors.New("this node holds a history that the cluster gave up; keep a copy of its folder, and start it with an empty one")
 	}
 	if err := a.securePacks(ctx, segment, false); err != nil {

@@ -2,22 +2,139 @@
 
 An outside checker runs each node as its own process, records what clients send and get while nodes fail under load, and judges that record.
 Directed cases, which first showed the bugs in [bugs/](bugs), cover promises that it does not. Both are kept outside this repository.
-Whoever ran them wrote none of the fixes. Every run is below, and commits after `517c736` were not checked.
+Whoever ran them wrote none of the fixes. There were three checks, and the latest comes first.
 
-The runs had 8 of a machine's 32 cores, and the machine was shared with up to seven other workloads. Its load average was between 18 and 230.
+## The latest check
+
+Every run is below. They had 8 of a machine's 32 cores, and shared the machine with builds and tests. A run's load is the machine's load average
+at its start or its end, whichever was higher. Every seed was fresh. The checker had [the patch](experiments/promise-checker.patch), applied to a copy with `patch -p1`.
+
+### What failed
+
+| Failure | Wrong | Evidence and cause | State |
+|---|---|---|---|
+| An old image of the founder stops the sound nodes | The system | The image ran alone for 5 s, and then the other two started. Both exited, said that a majority had lost data, and asked for empty folders, though they held the only true history. The image leads its lane alone, and a replica believes any leader that says it has diverged. Three runs of three at `4e49fa1`. | Reported |
+| That image takes a job from a client as old | The system | The same runs. The job was lost. | [Open](bugs/an-old-founder-forked-its-cluster.md) |
+| Waiting for a lost machine | The system | `avail-5-power`, and the directed case of a clean stop. Nothing was lost. | [Open](bugs/waiting-for-a-lost-machine.md) |
+| Logs stood still after a restart | The system | The earlier check's script still showed 7 to 8 s at `4e49fa1`, and no wait at `d8ce2b5`. | [Fixed](bugs/logs-stood-still-after-a-restart.md) |
+| A planted bug was none, twice | The checker | `selftest` found its record clean, but missed one of 36 planted bugs. See below. | Mended |
+| Nothing to damage | The checker | `mix-member-3` emptied a disk, killed its node 10 ms after the start, and found no file to damage. Every other check held. | Left as it is |
+
+### Changes to the checker
+
+No check, limit or load changed. Two of the bugs that `selftest` plants assumed a quick set-up, and on the busy machine they planted nothing:
+
+- **A minority acknowledged.** It recorded a cut from 1 s to 3 s, but the first probe came at 3.8 s. The cut now spans one probe that was acknowledged, and no more.
+- **A stream missed a reply.** It dropped a stream's middle reply. That one answered a message from 2 s before the stream opened, and was not owed. It now drops the middle one of those that are owed.
+
+With both changes, the two saved records catch all 36, and both selftests pass on fresh seeds.
+
+### The standard set
+
+At `f944279`, 19 of 20 passed, and no promise was broken. The failure is the first planted bug above.
+
+| Scenario | Seed at `f944279` | Load |
+|---|---|---|
+| `mix-all-3` | 137867302 | 111 |
+| `device-kills-stale` | 50969823 | 107 |
+| `late-retry` | 386961418 | 107 |
+| `replies` | 371330677 | 111 |
+| `device-cut` | 774351309 | 89 |
+| `device-one-clock` | 966035829 | 103 |
+| `corrupt-3` | 73306549 | 107 |
+| `archive-3` | 773577895 | 122 |
+| `partition-5` | 298452064 | 115 |
+| `reimage` | 372559347 | 122 |
+| `crash-3` | 1032488671 | 115 |
+| `stale-3` | 607073898 | 85 |
+| `member-3` | 779546304 | 85 |
+| `power-3` | 711200160 | 65 |
+| `device-clocks-back` | 1034548467 | 65 |
+| `device-twin` | 63395313 | 65 |
+| `full-3` | 859536866 | 65 |
+| `selftest` | 670629181 **failed** | 55 |
+| `selftest-real-loss` | 246944118 | 56 |
+| `heavy-5-stale` | 584813276 | 51 |
+
+### Other runs
+
+In the order in which they ended. The first two had one of the changes to the checker, and the rest had both.
+
+| Commit | Scenario | Seed | Load | Verdict |
+|---|---|---|---|---|
+| `f944279` | `selftest` | 424723040 | 73 | **Failed**: a planted bug was none |
+| `f944279` | `selftest-real-loss` | 659650240 | 73 | Passed |
+| `f944279` | `selftest` | 286518010 | 59 | Passed |
+| `f944279` | `selftest-real-loss` | 531172925 | 59 | Passed |
+| `d8ce2b5` | `checkpoints-gone-archive` | 578183315 | 53 | Passed |
+| `d8ce2b5` | `zombies` | 649320103 | 57 | Passed |
+| `d8ce2b5` | `stand-in-3` | 473247741 | 57 | Passed |
+| `d8ce2b5` | `rolling-3` | 537893809 | 57 | Passed |
+| `d8ce2b5` | `zombies-empty-cut` | 61295500 | 67 | Passed |
+| `d8ce2b5` | `avail-5-power` | 106349243 | 102 | **Failed** `available`: waiting for a lost machine |
+| `d8ce2b5` | `mix-member-3` | 1057451356 | 104 | **Failed** `coverage`: nothing to damage |
+| `d8ce2b5` | `avail-3-restart` | 568221107 | 102 | Passed |
+| `d8ce2b5` | `member-abandon` | 910794216 | 114 | Passed |
+| `d8ce2b5` | `full-5` | 213779184 | 115 | Passed |
+| `d8ce2b5` | `corrupt-catalog` | 585272970 | 114 | Passed |
+| `d8ce2b5` | `avail-half-cut` | 421318218 | 115 | Passed |
+
+### Directed cases
+
+A case is clear if its bug does not show. These ran at `4e49fa1`, once each, with a load of 40 to 225.
+
+| Cases | Subjects | Verdict |
+|---|---|---|
+| Heavy | Many windows; a schedule that is too large, or unordered; many programs; the last worker, for 12 minutes | 5 clear |
+| Journal and operators | A paused follower; a node in its reserve; a follower that fills its disk; a mistyped folder; a benchmark that waits for room; the release's links | 7 clear |
+| Wrong copies | A lost message, a wrong result, command, failure or call, and one that nobody sees; a false divergence | 8 clear |
+| Retries and replies | A late retry; a late change; replies lost by the Go client, a slow listener or a part that is behind | 8 clear |
+| Access | Revoked keys and tokens, also after a restore; replacing the authority; a stranger's replies and results; an agent that keeps the lead moving; control characters | 9 clear |
+| Upgrades and archive | A checkpoint across an upgrade; a submission during one; a later field in an old journal; an S3 object cut short | 4 clear |
+| Calendar | A window granted and refunded; a brief outage; the gap before maintenance; a lesser case | 4 clear |
+| Circuits and Python | Misread circuits; a served backend's order; noisy shots; forks; an interrupted wait; a rejected request; a timeout of `receive`; seven lesser cases | 18 clear |
+| Known issues | A clean stop after which a machine is gone; the old image of a founder | Both **show** |
+| A lane that lacks a majority | It was stopped after 5 minutes, shortly before its end, since it had passed the disk allowed for it: 18 GB, where 7 were expected. No node had died, workers held under 770 MiB, and verification was catching up. | No verdict |
+
+The founder's case ran twice more, with steps added. Emptying only the image and starting everything again brought back the job that three replicas had saved. Doing as all three nodes said left no cluster that served.
+
+### Not checked
+
+The other directed cases and scenarios. Cases that show only by chance ran once, not five times. Nothing here tests the rates, or 400 nodes.
+
+## The check before it
+
+Earlier on the same day, a tester went through the promises at `977623a`, `719aec7` and `c917f07`, on 4 cores with a load of 60 to 160. Its copy of the checker added random device programs under
+quotas and outages, single cut links, memory pressure and an upgrade from `ed40cd2`. Scripts held some 700 random jobs against their reruns, and tried access, containment and a worker with bad memory.
+Of 41 runs of that checker, 31 passed. No acknowledged input was lost, no hash changed, and no command ran twice.
+
+| Failure | Runs and seeds | State |
+|---|---|---|
+| An unchanged rerun stopped at a window's end | `wild-devices` 1 and 250, `wild-agents` 1 and 2, `wild-all` 3 and 200, `wild-calm` 4. Only the first run's failures were examined, and none came after the fix. | [Fixed](bugs/a-rerun-missed-a-windows-close.md) |
+| Lost device time was charged | `wild-devices` 250, and a script | [Fixed, with limits](bugs/lost-time-was-charged.md); not run again |
+| Logs stood still after a restart | `mix-all-3` 6963, and a script | [Fixed](bugs/logs-stood-still-after-a-restart.md) |
+| Reruns missed a service's end, or finished later; `commands` hung | Scripts | Fixed: [the end](bugs/a-rerun-missed-a-services-end.md), [the finish](bugs/a-rerun-finished-later.md), [the hang](bugs/commands-hung-on-streamed-shots.md) |
+| Not healthy after 40 s under memory pressure | `spill` 2: a replica kept lacking packs, and copies kept moving. Nothing was lost. Seeds 1 and 3 passed. | Unexplained |
+| Errors in the tester's own load | `wild-all` 41 and 200 | Mended |
+
+It did not check S3, replies to agents, Go sessions, floods of callers, hostile input, a worker or agent that breaks the mesh protocol, the web page, or the rates.
+
+## The first check
+
+It ended at `517c736`. The runs had 8 of a machine's 32 cores, and the machine was shared with up to seven other workloads. Its load average was between 18 and 230.
 No failure is put down to that: each has a cause in the record. Lengths of stalls mean little under such load, and are left out.
 
-## What failed
+### What failed
 
 | Failure | Evidence and cause | State |
 |---|---|---|
 | One request id named two jobs | The list held a job refused with `unknown_program`, and one that ran. With no fault, 36 programs of 1 MB and then another one twice showed it at `434cc62` and at `ed40cd2`. | [Fixed](bugs/one-request-two-jobs.md). Those steps and the seed pass at `517c736`. |
 | Streams ended without need | Two seconds after a restart of everything, each new stream ended with word of a loss. The load was over by then, so no stream was owed a reply, and the run lacked what it must cover. `ed40cd2` passes the seed of `device-power`. | [Fixed](bugs/streams-ended-after-a-power-cut.md). Both seeds pass at `517c736`, on the unchanged checker. |
-| Every copy of a checkpoint lost | All packs are deleted before they are archived. In one run of two, no grid could start again, and the cluster stood still. It named the cause. | [Open](bugs/checkpoints-lost-to-new-disks.md) |
+| Every copy of a checkpoint lost | All packs are deleted before they are archived. In one run of two, no grid could start again, and the cluster stood still. It named the cause. | [Fixed since](bugs/checkpoints-lost-to-new-disks.md) |
 | Waiting for a lost machine | After a power cut, four of five nodes were up, and took no input for 20 s. Nothing was lost. | [Open](bugs/waiting-for-a-lost-machine.md) |
 | An old image of a grown cluster's founder | It still forks the cluster if the client is as old as the image. | [Open](bugs/an-old-founder-forked-its-cluster.md) |
 
-## Changes to the checker
+### Changes to the checker
 
 **Kept: the lease.** The checker only counted commands that start after their window was revoked or released. [A patch](experiments/promise-checker.patch) holds them to the
 [lease](leases.md): at most a second later, plus the 250 ms that the checker allows everywhere, and never in another job's window. It adds two planted bugs, for 36. Both selftests
@@ -30,7 +147,7 @@ cancels a job while its agent is cut off, is the better evidence.
 **Withdrawn: a longer load.** The ended streams were first taken for a permitted notice, and the load was made to go on for 4 s after the last fault, not 1 s. That was wrong: the notice was a
 bug, and the longer load hid it. Runs with it are marked †. They make every check, but would not show that bug.
 
-## The standard set
+### The standard set
 
 All 20 scenarios passed at both commits, on fresh seeds. Seven had failed at `ed40cd2`. The first set ran on the unchanged checker.
 
@@ -57,7 +174,7 @@ All 20 scenarios passed at both commits, on fresh seeds. Seven had failed at `ed
 | `selftest-real-loss` | 75277788 | 385898866 |
 | `heavy-5-stale` | 421076635 | 1037141297 |
 
-## Other runs
+### Other runs
 
 In the order in which they began. A seed fixes the faults, but not their timing. One that appears again was run to test a diagnosis or a fix.
 
@@ -94,7 +211,7 @@ In the order in which they began. A seed fixes the faults, but not their timing.
 | `517c736` | `stale-5` | 790879093 | Passed |
 | `517c736` | `late-retry-stale` | 606501107 | Passed |
 
-## Directed cases
+### Directed cases
 
 A case is clear if its bug does not show. At `434cc62`, all 114 that were run were clear:
 
@@ -128,7 +245,7 @@ Two cases still showed their bug at `517c736`, as expected: a clean stop after w
 Cases that show only by chance were run five times, and were clear each time: at `434cc62` the caller with no token, the edited number of replicas and the part that is behind; at `517c736`
 the slow listener and the queued commands.
 
-## Not checked
+### Not checked then
 
 Nineteen of the 181 directed cases (nine more are scenarios above). Among them are the four heaviest: many windows, too large a schedule, many programs, and a lane that lacks a majority. The outside checker's other scenarios.
 `reimage` and `device-one-clock`, which failed by chance at `ed40cd2`, ran three times and twice, not five times. Nothing here tests the rates, or 400 nodes.

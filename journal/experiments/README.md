@@ -25,4 +25,4 @@ check out the commit beside one, and then `git apply` it.
 
 Forwarding a first copy's crossings through its own leader ([running-ahead](../running-ahead.md#forwarding-lost)) is commit `af6eb57` itself.
 
-[promise-checker.patch](promise-checker.patch) is no lost design, and applies to the outside checker, not to this repository. It holds commands to the lease ([promise-check](../promise-check.md)).
+[promise-checker.patch](promise-checker.patch) is no lost design, and applies to the outside checker, not to this repository. It holds commands to the lease, and mends two planted bugs ([promise-check](../promise-check.md)).

@@ -153,7 +153,9 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 	}
 
 	if g.diverged(m) {
-		g.send(p, &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Diverged{Diverged: new(meshpb.Diverged)}})
+		if !g.mayBeOutgrown(p, m) {
+			g.send(p, &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Diverged{Diverged: new(meshpb.Diverged)}})
+		}
 		return
 	}
 	if m.GetToRun() == g.run {
@@ -254,6 +256,13 @@ func (g *Group) diverged(m *meshpb.ReplicaMessage) bool {
 	default:
 		return false
 	}
+}
+
+// mayBeOutgrown reports whether this leader, and not a peer that has diverged from it, may be the one at fault: its voters are
+// so few that all may be old disks from before the peer joined, and no operator has accepted a loss since the peer's entry.
+// Such a peer is not heard, but is not stopped either. It is sent no entries unless it becomes a member, and is then told.
+func (g *Group) mayBeOutgrown(p *peer, m *meshpb.ReplicaMessage) bool {
+	return len(g.members.GetVoters()) < selfReliant && !isMember(g.members, p.node) && g.term/eraTerms == m.GetCommittedTerm()/eraTerms
 }
 
 func (g *Group) probe(p *peer) {

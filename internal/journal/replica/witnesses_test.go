@@ -159,3 +159,42 @@ func TestLossOfEveryDiskIsNoticed(t *testing.T) {
 		}
 	}
 }
+
+// The founder's old disk elects itself in the very term in which it led the real lane, and no witness stops it.
+func TestAnOldFounderDoesNotStopTheReplicasThatOutgrewIt(t *testing.T) {
+	t.Parallel()
+	c := warm(t, 1, 1)
+	founder := c.sim.Node(node(1))
+	founder.Kill()
+	image := founder.Disk().Clone()
+	c.wanted = nodes(3)
+	founder.Start()
+	c.add(node(2))
+	c.add(node(3))
+	c.await(10*time.Second, "the growth", func() bool { h := c.leader(0); return h != nil && len(h.members.GetVoters()) == 3 })
+	c.sim.Run(10 * time.Second)
+	term := c.leader(0).Term()
+
+	c.cutPower()
+	losses["rolled back"](founder, image)
+	c.wanted = nil
+	founder.Start()
+	c.sim.Run(time.Second)
+	if h := c.leader(0); h == nil || h.Term() != term {
+		t.Fatalf("the old disk does not lead in term %d", term)
+	}
+	c.start(node(2), node(3))
+	c.sim.Run(2 * time.Second)
+	for _, id := range nodes(3)[1:] {
+		if err := c.sim.Node(id).Err(); err != nil {
+			t.Fatalf("%s stopped: %v", id, err)
+		}
+	}
+
+	c.violations = nil // the old disk's fork
+	founder.Crash()
+	founder.Disk().Wipe()
+	c.wanted = nodes(3)
+	founder.Start()
+	c.settle(10*time.Second, nodes(3)...)
+}

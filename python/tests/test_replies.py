@@ -1,11 +1,13 @@
 """Replies from another part or job than the one that was asked."""
 
+import time
 from itertools import count
 
 import pytest
 
 import reprise
 from reprise._listener import Pushes
+from reprise._others import _ServiceLog
 
 # The tag names the part that is to answer.
 ROUTER = """
@@ -104,6 +106,41 @@ def main(args):
         assert connection.ask(None, timeout=20) == "own"
         with pytest.raises(reprise.JobEnded):
             connection.receive(20)
+
+
+def test_a_service_that_is_shared_later_is_read_from_then_on(cluster, client, user):
+    service = cluster.operator.submit(source=RELAY, args={"next": None}, serves=user, allow=["*"])
+    with client.submit(source=RELAY, args={"next": user}, links=[user]).connect() as connection:
+        connection.send("early")
+        with pytest.raises(TimeoutError):
+            connection.receive(3)
+        service.share(user)
+        connection.send("late")
+        assert [connection.receive(20).value for _ in range(2)] == ["early", "late"]
+
+
+def test_a_services_log_that_is_slow_to_derive_holds_up_no_pushed_reply(client, user, monkeypatch):
+    tries = count()
+
+    def never_derived(self, through_epoch=0, follow=False, deadline=None, takes_s=0):
+        next(tries)
+        time.sleep(deadline.remaining(60))
+        raise TimeoutError
+        yield
+
+    monkeypatch.setattr(_ServiceLog, "blocks", never_derived)
+    client.submit(source=RELAY, args={"next": None}, serves=user)
+    caller = """
+def main(args):
+    while True:
+        m = recv()
+        call(args["service"], [0, None])
+        sleep(1)
+        reply(m.origin, m.value)
+"""
+    with client.submit(source=caller, args={"service": user}, links=[user]).connect() as connection:
+        assert [connection.ask(n, timeout=20) for n in range(4)] == list(range(4))
+    assert next(tries) > 0
 
 
 @pytest.mark.known_bug("the job has not replied yet")

@@ -37,9 +37,11 @@ class _Looks:
 
     def __init__(self) -> None:
         self._silence_s, self.due_at = _FIRST_LOOK_S, 0.0
+        self._silent_since = time.monotonic()
 
     def soon(self) -> None:
-        self._silence_s, self.due_at = _FIRST_LOOK_S, time.monotonic() + _FIRST_LOOK_S
+        self._silent_since = time.monotonic()
+        self._silence_s, self.due_at = _FIRST_LOOK_S, self._silent_since + _FIRST_LOOK_S
 
     def later(self) -> None:
         self._silence_s = min(2 * self._silence_s, _LAST_LOOK_S)
@@ -48,6 +50,10 @@ class _Looks:
     @property
     def due(self) -> bool:
         return time.monotonic() >= self.due_at
+
+    @property
+    def silent_s(self) -> float:
+        return time.monotonic() - self._silent_since
 
 
 class Posted:
@@ -127,6 +133,7 @@ class Channel(PerProcess):
         self._log = LogReader(transport, job, ["sent"])
         self._log.through_epoch = max(since_epoch - 1, 0)
         self._others = OtherLogs(transport, job, self._log.through_epoch)
+        self._slow: set[LogReader] = set()
         self._last_numbers: dict[Source, int] = {}
         self.recovery = recovery
         self.last_epoch = 0
@@ -262,10 +269,9 @@ class Channel(PerProcess):
     def _look(self, keep: Keep, deadline: Deadline) -> Status | None:
         status = self._status(deadline)
         self.check_history()
-        found_own = False
-        for log in chain([self._log], self._others.each(status)):
-            blocks = self._in_time(log, log.blocks(deadline=deadline), lambda: deadline.passed or self._pushes.untaken)
-            found_own |= self._read_log(keep, log, blocks)
+        found_own = self._read_log(keep, self._log, self._log.blocks(deadline=deadline))
+        for log in self._others.each(status):
+            found_own |= self._look_at_other(keep, log, deadline)
         logs = chain([self._log], self._others.each(status))
         if status.state.final and all(self._await_log(keep, log, status.end_epoch, deadline) for log in logs):
             return status
@@ -273,6 +279,20 @@ class Channel(PerProcess):
             listener.reconnect()
         self._looks.later()
         return None
+
+    def _look_at_other(self, keep: Keep, log: LogReader, deadline: Deadline) -> bool:
+        """That log may have to be derived, and no push is taken meanwhile. So it gets only the silence so far."""
+        if log in self._slow and self._looks.silent_s < _LAST_LOOK_S:
+            return False
+        blocks = log.blocks(deadline=Deadline(deadline.remaining(self._looks.silent_s)), takes_s=0)
+        self._slow.discard(log)
+        try:
+            return self._read_log(
+                keep, log, self._in_time(log, blocks, lambda: deadline.passed or self._pushes.untaken)
+            )
+        except TimeoutError:
+            self._slow.add(log)
+            return False
 
     def _await_log(self, keep: Keep, log: LogReader, through_epoch: int, deadline: Deadline) -> bool:
         """Reads through an epoch, unless it takes long to be verified. The caller has a deadline to watch."""

@@ -1,6 +1,7 @@
 """The logs of those to whom a part may have passed an address."""
 
 from collections.abc import Iterator
+from contextlib import suppress
 
 from ._transport import Transport
 from ._wire import Deadline, Json
@@ -13,9 +14,7 @@ _JOB_SHIFT = 18
 
 
 class _ServiceLog(LogReader):
-    """It is empty to one who may not read it. Nor are that job's replies pushed to such a client."""
-
-    hidden = False
+    """It is empty to one who may not read it, until it is shared. Nor are that job's replies pushed to such a one."""
 
     def blocks(
         self,
@@ -24,11 +23,8 @@ class _ServiceLog(LogReader):
         deadline: Deadline | None = None,
         takes_s: float = DERIVING_S,
     ) -> Iterator[Json]:
-        try:
-            if not self.hidden:
-                yield from super().blocks(through_epoch, follow, deadline, takes_s)
-        except NotFound:
-            self.hidden = True
+        with suppress(NotFound):
+            yield from super().blocks(through_epoch, follow, deadline, takes_s)
 
 
 class OtherLogs:

@@ -15,3 +15,4 @@ to the relays on the control lane's nodes. They rest on committed entries and on
 **Cost.** Two new fields on the mesh. During those 6 s, each such command travels once more for each replica of the control lane.
 
 **Limit.** Commands of epochs that were not compared wait for the lane: those of its last second, or all that were queued while the shard had one copy.
+`TestCommandsOfUncomparedEpochsKeepTheirWindowsWhileTheirLaneIsDown` shows that, and is marked as a known bug.

@@ -7,3 +7,4 @@
   revoked and refunded.
 - **Test.** `test_a_late_shot_and_an_endless_estimate_fail_nothing_else`, `test_a_device_is_down_while_a_command_outstays_its_window`.
 - **Cost and limits.** A window that falls within those 5 s still loses its time without a fault.
+  `TestAWindowThatAnOutstayingCommandTakesIsAFault` shows that, and is marked as a known bug.

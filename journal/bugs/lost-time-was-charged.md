@@ -23,6 +23,7 @@ Refunding at the revocation would have been shorter, but quotas would then depen
 - A notice has receipts for 256 windows, and up to 1,024 if they start within 3 s. An epoch with over 8 MiB of answers has no more. Other windows are refunded from the request, as before.
   `TestEveryWindowOfALargeNoticeIsRefundedHoweverLateTheCellAnswers` shows it, and is marked as a known bug. Without a bound, a notice could outgrow a message.
 - A terminated job's windows that the fault did not revoke are refunded from the request too.
+  `TestATerminatedJobsOtherWindowIsRefundedHoweverLateTheCellAnswers` shows that, and is marked as a known bug.
 - If a lapse refunds a window whose receipt then comes over 10 s after its end, that time is refunded twice.
   `TestTimeIsRefundedOnceIfAnAgentRestartsBeforeTheCellAnswers` shows it, and is marked too. A lapse may not look at whether a window was revoked, since quotas would then depend on faults.
   So the grid would have to remember each window that a lapse has refunded for as long as a cell can stall. That has not been built.

@@ -12,3 +12,4 @@
 - **Test.** `TestARequestOfAnotherRestoreIsRefusedWhicheverClockReadLater`, `test_a_handle_never_takes_another_job_for_its_own`, `test_a_restore_under_the_same_addresses_and_credentials_is_told_too`.
 - **Cost and limits.** One more read for each handle after a recovery. `client.job(id)` finds whichever job has that id now. After a restore on an earlier clock, a client that knew
   the one before gets `data_loss` for every job until it is opened anew. Two restores whose clocks read the very same second have one number.
+  `TestARequestOfAnotherRestoreOfTheSameSecondIsRefused` shows that, and is marked as a known bug.

@@ -16,3 +16,4 @@ and now also has each system report the sleep. No real machine has been suspende
 **Cost.** Two system calls for each seal and each clock sample, and a round trip without seals after a wake.
 
 **Limits.** A virtual machine that is paused without its system's knowledge has not slept. When its clock is then set, that is a step, and time waits to jump as the manual says. Nothing on the machine tells it from a wrong clock.
+`TestNoWindowRunsLateAfterEveryVirtualMachineWasPaused` shows that, and is marked as a known bug.

@@ -3,8 +3,13 @@ package gateway
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 
 	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func TestARequestOfAnotherRestoreIsRefusedWhicheverClockReadLater(t *testing.T) {
@@ -23,4 +28,26 @@ func TestARequestOfAnotherRestoreIsRefusedWhicheverClockReadLater(t *testing.T) 
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+func TestARequestOfAnotherRestoreOfTheSameSecondIsRefused(t *testing.T) {
+	knownbug.Fails(t, `a client of restore \d+ is served by the other`)
+	synctest.Test(t, func(t *testing.T) { // whose clock stands still
+		restore := func() uint64 {
+			a, err := archive.Open(t.TempDir())
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer a.Close()
+			name, err := a.NameRestored(t.Context(), "ours")
+			if err != nil {
+				t.Fatal(err)
+			}
+			g := Gateway{name: func() *journalpb.ClusterName { return name }}
+			return g.recoveryNumber(&journalpb.Topology{Lanes: []*journalpb.LaneConfig{{}}})
+		}
+		if first := restore(); connect.CodeOf(sameHistory(fmt.Sprint(first), restore())) != connect.CodeDataLoss {
+			t.Errorf("a client of restore %d is served by the other", first)
+		}
+	})
 }

@@ -98,3 +98,18 @@ func TestEveryWindowOfALargeNoticeIsRefundedHoweverLateTheCellAnswers(t *testing
 		s.wantUsed(0)
 	})
 }
+
+// The job can use neither window once the fault has terminated it.
+func TestATerminatedJobsOtherWindowIsRefundedHoweverLateTheCellAnswers(t *testing.T) {
+	knownbug.Fails(t, `the lab has used 1[56]\S*, want 6 s`)
+	tell(t, present, func(s *story) {
+		s.Lateness = 0
+		s.setQuota(3600)
+		s.start("ada", "book('p/0', 20)\nbook('q/0', 20)"+stay, aborts)
+		s.pass(3)
+		s.Fail("p/0")
+		s.stall(10)
+		s.pass(1)
+		s.wantUsed(6)
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 var farCommandsJob = compiled("far.star", []byte(`
@@ -46,13 +47,14 @@ func TestAWindowThatALongStallOfItsLaneCostsIsAFault(t *testing.T) {
 	}
 }
 
+func ofDataLane(a actor.Addr) bool {
+	lane, ok := a.Port.Lane()
+	return ok && lane != model.ControlLane && a.Node.Role() == model.Journal
+}
+
 // The grid and the agent are well, and the commands were queued over a second before.
 func TestQueuedCommandsKeepTheirWindowsWhileTheirLaneIsDown(t *testing.T) {
 	t.Parallel()
-	ofDataLane := func(a actor.Addr) bool {
-		lane, ok := a.Port.Lane()
-		return ok && lane != model.ControlLane && a.Node.Role() == model.Journal
-	}
 	for name, cut := range map[string]func(from, to actor.Addr) bool{
 		"no majority": func(from, to actor.Addr) bool { return ofDataLane(from) && ofDataLane(to) && from.Node != to.Node },
 		"no replica":  func(from, to actor.Addr) bool { return ofDataLane(from) || ofDataLane(to) && from.Node != to.Node },
@@ -70,5 +72,29 @@ func TestQueuedCommandsKeepTheirWindowsWhileTheirLaneIsDown(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The commands are queued before the outage, but the copies' reports are lost meanwhile, so their epochs are not compared.
+func TestCommandsOfUncomparedEpochsKeepTheirWindowsWhileTheirLaneIsDown(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, `\d+ of 40 commands ran through the outage`)
+	ran := func(outage bool) int {
+		w := cast(0, map[time.Duration]string{500: "queues"})
+		w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
+			now := w.net.Now()
+			if _, report := msg.(*meshpb.Report); report && ofDataLane(to) {
+				return now < 500*time.Millisecond || now >= 2*time.Second
+			}
+			return !outage || !ofDataLane(from) || !ofDataLane(to) || from.Node == to.Node || now < 1500*time.Millisecond || now >= 6*time.Second
+		})
+		mustKeepPromises(t, w)
+		return len(w.devices.runs)
+	}
+	if n := ran(false); n != 40 {
+		t.Fatalf("the lost reports alone let only %d commands run", n)
+	}
+	if n := ran(true); n != 40 {
+		t.Errorf("%d of 40 commands ran through the outage", n)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 var bookingJob = compiled("booking.star", []byte(`
@@ -97,6 +98,21 @@ func TestNoWindowRunsLateAfterEveryMachineHasSlept(t *testing.T) {
 	w := cast(0, map[time.Duration]string{500: "queues"})
 	w.net.After(time.Second, func() { w.sleep(time.Hour) })
 	mustKeepPromises(t, w)
+}
+
+// No system counts the pause as a sleep, and each then sets its clock right.
+func TestNoWindowRunsLateAfterEveryVirtualMachineWasPaused(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, `a device is put to work 1h0m\S* late in true time`)
+	w := cast(0, map[time.Duration]string{500: "queues"})
+	w.net.After(time.Second, func() {
+		w.calm, w.clocks.skipped = false, time.Hour
+		w.setClocks(time.Hour, w.machines())
+	})
+	w.start()
+	if w.net.Run(3 * time.Second); len(w.result.Violations) > 0 {
+		t.Error(w.result.Violations[0])
+	}
 }
 
 func TestLogicalTimeJumpsAtOnceAfterEachSleep(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -52,6 +53,9 @@ func (g *Gateway) Continue(ctx context.Context, r *connect.Request[reprisev1.Con
 		return refuse(connect.CodeFailedPrecondition, "job %d took results from a free-running device, and only the outcomes of commands can be borrowed", recorder.job.Id)
 	}
 	spec := continuation(recorder.job, program, owner)
+	if spec.Project, err = g.ifChargeable(ctx, owner, spec.Project); err != nil {
+		return err
+	}
 	if spec.ContinuesThrough = uint64(recorder.Through); loan.PartBytes > 0 {
 		loanMiB := uint32(loan.PartBytes>>20 + 1)
 		if spec.MemoryMib = cmp.Or(spec.MemoryMib, cell.DefaultMemoryMiB) + loanMiB; spec.MemoryMib > g.largestPartMiB {
@@ -135,4 +139,13 @@ func continuation(job *reprisev1.Job, program rerun.Program, owner string) *repr
 		spec.Project, spec.Group = old.GetProject(), old.GetGroup()
 	}
 	return spec
+}
+
+// ifChargeable returns a project's name while it has a quota that a researcher may use. Otherwise it is empty, so the grid chooses.
+func (g *Gateway) ifChargeable(ctx context.Context, researcher, project string) (string, error) {
+	answer, err := g.uplink.Query(ctx, &journalpb.Query{Viewer: researcher, Kind: &journalpb.Query_Usage{Usage: true}})
+	if !slices.ContainsFunc(answer.GetUsage(), func(u *journalpb.Usage) bool { return u.Quota.GetProject() == project }) {
+		return "", err
+	}
+	return project, nil
 }

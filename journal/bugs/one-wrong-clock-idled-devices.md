@@ -10,3 +10,5 @@ but every command failed with `window_ended` for as long as the node was away, a
 **Fix.** Once no majority has agreed for 10 s, the earlier clock decides, as it does at a start and for the jump.
 
 **Test.** `TestOneWrongClockLeavesNoStartInDoubt`.
+
+**Cost.** If the earlier clock is the wrong one, [windows run late](one-slow-clock-lets-windows-run-late.md).

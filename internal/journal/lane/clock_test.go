@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 const (
@@ -213,5 +214,15 @@ func TestOneWrongClockLeavesNoStartInDoubt(t *testing.T) {
 		if off := r.run(time.Minute, 0, c.wrong, unheard); r.helm.doubted || off.Abs() > time.Second {
 			t.Errorf("%s: logical time is %v off, and doubted: %t", name, off, r.helm.doubted)
 		}
+	}
+}
+
+func TestOneClockThatIsBehindLetsNoWindowRunLate(t *testing.T) {
+	knownbug.Fails(t, `devices run while logical time is -59m`)
+	r := newTimeRig(t)
+	r.last, r.booked = trueStart-model.Time(time.Hour), true
+	r.run(time.Second, 0, -24*time.Hour, 0)
+	if off := r.run(time.Minute, 0, -24*time.Hour, unheard); !r.helm.doubted && off.Abs() > handoverLeeway {
+		t.Errorf("devices run while logical time is %v off", off)
 	}
 }

@@ -97,22 +97,27 @@ func sendUpdates(ctx context.Context, stream *jobStream, updates []*meshpb.GridU
 // resync sends the present state of each job that may have changed after an epoch,
 // and returns the epoch through which the watcher is then current.
 func (g *Gateway) resync(ctx context.Context, stream *jobStream, after uint64) (through uint64, _ error) {
-	sent := map[uint64]bool{}
+	// What fits in one response goes with the new epoch. A watcher that resumed from the old one would hear older states again.
+	var held []*reprisev1.Job
+	sent, size := map[uint64]bool{}, 0
 	send := func(list func(*journalpb.Query) (*journalpb.Answer, error)) error {
 		for before := uint64(0); ; {
 			answer, err := list(&journalpb.Query{Kind: &journalpb.Query_Jobs{Jobs: &reprisev1.ListJobsRequest{Before: before, Limit: resyncPage}}})
 			if err != nil || len(answer.Jobs) == 0 {
 				return err
 			}
-			var jobs []*reprisev1.Job
 			for _, job := range answer.Jobs {
 				if before = job.Id; !sent[job.Id] && (!final(job) || job.EndEpoch > after) {
-					jobs, sent[job.Id] = append(jobs, job), true
+					held, size, sent[job.Id] = append(held, job), size+proto.Size(job), true
 				}
 			}
-			if err := sendJobs(stream, jobs, after, after); err != nil {
+			if size < responseBytes {
+				continue
+			}
+			if err := sendJobs(stream, held, after, after); err != nil {
 				return err
 			}
+			held, size = nil, 0
 		}
 	}
 	var present *journalpb.Answer
@@ -125,7 +130,7 @@ func (g *Gateway) resync(ctx context.Context, stream *jobStream, after uint64) (
 		err = send(func(query *journalpb.Query) (*journalpb.Answer, error) { return g.catalog(ctx, query, present) })
 	}
 	if err == nil && len(sent) > 0 {
-		err = stream.Send(&reprisev1.WatchJobsResponse{Epoch: through})
+		err = stream.Send(&reprisev1.WatchJobsResponse{Epoch: through, Jobs: held})
 	}
 	return through, err
 }

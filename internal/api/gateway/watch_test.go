@@ -3,21 +3,21 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
-func TestAWatcherThatResumesLateHearsOfEndsThatTheGridHasForgotten(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
+// outrunFeed returns an epoch whose updates the first node no longer has, and a later job that the grid has forgotten.
+func outrunFeed(t *testing.T, c *testCluster) (after, first uint64) {
 	g, api := c.gateways[0], c.client(c.token, c.endpoints[0])
-	after := must(api.Wait(t.Context(), submit(t, api, "def main(args):\n    return 1\n").Id)).EndEpoch
+	after = must(api.Wait(t.Context(), submit(t, api, "def main(args):\n    return 1\n").Id)).EndEpoch
 	// So many large results make the grid let go of them soon, and pass what the node's feed keeps.
-	var first uint64
 	for i := range 24 {
 		job := must(api.Wait(t.Context(), submit(t, api, "def main(args):\n    return bytes(\"x\" * (3 << 20))\n").Id))
 		if i == 0 {
@@ -29,7 +29,16 @@ func TestAWatcherThatResumesLateHearsOfEndsThatTheGridHasForgotten(t *testing.T)
 		time.Sleep(200 * time.Millisecond)
 		return err == nil && len(answer.Jobs) == 0
 	})
+	return after, first
+}
+
+func TestAWatcherThatResumesLateHearsOfEndsThatTheGridHasForgotten(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	api := c.client(c.token, c.endpoints[0])
+	after, first := outrunFeed(t, c)
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
 	defer cancel()
 	heard := errors.New("heard")
 	err := api.WatchJobs(ctx, after, func(r *reprisev1.WatchJobsResponse) error {
@@ -41,4 +50,43 @@ func TestAWatcherThatResumesLateHearsOfEndsThatTheGridHasForgotten(t *testing.T)
 	if !errors.Is(err, heard) {
 		t.Errorf("the watcher has not heard of the end of job %d: %v", first, err)
 	}
+}
+
+// watchLate fails if a watcher hears of an end under an earlier epoch. Resuming from that, it would hear that the job runs.
+func watchLate(t *testing.T, jobs int) {
+	c := startCluster(t)
+	_, token := c.researcher("ada")
+	api := c.client(token.Token, c.endpoints[0])
+	after, _ := outrunFeed(t, c)
+	for range jobs {
+		must(api.Wait(t.Context(), submit(t, api, "def main(args):\n    return \"x\" * 15000\n").Id))
+	}
+	heard, count := errors.New("heard"), 0
+	err := api.WatchJobs(t.Context(), after, func(r *reprisev1.WatchJobsResponse) error {
+		for _, job := range r.Jobs {
+			if final(job) && job.EndEpoch > r.Epoch {
+				return fmt.Errorf("an end in epoch %d is told under epoch %d", job.EndEpoch, r.Epoch)
+			} else if final(job) {
+				count++
+			}
+		}
+		if count >= jobs {
+			return heard
+		}
+		return nil
+	})
+	if !errors.Is(err, heard) {
+		t.Error(err)
+	}
+}
+
+func TestALateWatcherHearsOfEndsWithTheirEpoch(t *testing.T) {
+	t.Parallel()
+	watchLate(t, 1)
+}
+
+func TestALateWatcherHearsOfManyEndsWithTheirEpoch(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, `is told under epoch`)
+	watchLate(t, 80)
 }

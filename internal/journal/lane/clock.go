@@ -96,8 +96,6 @@ type helm struct {
 	behindSince     time.Duration
 	// tiedSince is the uptime at which a start first found the clocks to disagree, or 0.
 	tiedSince time.Duration
-	// splitSince is the uptime since which no majority of them has agreed, or 0.
-	splitSince time.Duration
 }
 
 // await leaves the clocks unknown to a cluster that starts, while one more could say which is wrong.
@@ -146,23 +144,12 @@ func (h *helm) steer(wall wallTime, last model.Time, uptime time.Duration) (mode
 	if wall.known && time.Duration(wall.most-wall.least) <= clockTolerance && !disbelieved {
 		h.leeway = clockTolerance
 	}
-	h.reviewDoubt(wall, now, uptime)
+	if wall.known && time.Duration(wall.most-now) <= handoverLeeway {
+		h.doubted = false
+	}
 	h.steered = true
 	h.set(max(now, last+1), uptime)
 	return h.now(uptime), true
-}
-
-// reviewDoubt ends it once the clocks have met logical time. While they disagree, it waits for one more only as long as a start does.
-func (h *helm) reviewDoubt(wall wallTime, now model.Time, uptime time.Duration) {
-	judge := wall.most
-	if !wall.known || time.Duration(wall.most-wall.least) <= clockTolerance {
-		h.splitSince = 0
-	} else if h.splitSince = cmp.Or(h.splitSince, uptime); uptime-h.splitSince >= tieBreakWait {
-		judge = wall.least
-	}
-	if wall.known && time.Duration(judge-now) <= handoverLeeway {
-		h.doubted = false
-	}
 }
 
 func (h *helm) jumpsIn(gap, uptime time.Duration) time.Duration {

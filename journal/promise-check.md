@@ -13,7 +13,7 @@ at its start or its end, whichever was higher. Every seed was fresh. The checker
 
 | Failure | Wrong | Evidence and cause | State |
 |---|---|---|---|
-| An old image of the founder stops the sound nodes | The system | The image ran alone for 5 s, and then the other two started. Both exited, said that a majority had lost data, and asked for empty folders, though they held the only true history. The image leads its lane alone, and a replica believes any leader that says it has diverged. Three runs of three at `4e49fa1`. | Reported |
+| An old image of the founder stops the sound nodes | The system | The image ran alone for 5 s, and then the other two started. Both exited, said that a majority had lost data, and asked for empty folders, though they held the only true history. The image leads its lane alone, and a replica believes any leader that says it has diverged. Three runs of three at `4e49fa1`. | [Fixed since](bugs/an-old-founder-stopped-the-sound-nodes.md) |
 | That image takes a job from a client as old | The system | The same runs. The job was lost. | [Open](bugs/an-old-founder-forked-its-cluster.md) |
 | Waiting for a lost machine | The system | `avail-5-power`, and the directed case of a clean stop. Nothing was lost. | [Open](bugs/waiting-for-a-lost-machine.md) |
 | Logs stood still after a restart | The system | The earlier check's script still showed 7 to 8 s at `4e49fa1`, and no wait at `d8ce2b5`. | [Fixed](bugs/logs-stood-still-after-a-restart.md) |

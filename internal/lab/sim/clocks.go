@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -21,8 +22,8 @@ type clocks struct {
 	frozen int
 	// skipped is time that a test has let pass without simulating it.
 	skipped time.Duration
-	// restarts counts those of journal nodes, and believable says that their clocks have been an hour ahead.
-	restarts   int
+	// restarted has a journal node for each of its restarts, and believable says that their clocks have been an hour ahead.
+	restarted  []model.NodeID
 	believable bool
 }
 
@@ -50,12 +51,22 @@ func (w *world) jumpClocks() (model.NodeID, func()) {
 }
 
 // allowStop takes a time that is an hour ahead for true from then on, if a majority may have started afresh with such clocks. It cannot tell them from a stop.
-// The majority is of the replicas that the control lane has now, which are fewer in a cluster that has yet to grow.
 func (w *world) allowStop(now model.Time) {
-	c, replicas := &w.clocks, len(w.latestTopology().Lanes[model.ControlLane].Replicas)
-	if c.believable && c.skipped == 0 && 2*c.restarts > replicas && (time.Duration(now-w.trueTime())-time.Hour).Abs() <= mostAhead {
+	c := &w.clocks
+	if c.believable && c.skipped == 0 && w.majorityRestarted() && (time.Duration(now-w.trueTime())-time.Hour).Abs() <= mostAhead {
 		c.skipped = time.Hour
 	}
+}
+
+// majorityRestarted reports whether that may be so. In a cluster that has yet to grow, fewer restarts will do, if they are of the control lane's own replicas.
+func (w *world) majorityRestarted() bool {
+	replicas, own := w.latestTopology().Lanes[model.ControlLane].Replicas, 0
+	for _, id := range replicas {
+		if slices.Contains(w.clocks.restarted, model.NodeID(id)) {
+			own++
+		}
+	}
+	return 2*own > len(replicas) || 2*len(w.clocks.restarted) > max(len(replicas), w.replicas)
 }
 
 // checkTime is given the time of the latest seal after each entry that has one.

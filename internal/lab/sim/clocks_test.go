@@ -125,7 +125,7 @@ func TestALoneFounderTakesItsClockForAStop(t *testing.T) {
 	w := newWorld(116, nil)
 	w.calm, w.clocks.believable = true, true
 	w.tamper = append(w.tamper, func(_, _ actor.Addr, _ any) bool {
-		if founder := w.journals[0]; w.clocks.last != 0 && founder.Skew == 0 && w.clocks.restarts == 0 {
+		if founder := w.journals[0]; w.clocks.last != 0 && founder.Skew == 0 && len(w.clocks.restarted) == 0 {
 			founder.Skew = time.Hour
 			w.net.After(0, func() { founder.Kill(); founder.Start() })
 		}
@@ -142,7 +142,21 @@ func TestAJumpAfterAMinorityRestartsIsNoticed(t *testing.T) {
 	w := newWorld(1, nil)
 	w.calm, w.clocks.believable = true, true
 	w.net.After(2*time.Second, func() {
-		w.clocks.restarts = w.replicas / 2
+		for _, m := range w.journals[:w.replicas/2] {
+			w.clocks.restarted = append(w.clocks.restarted, m.ID())
+		}
+		w.checkTime(w.trueTime() + model.Time(time.Hour))
+	})
+	mustViolate(t, w, Progress, "has jumped")
+}
+
+// The lone founder runs on, so the restart of a node that has yet to join excuses nothing.
+func TestAJumpAfterABystanderRestartsIsNoticed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(116, nil)
+	w.calm, w.clocks.believable = true, true
+	w.net.After(2*time.Second, func() {
+		w.clocks.restarted = append(w.clocks.restarted, w.journals[1].ID())
 		w.checkTime(w.trueTime() + model.Time(time.Hour))
 	})
 	mustViolate(t, w, Progress, "has jumped")

@@ -15,9 +15,13 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
-// inheritedWithin is how long a new copy has to send again, or tell the loss of, its predecessors' replies:
-// its longest wait for word of them, and a second for the way.
-const inheritedWithin = replies.LongestTransit + 3*time.Second
+const (
+	// A new copy waits for word of its predecessors' replies: for inheritFor, or while it hears that another copy is at it, for longestInheritance.
+	inheritFor, longestInheritance = 1500 * time.Millisecond, replies.LongestTransit + 2*time.Second
+	// onTheWay is how long those replies, or the notice of their loss, may then take to come.
+	onTheWay        = time.Second
+	inheritedWithin = longestInheritance + onTheWay
+)
 
 // outputID names a command or a reply, which is the same whichever copy sends it.
 type outputID struct{ cell, reservation, number uint64 }
@@ -26,8 +30,8 @@ func idOf(out *meshpb.Output) outputID { return outputID{out.Cell, out.Reservati
 
 // noteOutputs keeps the commands and replies that leave the cluster, and when new copies come to answer for them.
 func (w *world) noteOutputs(to actor.Addr, msg any) {
-	if _, ok := msg.(*meshpb.FoundCheckpoint); ok && to.Node.Role() == model.Worker {
-		w.journal.copyStarts[to.Port] = copyStart{w.net.Now(), w.clocks.last}
+	if to.Node.Role() == model.Worker {
+		w.noteInheritance(to.Port, msg)
 	}
 	if detour, ok := msg.(*meshpb.Detour); ok {
 		msg = detour.GetOutputs()
@@ -86,33 +90,48 @@ func (w *world) missingReplies(p *past) (missing []*meshpb.Output) {
 	return missing
 }
 
-// copyStart is when a copy was given its checkpoint, and the time of the latest seal then.
+// copyStart is when a copy was given its checkpoint. It inherits the replies through an epoch, and may wait for word of them.
 type copyStart struct {
-	at     time.Duration
-	sealed model.Time
+	at, waitsUntil time.Duration
+	through        uint64
 }
 
-// dueAt returns the time until which a reply may be missing and untold: 0, unless a new copy has inherited it.
-func (w *world) dueAt(p *past, reply *meshpb.Output) time.Duration {
-	cell := model.CellID(reply.Cell)
-	if start := w.journal.copyStarts[actor.ShardPort(cell.Lane(), cell.Shard())]; start.sealed >= p.times[reply.Epoch-1] {
-		return start.at + inheritedWithin
+func (w *world) noteInheritance(shard actor.Port, msg any) {
+	now, starts := w.net.Now(), w.journal.copyStarts
+	switch m := msg.(type) {
+	case *meshpb.FoundCheckpoint:
+		starts[shard] = copyStart{now, now + inheritFor, max(m.VerifiedEpoch, m.Checkpoint.GetEpoch())}
+	case *meshpb.Delivered:
+		if start := starts[shard]; m.Ongoing {
+			start.waitsUntil = min(now+inheritFor, start.at+longestInheritance)
+			starts[shard] = start
+		}
 	}
-	return 0
+}
+
+// dueAt returns the time until which all these replies may be missing and untold: 0, unless new copies have inherited them.
+func (w *world) dueAt(missing []*meshpb.Output) time.Duration {
+	due := w.net.Now() + inheritedWithin
+	for _, reply := range missing {
+		cell := model.CellID(reply.Cell)
+		start := w.journal.copyStarts[actor.ShardPort(cell.Lane(), cell.Shard())]
+		if reply.Epoch > start.through {
+			return 0
+		}
+		due = min(due, start.waitsUntil+onTheWay)
+	}
+	return due
 }
 
 // checkReplies demands that every reply to an agent came to it. The jobs may end while a new copy still waits for word of some.
 func (w *world) checkReplies(p *past) {
 	missing := w.missingReplies(p)
-	if len(missing) > 0 {
-		due := w.net.Now() + inheritedWithin
-		for _, reply := range missing {
-			due = min(due, w.dueAt(p, reply))
+	for limit := w.net.Now() + inheritedWithin; len(missing) > 0; missing = w.missingReplies(p) {
+		wait := min(limit, w.dueAt(missing)) - w.net.Now()
+		if wait <= 0 {
+			break
 		}
-		if due > w.net.Now() {
-			w.net.Run(due - w.net.Now())
-			missing = w.missingReplies(p)
-		}
+		w.net.Run(wait)
 	}
 	if len(missing) > 0 {
 		first := slices.MinFunc(missing, func(a, b *meshpb.Output) int {

@@ -172,13 +172,16 @@ func TestADeafListenerIsToldOnceItsRelaysHaveFollowedTheCopies(t *testing.T) {
 	}
 }
 
-// The new copies' word of the loss is held back until after the jobs have ended.
+// The new copies' word of the loss is held back until after the jobs have ended. Only word that another copy is at it earns them the longest wait.
 func TestANewCopyHasOnlyItsLongestWaitToTellOfALoss(t *testing.T) {
 	t.Parallel()
 	const restartAt = 4 * time.Second
 	holdUntil := func(until time.Duration) *world {
 		w := loseHoldersInTurn()
 		w.tamper = append(w.tamper, func(from, _ actor.Addr, msg any) bool {
+			if word, ok := msg.(*meshpb.Delivered); ok && from.Node.Role() == model.Journal {
+				word.Ongoing = true
+			}
 			if tentative, ok := msg.(*meshpb.Tentative); ok {
 				msg = tentative.Outputs
 			}
@@ -189,4 +192,18 @@ func TestANewCopyHasOnlyItsLongestWaitToTellOfALoss(t *testing.T) {
 	}
 	mustKeepPromises(t, holdUntil(restartAt+inheritedWithin-time.Second))
 	mustViolate(t, holdUntil(restartAt+inheritedWithin+time.Second), Delivery, "replies never came")
+
+	// The notice comes as late as in the first run, but the check knows of no such word.
+	w := holdUntil(restartAt + inheritedWithin - time.Second)
+	w.misread = func(*past) {
+		w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
+			_, word := msg.(*meshpb.Delivered)
+			return !word || to.Node.Role() != model.Worker
+		})
+		for shard, start := range w.journal.copyStarts {
+			start.waitsUntil = start.at + inheritFor
+			w.journal.copyStarts[shard] = start
+		}
+	}
+	mustViolate(t, w, Delivery, "replies never came")
 }

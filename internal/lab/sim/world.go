@@ -191,7 +191,7 @@ func (w *world) addJournal(cfg server.Config) {
 	w.journals = append(w.journals, m)
 	m.Node = w.net.Add(cfg.ID, func(n *simnet.Node) {
 		if cfg.Disk = n.Disk(); m.running != nil {
-			w.clocks.restarts++
+			w.clocks.restarted = append(w.clocks.restarted, cfg.ID)
 		}
 		cfg.Configured = w.growth.configuredNodes()
 		running, err := server.Open(cfg)

@@ -7,13 +7,15 @@ Whoever ran them wrote none of the fixes. There were three checks, and the lates
 ## The latest check
 
 Every run is below. They had 8 of a machine's 32 cores, and shared the machine with builds and tests. A run's load is the machine's load average
-at its start or its end, whichever was higher. Every seed was fresh. The checker had [the patch](experiments/promise-checker.patch), applied to a copy with `patch -p1`.
+at its start or its end, whichever was higher. Every seed was fresh, but for the last, which tested a fix. The checker had [the patch](experiments/promise-checker.patch), applied to a copy with `patch -p1`.
 
 ### What failed
 
 | Failure | Wrong | Evidence and cause | State |
 |---|---|---|---|
-| An old image of the founder stops the sound nodes | The system | The image ran alone for 5 s, and then the other two started. Both exited, said that a majority had lost data, and asked for empty folders, though they held the only true history. The image leads its lane alone, and a replica believes any leader that says it has diverged. Three runs of three at `4e49fa1`. | [Fixed since](bugs/an-old-founder-stopped-the-sound-nodes.md) |
+| An old image of the founder stops the sound nodes | The system | The image ran alone for 5 s, and then the other two started. Both exited, said that a majority had lost data, and asked for empty folders, though they held the only true history. The image leads its lane alone, and a replica believes any leader that says it has diverged. Three runs of three at `4e49fa1`. | [Fixed](bugs/an-old-founder-stopped-the-sound-nodes.md). At `64345df`, both stay up and list the saved job. |
+| A watcher heard of an ended job as running | The system | In `avail-mid-replace`, a node that was being replaced gave present states under an old epoch, and its stream ended. The next node replayed the changes since that epoch. | [Fixed](bugs/a-watcher-heard-an-ended-job-run.md). The seed passes at `8d84c89`, but it showed only by chance. |
+| Streams ended without need, again | The system | In `device-one-clock` and `power-3` at `64345df`, every stream ended with word of a loss, 4 to 11 s after the last power cut. So none was owed a reply, and the runs lacked what they must cover. Nothing was lost or wrong. The likely cause is that copies now [go back for an audit](bugs/stamps-that-no-copy-remembers.md), which they did 196 and 97 times. No experiment confirmed that. | Not fixed when the check ended |
 | That image takes a job from a client as old | The system | The same runs. The job was lost. | [Open](bugs/an-old-founder-forked-its-cluster.md) |
 | Waiting for a lost machine | The system | `avail-5-power`, and the directed case of a clean stop. Nothing was lost. | [Open](bugs/waiting-for-a-lost-machine.md) |
 | Logs stood still after a restart | The system | The earlier check's script still showed 7 to 8 s at `4e49fa1`, and no wait at `d8ce2b5`. | [Fixed](bugs/logs-stood-still-after-a-restart.md) |
@@ -32,29 +34,30 @@ With both changes, the two saved records catch all 36, and both selftests pass o
 ### The standard set
 
 At `f944279`, 19 of 20 passed, and no promise was broken. The failure is the first planted bug above.
+At `64345df`, 18 of 20 passed. Both failures are the streams that ended without need. The set did not run on any later commit.
 
-| Scenario | Seed at `f944279` | Load |
-|---|---|---|
-| `mix-all-3` | 137867302 | 111 |
-| `device-kills-stale` | 50969823 | 107 |
-| `late-retry` | 386961418 | 107 |
-| `replies` | 371330677 | 111 |
-| `device-cut` | 774351309 | 89 |
-| `device-one-clock` | 966035829 | 103 |
-| `corrupt-3` | 73306549 | 107 |
-| `archive-3` | 773577895 | 122 |
-| `partition-5` | 298452064 | 115 |
-| `reimage` | 372559347 | 122 |
-| `crash-3` | 1032488671 | 115 |
-| `stale-3` | 607073898 | 85 |
-| `member-3` | 779546304 | 85 |
-| `power-3` | 711200160 | 65 |
-| `device-clocks-back` | 1034548467 | 65 |
-| `device-twin` | 63395313 | 65 |
-| `full-3` | 859536866 | 65 |
-| `selftest` | 670629181 **failed** | 55 |
-| `selftest-real-loss` | 246944118 | 56 |
-| `heavy-5-stale` | 584813276 | 51 |
+| Scenario | Seed at `f944279` | Load | Seed at `64345df` | Load |
+|---|---|---|---|---|
+| `mix-all-3` | 137867302 | 111 | 342614767 | 48 |
+| `device-kills-stale` | 50969823 | 107 | 1071511538 | 48 |
+| `late-retry` | 386961418 | 107 | 224800046 | 50 |
+| `replies` | 371330677 | 111 | 516315383 | 56 |
+| `device-cut` | 774351309 | 89 | 539539151 | 70 |
+| `device-one-clock` | 966035829 | 103 | 952704946 **failed** | 105 |
+| `corrupt-3` | 73306549 | 107 | 1047223944 | 103 |
+| `archive-3` | 773577895 | 122 | 516572521 | 168 |
+| `partition-5` | 298452064 | 115 | 190760703 | 168 |
+| `reimage` | 372559347 | 122 | 569370392 | 168 |
+| `crash-3` | 1032488671 | 115 | 1050754491 | 168 |
+| `stale-3` | 607073898 | 85 | 981789631 | 123 |
+| `member-3` | 779546304 | 85 | 509397197 | 116 |
+| `power-3` | 711200160 | 65 | 1056194177 **failed** | 105 |
+| `device-clocks-back` | 1034548467 | 65 | 40494209 | 92 |
+| `device-twin` | 63395313 | 65 | 255240022 | 57 |
+| `full-3` | 859536866 | 65 | 1043744937 | 57 |
+| `selftest` | 670629181 **failed** | 55 | 440184537 | 41 |
+| `selftest-real-loss` | 246944118 | 56 | 116153068 | 39 |
+| `heavy-5-stale` | 584813276 | 51 | 749046117 | 31 |
 
 ### Other runs
 
@@ -78,6 +81,15 @@ In the order in which they ended. The first two had one of the changes to the ch
 | `d8ce2b5` | `full-5` | 213779184 | 115 | Passed |
 | `d8ce2b5` | `corrupt-catalog` | 585272970 | 114 | Passed |
 | `d8ce2b5` | `avail-half-cut` | 421318218 | 115 | Passed |
+| `d8ce2b5` | `avail-mid-replace` | 175846658 | 116 | **Failed** `watch`: an ended job ran again |
+| `d8ce2b5` | `slow-3` | 501981857 | 136 | Passed |
+| `d8ce2b5` | `avail-add-lane-dies` | 806343381 | 136 | Passed |
+| `d8ce2b5` | `checkpoints-moves-archive` | 630618973 | 127 | Passed |
+| `d8ce2b5` | `device-power-stale` | 326380958 | 128 | Passed |
+| `d8ce2b5` | `mix-spread` | 93660232 | 127 | Passed |
+| `d8ce2b5` | `zombies-empty` | 413526093 | 100 | Passed |
+| `d8ce2b5` | `checkpoints-damage-stale` | 716614307 | 115 | Passed |
+| `8d84c89` | `avail-mid-replace` | 175846658 | 21 | Passed |
 
 ### Directed cases
 
@@ -85,7 +97,7 @@ A case is clear if its bug does not show. These ran at `4e49fa1`, once each, wit
 
 | Cases | Subjects | Verdict |
 |---|---|---|
-| Heavy | Many windows; a schedule that is too large, or unordered; many programs; the last worker, for 12 minutes | 5 clear |
+| Heavy | Many windows; a schedule that is too large, or unordered; many programs; the last worker, for 12 minutes; many parts; long lists of names; many small parts that spill; joint bookings; the Go test of failing wide jobs | 10 clear |
 | Journal and operators | A paused follower; a node in its reserve; a follower that fills its disk; a mistyped folder; a benchmark that waits for room; the release's links | 7 clear |
 | Wrong copies | A lost message, a wrong result, command, failure or call, and one that nobody sees; a false divergence | 8 clear |
 | Retries and replies | A late retry; a late change; replies lost by the Go client, a slow listener or a part that is behind | 8 clear |
@@ -95,8 +107,9 @@ A case is clear if its bug does not show. These ran at `4e49fa1`, once each, wit
 | Circuits and Python | Misread circuits; a served backend's order; noisy shots; forks; an interrupted wait; a rejected request; a timeout of `receive`; seven lesser cases | 18 clear |
 | Known issues | A clean stop after which a machine is gone; the old image of a founder | Both **show** |
 | A lane that lacks a majority | It was stopped after 5 minutes, shortly before its end, since it had passed the disk allowed for it: 18 GB, where 7 were expected. No node had died, workers held under 770 MiB, and verification was catching up. | No verdict |
+| Failing wide jobs, on a cluster | It too was stopped at the limit of the disk, which other runs shared, after 900 jobs. No node had died. | No verdict |
 
-The founder's case ran twice more, with steps added. Emptying only the image and starting everything again brought back the job that three replicas had saved. Doing as all three nodes said left no cluster that served.
+Before its fix, the founder's case ran twice more, with steps added. Emptying only the image and starting everything again brought back the job that three replicas had saved. Doing as all three nodes said left no cluster that served.
 
 ### Not checked
 

@@ -20,4 +20,4 @@ An absence held in memory alone would not outlive the power cut that it is there
 
 **What failed.** At first the simulator stopped filling disks in runs that lose a machine, and gave the workers of its bursts 3 MiB in place of 2. Both are undone.
 
-Taking the room at the witness's first tick shifted the timing of every simulated run, and seven tests of other things then failed. That version was dropped, and those failures have yet to be traced.
+Taking the room at the witness's first tick shifted the timing of every simulated run, and seven tests of other things then failed. That version was dropped, and three of those failures were [wrong checks](three-checks-blamed-a-right-system.md). One had three bad disks of five, and three failed in their set-up.

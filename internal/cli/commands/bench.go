@@ -64,7 +64,7 @@ func newBenchCommand() *cobra.Command {
 	flags.Float64Var(&duration, "duration", 0, "run for so many `seconds`, with the events moved in proportion (default: as in the file)")
 	flags.Uint64Var(&seed, "seed", 0, "seed the generator (default: as in the file)")
 	// Measures failover. Off, so that the figures are a healthy cluster's: set it to check a change to failover. It gains no speed:
-	// corvane's route p99 went from about 17 ms to 22 to 42 (journal/cost-of-correctness.md).
+	// a route p99 of about 21 ms was 140 to 245 ms during a fault (journal/cost-of-correctness.md).
 	flags.BoolVar(&options.NodeFaults, "node-faults", false, "inject the file's node faults")
 	flags.DurationVar(&options.SlowBy, "slow-by", 0, "what a slow node adds to all that it sends, such as 20ms (default 200ms)")
 	// Keeps faults that you cause from failing the checks. Off, as it would excuse idle devices in a healthy run: set it when you fail

@@ -21,9 +21,9 @@ type (
 	// Roles comes each second, and with each topology.
 	Roles struct {
 		// Replicas are the wanted ones. Members may have one that is leaving.
-		Replicas, Members []model.NodeID
-		Leader            model.NodeID
-		Verified          model.Epoch
+		Replicas, Members   []model.NodeID
+		Leader              model.NodeID
+		Verified, Delivered model.Epoch
 		// Current says that the replica has caught up with its lane.
 		Current bool
 	}
@@ -171,7 +171,10 @@ func (s *Store) Receive(from actor.Addr, msg any) {
 		s.fetcher.got(from, m)
 	case *meshpb.FindCheckpoint:
 		if int(m.Shard) < len(s.shards) {
-			s.env.Send(from, &meshpb.FoundCheckpoint{Session: m.Session, Checkpoint: s.fallback(int(m.Shard), cmp.Or(m.Before, math.MaxUint64)), VerifiedEpoch: uint64(s.roles.Verified)})
+			s.env.Send(from, &meshpb.FoundCheckpoint{
+				Session: m.Session, Checkpoint: s.fallback(int(m.Shard), cmp.Or(m.Before, math.MaxUint64)),
+				VerifiedEpoch: uint64(s.roles.Verified), DeliveredEpoch: uint64(s.roles.Delivered),
+			})
 		}
 	}
 }

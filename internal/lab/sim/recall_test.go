@@ -132,3 +132,23 @@ func TestAWrongReplyOfAVerifiedEpochIsAFaultThoughItsReceiptIsLost(t *testing.T)
 	m.cutPowerAtAWrongReply(t)
 	m.mustRun(t)
 }
+
+// Otherwise it would tell every stream of the loss of replies that came long ago.
+func TestACopyThatGoesBackHearsHowFarRepliesAreDelivered(t *testing.T) {
+	t.Parallel()
+	m := newForgotten(misledReply)
+	var latest, earlier uint64
+	observe := m.net.Observe
+	m.net.Observe = func(from, to actor.Addr, msg any) {
+		observe(from, to, msg)
+		if found, _ := msg.(*meshpb.FoundCheckpoint); from.Port == actor.PacksPort(1) || from.Port == actor.PacksPort(2) {
+			earlier = max(earlier, found.GetDeliveredEpoch())
+		} else {
+			latest = max(latest, found.GetDeliveredEpoch())
+		}
+	}
+	m.hearRelayed()
+	if m.mustRun(t); latest == 0 || earlier == 0 {
+		t.Errorf("replies are said to be delivered through epoch %d with the latest checkpoint, and %d with an earlier one", latest, earlier)
+	}
+}

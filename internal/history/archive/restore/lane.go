@@ -148,7 +148,7 @@ func vouchingPart(in *model.Input, end model.Epoch) (body []byte, keep bool, err
 		digests, err := model.ReadDigests(saved.Cells)
 		saved.Cells = model.AppendDigests(nil, slices.DeleteFunc(digests, func(d model.CellDigest) bool { return d.Epoch > end })...)
 		saved.States = slices.DeleteFunc(saved.States, func(s *journalpb.StateDigest) bool { return s.Epoch > uint64(end) })
-		saved.ThroughEpoch = min(saved.ThroughEpoch, uint64(end))
+		saved.ThroughEpoch, saved.DeliveredEpoch = min(saved.ThroughEpoch, uint64(end)), min(saved.DeliveredEpoch, uint64(end))
 		saved.Sent = saved.Sent[:min(uint64(len(saved.Sent)), saved.ThroughEpoch+1-saved.FromEpoch)]
 		return model.Marshal(&saved), true, err
 	case model.KindHashes:

@@ -13,7 +13,7 @@ import (
 // The marks of crossings that were sent after it would never be balanced, which is logged as a divergence.
 func TestDigestsThatSpanTheCutKeepNothingOfLaterEpochs(t *testing.T) {
 	through := func(last uint64) *journalpb.Digests {
-		d := &journalpb.Digests{FromEpoch: 5, ThroughEpoch: last}
+		d := &journalpb.Digests{FromEpoch: 5, ThroughEpoch: last, DeliveredEpoch: last}
 		for epoch := d.FromEpoch; epoch <= last; epoch++ {
 			d.Cells = model.AppendDigests(d.Cells, model.CellDigest{Epoch: model.Epoch(epoch), Cell: model.CellOf(1, 0, 1)})
 			d.Sent, d.States = append(d.Sent, epoch), append(d.States, &journalpb.StateDigest{Epoch: epoch})

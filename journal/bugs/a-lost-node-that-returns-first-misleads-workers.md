@@ -1,6 +1,7 @@
 # A lost node that returns first misleads workers and agents
 
-**Open.** It has no test yet.
+**Open.** `TestAnAgentIgnoresTheScheduleOfAnAbandonedHistory` is expected to fail. It shows the agent's exit, with a stand-in for the journal; the workers' stall has no test.
+An update names no era today, so a fix that adds one must give it to the stand-in too.
 
 **How it showed.** After `--accept-loss`, the journal nodes were stopped, and one started with the folder that the recovery had given up. It ran alone for 6 s, and its log reached later epochs than the
 recovered one. Both agents exited and said that the grid named another incarnation (8 runs of 8). In 2 runs of 3, a worker's copies also went to the abandoned log's last epoch, and verification stood still

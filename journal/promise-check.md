@@ -2,9 +2,68 @@
 
 An outside checker runs each node as its own process, records what clients send and get while nodes fail under load, and judges that record.
 Directed cases, which first showed the bugs in [bugs/](bugs), cover promises that it does not. Both are kept outside this repository.
-Whoever ran them wrote none of the fixes. There were three checks, and the latest comes first.
+Whoever ran them wrote none of the fixes. There were four checks, and the latest comes first.
 
 ## The latest check
+
+It ran at `f90a560`, which has [a fix](bugs/a-copy-that-went-back-told-of-a-loss.md) for the streams that ended without need in the third check. **That failure still shows.**
+Of 22 runs, 18 passed, three failed `coverage` in that way, and one has no verdict. No run found anything lost, repeated or wrong.
+
+Every run is below, and none was repeated. They ran four or five at a time on 16 of a machine's 32 cores, beside a full CI; `heavy-5-stale` ran alone. A run's load is the machine's load average
+at its start or its end, whichever was higher. The checker had [the patch](experiments/promise-checker.patch), applied to a copy with `patch -p1`, and no other change.
+
+### What failed
+
+In each failure, all six streams ended with word of a loss after the load had ended. So none was owed a reply, and the run could not check that pushed replies arrive.
+
+| Scenario | Seed | Streams last ended | What the logs show before that | Copies went back, in all |
+|---|---|---|---|---|
+| `device-one-clock` | 952704946 | 9.5 s after the last restart | A worker was judged too slow 1.7 s earlier, and then three copies went back for an audit. | 280 times |
+| `device-one-clock` | 699746124 | 7.9 s after it | A worker was judged too slow 1.8 s earlier, and then copies went back. | 256 times |
+| `power-3` | 39625772 | 4.1 s after it | Copies went back 1.8 s earlier. No worker had been judged slow since the restart. | 98 times |
+
+In both runs of `device-one-clock`, the streams had also ended 2 to 3 s after the last restart. [Replies](replies.md) allows a needless notice when everything restarts soon after a checkpoint. That may cover those and
+the one in `power-3`, but not the later ones. No experiment confirmed a cause. The load was higher than in the third check, and nothing here shows whether these runs would fail on a quiet machine.
+
+### The seeds that had failed
+
+| Scenario | Seed | Load | Verdict |
+|---|---|---|---|
+| `device-one-clock` | 952704946 | 181 | **Failed** `coverage`: streams ended without need |
+| `power-3` | 1056194177 | 142 | Passed |
+
+### The standard set
+
+On fresh seeds, 17 of 20 passed.
+
+| Scenario | Seed | Load | Verdict |
+|---|---|---|---|
+| `mix-all-3` | 166851851 | 287 | Passed |
+| `device-kills-stale` | 348999819 | 186 | Passed |
+| `late-retry` | 390388727 | 287 | Passed |
+| `replies` | 316375717 | 287 | Passed |
+| `device-cut` | 840273903 | 262 | Passed |
+| `device-one-clock` | 699746124 | 240 | **Failed** `coverage`: streams ended without need |
+| `corrupt-3` | 356218250 | 287 | Passed |
+| `archive-3` | 258892508 | 287 | Passed |
+| `partition-5` | 369853213 | 287 | Passed |
+| `reimage` | 673422791 | 262 | Passed |
+| `crash-3` | 535232583 | 240 | Passed |
+| `stale-3` | 123838060 | 181 | Passed |
+| `member-3` | 650820481 | 169 | Passed |
+| `power-3` | 39625772 | 147 | **Failed** `coverage`: streams ended without need |
+| `device-clocks-back` | 676942495 | 124 | Passed |
+| `device-twin` | 315439295 | 120 | Passed |
+| `full-3` | 907484680 | 115 | Passed |
+| `selftest` | 654873602 | 108 | Passed |
+| `selftest-real-loss` | 927251476 | 101 | Passed |
+| `heavy-5-stale` | 437927484 | 76 | No verdict: stopped after a minute, at the limit of the disk allowed for the check |
+
+### Not checked
+
+The directed cases, the other scenarios, and any later commit.
+
+## The third check
 
 Every run is below. They had 8 of a machine's 32 cores, and shared the machine with builds and tests. A run's load is the machine's load average
 at its start or its end, whichever was higher. Every seed was fresh, but for the last, which tested a fix. The checker had [the patch](experiments/promise-checker.patch), applied to a copy with `patch -p1`.
@@ -15,7 +74,7 @@ at its start or its end, whichever was higher. Every seed was fresh, but for the
 |---|---|---|---|
 | An old image of the founder stops the sound nodes | The system | The image ran alone for 5 s, and then the other two started. Both exited, said that a majority had lost data, and asked for empty folders, though they held the only true history. The image leads its lane alone, and a replica believes any leader that says it has diverged. Three runs of three at `4e49fa1`. | [Fixed](bugs/an-old-founder-stopped-the-sound-nodes.md). At `64345df`, both stay up and list the saved job. |
 | A watcher heard of an ended job as running | The system | In `avail-mid-replace`, a node that was being replaced gave present states under an old epoch, and its stream ended. The next node replayed the changes since that epoch. | [Fixed](bugs/a-watcher-heard-an-ended-job-run.md). The seed passes at `8d84c89`, but it showed only by chance. |
-| Streams ended without need, again | The system | In `device-one-clock` and `power-3` at `64345df`, every stream ended with word of a loss, 4 to 11 s after the last power cut. So none was owed a reply, and the runs lacked what they must cover. Nothing was lost or wrong. The likely cause is that copies now [go back for an audit](bugs/stamps-that-no-copy-remembers.md), which they did 196 and 97 times. No experiment confirmed that. | Not fixed when the check ended |
+| Streams ended without need, again | The system | In `device-one-clock` and `power-3` at `64345df`, every stream ended with word of a loss, 4 to 11 s after the last power cut. So none was owed a reply, and the runs lacked what they must cover. Nothing was lost or wrong. The likely cause is that copies now [go back for an audit](bugs/stamps-that-no-copy-remembers.md), which they did 196 and 97 times. No experiment confirmed that. | **Still shows** at `f90a560`, after [a fix](bugs/a-copy-that-went-back-told-of-a-loss.md). The seed of `power-3` passes, but that of `device-one-clock` fails, and so does a fresh seed of each. See [the latest check](#the-latest-check). |
 | That image takes a job from a client as old | The system | The same runs. The job was lost. | [Open](bugs/an-old-founder-forked-its-cluster.md) |
 | Waiting for a lost machine | The system | `avail-5-power`, and the directed case of a clean stop. Nothing was lost. | [Open](bugs/waiting-for-a-lost-machine.md) |
 | Logs stood still after a restart | The system | The earlier check's script still showed 7 to 8 s at `4e49fa1`, and no wait at `d8ce2b5`. | [Fixed](bugs/logs-stood-still-after-a-restart.md) |
@@ -34,7 +93,7 @@ With both changes, the two saved records catch all 36, and both selftests pass o
 ### The standard set
 
 At `f944279`, 19 of 20 passed, and no promise was broken. The failure is the first planted bug above.
-At `64345df`, 18 of 20 passed. Both failures are the streams that ended without need. The set did not run on any later commit.
+At `64345df`, 18 of 20 passed. Both failures are the streams that ended without need. The set next ran in the latest check.
 
 | Scenario | Seed at `f944279` | Load | Seed at `64345df` | Load |
 |---|---|---|---|---|
@@ -115,7 +174,7 @@ Before its fix, the founder's case ran twice more, with steps added. Emptying on
 
 The other directed cases and scenarios. Cases that show only by chance ran once, not five times. Nothing here tests the rates, or 400 nodes.
 
-## The check before it
+## The second check
 
 Earlier on the same day, a tester went through the promises at `977623a`, `719aec7` and `c917f07`, on 4 cores with a load of 60 to 160. Its copy of the checker added random device programs under
 quotas and outages, single cut links, memory pressure and an upgrade from `ed40cd2`. Scripts held some 700 random jobs against their reruns, and tried access, containment and a worker with bad memory.

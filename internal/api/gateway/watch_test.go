@@ -39,7 +39,6 @@ func TestAWatcherThatResumesLateHearsOfEndsThatTheGridHasForgotten(t *testing.T)
 	after, first := outrunFeed(t, c)
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	defer cancel()
 	heard := errors.New("heard")
 	err := api.WatchJobs(ctx, after, func(r *reprisev1.WatchJobsResponse) error {
 		if slices.ContainsFunc(r.Jobs, func(job *reprisev1.Job) bool { return job.Id == first && final(job) }) {

@@ -79,7 +79,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	}
 	history, err := keeper.Start(keeper.Config{
 		Self: o.ID, Dir: filepath.Join(o.DataDir, keeper.Folder), Journal: journal, Disk: fs, Changes: journal.Changes(), Mesh: mesh, Log: o.Log,
-		Archive: o.Cluster.ArchiveLocation(), KeepLocal: time.Duration(o.Cluster.KeepLocal), Term: journal.Log().Term,
+		Archive: o.Cluster.ArchiveLocation(), KeepLocal: o.Cluster.KeepLocal.Duration, Term: journal.Log().Term,
 		Client: &http.Client{Transport: credentials.APITransport()}, Cluster: o.identity, FirstToken: bootstrap[:],
 	})
 	if err != nil {
@@ -121,7 +121,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	defer beside.Wait()
 	defer stop(nil)
 	beside.Go(func() { health.filling.watch(ctx, fs, o.ID.String(), o.Log) })
-	beside.Go(func() { health.scrub(ctx, cmp.Or(time.Duration(o.Cluster.ScrubEvery), defaultScrubEvery), o.Log) })
+	beside.Go(func() { health.scrub(ctx, cmp.Or(o.Cluster.ScrubEvery.Duration, defaultScrubEvery), o.Log) })
 	beside.Go(func() { recovery.Watch(ctx) })
 	beside.Go(func() { o.markRun(ctx, journal) })
 	beside.Go(func() { o.inheritTokens(ctx, api) })

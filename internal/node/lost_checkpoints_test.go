@@ -20,7 +20,7 @@ import (
 // The archive and the logs together still have the whole journal.
 func TestAClusterOutlivesEveryCopyOfACheckpointThatIsNotArchived(t *testing.T) {
 	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2, Archive: "archive", CheckpointEvery: time.Hour})
-	c.KeepLocal = config.Duration(time.Millisecond)
+	c.KeepLocal = config.Duration{Duration: time.Millisecond}
 	c.Start(c.Nodes()...)
 	for range 60 { // A small checkpoint would lie in the log itself.
 		c.Submit("def main(args):\n    while True:\n        sleep(0.1)\n", &reprisev1.JobSpec{Name: rand.Text()})

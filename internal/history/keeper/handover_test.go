@@ -24,7 +24,7 @@ func TestALaneKeepsItsHistoryWhileTheArchiveIsDown(t *testing.T) {
 		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
 			t.Parallel()
 			c := nodetest.New(t, local.Shape{Lanes: 1, Journals: 5, Replicas: replicas, Archive: "archive", CheckpointEvery: 300 * time.Millisecond})
-			c.KeepLocal = config.Duration(time.Millisecond)
+			c.KeepLocal = config.Duration{Duration: time.Millisecond}
 			c.Start(c.Nodes()...)
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 			defer cancel()

@@ -20,7 +20,7 @@ import (
 func TestWithoutItsArchiveAClusterServesNewJobsAndRefusesOldOnes(t *testing.T) {
 	t.Parallel()
 	c := nodetest.New(t, local.Shape{Lanes: 1})
-	c.Archive, c.KeepLocal = filepath.Join(t.TempDir(), "archive"), config.Duration(time.Millisecond)
+	c.Archive, c.KeepLocal = filepath.Join(t.TempDir(), "archive"), config.Duration{Duration: time.Millisecond}
 	c.Start(c.Nodes()...)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()

@@ -22,7 +22,7 @@ import (
 
 // checkpointed starts a cluster with a job whose state lies in the packs of the epoch that it returns.
 func checkpointed(ctx context.Context, t *testing.T, c *nodetest.Cluster) model.Epoch {
-	c.CheckpointEvery = config.Duration(time.Hour)
+	c.CheckpointEvery = config.Duration{Duration: time.Hour}
 	c.Start(c.Nodes()...)
 	c.Submit("def main(args):\n    held = [str(i * i) for i in range(2000)]\n    recv()\n    return len(held)\n", nil)
 	must(t, operator.Cluster{API: c.Client}.AwaitHealthy(ctx))

@@ -55,7 +55,7 @@ func TestTheScrubRepairsDamageThatNobodyReads(t *testing.T) {
 	}
 
 	c.Stop(c.Nodes()...)
-	c.ScrubEvery = config.Duration(100 * time.Millisecond)
+	c.ScrubEvery = config.Duration{Duration: 100 * time.Millisecond}
 	c.Start(c.Nodes()...)
 	for began := time.Now(); !patched(); time.Sleep(20 * time.Millisecond) {
 		if time.Since(began) > time.Minute {

@@ -83,17 +83,18 @@ type Agent struct {
 	Settings map[string]float64 `toml:"settings,omitempty"`
 }
 
-// Duration is written like "10ms".
-type Duration time.Duration
+// Duration is written like "10ms". It is a struct, as the decoder would take a bare number for an integer type's nanoseconds.
+type Duration struct{ time.Duration }
 
 // MarshalText implements encoding.TextMarshaler.
-func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (d *Duration) UnmarshalText(text []byte) error {
-	parsed, err := time.ParseDuration(string(text))
-	*d = Duration(parsed)
-	return err
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	if d.Duration, err = time.ParseDuration(string(text)); err != nil {
+		return fmt.Errorf(`%w; write it in quotes and with a unit, like "10ms" or "24h"`, err)
+	}
+	return nil
 }
 
 // Load reads and checks a file.
@@ -112,29 +113,12 @@ func Load(path string) (*Cluster, error) {
 		return nil, fmt.Errorf("%s:%d:%d: %w", path, line, column, err)
 	}
 	if err == nil {
-		err = cmp.Or(checkUnits(text), c.validate())
+		err = c.validate()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return c, nil
-}
-
-// checkUnits refuses a duration that is a bare number, which the decoder takes for nanoseconds.
-func checkUnits(text string) error {
-	var given struct {
-		Epoch           any `toml:"epoch"`
-		CheckpointEvery any `toml:"checkpoint_every"`
-		KeepLocal       any `toml:"keep_local"`
-		ScrubEvery      any `toml:"scrub_every"`
-	}
-	err := toml.Unmarshal([]byte(text), &given)
-	for _, value := range []any{given.Epoch, given.CheckpointEvery, given.KeepLocal, given.ScrubEvery} {
-		if number, _ := value.(int64); number != 0 {
-			return fmt.Errorf(`the duration %d has no unit; write it in quotes, like "%[1]ds" or "%[1]dms"`, number)
-		}
-	}
-	return err
 }
 
 // Path returns where the file is.
@@ -163,11 +147,11 @@ func (c *Cluster) validate() error {
 		return fmt.Errorf("replicas is %d; it must be from 1 to the number of founding journal nodes, %d", c.Replicas, founders)
 	case c.Workers < 2:
 		return fmt.Errorf("workers is %d; every cell runs on two, so at least 2 are needed", c.Workers)
-	case c.Epoch != 0 && (c.Epoch < Duration(time.Millisecond) || c.Epoch > Duration(250*time.Millisecond)):
+	case c.Epoch.Duration != 0 && (c.Epoch.Duration < time.Millisecond || c.Epoch.Duration > 250*time.Millisecond):
 		return errors.New("epoch must be from 1ms to 250ms")
 	case c.NodeMemoryMiB != 0 && (c.NodeMemoryMiB < 1<<10 || c.NodeMemoryMiB > 1<<30):
 		return fmt.Errorf("node_memory_mib is %d; it must be from 1024 to 1073741824, or left out", c.NodeMemoryMiB)
-	case c.CheckpointEvery < 0 || c.TelemetryMiB < 0 || c.KeepLocal < 0 || c.ScrubEvery < 0:
+	case c.TelemetryMiB < 0 || min(c.CheckpointEvery.Duration, c.KeepLocal.Duration, c.ScrubEvery.Duration) < 0:
 		return errors.New("checkpoint_every, telemetry_mib, keep_local and scrub_every cannot be negative")
 	}
 	seen := map[string]bool{}
@@ -222,5 +206,5 @@ func ID(name string) model.NodeID {
 
 // LaneSettings returns the settings of the cluster's lanes.
 func (c *Cluster) LaneSettings() lane.Settings {
-	return lane.Settings{Epoch: time.Duration(c.Epoch), CheckpointEvery: time.Duration(c.CheckpointEvery)}
+	return lane.Settings{Epoch: c.Epoch.Duration, CheckpointEvery: c.CheckpointEvery.Duration}
 }

@@ -33,7 +33,7 @@ func (s Shape) Config(journals []config.Journal) *config.Cluster {
 	}
 	c := &config.Cluster{
 		Journals: journals, Lanes: cmp.Or(s.Lanes, lanes), Replicas: cmp.Or(s.Replicas, min(3, len(journals))), Workers: cmp.Or(s.Workers, 3),
-		Epoch: config.Duration(s.Epoch), CheckpointEvery: config.Duration(s.CheckpointEvery), Archive: s.Archive,
+		Epoch: config.Duration{Duration: s.Epoch}, CheckpointEvery: config.Duration{Duration: s.CheckpointEvery}, Archive: s.Archive,
 	}
 	for i, provider := range s.Providers {
 		agent := config.Agent{Name: model.NodeOf(model.Agent, i+1).String(), Quantum: 2, Analog: 1}

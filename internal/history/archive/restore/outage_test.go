@@ -87,7 +87,7 @@ func TestARestoredClusterTakesANewArchiveWhileItsLogsHaveAll(t *testing.T) {
 		}
 	}
 	keepNothing := c.KeepLocal
-	c.KeepLocal = config.Duration(time.Hour)
+	c.KeepLocal = config.Duration{Duration: time.Hour}
 	noError(t, os.Rename(c.ArchiveLocation(), c.Resolve("unmounted")))
 	wantRefusal("It is not new")
 	noError(t, os.Rename(c.Resolve("unmounted"), c.ArchiveLocation()))

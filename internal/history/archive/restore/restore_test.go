@@ -30,7 +30,7 @@ import (
 func newCluster(t *testing.T, shape local.Shape) *nodetest.Cluster {
 	shape.CheckpointEvery = 300 * time.Millisecond
 	c := nodetest.New(t, shape)
-	c.KeepLocal = config.Duration(time.Nanosecond)
+	c.KeepLocal = config.Duration{Duration: time.Nanosecond}
 	return c
 }
 

@@ -53,7 +53,7 @@ func BenchmarkOperations(b *testing.B) {
 	for _, s := range []size{{"small", 10, 1000, 10}, {"large", 20_000, 5_000_000, 20_000}} {
 		b.Run(s.name, func(b *testing.B) {
 			c := &cluster{Cluster: nodetest.New(b, local.Shape{}), size: s}
-			c.CheckpointEvery = config.Duration(time.Hour)
+			c.CheckpointEvery = config.Duration{Duration: time.Hour}
 			c.Start(c.Nodes()...)
 			c.fill(b)
 			for _, op := range []struct {

@@ -40,13 +40,19 @@ func savingNode(t *testing.T, answer func() error) (*node, func(want map[uint64]
 	}
 }
 
-func TestASendWhoseContextEndedCanBeRepeated(t *testing.T) {
+// openSlow opens a session whose node ends the context at the first message, and answers once the channel is closed.
+func openSlow(t *testing.T) (context.Context, *Session, chan<- struct{}, func(want map[uint64]int64)) {
 	ctx, cancel := context.WithCancel(t.Context())
 	answer := make(chan struct{})
 	n, expect := savingNode(t, func() error { cancel(); <-answer; return nil })
 	c, _ := serve(t, n)
 	s, _ := c.OpenSession(t.Context(), nil)
-	defer s.Close()
+	t.Cleanup(s.Close)
+	return ctx, s, answer, expect
+}
+
+func TestASendWhoseContextEndedCanBeRepeated(t *testing.T) {
+	ctx, s, answer, expect := openSlow(t)
 	first := s.Send(ctx, Message{Job: 1, Tag: 7})
 	never := s.Send(ctx, Message{Job: 1, Tag: 8})
 	close(answer)
@@ -65,12 +71,7 @@ func TestASendWhoseContextEndedCanBeRepeated(t *testing.T) {
 }
 
 func TestAMessageThatWasWaitedForStandsForNoOther(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	answer := make(chan struct{})
-	n, expect := savingNode(t, func() error { cancel(); <-answer; return nil })
-	c, _ := serve(t, n)
-	s, _ := c.OpenSession(t.Context(), nil)
-	defer s.Close()
+	ctx, s, answer, expect := openSlow(t)
 	pending, ok := errors.AsType[*PendingError](s.Send(ctx, Message{Job: 1, Tag: 7}))
 	close(answer)
 	if !ok {

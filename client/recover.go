@@ -7,18 +7,11 @@ import (
 	"maps"
 	"slices"
 
-	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
-
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
-const (
-	// parallelRecoveries is how many jobs' logs are read at once.
-	parallelRecoveries = 4
-	// A message's delivery is sought in so many epochs before its reply, and then in so many times more.
-	firstLookBack, lookBackGrowth = 256, 8
-)
+// parallelRecoveries is how many jobs' logs are read at once.
+const parallelRecoveries = 4
 
 // replyStream is the state of one listener. Pushed replies are all there while some stream has stayed whole.
 // One that opens later becomes whole only by the logs: what another stream brings says nothing of what it has yet to bring.
@@ -109,114 +102,19 @@ func (s *Session) readReplies(jobs []uint64, asked map[uint64]uint64, vouched, a
 	if err != nil {
 		return err
 	}
-	served := map[uint64]bool{}
-	for len(jobs) > 0 {
-		called := make([][]uint64, len(jobs))
-		readers, ctx := errgroup.WithContext(s.ctx)
-		readers.SetLimit(parallelRecoveries)
-		for i, job := range jobs {
-			from := max(asked[job], vouched+1)
-			// The epoch after the last sealed one is open.
-			request := &reprisev1.LogsRequest{Job: job, FromEpoch: from, ThroughEpoch: max(from, now.Epoch+1), Kinds: []string{"sent"}}
-			readers.Go(func() error {
-				err := s.readLog(ctx, request, func(block *reprisev1.Block, record *reprisev1.Record) {
-					if reply := replyTo(address, job, block, record); reply != nil {
-						s.replies.pass(reply, !served[job])
-					}
-				})
-				if err == nil {
-					called[i], err = s.services(ctx, job, asked[job], request.ThroughEpoch)
-				}
-				return err
-			})
-		}
-		if err := readers.Wait(); err != nil {
-			return err
-		}
-		callers := jobs
-		jobs = nil
-		for i, caller := range callers {
-			for _, service := range called[i] {
-				if since, read := asked[service]; !read || asked[caller] < since {
-					jobs, asked[service], served[service] = append(jobs, service), asked[caller], true
-				}
-			}
-		}
-		slices.Sort(jobs)
-		jobs = slices.Compact(jobs)
-	}
-	return nil
-}
-
-// FirstReply returns, by the logs, the first reply to a session whose only message went to a job, and got the known one.
-// A resumed session gets new replies while it still reads the old ones, so the first to come need not be the first.
-func (s *Session) FirstReply(ctx context.Context, job uint64, known *reprisev1.Reply) (*reprisev1.Reply, error) {
-	var (
-		first           *reprisev1.Reply
-		delivered, from = uint64(0), known.Epoch
-		err             error
-	)
-	// The whole log may be years long, and no reply comes before the message's delivery.
-	for back := uint64(firstLookBack); delivered == 0 && from > 0; back *= lookBackGrowth {
-		from = known.Epoch - min(back, known.Epoch)
-		if first, delivered, err = s.firstIn(ctx, job, from, known.Epoch); err != nil {
-			return nil, err
-		}
-	}
-	first = cmp.Or(first, known)
-	// A service that was given the address may have replied sooner.
-	for i, jobs := 0, slices.Compact([]uint64{job, known.Job}); i < len(jobs); i++ {
-		if i > 0 {
-			own, _, err := s.firstIn(ctx, jobs[i], delivered, first.Epoch)
-			if err != nil {
-				return nil, err
-			} else if own != nil && (own.Epoch < first.Epoch || own.Job >= first.Job) {
-				first = own
-			}
-		}
-		called, err := s.services(ctx, jobs[i], delivered, first.Epoch)
-		if err != nil {
-			return nil, err
-		}
-		jobs = append(jobs, slices.DeleteFunc(called, func(service uint64) bool { return slices.Contains(jobs, service) })...)
-	}
-	return first, nil
-}
-
-// firstIn returns a job's first reply to the session in some epochs, or nil, and the epoch in which it got the session's message, or 0.
-func (s *Session) firstIn(ctx context.Context, job, from, through uint64) (first *reprisev1.Reply, delivered uint64, err error) {
-	s.replies.state.Lock()
-	address := s.replies.address
-	s.replies.state.Unlock()
-	request := &reprisev1.LogsRequest{Job: job, FromEpoch: from, ThroughEpoch: through, Kinds: []string{"delivery", "sent"}}
-	err = s.readLog(ctx, request, func(block *reprisev1.Block, record *reprisev1.Record) {
-		if first = cmp.Or(first, replyTo(address, job, block, record)); record.GetDelivery().GetSender() == address {
-			delivered = block.Epoch
-		}
+	return s.followCalls(s.ctx, jobs, asked, parallelRecoveries, func(ctx context.Context, job, since uint64, served bool) (uint64, error) {
+		from := max(since, vouched+1)
+		through := max(from, now.Epoch+1) // The epoch after the last sealed one is open.
+		return through, s.passLogged(ctx, address, job, epochs{from, through}, !served)
 	})
-	return first, delivered, err
 }
 
-// replyTo returns the reply that a record sends to an address, or nil.
-func replyTo(address, job uint64, block *reprisev1.Block, record *reprisev1.Record) *reprisev1.Reply {
-	sent := record.GetSent()
-	if sent == nil || sent.GetAddress() != address {
-		return nil
-	}
-	return &reprisev1.Reply{Job: job, Part: block.Part, Number: sent.Number, Epoch: block.Epoch, Tag: sent.Tag, Payload: sent.Payload}
-}
-
-func (s *Session) readLog(ctx context.Context, request *reprisev1.LogsRequest, yield func(*reprisev1.Block, *reprisev1.Record)) error {
-	err := s.client.Logs(ctx, request, func(response *reprisev1.LogsResponse) error {
-		for _, block := range response.Blocks {
-			for _, record := range block.Records {
-				yield(block, record)
-			}
+// passLogged passes on the replies in some epochs of a job's log. Those of an asked job are dropped once it is forgotten.
+func (s *Session) passLogged(ctx context.Context, address, job uint64, in epochs, asked bool) error {
+	return s.readLog(ctx, job, in, []string{"sent"}, func(block *reprisev1.Block, record *reprisev1.Record) bool {
+		if reply := replyTo(address, job, block, record); reply != nil {
+			s.replies.pass(reply, asked)
 		}
-		return nil
+		return true
 	})
-	if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodePermissionDenied {
-		return nil // Messages to such a job fail, which tells their sender.
-	}
-	return err
 }

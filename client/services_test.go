@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
 func (n *node) GetJob(_ context.Context, r *connect.Request[reprisev1.GetJobRequest]) (*connect.Response[reprisev1.GetJobResponse], error) {
@@ -21,7 +22,7 @@ func TestAServicesReplyThatBothStreamsMissedIsReadFromItsLog(t *testing.T) {
 	sent := make(chan struct{})
 	n := &node{send: func(*reprisev1.SendRequest) error { return nil }, links: map[uint64][]string{3: {"middle"}, 2: {"last"}}}
 	n.logs = func(r *reprisev1.LogsRequest, send func(*reprisev1.LogsResponse) error) error {
-		block, record := &reprisev1.Block{Epoch: 9010}, &reprisev1.Sent{To: &reprisev1.Sent_Cell{Cell: (r.Job-1)<<cellJobShift | 1}}
+		block, record := &reprisev1.Block{Epoch: 9010}, &reprisev1.Sent{To: &reprisev1.Sent_Cell{Cell: uint64(model.CellOf(model.JobID(r.Job-1), 0, 1))}}
 		if r.Job == 1 {
 			block.Epoch, record = 9090, &reprisev1.Sent{Number: 1, To: &reprisev1.Sent_Address{Address: 77}}
 		}
@@ -74,7 +75,7 @@ func TestAServicesFirstReplyIsSoughtNoFurtherBackThanTheMessage(t *testing.T) {
 		1: {sent(1, &reprisev1.Sent{Number: 1, To: back}), sent(3, &reprisev1.Sent{Number: 2, To: back})},
 		2: {
 			{Epoch: delivered, Records: []*reprisev1.Record{{Kind: &reprisev1.Record_Delivery{Delivery: &reprisev1.Delivery{Sender: address}}}}},
-			sent(0, &reprisev1.Sent{To: &reprisev1.Sent_Cell{Cell: 1<<cellJobShift | 1}}),
+			sent(0, &reprisev1.Sent{To: &reprisev1.Sent_Cell{Cell: uint64(model.CellOf(1, 0, 1))}}),
 			sent(2, &reprisev1.Sent{Number: 1, To: back}), sent(4, &reprisev1.Sent{Number: 2, To: back}),
 		},
 	}

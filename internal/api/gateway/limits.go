@@ -16,14 +16,16 @@ import (
 const (
 	// MaxRequestBytes leaves room for the largest payload in base64.
 	MaxRequestBytes = 8 << 20
+	// MaxPage is the most items that a list returns.
+	MaxPage = 10_000
 
 	maxArgsBytes     = 1 << 20
 	maxFilenameBytes = 4096
 	maxNames         = 1024
 	maxMessages      = 1 << 16
 
-	defaultPage, maxPage = 100, 10_000
-	maxJobWait           = 10 * time.Minute
+	defaultPage = 100
+	maxJobWait  = 10 * time.Minute
 )
 
 func atMost[N int | uint32](what string, n, limit N) error {
@@ -48,7 +50,7 @@ func checkNames(what string, names []string, check func(what, name string) error
 	return err
 }
 
-func page(limit uint32) uint32 { return min(cmp.Or(limit, defaultPage), maxPage) }
+func page(limit uint32) uint32 { return min(cmp.Or(limit, defaultPage), MaxPage) }
 
 func checkSubmission(req *reprisev1.SubmitRequest) error {
 	spec := req.Spec

@@ -100,14 +100,14 @@ func (v views) GetCalendar(ctx context.Context, r *connect.Request[reprisev1.Get
 	asking.SetLimit(devicesAtOnce)
 	for _, calendar := range response.Devices {
 		asking.Go(func() error {
-			request := &reprisev1.ListReservationsRequest{Device: calendar.Device.Name, Limit: maxPage}
+			request := &reprisev1.ListReservationsRequest{Device: calendar.Device.Name, Limit: MaxPage}
 			answer, err := v.g.query(ctx, &journalpb.Query{Kind: &journalpb.Query_Reservations{Reservations: request}})
 			fillCalendar(calendar, answer.GetReservations(), now)
 			return err
 		})
 	}
 	err = asking.Wait()
-	response.Cut = slices.ContainsFunc(response.Devices, func(c *reprisev1.DeviceCalendar) bool { return len(c.Starts) == maxPage })
+	response.Cut = slices.ContainsFunc(response.Devices, func(c *reprisev1.DeviceCalendar) bool { return len(c.Starts) == MaxPage })
 	return respond(response, err)
 }
 

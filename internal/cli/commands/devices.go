@@ -13,6 +13,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/api/gateway"
 	"github.com/reprise-grid/reprise/internal/cli/format"
 	"github.com/reprise-grid/reprise/internal/history"
 )
@@ -21,8 +22,6 @@ const (
 	// settleLimit is how long fail and restore wait for the grid to show the change.
 	settleLimit = 5 * time.Second
 	settlePoll  = 20 * time.Millisecond
-	// largestList is the most reservations that the API returns.
-	largestList = 10_000
 )
 
 func newDevicesCommand() *cobra.Command {
@@ -136,12 +135,12 @@ func newReservationsCommand() *cobra.Command {
 		Example: "  reprise reservations --device alpha/q0\n  reprise reservations --job 7 --json",
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, r remote, _ []string) error {
-		request.Limit = cmp.Or(request.Limit, largestList)
+		request.Limit = cmp.Or(request.Limit, gateway.MaxPage)
 		response, err := client.Call(ctx, r.api, client.API.ListReservations, &request)
 		if err != nil {
 			return err
 		}
-		if n := len(response.Reservations); n == largestList {
+		if n := len(response.Reservations); n == gateway.MaxPage {
 			defer r.note("There may be more than these %d, which is the most in one list; choose a --device or --job", n)
 		} else if n == int(request.Limit) {
 			defer r.note("There may be more; raise --limit, or choose a --device or --job")

@@ -39,10 +39,14 @@ func (b *inbox) heard(listener int, address uint64) {
 
 func (b *inbox) considerRecovery() {
 	if !b.someWhole() && slices.ContainsFunc(b.streams, func(s replyStream) bool { return s.opening != 0 }) {
-		select {
-		case b.gap <- struct{}{}:
-		default:
-		}
+		wake(b.gap)
+	}
+}
+
+func wake(waiter chan<- struct{}) {
+	select {
+	case waiter <- struct{}{}:
+	default:
 	}
 }
 
@@ -64,6 +68,11 @@ func (b *inbox) ask(job, epoch uint64) {
 	b.lastAsked[job] = b.asks
 }
 
+// latestFirst returns the asked jobs. A long session has many, and those that it still talks to should not wait for the others.
+func (b *inbox) latestFirst() []uint64 {
+	return slices.SortedFunc(maps.Keys(b.asked), func(x, y uint64) int { return cmp.Compare(b.lastAsked[y], b.lastAsked[x]) })
+}
+
 // recoverReplies reads from the jobs' logs what may have been sent while no stream was whole, until the session ends.
 func (s *Session) recoverReplies() error {
 	b := s.replies
@@ -75,9 +84,7 @@ func (s *Session) recoverReplies() error {
 		}
 		b.state.Lock()
 		streams, asked, address, needless := slices.Clone(b.streams), maps.Clone(b.asked), b.address, b.someWhole()
-		// A long session has asked many jobs, and those that it still talks to should not wait for the others.
-		jobs := slices.SortedFunc(maps.Keys(asked), func(x, y uint64) int { return cmp.Compare(b.lastAsked[y], b.lastAsked[x]) })
-		vouched := b.through
+		jobs, vouched := b.latestFirst(), b.through
 		b.state.Unlock()
 		if needless {
 			continue

@@ -48,12 +48,17 @@ type inbox struct {
 	address uint64
 	// gap has a value if replies may have been missed.
 	gap chan struct{}
+	// unread has the epochs in which services have replied without being pushed, and reading those whose logs are being read.
+	// withholding has a value if unread has any.
+	unread, reading map[uint64]epochs
+	withholding     chan struct{}
 }
 
 func newInbox(listeners int, resumed bool) *inbox {
 	return &inbox{
 		seen: map[uint64]map[uint32]seenReplies{}, forgotten: map[uint64]uint64{}, endpoints: slices.Repeat([]int{-1}, listeners),
 		streams: make([]replyStream, listeners), asked: map[uint64]uint64{}, lastAsked: map[uint64]uint64{}, gap: make(chan struct{}, 1), resumed: resumed,
+		unread: map[uint64]epochs{}, withholding: make(chan struct{}, 1),
 	}
 }
 
@@ -66,6 +71,7 @@ func (s *Session) listen(ctx context.Context, onReply func(*reprisev1.Reply)) er
 		}
 	}
 	s.tasks.Go(func() { s.close(s.recoverReplies()) })
+	s.tasks.Go(func() { s.close(s.fetchWithheld()) })
 	listening := make(chan struct{}, listeners)
 	for listener := range listeners {
 		announce := sync.OnceFunc(func() { listening <- struct{}{} })
@@ -76,7 +82,9 @@ func (s *Session) listen(ctx context.Context, onReply func(*reprisev1.Reply)) er
 				endless: true,
 				patient: true, // A node ends every stream while it has no majority, and jobs may go on replying.
 				pick:    func() int { return s.replies.move(listener, rotation) },
-				resume:  func() *reprisev1.RepliesRequest { return &reprisev1.RepliesRequest{Session: s.name} },
+				resume: func() *reprisev1.RepliesRequest {
+					return &reprisev1.RepliesRequest{Session: s.name, TellWithheld: true}
+				},
 				yield: func(response *reprisev1.RepliesResponse) error {
 					s.replies.heard(listener, response.Address)
 					announce()
@@ -88,6 +96,7 @@ func (s *Session) listen(ctx context.Context, onReply func(*reprisev1.Reply)) er
 						raise(&s.epoch, reply.Epoch)
 						s.replies.pass(reply, false)
 					}
+					s.replies.noteWithheld(response.Withheld)
 					s.replies.reached(listener, response.ThroughEpoch)
 					return nil
 				},
@@ -129,7 +138,7 @@ func (b *inbox) reached(listener int, epoch uint64) {
 	b.state.Lock()
 	defer b.state.Unlock()
 	if b.streams[listener].whole && !b.resumed {
-		b.through = max(b.through, epoch)
+		b.through = max(b.through, b.beforeWithheld(epoch))
 		for job, latest := range b.forgotten {
 			if latest <= b.through {
 				delete(b.seen, job)

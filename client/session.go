@@ -122,7 +122,8 @@ type queuedMessage struct {
 
 // OpenSession starts a session. With onReply it listens on two nodes, returns
 // once they listen, and calls onReply once for each reply, never concurrently.
-// Replies that both nodes missed are read from the jobs' logs; if that fails, the session ends.
+// Replies that both nodes missed are read from the jobs' logs, as are those of another researcher's
+// shared service that an asked job has called; if that fails, the session ends.
 // It also ends, with ErrRecovered, once it finds that the cluster has been recovered.
 // The context bounds only the opening.
 func (c *Client) OpenSession(ctx context.Context, onReply func(*reprisev1.Reply)) (*Session, error) {

@@ -1071,8 +1071,11 @@ func (x *Reply) GetOthersBefore() uint64 {
 }
 
 type RepliesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	// Fill in withheld. It is off, since responses without replies then follow the first: set it if you read services' logs, and
+	// you need not poll them. Gain not measured (journal/bugs/a-shared-service-is-not-heard.md).
+	TellWithheld  bool `protobuf:"varint,2,opt,name=tell_withheld,json=tellWithheld,proto3" json:"tell_withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1114,6 +1117,13 @@ func (x *RepliesRequest) GetSession() string {
 	return ""
 }
 
+func (x *RepliesRequest) GetTellWithheld() bool {
+	if x != nil {
+		return x.TellWithheld
+	}
+	return false
+}
+
 // The first response has no replies, and says that the session is listening.
 type RepliesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1121,7 +1131,9 @@ type RepliesResponse struct {
 	// In the first response: the address by which Sent records name this session.
 	Address uint64 `protobuf:"fixed64,2,opt,name=address,proto3" json:"address,omitempty"`
 	// Unless 0: of the replies that were sent while this stream was open, all through this epoch have now come on it.
-	ThroughEpoch  uint64 `protobuf:"varint,3,opt,name=through_epoch,json=throughEpoch,proto3" json:"through_epoch,omitempty"`
+	ThroughEpoch uint64 `protobuf:"varint,3,opt,name=through_epoch,json=throughEpoch,proto3" json:"through_epoch,omitempty"`
+	// With tell_withheld: where to find replies that through_epoch covers, but that are not pushed.
+	Withheld      []*Withheld `protobuf:"bytes,4,rep,name=withheld,proto3" json:"withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1177,6 +1189,67 @@ func (x *RepliesResponse) GetThroughEpoch() uint64 {
 	return 0
 }
 
+func (x *RepliesResponse) GetWithheld() []*Withheld {
+	if x != nil {
+		return x.Withheld
+	}
+	return nil
+}
+
+// Another researcher's service, which the caller may see and the session has not written to, replied to it in that epoch.
+// Any program may name any address, so read the reply from its log only if a job that you asked has called it.
+type Withheld struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Withheld) Reset() {
+	*x = Withheld{}
+	mi := &file_reprise_v1_api_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Withheld) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Withheld) ProtoMessage() {}
+
+func (x *Withheld) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Withheld.ProtoReflect.Descriptor instead.
+func (*Withheld) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Withheld) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Withheld) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type LogsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 merges every job and the grid. Operators only.
@@ -1198,7 +1271,7 @@ type LogsRequest struct {
 
 func (x *LogsRequest) Reset() {
 	*x = LogsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[20]
+	mi := &file_reprise_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1283,7 @@ func (x *LogsRequest) String() string {
 func (*LogsRequest) ProtoMessage() {}
 
 func (x *LogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[20]
+	mi := &file_reprise_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1296,7 @@ func (x *LogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsRequest.ProtoReflect.Descriptor instead.
 func (*LogsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LogsRequest) GetJob() uint64 {
@@ -1282,7 +1355,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_reprise_v1_api_proto_msgTypes[21]
+	mi := &file_reprise_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1367,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[21]
+	mi := &file_reprise_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1380,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Block) GetEpoch() uint64 {
@@ -1357,7 +1430,7 @@ type LogsResponse struct {
 
 func (x *LogsResponse) Reset() {
 	*x = LogsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[22]
+	mi := &file_reprise_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1442,7 @@ func (x *LogsResponse) String() string {
 func (*LogsResponse) ProtoMessage() {}
 
 func (x *LogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[22]
+	mi := &file_reprise_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1455,7 @@ func (x *LogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsResponse.ProtoReflect.Descriptor instead.
 func (*LogsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LogsResponse) GetBlocks() []*Block {
@@ -1414,7 +1487,7 @@ type ListDevicesRequest struct {
 
 func (x *ListDevicesRequest) Reset() {
 	*x = ListDevicesRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[23]
+	mi := &file_reprise_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1499,7 @@ func (x *ListDevicesRequest) String() string {
 func (*ListDevicesRequest) ProtoMessage() {}
 
 func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[23]
+	mi := &file_reprise_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1512,7 @@ func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesRequest.ProtoReflect.Descriptor instead.
 func (*ListDevicesRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 type ListDevicesResponse struct {
@@ -1453,7 +1526,7 @@ type ListDevicesResponse struct {
 
 func (x *ListDevicesResponse) Reset() {
 	*x = ListDevicesResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[24]
+	mi := &file_reprise_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1538,7 @@ func (x *ListDevicesResponse) String() string {
 func (*ListDevicesResponse) ProtoMessage() {}
 
 func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[24]
+	mi := &file_reprise_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1551,7 @@ func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesResponse.ProtoReflect.Descriptor instead.
 func (*ListDevicesResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListDevicesResponse) GetDevices() []*Device {
@@ -1517,7 +1590,7 @@ type ControlDeviceRequest struct {
 
 func (x *ControlDeviceRequest) Reset() {
 	*x = ControlDeviceRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[25]
+	mi := &file_reprise_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1602,7 @@ func (x *ControlDeviceRequest) String() string {
 func (*ControlDeviceRequest) ProtoMessage() {}
 
 func (x *ControlDeviceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[25]
+	mi := &file_reprise_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1615,7 @@ func (x *ControlDeviceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDeviceRequest.ProtoReflect.Descriptor instead.
 func (*ControlDeviceRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ControlDeviceRequest) GetTarget() string {
@@ -1595,7 +1668,7 @@ type ControlDeviceResponse struct {
 
 func (x *ControlDeviceResponse) Reset() {
 	*x = ControlDeviceResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[26]
+	mi := &file_reprise_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1680,7 @@ func (x *ControlDeviceResponse) String() string {
 func (*ControlDeviceResponse) ProtoMessage() {}
 
 func (x *ControlDeviceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[26]
+	mi := &file_reprise_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1693,7 @@ func (x *ControlDeviceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDeviceResponse.ProtoReflect.Descriptor instead.
 func (*ControlDeviceResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 type ListReservationsRequest struct {
@@ -1637,7 +1710,7 @@ type ListReservationsRequest struct {
 
 func (x *ListReservationsRequest) Reset() {
 	*x = ListReservationsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[27]
+	mi := &file_reprise_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1722,7 @@ func (x *ListReservationsRequest) String() string {
 func (*ListReservationsRequest) ProtoMessage() {}
 
 func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[27]
+	mi := &file_reprise_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1735,7 @@ func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsRequest.ProtoReflect.Descriptor instead.
 func (*ListReservationsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListReservationsRequest) GetDevice() string {
@@ -1709,7 +1782,7 @@ type ListReservationsResponse struct {
 
 func (x *ListReservationsResponse) Reset() {
 	*x = ListReservationsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	mi := &file_reprise_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1794,7 @@ func (x *ListReservationsResponse) String() string {
 func (*ListReservationsResponse) ProtoMessage() {}
 
 func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	mi := &file_reprise_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1807,7 @@ func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsResponse.ProtoReflect.Descriptor instead.
 func (*ListReservationsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListReservationsResponse) GetReservations() []*Reservation {
@@ -1758,7 +1831,7 @@ type ListFaultsRequest struct {
 
 func (x *ListFaultsRequest) Reset() {
 	*x = ListFaultsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[29]
+	mi := &file_reprise_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1843,7 @@ func (x *ListFaultsRequest) String() string {
 func (*ListFaultsRequest) ProtoMessage() {}
 
 func (x *ListFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[29]
+	mi := &file_reprise_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1856,7 @@ func (x *ListFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFaultsRequest.ProtoReflect.Descriptor instead.
 func (*ListFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListFaultsRequest) GetFault() uint64 {
@@ -1825,7 +1898,7 @@ type ListFaultsResponse struct {
 
 func (x *ListFaultsResponse) Reset() {
 	*x = ListFaultsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[30]
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1910,7 @@ func (x *ListFaultsResponse) String() string {
 func (*ListFaultsResponse) ProtoMessage() {}
 
 func (x *ListFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[30]
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1923,7 @@ func (x *ListFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFaultsResponse.ProtoReflect.Descriptor instead.
 func (*ListFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListFaultsResponse) GetFaults() []*Fault {
@@ -1876,7 +1949,7 @@ type ReplayJobRequest struct {
 
 func (x *ReplayJobRequest) Reset() {
 	*x = ReplayJobRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1961,7 @@ func (x *ReplayJobRequest) String() string {
 func (*ReplayJobRequest) ProtoMessage() {}
 
 func (x *ReplayJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1974,7 @@ func (x *ReplayJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayJobRequest.ProtoReflect.Descriptor instead.
 func (*ReplayJobRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReplayJobRequest) GetJob() uint64 {
@@ -1926,7 +1999,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2011,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2024,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Divergence) GetEpoch() uint64 {
@@ -2011,7 +2084,7 @@ type ReplayJobResponse struct {
 
 func (x *ReplayJobResponse) Reset() {
 	*x = ReplayJobResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2096,7 @@ func (x *ReplayJobResponse) String() string {
 func (*ReplayJobResponse) ProtoMessage() {}
 
 func (x *ReplayJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2109,7 @@ func (x *ReplayJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayJobResponse.ProtoReflect.Descriptor instead.
 func (*ReplayJobResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReplayJobResponse) GetEpochsVerified() uint64 {
@@ -2083,7 +2156,7 @@ type ExportJobRequest struct {
 
 func (x *ExportJobRequest) Reset() {
 	*x = ExportJobRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2168,7 @@ func (x *ExportJobRequest) String() string {
 func (*ExportJobRequest) ProtoMessage() {}
 
 func (x *ExportJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2181,7 @@ func (x *ExportJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportJobRequest.ProtoReflect.Descriptor instead.
 func (*ExportJobRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ExportJobRequest) GetJob() uint64 {
@@ -2129,7 +2202,7 @@ type ExportJobResponse struct {
 
 func (x *ExportJobResponse) Reset() {
 	*x = ExportJobResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2214,7 @@ func (x *ExportJobResponse) String() string {
 func (*ExportJobResponse) ProtoMessage() {}
 
 func (x *ExportJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2227,7 @@ func (x *ExportJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportJobResponse.ProtoReflect.Descriptor instead.
 func (*ExportJobResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ExportJobResponse) GetOffset() uint64 {
@@ -2182,7 +2255,7 @@ type ExportTelemetryRequest struct {
 
 func (x *ExportTelemetryRequest) Reset() {
 	*x = ExportTelemetryRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2267,7 @@ func (x *ExportTelemetryRequest) String() string {
 func (*ExportTelemetryRequest) ProtoMessage() {}
 
 func (x *ExportTelemetryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2280,7 @@ func (x *ExportTelemetryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportTelemetryRequest.ProtoReflect.Descriptor instead.
 func (*ExportTelemetryRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExportTelemetryRequest) GetJob() uint64 {
@@ -2235,7 +2308,7 @@ type ExportTelemetryResponse struct {
 
 func (x *ExportTelemetryResponse) Reset() {
 	*x = ExportTelemetryResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2320,7 @@ func (x *ExportTelemetryResponse) String() string {
 func (*ExportTelemetryResponse) ProtoMessage() {}
 
 func (x *ExportTelemetryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2333,7 @@ func (x *ExportTelemetryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportTelemetryResponse.ProtoReflect.Descriptor instead.
 func (*ExportTelemetryResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ExportTelemetryResponse) GetOffset() uint64 {
@@ -2285,7 +2358,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2370,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2383,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 type CheckpointResponse struct {
@@ -2322,7 +2395,7 @@ type CheckpointResponse struct {
 
 func (x *CheckpointResponse) Reset() {
 	*x = CheckpointResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2407,7 @@ func (x *CheckpointResponse) String() string {
 func (*CheckpointResponse) ProtoMessage() {}
 
 func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2420,7 @@ func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CheckpointResponse) GetEpoch() uint64 {
@@ -2373,7 +2446,7 @@ type GetClusterRequest struct {
 
 func (x *GetClusterRequest) Reset() {
 	*x = GetClusterRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[40]
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2458,7 @@ func (x *GetClusterRequest) String() string {
 func (*GetClusterRequest) ProtoMessage() {}
 
 func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[40]
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2471,7 @@ func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetClusterRequest) GetWithNodes() bool {
@@ -2438,7 +2511,7 @@ type GetClusterResponse struct {
 
 func (x *GetClusterResponse) Reset() {
 	*x = GetClusterResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	mi := &file_reprise_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2450,7 +2523,7 @@ func (x *GetClusterResponse) String() string {
 func (*GetClusterResponse) ProtoMessage() {}
 
 func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	mi := &file_reprise_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2463,7 +2536,7 @@ func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetClusterResponse) GetEpoch() uint64 {
@@ -2568,7 +2641,7 @@ type LaneStatus struct {
 
 func (x *LaneStatus) Reset() {
 	*x = LaneStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[42]
+	mi := &file_reprise_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2653,7 @@ func (x *LaneStatus) String() string {
 func (*LaneStatus) ProtoMessage() {}
 
 func (x *LaneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[42]
+	mi := &file_reprise_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2666,7 @@ func (x *LaneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneStatus.ProtoReflect.Descriptor instead.
 func (*LaneStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *LaneStatus) GetLane() uint32 {
@@ -2716,7 +2789,7 @@ type ListNodeUsageRequest struct {
 
 func (x *ListNodeUsageRequest) Reset() {
 	*x = ListNodeUsageRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[43]
+	mi := &file_reprise_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2728,7 +2801,7 @@ func (x *ListNodeUsageRequest) String() string {
 func (*ListNodeUsageRequest) ProtoMessage() {}
 
 func (x *ListNodeUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[43]
+	mi := &file_reprise_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2741,7 +2814,7 @@ func (x *ListNodeUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListNodeUsageRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 type ListNodeUsageResponse struct {
@@ -2754,7 +2827,7 @@ type ListNodeUsageResponse struct {
 
 func (x *ListNodeUsageResponse) Reset() {
 	*x = ListNodeUsageResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[44]
+	mi := &file_reprise_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2839,7 @@ func (x *ListNodeUsageResponse) String() string {
 func (*ListNodeUsageResponse) ProtoMessage() {}
 
 func (x *ListNodeUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[44]
+	mi := &file_reprise_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2852,7 @@ func (x *ListNodeUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListNodeUsageResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListNodeUsageResponse) GetNodes() []*NodeUsage {
@@ -2803,7 +2876,7 @@ type NodeUsage struct {
 
 func (x *NodeUsage) Reset() {
 	*x = NodeUsage{}
-	mi := &file_reprise_v1_api_proto_msgTypes[45]
+	mi := &file_reprise_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +2888,7 @@ func (x *NodeUsage) String() string {
 func (*NodeUsage) ProtoMessage() {}
 
 func (x *NodeUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[45]
+	mi := &file_reprise_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +2901,7 @@ func (x *NodeUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUsage.ProtoReflect.Descriptor instead.
 func (*NodeUsage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *NodeUsage) GetNode() string {
@@ -2873,7 +2946,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[46]
+	mi := &file_reprise_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2885,7 +2958,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[46]
+	mi := &file_reprise_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2898,7 +2971,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -2943,7 +3016,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[47]
+	mi := &file_reprise_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3028,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[47]
+	mi := &file_reprise_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3041,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -3014,7 +3087,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[48]
+	mi := &file_reprise_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3099,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[48]
+	mi := &file_reprise_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +3112,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 type WhoAmIResponse struct {
@@ -3052,7 +3125,7 @@ type WhoAmIResponse struct {
 
 func (x *WhoAmIResponse) Reset() {
 	*x = WhoAmIResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[49]
+	mi := &file_reprise_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3137,7 @@ func (x *WhoAmIResponse) String() string {
 func (*WhoAmIResponse) ProtoMessage() {}
 
 func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[49]
+	mi := &file_reprise_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3150,7 @@ func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIResponse.ProtoReflect.Descriptor instead.
 func (*WhoAmIResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *WhoAmIResponse) GetUser() string {
@@ -3108,7 +3181,7 @@ type TokenInfo struct {
 
 func (x *TokenInfo) Reset() {
 	*x = TokenInfo{}
-	mi := &file_reprise_v1_api_proto_msgTypes[50]
+	mi := &file_reprise_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3120,7 +3193,7 @@ func (x *TokenInfo) String() string {
 func (*TokenInfo) ProtoMessage() {}
 
 func (x *TokenInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[50]
+	mi := &file_reprise_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3133,7 +3206,7 @@ func (x *TokenInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenInfo.ProtoReflect.Descriptor instead.
 func (*TokenInfo) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *TokenInfo) GetId() string {
@@ -3184,7 +3257,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[51]
+	mi := &file_reprise_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3269,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[51]
+	mi := &file_reprise_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3282,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CreateTokenRequest) GetUser() string {
@@ -3244,7 +3317,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[52]
+	mi := &file_reprise_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3256,7 +3329,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[52]
+	mi := &file_reprise_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3269,7 +3342,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CreateTokenResponse) GetInfo() *TokenInfo {
@@ -3294,7 +3367,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[53]
+	mi := &file_reprise_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3306,7 +3379,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[53]
+	mi := &file_reprise_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3319,7 +3392,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 type ListTokensResponse struct {
@@ -3331,7 +3404,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[54]
+	mi := &file_reprise_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3343,7 +3416,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[54]
+	mi := &file_reprise_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3356,7 +3429,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListTokensResponse) GetTokens() []*TokenInfo {
@@ -3375,7 +3448,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[55]
+	mi := &file_reprise_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3460,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[55]
+	mi := &file_reprise_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3473,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -3418,7 +3491,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[56]
+	mi := &file_reprise_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3430,7 +3503,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[56]
+	mi := &file_reprise_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3443,7 +3516,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 // Device time that a project's members may book in each period.
@@ -3461,7 +3534,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_reprise_v1_api_proto_msgTypes[57]
+	mi := &file_reprise_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3473,7 +3546,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[57]
+	mi := &file_reprise_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3486,7 +3559,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Quota) GetProject() string {
@@ -3530,7 +3603,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[58]
+	mi := &file_reprise_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3542,7 +3615,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[58]
+	mi := &file_reprise_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3555,7 +3628,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SetQuotaRequest) GetQuota() *Quota {
@@ -3587,7 +3660,7 @@ type SetQuotaResponse struct {
 
 func (x *SetQuotaResponse) Reset() {
 	*x = SetQuotaResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[59]
+	mi := &file_reprise_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3599,7 +3672,7 @@ func (x *SetQuotaResponse) String() string {
 func (*SetQuotaResponse) ProtoMessage() {}
 
 func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[59]
+	mi := &file_reprise_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3612,7 +3685,7 @@ func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaResponse.ProtoReflect.Descriptor instead.
 func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 type Usage struct {
@@ -3626,7 +3699,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_reprise_v1_api_proto_msgTypes[60]
+	mi := &file_reprise_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3638,7 +3711,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[60]
+	mi := &file_reprise_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3651,7 +3724,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Usage) GetQuota() *Quota {
@@ -3683,7 +3756,7 @@ type ListUsageRequest struct {
 
 func (x *ListUsageRequest) Reset() {
 	*x = ListUsageRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[61]
+	mi := &file_reprise_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3695,7 +3768,7 @@ func (x *ListUsageRequest) String() string {
 func (*ListUsageRequest) ProtoMessage() {}
 
 func (x *ListUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[61]
+	mi := &file_reprise_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3708,7 +3781,7 @@ func (x *ListUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListUsageRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 type ListUsageResponse struct {
@@ -3720,7 +3793,7 @@ type ListUsageResponse struct {
 
 func (x *ListUsageResponse) Reset() {
 	*x = ListUsageResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[62]
+	mi := &file_reprise_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3732,7 +3805,7 @@ func (x *ListUsageResponse) String() string {
 func (*ListUsageResponse) ProtoMessage() {}
 
 func (x *ListUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[62]
+	mi := &file_reprise_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3745,7 +3818,7 @@ func (x *ListUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListUsageResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListUsageResponse) GetUsage() []*Usage {
@@ -3772,7 +3845,7 @@ type SetMaintenanceRequest struct {
 
 func (x *SetMaintenanceRequest) Reset() {
 	*x = SetMaintenanceRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[63]
+	mi := &file_reprise_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3784,7 +3857,7 @@ func (x *SetMaintenanceRequest) String() string {
 func (*SetMaintenanceRequest) ProtoMessage() {}
 
 func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[63]
+	mi := &file_reprise_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3797,7 +3870,7 @@ func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SetMaintenanceRequest) GetRequestId() string {
@@ -3846,7 +3919,7 @@ type SetMaintenanceResponse struct {
 
 func (x *SetMaintenanceResponse) Reset() {
 	*x = SetMaintenanceResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[64]
+	mi := &file_reprise_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3858,7 +3931,7 @@ func (x *SetMaintenanceResponse) String() string {
 func (*SetMaintenanceResponse) ProtoMessage() {}
 
 func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[64]
+	mi := &file_reprise_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3871,7 +3944,7 @@ func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceResponse.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SetMaintenanceResponse) GetOverlapped() []*Reservation {
@@ -3965,13 +4038,18 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03tag\x18\x05 \x01(\x03R\x03tag\x12-\n" +
 	"\apayload\x18\x06 \x01(\v2\x13.reprise.v1.PayloadR\apayload\x12#\n" +
-	"\rothers_before\x18\a \x01(\x04R\fothersBefore\"*\n" +
+	"\rothers_before\x18\a \x01(\x04R\fothersBefore\"O\n" +
 	"\x0eRepliesRequest\x12\x18\n" +
-	"\asession\x18\x01 \x01(\tR\asession\"}\n" +
+	"\asession\x18\x01 \x01(\tR\asession\x12#\n" +
+	"\rtell_withheld\x18\x02 \x01(\bR\ftellWithheld\"\xaf\x01\n" +
 	"\x0fRepliesResponse\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.reprise.v1.ReplyR\areplies\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\x06R\aaddress\x12#\n" +
-	"\rthrough_epoch\x18\x03 \x01(\x04R\fthroughEpoch\"\xae\x01\n" +
+	"\rthrough_epoch\x18\x03 \x01(\x04R\fthroughEpoch\x120\n" +
+	"\bwithheld\x18\x04 \x03(\v2\x14.reprise.v1.WithheldR\bwithheld\"2\n" +
+	"\bWithheld\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xae\x01\n" +
 	"\vLogsRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1d\n" +
 	"\n" +
@@ -4222,7 +4300,7 @@ func file_reprise_v1_api_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_api_proto_rawDescData
 }
 
-var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_reprise_v1_api_proto_goTypes = []any{
 	(*SubmitRequest)(nil),            // 0: reprise.v1.SubmitRequest
 	(*SubmitResponse)(nil),           // 1: reprise.v1.SubmitResponse
@@ -4244,207 +4322,209 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*Reply)(nil),                    // 17: reprise.v1.Reply
 	(*RepliesRequest)(nil),           // 18: reprise.v1.RepliesRequest
 	(*RepliesResponse)(nil),          // 19: reprise.v1.RepliesResponse
-	(*LogsRequest)(nil),              // 20: reprise.v1.LogsRequest
-	(*Block)(nil),                    // 21: reprise.v1.Block
-	(*LogsResponse)(nil),             // 22: reprise.v1.LogsResponse
-	(*ListDevicesRequest)(nil),       // 23: reprise.v1.ListDevicesRequest
-	(*ListDevicesResponse)(nil),      // 24: reprise.v1.ListDevicesResponse
-	(*ControlDeviceRequest)(nil),     // 25: reprise.v1.ControlDeviceRequest
-	(*ControlDeviceResponse)(nil),    // 26: reprise.v1.ControlDeviceResponse
-	(*ListReservationsRequest)(nil),  // 27: reprise.v1.ListReservationsRequest
-	(*ListReservationsResponse)(nil), // 28: reprise.v1.ListReservationsResponse
-	(*ListFaultsRequest)(nil),        // 29: reprise.v1.ListFaultsRequest
-	(*ListFaultsResponse)(nil),       // 30: reprise.v1.ListFaultsResponse
-	(*ReplayJobRequest)(nil),         // 31: reprise.v1.ReplayJobRequest
-	(*Divergence)(nil),               // 32: reprise.v1.Divergence
-	(*ReplayJobResponse)(nil),        // 33: reprise.v1.ReplayJobResponse
-	(*ExportJobRequest)(nil),         // 34: reprise.v1.ExportJobRequest
-	(*ExportJobResponse)(nil),        // 35: reprise.v1.ExportJobResponse
-	(*ExportTelemetryRequest)(nil),   // 36: reprise.v1.ExportTelemetryRequest
-	(*ExportTelemetryResponse)(nil),  // 37: reprise.v1.ExportTelemetryResponse
-	(*CheckpointRequest)(nil),        // 38: reprise.v1.CheckpointRequest
-	(*CheckpointResponse)(nil),       // 39: reprise.v1.CheckpointResponse
-	(*GetClusterRequest)(nil),        // 40: reprise.v1.GetClusterRequest
-	(*GetClusterResponse)(nil),       // 41: reprise.v1.GetClusterResponse
-	(*LaneStatus)(nil),               // 42: reprise.v1.LaneStatus
-	(*ListNodeUsageRequest)(nil),     // 43: reprise.v1.ListNodeUsageRequest
-	(*ListNodeUsageResponse)(nil),    // 44: reprise.v1.ListNodeUsageResponse
-	(*NodeUsage)(nil),                // 45: reprise.v1.NodeUsage
-	(*ReplicaStatus)(nil),            // 46: reprise.v1.ReplicaStatus
-	(*ShardStatus)(nil),              // 47: reprise.v1.ShardStatus
-	(*WhoAmIRequest)(nil),            // 48: reprise.v1.WhoAmIRequest
-	(*WhoAmIResponse)(nil),           // 49: reprise.v1.WhoAmIResponse
-	(*TokenInfo)(nil),                // 50: reprise.v1.TokenInfo
-	(*CreateTokenRequest)(nil),       // 51: reprise.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 52: reprise.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 53: reprise.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 54: reprise.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 55: reprise.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 56: reprise.v1.RevokeTokenResponse
-	(*Quota)(nil),                    // 57: reprise.v1.Quota
-	(*SetQuotaRequest)(nil),          // 58: reprise.v1.SetQuotaRequest
-	(*SetQuotaResponse)(nil),         // 59: reprise.v1.SetQuotaResponse
-	(*Usage)(nil),                    // 60: reprise.v1.Usage
-	(*ListUsageRequest)(nil),         // 61: reprise.v1.ListUsageRequest
-	(*ListUsageResponse)(nil),        // 62: reprise.v1.ListUsageResponse
-	(*SetMaintenanceRequest)(nil),    // 63: reprise.v1.SetMaintenanceRequest
-	(*SetMaintenanceResponse)(nil),   // 64: reprise.v1.SetMaintenanceResponse
-	nil,                              // 65: reprise.v1.ControlDeviceRequest.SettingsEntry
-	(*JobSpec)(nil),                  // 66: reprise.v1.JobSpec
-	(*Job)(nil),                      // 67: reprise.v1.Job
-	(*Payload)(nil),                  // 68: reprise.v1.Payload
-	(*timestamppb.Timestamp)(nil),    // 69: google.protobuf.Timestamp
-	(*Record)(nil),                   // 70: reprise.v1.Record
-	(*Device)(nil),                   // 71: reprise.v1.Device
-	(*Reservation)(nil),              // 72: reprise.v1.Reservation
-	(*Fault)(nil),                    // 73: reprise.v1.Fault
-	(*NodeStatus)(nil),               // 74: reprise.v1.NodeStatus
-	(*NodeNames)(nil),                // 75: reprise.v1.NodeNames
-	(*durationpb.Duration)(nil),      // 76: google.protobuf.Duration
-	(*DescribeDeviceRequest)(nil),    // 77: reprise.v1.DescribeDeviceRequest
-	(*InspectRequest)(nil),           // 78: reprise.v1.InspectRequest
-	(*WhyRequest)(nil),               // 79: reprise.v1.WhyRequest
-	(*DiffRequest)(nil),              // 80: reprise.v1.DiffRequest
-	(*WhatIfRequest)(nil),            // 81: reprise.v1.WhatIfRequest
-	(*ListCommandsRequest)(nil),      // 82: reprise.v1.ListCommandsRequest
-	(*RerunRequest)(nil),             // 83: reprise.v1.RerunRequest
-	(*ContinueRequest)(nil),          // 84: reprise.v1.ContinueRequest
-	(*ChangeTopologyRequest)(nil),    // 85: reprise.v1.ChangeTopologyRequest
-	(*DeclareLostRequest)(nil),       // 86: reprise.v1.DeclareLostRequest
-	(*DescribeDeviceResponse)(nil),   // 87: reprise.v1.DescribeDeviceResponse
-	(*InspectResponse)(nil),          // 88: reprise.v1.InspectResponse
-	(*WhyResponse)(nil),              // 89: reprise.v1.WhyResponse
-	(*DiffResponse)(nil),             // 90: reprise.v1.DiffResponse
-	(*WhatIfResponse)(nil),           // 91: reprise.v1.WhatIfResponse
-	(*ListCommandsResponse)(nil),     // 92: reprise.v1.ListCommandsResponse
-	(*RerunResponse)(nil),            // 93: reprise.v1.RerunResponse
-	(*ContinueResponse)(nil),         // 94: reprise.v1.ContinueResponse
-	(*ChangeTopologyResponse)(nil),   // 95: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostResponse)(nil),      // 96: reprise.v1.DeclareLostResponse
+	(*Withheld)(nil),                 // 20: reprise.v1.Withheld
+	(*LogsRequest)(nil),              // 21: reprise.v1.LogsRequest
+	(*Block)(nil),                    // 22: reprise.v1.Block
+	(*LogsResponse)(nil),             // 23: reprise.v1.LogsResponse
+	(*ListDevicesRequest)(nil),       // 24: reprise.v1.ListDevicesRequest
+	(*ListDevicesResponse)(nil),      // 25: reprise.v1.ListDevicesResponse
+	(*ControlDeviceRequest)(nil),     // 26: reprise.v1.ControlDeviceRequest
+	(*ControlDeviceResponse)(nil),    // 27: reprise.v1.ControlDeviceResponse
+	(*ListReservationsRequest)(nil),  // 28: reprise.v1.ListReservationsRequest
+	(*ListReservationsResponse)(nil), // 29: reprise.v1.ListReservationsResponse
+	(*ListFaultsRequest)(nil),        // 30: reprise.v1.ListFaultsRequest
+	(*ListFaultsResponse)(nil),       // 31: reprise.v1.ListFaultsResponse
+	(*ReplayJobRequest)(nil),         // 32: reprise.v1.ReplayJobRequest
+	(*Divergence)(nil),               // 33: reprise.v1.Divergence
+	(*ReplayJobResponse)(nil),        // 34: reprise.v1.ReplayJobResponse
+	(*ExportJobRequest)(nil),         // 35: reprise.v1.ExportJobRequest
+	(*ExportJobResponse)(nil),        // 36: reprise.v1.ExportJobResponse
+	(*ExportTelemetryRequest)(nil),   // 37: reprise.v1.ExportTelemetryRequest
+	(*ExportTelemetryResponse)(nil),  // 38: reprise.v1.ExportTelemetryResponse
+	(*CheckpointRequest)(nil),        // 39: reprise.v1.CheckpointRequest
+	(*CheckpointResponse)(nil),       // 40: reprise.v1.CheckpointResponse
+	(*GetClusterRequest)(nil),        // 41: reprise.v1.GetClusterRequest
+	(*GetClusterResponse)(nil),       // 42: reprise.v1.GetClusterResponse
+	(*LaneStatus)(nil),               // 43: reprise.v1.LaneStatus
+	(*ListNodeUsageRequest)(nil),     // 44: reprise.v1.ListNodeUsageRequest
+	(*ListNodeUsageResponse)(nil),    // 45: reprise.v1.ListNodeUsageResponse
+	(*NodeUsage)(nil),                // 46: reprise.v1.NodeUsage
+	(*ReplicaStatus)(nil),            // 47: reprise.v1.ReplicaStatus
+	(*ShardStatus)(nil),              // 48: reprise.v1.ShardStatus
+	(*WhoAmIRequest)(nil),            // 49: reprise.v1.WhoAmIRequest
+	(*WhoAmIResponse)(nil),           // 50: reprise.v1.WhoAmIResponse
+	(*TokenInfo)(nil),                // 51: reprise.v1.TokenInfo
+	(*CreateTokenRequest)(nil),       // 52: reprise.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 53: reprise.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 54: reprise.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 55: reprise.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 56: reprise.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 57: reprise.v1.RevokeTokenResponse
+	(*Quota)(nil),                    // 58: reprise.v1.Quota
+	(*SetQuotaRequest)(nil),          // 59: reprise.v1.SetQuotaRequest
+	(*SetQuotaResponse)(nil),         // 60: reprise.v1.SetQuotaResponse
+	(*Usage)(nil),                    // 61: reprise.v1.Usage
+	(*ListUsageRequest)(nil),         // 62: reprise.v1.ListUsageRequest
+	(*ListUsageResponse)(nil),        // 63: reprise.v1.ListUsageResponse
+	(*SetMaintenanceRequest)(nil),    // 64: reprise.v1.SetMaintenanceRequest
+	(*SetMaintenanceResponse)(nil),   // 65: reprise.v1.SetMaintenanceResponse
+	nil,                              // 66: reprise.v1.ControlDeviceRequest.SettingsEntry
+	(*JobSpec)(nil),                  // 67: reprise.v1.JobSpec
+	(*Job)(nil),                      // 68: reprise.v1.Job
+	(*Payload)(nil),                  // 69: reprise.v1.Payload
+	(*timestamppb.Timestamp)(nil),    // 70: google.protobuf.Timestamp
+	(*Record)(nil),                   // 71: reprise.v1.Record
+	(*Device)(nil),                   // 72: reprise.v1.Device
+	(*Reservation)(nil),              // 73: reprise.v1.Reservation
+	(*Fault)(nil),                    // 74: reprise.v1.Fault
+	(*NodeStatus)(nil),               // 75: reprise.v1.NodeStatus
+	(*NodeNames)(nil),                // 76: reprise.v1.NodeNames
+	(*durationpb.Duration)(nil),      // 77: google.protobuf.Duration
+	(*DescribeDeviceRequest)(nil),    // 78: reprise.v1.DescribeDeviceRequest
+	(*InspectRequest)(nil),           // 79: reprise.v1.InspectRequest
+	(*WhyRequest)(nil),               // 80: reprise.v1.WhyRequest
+	(*DiffRequest)(nil),              // 81: reprise.v1.DiffRequest
+	(*WhatIfRequest)(nil),            // 82: reprise.v1.WhatIfRequest
+	(*ListCommandsRequest)(nil),      // 83: reprise.v1.ListCommandsRequest
+	(*RerunRequest)(nil),             // 84: reprise.v1.RerunRequest
+	(*ContinueRequest)(nil),          // 85: reprise.v1.ContinueRequest
+	(*ChangeTopologyRequest)(nil),    // 86: reprise.v1.ChangeTopologyRequest
+	(*DeclareLostRequest)(nil),       // 87: reprise.v1.DeclareLostRequest
+	(*DescribeDeviceResponse)(nil),   // 88: reprise.v1.DescribeDeviceResponse
+	(*InspectResponse)(nil),          // 89: reprise.v1.InspectResponse
+	(*WhyResponse)(nil),              // 90: reprise.v1.WhyResponse
+	(*DiffResponse)(nil),             // 91: reprise.v1.DiffResponse
+	(*WhatIfResponse)(nil),           // 92: reprise.v1.WhatIfResponse
+	(*ListCommandsResponse)(nil),     // 93: reprise.v1.ListCommandsResponse
+	(*RerunResponse)(nil),            // 94: reprise.v1.RerunResponse
+	(*ContinueResponse)(nil),         // 95: reprise.v1.ContinueResponse
+	(*ChangeTopologyResponse)(nil),   // 96: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostResponse)(nil),      // 97: reprise.v1.DeclareLostResponse
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
-	66, // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
-	67, // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
-	67, // 2: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
-	67, // 3: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
-	67, // 4: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
-	67, // 5: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
-	67, // 6: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
-	67, // 7: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
-	68, // 8: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
+	67, // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
+	68, // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
+	68, // 2: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
+	68, // 3: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
+	68, // 4: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
+	68, // 5: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
+	68, // 6: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
+	68, // 7: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
+	69, // 8: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
 	14, // 9: reprise.v1.SendRequest.messages:type_name -> reprise.v1.ClientMessage
 	17, // 10: reprise.v1.SendResponse.replies:type_name -> reprise.v1.Reply
-	68, // 11: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
+	69, // 11: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
 	17, // 12: reprise.v1.RepliesResponse.replies:type_name -> reprise.v1.Reply
-	69, // 13: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
-	70, // 14: reprise.v1.Block.records:type_name -> reprise.v1.Record
-	21, // 15: reprise.v1.LogsResponse.blocks:type_name -> reprise.v1.Block
-	69, // 16: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
-	71, // 17: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
-	65, // 18: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
-	69, // 19: reprise.v1.ListReservationsRequest.from:type_name -> google.protobuf.Timestamp
-	69, // 20: reprise.v1.ListReservationsRequest.until:type_name -> google.protobuf.Timestamp
-	72, // 21: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
-	73, // 22: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
-	32, // 23: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
-	42, // 24: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
-	74, // 25: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
-	75, // 26: reprise.v1.GetClusterResponse.names:type_name -> reprise.v1.NodeNames
-	46, // 27: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
-	47, // 28: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
-	45, // 29: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
-	69, // 30: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
-	50, // 31: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
-	50, // 32: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
-	76, // 33: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
-	76, // 34: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
-	57, // 35: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
-	57, // 36: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
-	76, // 37: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
-	69, // 38: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
-	60, // 39: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
-	69, // 40: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
-	69, // 41: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
-	72, // 42: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
-	0,  // 43: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	2,  // 44: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
-	4,  // 45: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
-	6,  // 46: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
-	8,  // 47: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	10, // 48: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
-	12, // 49: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
-	15, // 50: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
-	18, // 51: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
-	20, // 52: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
-	23, // 53: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
-	77, // 54: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
-	25, // 55: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
-	27, // 56: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	29, // 57: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
-	31, // 58: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	34, // 59: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
-	36, // 60: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
-	78, // 61: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
-	79, // 62: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
-	80, // 63: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
-	81, // 64: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
-	82, // 65: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
-	83, // 66: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
-	84, // 67: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
-	38, // 68: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	40, // 69: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	85, // 70: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	86, // 71: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
-	43, // 72: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	48, // 73: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	51, // 74: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	53, // 75: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	55, // 76: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	58, // 77: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	61, // 78: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	63, // 79: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	1,  // 80: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	3,  // 81: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	5,  // 82: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	7,  // 83: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	9,  // 84: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	11, // 85: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	13, // 86: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	16, // 87: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	19, // 88: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	22, // 89: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	24, // 90: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	87, // 91: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
-	26, // 92: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	28, // 93: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	30, // 94: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	33, // 95: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	35, // 96: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	37, // 97: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
-	88, // 98: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	89, // 99: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	90, // 100: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	91, // 101: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	92, // 102: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
-	93, // 103: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
-	94, // 104: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
-	39, // 105: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	41, // 106: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	95, // 107: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	96, // 108: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
-	44, // 109: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	49, // 110: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	52, // 111: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	54, // 112: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	56, // 113: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	59, // 114: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	62, // 115: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	64, // 116: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	80, // [80:117] is the sub-list for method output_type
-	43, // [43:80] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	20, // 13: reprise.v1.RepliesResponse.withheld:type_name -> reprise.v1.Withheld
+	70, // 14: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
+	71, // 15: reprise.v1.Block.records:type_name -> reprise.v1.Record
+	22, // 16: reprise.v1.LogsResponse.blocks:type_name -> reprise.v1.Block
+	70, // 17: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
+	72, // 18: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
+	66, // 19: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
+	70, // 20: reprise.v1.ListReservationsRequest.from:type_name -> google.protobuf.Timestamp
+	70, // 21: reprise.v1.ListReservationsRequest.until:type_name -> google.protobuf.Timestamp
+	73, // 22: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
+	74, // 23: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
+	33, // 24: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
+	43, // 25: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
+	75, // 26: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
+	76, // 27: reprise.v1.GetClusterResponse.names:type_name -> reprise.v1.NodeNames
+	47, // 28: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
+	48, // 29: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
+	46, // 30: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
+	70, // 31: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
+	51, // 32: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
+	51, // 33: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
+	77, // 34: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
+	77, // 35: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
+	58, // 36: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
+	58, // 37: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
+	77, // 38: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
+	70, // 39: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
+	61, // 40: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
+	70, // 41: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
+	70, // 42: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
+	73, // 43: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
+	0,  // 44: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	2,  // 45: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
+	4,  // 46: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
+	6,  // 47: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
+	8,  // 48: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	10, // 49: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
+	12, // 50: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
+	15, // 51: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
+	18, // 52: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
+	21, // 53: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
+	24, // 54: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
+	78, // 55: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
+	26, // 56: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
+	28, // 57: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	30, // 58: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
+	32, // 59: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
+	35, // 60: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
+	37, // 61: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
+	79, // 62: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
+	80, // 63: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
+	81, // 64: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
+	82, // 65: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	83, // 66: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
+	84, // 67: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
+	85, // 68: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
+	39, // 69: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	41, // 70: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	86, // 71: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	87, // 72: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
+	44, // 73: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	49, // 74: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	52, // 75: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	54, // 76: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	56, // 77: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	59, // 78: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	62, // 79: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	64, // 80: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	1,  // 81: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	3,  // 82: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	5,  // 83: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	7,  // 84: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	9,  // 85: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	11, // 86: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	13, // 87: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	16, // 88: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	19, // 89: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	23, // 90: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	25, // 91: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	88, // 92: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
+	27, // 93: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	29, // 94: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	31, // 95: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	34, // 96: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	36, // 97: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	38, // 98: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	89, // 99: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	90, // 100: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	91, // 101: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	92, // 102: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	93, // 103: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
+	94, // 104: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
+	95, // 105: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
+	40, // 106: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	42, // 107: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	96, // 108: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	97, // 109: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
+	45, // 110: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	50, // 111: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	53, // 112: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	55, // 113: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	57, // 114: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	60, // 115: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	63, // 116: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	65, // 117: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	81, // [81:118] is the sub-list for method output_type
+	44, // [44:81] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }
@@ -4464,7 +4544,7 @@ func file_reprise_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_api_proto_rawDesc), len(file_reprise_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   66,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

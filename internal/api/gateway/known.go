@@ -30,6 +30,7 @@ type outline struct {
 	start          model.Epoch
 	submitted      time.Time
 	refused, ended bool
+	serves         bool
 }
 
 func newKnownJobs() *knownJobs {
@@ -40,7 +41,7 @@ func (k *knownJobs) note(job *reprisev1.Job) *outline {
 	o := &outline{
 		owner: job.Owner, sharedWith: job.Spec.GetSharedWith(), parts: max(1, int(job.Spec.GetParts())), lanes: int(job.Lanes),
 		start: model.Epoch(job.StartEpoch), refused: job.State == reprisev1.JobState_JOB_STATE_REFUSED,
-		submitted: job.SubmittedAt.AsTime(), ended: final(job),
+		submitted: job.SubmittedAt.AsTime(), ended: final(job), serves: job.Spec.GetServes() != "",
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()

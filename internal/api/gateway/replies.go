@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,15 +62,26 @@ func (g *Gateway) Replies(ctx context.Context, r *connect.Request[reprisev1.Repl
 			return err
 		}
 		replies, through, err := listener.Take(responseBytes)
-		if err == nil {
-			replies, err = g.solicited(ctx, address, replies)
-		}
-		if err == nil && len(replies) > 0 {
-			g.learnVerified(ctx)
-			err = stream.Send(&reprisev1.RepliesResponse{Replies: replies, ThroughEpoch: uint64(through)})
-		}
 		if err != nil {
 			return err
+		}
+		fates, err := g.fates(ctx, address, replies)
+		if err != nil {
+			return err
+		}
+		response := &reprisev1.RepliesResponse{ThroughEpoch: uint64(through)}
+		for _, reply := range replies {
+			if its := *fates[reply.Job]; its == pushed {
+				response.Replies = append(response.Replies, reply)
+			} else if its == withheld && r.Msg.TellWithheld {
+				response.Withheld = append(response.Withheld, &reprisev1.Withheld{Job: reply.Job, Epoch: reply.Epoch})
+			}
+		}
+		if len(response.Replies)+len(response.Withheld) > 0 {
+			g.learnVerified(ctx)
+			if err := stream.Send(response); err != nil {
+				return err
+			}
 		}
 	}
 }
@@ -90,26 +100,36 @@ func (g *Gateway) learnVerified(ctx context.Context) {
 	}()
 }
 
-// solicited drops the replies of others' jobs that a session has never written to. A program may name any address, and share itself with anyone.
-func (g *Gateway) solicited(ctx context.Context, address uint64, replies []*reprisev1.Reply) ([]*reprisev1.Reply, error) {
-	caller, allowed := access.CallerOf(ctx), map[uint64]*bool{}
+// fate is what becomes of a job's replies to a session.
+type fate int
+
+const (
+	dropped fate = iota
+	// withheld are those of a service that may have been given the address. Only the logs can say whether it was.
+	withheld
+	pushed
+)
+
+// fates pushes no reply of another's job that a session has never written to. A program may name any address, and share itself with anyone.
+func (g *Gateway) fates(ctx context.Context, address uint64, replies []*reprisev1.Reply) (map[uint64]*fate, error) {
+	caller, byJob := access.CallerOf(ctx), map[uint64]*fate{}
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(parallelLookups)
 	for _, reply := range replies {
-		if allowed[reply.Job] != nil {
+		if byJob[reply.Job] != nil {
 			continue
 		}
-		may, pair := new(bool), uplink.Question{Job: reply.Job, Address: address}
-		allowed[reply.Job] = may
+		its, pair := new(fate), uplink.Question{Job: reply.Job, Address: address}
+		byJob[reply.Job] = its
 		g.replies.mu.Lock()
-		*may, _ = g.replies.written.Get(pair)
+		written, _ := g.replies.written.Get(pair)
 		g.replies.mu.Unlock()
-		if job := g.known.get(caller, reply.Job); *may || job != nil && job.owner == caller.User {
-			*may = true
+		if job := g.known.get(caller, reply.Job); written || job != nil && job.owner == caller.User {
+			*its = pushed
 			continue
 		}
 		checks.Go(func() (err error) {
-			if *may, err = g.mayReply(ctx, reply, address); *may {
+			if *its, err = g.fateOf(ctx, reply, address); *its == pushed {
 				g.replies.mu.Lock()
 				defer g.replies.mu.Unlock()
 				g.replies.written.Put(pair, true)
@@ -117,30 +137,32 @@ func (g *Gateway) solicited(ctx context.Context, address uint64, replies []*repr
 			return err
 		})
 	}
-	if err := checks.Wait(); err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(replies, func(reply *reprisev1.Reply) bool { return !*allowed[reply.Job] }), nil
+	return byJob, checks.Wait()
 }
 
-func (g *Gateway) mayReply(ctx context.Context, reply *reprisev1.Reply, session uint64) (bool, error) {
+func (g *Gateway) fateOf(ctx context.Context, reply *reprisev1.Reply, session uint64) (fate, error) {
 	job, err := g.outline(ctx, reply.Job)
 	if connect.CodeOf(err) == connect.CodeNotFound {
-		return false, nil
+		return dropped, nil
 	} else if err != nil {
-		return false, err
+		return dropped, err
 	}
 	if inForce, err := rules.For(g.uplink.Topology().Semantics); job.owner == access.CallerOf(ctx).User || err == nil && !inForce.KeepsStreams() {
-		return true, nil
+		return pushed, nil
 	}
 	// The part that replies is most likely the one that was asked.
 	for i := range job.parts {
 		cell := model.CellOf(model.JobID(reply.Job), (int(reply.Part)+i)%job.parts, job.lanes)
-		if written, err := g.hasWritten(ctx, session, cell, job.start); written || err != nil {
-			return written, err
+		if written, err := g.hasWritten(ctx, session, cell, job.start); err != nil {
+			return dropped, err
+		} else if written {
+			return pushed, nil
 		}
 	}
-	return false, nil
+	if job.serves {
+		return withheld, nil
+	}
+	return dropped, nil
 }
 
 // hasWritten offers a message that is numbered as its own predecessor. A lane never saves that: it is a repeat, or it follows a gap.

@@ -1,16 +1,19 @@
 package gateway
 
 import (
+	"context"
+	"fmt"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func TestASharedServicesDirectReplyReachesASession(t *testing.T) {
-	knownbug.Fails(t, `only the job's own reply came`)
+	t.Parallel()
 	c := startCluster(t)
 	ada, bob := c.operator.As("ada"), c.operator.As("bob")
 	must(bob.Submit(t.Context(), &reprisev1.SubmitRequest{
@@ -34,5 +37,72 @@ func TestASharedServicesDirectReplyReachesASession(t *testing.T) {
 		case <-time.After(5 * time.Second):
 			t.Error("only the job's own reply came")
 		}
+	}
+}
+
+// It replies 0 to the address in its arguments, if it has one, and then 1 to each that it is called with.
+const directService = `
+def main(args):
+    if args:
+        reply(args["address"], 0)
+    while True:
+        m = recv()
+        reply(m.value, 1)
+        reply(m.origin)
+`
+
+func TestAServiceThatNoAskedJobHasCalledCannotReplyToASession(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	ada, _ := c.researcher("ada")
+	bob, _ := c.researcher("bob")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	replies := make(chan *reprisev1.Reply, 16)
+	session := must(ada.OpenSession(ctx, func(r *reprisev1.Reply) { replies <- r }))
+	defer session.Close()
+	listen := func(tell bool) *connect.ServerStreamForClient[reprisev1.RepliesResponse] {
+		stream := must(ada.API().Replies(ctx, connect.NewRequest(&reprisev1.RepliesRequest{Session: session.Name(), TellWithheld: tell})))
+		stream.Receive()
+		return stream
+	}
+	told, plain := listen(true), listen(false)
+	intrusion := fmt.Sprintf(`{"address": %d}`, told.Msg().Address)
+	serve := func(name, args string, with ...string) uint64 {
+		spec := &reprisev1.JobSpec{Serves: name, Allow: []string{"ada"}, SharedWith: with, ArgsJson: args}
+		return must(bob.Submit(ctx, &reprisev1.SubmitRequest{Source: directService, Spec: spec})).Id
+	}
+	called, hidden := serve("called", "", "ada"), serve("hidden", intrusion)
+	linked := serve("linked", intrusion, "ada")
+	job := must(ada.Submit(ctx, &reprisev1.SubmitRequest{
+		Source: "def main(args):\n    while True:\n        m = recv()\n        call('called', m.origin)\n        reply(m.origin, 2)\n",
+		Spec:   &reprisev1.JobSpec{Links: []string{"called", "hidden", "linked"}},
+	})).Id
+	// In the second round, an intruder replies after the job has been asked.
+	for round := range 2 {
+		stranger := serve(fmt.Sprint("stranger", round), intrusion, "ada")
+		for named := false; !named; {
+			if !told.Receive() {
+				t.Fatal(told.Err())
+			}
+			for _, w := range told.Msg().Withheld {
+				if named = named || w.Job == stranger; w.Job == hidden {
+					t.Error("a job that is not shared is named")
+				}
+			}
+		}
+		if err := session.Send(ctx, client.Message{Job: job, WantReply: true}); err != nil {
+			t.Fatal(err)
+		}
+		eventually(t, "two replies", func() bool { return len(replies) >= 2 })
+		if a, b := <-replies, <-replies; min(a.Job, b.Job) != called || max(a.Job, b.Job) != job {
+			t.Errorf("%v and %v came; job %d is only linked", a, b, linked)
+		}
+	}
+	if session.Close(); len(replies) > 0 {
+		t.Errorf("%v came too", <-replies)
+	}
+	if !plain.Receive() || len(plain.Msg().Withheld) > 0 || plain.Msg().Replies[0].Job != job {
+		t.Errorf("a stream that did not ask gets %v, %v", plain.Msg(), plain.Err())
 	}
 }

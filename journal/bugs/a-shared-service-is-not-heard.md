@@ -1,12 +1,23 @@
-# A Go session misses the direct replies of another researcher's service
+# A Go session missed the direct replies of another researcher's service
 
-**How it shows.** Ada's job passes her client's address to Bob's service, which is shared with her, and replies straight to it. `reprise send --reply` times out, though the reply is in the service's log.
-The last release prints it. So does this one if the service is her own.
+**How it showed.** Ada's job passed her client's address to Bob's service, which is shared with her, and replied straight to it. `reprise send --reply` timed out, though the reply was in the service's log.
+The last release prints it.
 
 **Found by.** A tester of the fix for [a repeated send's first reply](a-repeated-send-printed-a-later-reply.md), on the running system.
 
-**Cause.** From semantics 3, nodes [push no reply](python-reply-from-another-part.md) of another researcher's job that the session has not written to. A Go session reads the logs only while none of its streams is whole.
+**Cause.** From semantics 3, nodes [push no reply](python-reply-from-another-part.md) of another researcher's job that the session has not written to. A Go session read the logs only while none of its streams was whole.
 
-**Open.** It would have to read the services' logs at each silence, as Python does. Meanwhile the service can answer its caller, which replies to the client.
+**Fix.** A node still pushes no such reply. If the job is a service that the caller may see, and the stream has set `tell_withheld`, the node names the job and the epoch. The session then follows the calls in its asked jobs' logs,
+and reads the reply from the service's log only if they lead there. To be shared, or linked and never called, is not enough. Until it has read them, the session takes no stream's word for those epochs.
 
-**Test.** `TestASharedServicesDirectReplyReachesASession` is expected to fail.
+| Option | Verdict |
+|---|---|
+| Push the replies of every shared service | Anyone can share a service with anyone, and name any address |
+| Let the node find the caller | It does not know which jobs a session has asked, and the stream would wait for logs |
+| Read services' logs at each silence, as Python does | Every session with a linked job would pay |
+| Tell every stream | A program that expects replies in each later response could be broken by any researcher, so a stream asks for it |
+
+**Tests.** `TestASharedServicesDirectReplyReachesASession`, `TestAServiceThatNoAskedJobHasCalledCannotReplyToASession`, `TestAWithheldReplyComesThoughTheStreamHasPassedItsEpoch`, `TestASessionEndsIfAWithheldReplyCannotBeRead`.
+
+**Cost.** Two new fields in the API. Such a reply waits until its epoch is verified, which takes two workers. A service that knows a session's address and was never called can make it search its asked jobs' logs, with a second's pause after each search.
+A service that is reached only through one which the caller may not see is not heard, as in Python, since nothing shows that it was called.

@@ -1,4 +1,4 @@
-# A watcher heard of an ended job as running (open for large lists)
+# A watcher heard of an ended job as running
 
 **How it showed.** A watcher that had missed changes heard that two jobs had ended. Its node was being replaced, so it resumed at another, and heard that they were running, and then of their ends again.
 
@@ -6,11 +6,12 @@
 
 **Cause.** Present states were sent under the old epoch, and the new one was named only after the catalog had been read too. A node that still has the updates since the old epoch sends each of them.
 
-**Fix.** The states are held until the new epoch is known, and go out with it, if they fit in one response of 1 MiB.
+**Fix.** The node first lists the missed ends, and then sends them in the order of their epochs, after the live jobs. Each response names the epoch before the first end that it leaves out.
+No update after that epoch shows a job that has been told as ended in another state. A job that ends while the list is read is left to the updates that follow.
 
-**Test.** `TestALateWatcherHearsOfEndsWithTheirEpoch`.
+**Tests.** `TestALateWatcherHearsOfEndsWithTheirEpoch`, `TestALateWatcherHearsOfManyEndsWithTheirEpoch`, `TestALateWatcherCanResumeFromEachResponseOfALongList`.
 
-**Cost.** A watcher that has missed changes holds up to 1 MiB more, and hears of them after the catalog has answered.
+**Cost.** A watcher that has missed changes hears of them after the catalog has answered. The node holds 32 bytes for each missed end, and reads all but the first 1 MiB of them from the catalog a second time, without their large results.
+A watcher that is cut inside a long list may hear a live job's earlier states again, and then its present one.
 
-**What remains.** A longer list still goes out under the old epoch, since holding it all would be unbounded. `TestALateWatcherHearsOfManyEndsWithTheirEpoch` is expected to fail.
-A job that ends while the list is being read can also be told before its epoch. Left to try: a resumed stream sends only each job's latest state, which loses the changes in between.
+**What failed.** At first the states were only held for the new epoch, which could not be done for over 1 MiB. On paper, a resumed stream could send only each job's latest state, but it promises every change of the last 30 s.

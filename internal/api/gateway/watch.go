@@ -15,12 +15,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
-const (
-	// responseBytes closes one response of a stream, well inside the 4 MiB that gRPC clients take by default.
-	responseBytes = 1 << 20
-	// resyncPage is how many jobs a watcher that has missed changes asks for at a time.
-	resyncPage = 1000
-)
+// responseBytes closes one response of a stream, well inside the 4 MiB that gRPC clients take by default.
+const responseBytes = 1 << 20
 
 type jobStream = connect.ServerStream[reprisev1.WatchJobsResponse]
 
@@ -92,47 +88,6 @@ func sendUpdates(ctx context.Context, stream *jobStream, updates []*meshpb.GridU
 		epoch = update.Epoch
 	}
 	return epoch, nil
-}
-
-// resync sends the present state of each job that may have changed after an epoch,
-// and returns the epoch through which the watcher is then current.
-func (g *Gateway) resync(ctx context.Context, stream *jobStream, after uint64) (through uint64, _ error) {
-	// What fits in one response goes with the new epoch. A watcher that resumed from the old one would hear older states again.
-	var held []*reprisev1.Job
-	sent, size := map[uint64]bool{}, 0
-	send := func(list func(*journalpb.Query) (*journalpb.Answer, error)) error {
-		for before := uint64(0); ; {
-			answer, err := list(&journalpb.Query{Kind: &journalpb.Query_Jobs{Jobs: &reprisev1.ListJobsRequest{Before: before, Limit: resyncPage}}})
-			if err != nil || len(answer.Jobs) == 0 {
-				return err
-			}
-			for _, job := range answer.Jobs {
-				if before = job.Id; !sent[job.Id] && (!final(job) || job.EndEpoch > after) {
-					held, size, sent[job.Id] = append(held, job), size+proto.Size(job), true
-				}
-			}
-			if size < responseBytes {
-				continue
-			}
-			if err := sendJobs(stream, held, after, after); err != nil {
-				return err
-			}
-			held, size = nil, 0
-		}
-	}
-	var present *journalpb.Answer
-	err := send(func(query *journalpb.Query) (_ *journalpb.Answer, err error) {
-		present, err = g.query(ctx, query)
-		through = cmp.Or(through, present.GetEpoch())
-		return present, err
-	})
-	if err == nil { // Under load the grid lets go of a job as soon as it has ended.
-		err = send(func(query *journalpb.Query) (*journalpb.Answer, error) { return g.catalog(ctx, query, present) })
-	}
-	if err == nil && len(sent) > 0 {
-		err = stream.Send(&reprisev1.WatchJobsResponse{Epoch: through, Jobs: held})
-	}
-	return through, err
 }
 
 // sendJobs names the new epoch only in the last response, so that a client that resumes misses none.

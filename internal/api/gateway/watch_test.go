@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // outrunFeed returns an epoch whose updates the first node no longer has, and a later job that the grid has forgotten.
@@ -86,6 +86,50 @@ func TestALateWatcherHearsOfEndsWithTheirEpoch(t *testing.T) {
 
 func TestALateWatcherHearsOfManyEndsWithTheirEpoch(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, `is told under epoch`)
 	watchLate(t, 80)
+}
+
+func TestALateWatcherCanResumeFromEachResponseOfALongList(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	_, token := c.researcher("ada")
+	api := c.client(token.Token, c.endpoints[0])
+	live, oldest := submit(t, api, echoProgram).Id, submit(t, api, echoProgram).Id
+	after, _ := outrunFeed(t, c)
+	var ids []uint64
+	for range 200 {
+		ids = append(ids, submit(t, api, "def main(args):\n    return \"x\" * 15000\n").Id)
+	}
+	for _, id := range ids {
+		must(api.Wait(t.Context(), id))
+	}
+	call(t, api, client.API.Finish, &reprisev1.FinishRequest{Job: oldest})
+	must(api.Wait(t.Context(), oldest))
+
+	// Each stream is cut at its first new epoch. The later ones may be served from the node's updates.
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	cut, ended, running := errors.New("cut"), map[uint64]bool{}, map[uint64]bool{}
+	for len(ended) <= len(ids) {
+		err := api.WatchJobs(ctx, after, func(r *reprisev1.WatchJobsResponse) error {
+			for _, job := range r.Jobs {
+				if final(job) {
+					ended[job.Id] = true
+				} else if running[job.Id] = true; ended[job.Id] {
+					return fmt.Errorf("job %d has ended, and is then %v", job.Id, job.State)
+				}
+			}
+			if r.Epoch == after {
+				return nil
+			}
+			after = r.Epoch
+			return cut
+		})
+		if !errors.Is(err, cut) {
+			t.Fatalf("after %d ends: %v", len(ended), err)
+		}
+	}
+	if !running[live] {
+		t.Errorf("the watcher has not heard that job %d runs", live)
+	}
 }

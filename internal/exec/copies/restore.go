@@ -175,8 +175,8 @@ func (f *Subscriber) gotPiece(from model.NodeID, m *meshpb.GotPiece) {
 }
 
 func (f *Subscriber) found(from actor.Addr, m *meshpb.FoundCheckpoint) {
-	store := actor.Addr{Node: from.Node, Port: actor.PacksPort(f.lane)}
-	if m.Session != f.session || f.Restored() && (from != store || !f.recalled(m)) || f.restore.ref != nil {
+	store, goesBack := actor.Addr{Node: from.Node, Port: actor.PacksPort(f.lane)}, f.Restored()
+	if m.Session != f.session || goesBack && (from != store || !f.recalled(m)) || f.restore.ref != nil {
 		return
 	}
 	if f.setbacks.rejects(m.Checkpoint) {
@@ -191,8 +191,12 @@ func (f *Subscriber) found(from actor.Addr, m *meshpb.FoundCheckpoint) {
 		f.env.Send(store, &meshpb.FindCheckpoint{Shard: uint32(f.shard), Session: f.session})
 		return
 	}
-	verified := model.Epoch(m.VerifiedEpoch)
-	f.News = News{Verified: verified, VerifiedAtStart: verified, DeliveredAtStart: model.Epoch(m.DeliveredEpoch), Checkpoint: model.Epoch(m.Checkpoint.GetEpoch())}
+	verified, epoch := model.Epoch(m.VerifiedEpoch), model.Epoch(m.Checkpoint.GetEpoch())
+	origin := epoch
+	if goesBack {
+		verified, origin = max(verified, f.News.Verified), f.News.Origin
+	}
+	f.News = News{Verified: verified, VerifiedAtStart: verified, DeliveredAtStart: model.Epoch(m.DeliveredEpoch), Checkpoint: epoch, Origin: origin}
 	if m.Checkpoint == nil {
 		f.resume(0, 1, new(stored.Buffer))
 		return

@@ -79,6 +79,8 @@ type News struct {
 	VerifiedAtStart model.Epoch
 	// DeliveredAtStart is the epoch through which the lane then knew the replies to be delivered.
 	DeliveredAtStart model.Epoch
+	// Origin is the epoch of the checkpoint that this copy began from. Going back for an audit does not change it.
+	Origin model.Epoch
 }
 
 // New starts a copy that is fed by replica.

@@ -17,12 +17,16 @@ const (
 	// or while another copy is at it, for longestInheritance. It holds up to inheritedBytes of them meanwhile.
 	inheritFor, longestInheritance = 1500 * time.Millisecond, replies.LongestTransit + 2*time.Second
 	inheritedBytes                 = 4 << 20
+	// It tells of no loss of replies that a relay still holds, for longestHolding at most.
+	longestHolding = longestInheritance + replies.LongestTransit
 )
 
 // undelivered keeps a shard's replies from being lost in silence with both of its copies. See package replies.
 type undelivered struct {
 	// waived says that relays may be of a release that knows nothing of this.
 	waived bool
+	// origin is the epoch of the checkpoint that the copy began from. It sends no reply through that one, though it may go back further.
+	origin model.Epoch
 	// from is the earliest epoch of a reply that this copy still answers for.
 	from model.Epoch
 	// elsewhere is the epoch through which another copy has delivered them, and told the latest that this one has named.
@@ -35,20 +39,25 @@ type undelivered struct {
 	afterUnknown model.Time
 	timeline     replies.Timeline
 	// inherited are the replies of epochs that were verified when this copy began.
-	inherited        []*meshpb.Output
-	bytes            int
-	began, waitUntil time.Duration
+	inherited                   []*meshpb.Output
+	bytes                       int
+	began, waitUntil, heldUntil time.Duration
 }
 
-// inheritReplies is called as the copy starts from a checkpoint.
+// inheritReplies is called as the copy starts from a checkpoint. One that goes back for an audit answers for no more than it did.
 func (c *shardCopy) inheritReplies() {
-	c.undelivered = inherit(c.subscriber.News.Checkpoint, c.subscriber.News.VerifiedAtStart, c.env.Uptime())
-	c.deliveredElsewhere(&meshpb.Delivered{Epoch: uint64(c.subscriber.News.DeliveredAtStart)})
+	news := c.subscriber.News
+	delivered := news.DeliveredAtStart
+	if news.Origin > news.Checkpoint {
+		delivered = max(delivered, c.undelivered.delivered())
+	}
+	c.undelivered = inherit(news.Origin, news.VerifiedAtStart, c.env.Uptime())
+	c.deliveredElsewhere(&meshpb.Delivered{Epoch: uint64(delivered)})
 	c.nameDelivered(0)
 }
 
 func inherit(checkpoint, verified model.Epoch, now time.Duration) undelivered {
-	u := undelivered{began: now, waitUntil: now + inheritFor, unknown: checkpoint, from: cmp.Or(checkpoint, replies.Never)}
+	u := undelivered{origin: checkpoint, began: now, waitUntil: now + inheritFor, unknown: checkpoint, from: cmp.Or(checkpoint, replies.Never)}
 	if checkpoint+replies.Margin <= verified {
 		u.unknown, u.verified, u.from = verified-replies.Margin, verified, replies.Never
 	}
@@ -64,7 +73,7 @@ func (u *undelivered) judging() bool { return u.verified != 0 }
 // sends reports whether an output is to go out now. It keeps one that earlier copies may not have delivered.
 func (c *shardCopy) sends(out *meshpb.Output) bool {
 	u, epoch, verified := &c.undelivered, model.Epoch(out.Epoch), c.subscriber.News.VerifiedAtStart
-	if !replies.Promised(out) || u.waived || epoch+replies.Margin <= verified || epoch <= min(verified, u.elsewhere) {
+	if !replies.Promised(out) || u.waived || epoch+replies.Margin <= verified || epoch <= min(verified, max(u.origin, u.elsewhere)) {
 		return epoch > verified
 	}
 	if u.from = min(u.from, epoch); epoch <= verified {
@@ -86,8 +95,11 @@ func (c *shardCopy) deliveredElsewhere(m *meshpb.Delivered) {
 	if u.elsewhere = max(u.elsewhere, model.Epoch(m.Epoch)); u.elsewhere >= u.unknown {
 		u.unknown = 0
 	}
-	if m.Ongoing {
+	if m.Ongoing && !u.announced {
 		u.waitUntil = min(c.env.Uptime()+inheritFor, u.began+longestInheritance)
+	}
+	if u.unknown != 0 && model.Epoch(m.Held) >= u.unknown {
+		u.heldUntil = min(c.env.Uptime()+inheritFor, u.began+longestHolding)
 	}
 	u.inherited = slices.DeleteFunc(u.inherited, func(out *meshpb.Output) bool {
 		if out.Epoch <= m.Epoch {
@@ -98,9 +110,10 @@ func (c *shardCopy) deliveredElsewhere(m *meshpb.Delivered) {
 }
 
 // probeReplies asks how far the replies have come, and lets the relay say later what this copy would have.
+// The probe carries a notice of loss, which the relay holds just as it does those replies.
 func (c *shardCopy) probeReplies() {
 	u, probe := &c.undelivered, c.replies.Probe()
-	if !u.waived && u.unknown == 0 && len(u.inherited) == 0 {
+	if !u.waived && (u.unknown == 0 || u.announced) && len(u.inherited) == 0 {
 		unsent := min(c.replies.Dropped(), c.earliestUnsent())
 		probe.Batch.Covers, probe.Batch.Leader = uint64(min(c.complete(), unsent-1)), uint32(c.orders.leader)
 	}
@@ -121,7 +134,7 @@ func (c *shardCopy) reviewReplies() {
 	}
 	if c.env.Uptime() >= u.waitUntil {
 		switch c.sendInherited(); {
-		case u.judging():
+		case u.judging(), !u.announced && c.env.Uptime() < u.heldUntil:
 		case u.unknown != 0 && !u.announced:
 			c.replies.Lost(replies.Loss{Before: u.began, Through: u.unknown})
 			u.announced = true
@@ -162,8 +175,13 @@ func (u *undelivered) advance(marker model.Seal) {
 	u.timeline.Note(marker.Epoch, marker.Time)
 }
 
+// nameDelivered only asks, if through is 0.
 func (c *shardCopy) nameDelivered(through model.Epoch) {
-	c.env.Send(actor.Addr{Node: c.orders.leader, Port: actor.PortMain}, &meshpb.Delivered{Epoch: uint64(through)})
+	m := &meshpb.Delivered{Epoch: uint64(through)}
+	if u := &c.undelivered; through == 0 && (u.unknown != 0 || len(u.inherited) > 0) {
+		m.AnswersFrom = uint64(u.origin) + 1
+	}
+	c.env.Send(actor.Addr{Node: c.orders.leader, Port: actor.PortMain}, m)
 }
 
 // reportable returns the latest of the complete epochs that may be verified.

@@ -867,10 +867,14 @@ type Delivered struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 only asks.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// In the answer: a copy has named an epoch within the last second, so more may follow.
+	// In the answer: within the last second, a copy has named an epoch, or has asked with an earlier answers_from. So more may follow.
 	Ongoing bool `protobuf:"varint,2,opt,name=ongoing,proto3" json:"ongoing,omitempty"`
 	// From a relay that speaks for a copy, which may be gone: that copy's port. More may follow, and epoch may be 0.
-	Port          uint32 `protobuf:"varint,3,opt,name=port,proto3" json:"port,omitempty"`
+	Port uint32 `protobuf:"varint,3,opt,name=port,proto3" json:"port,omitempty"`
+	// From such a relay, and in the answer: a relay has the replies through this epoch, or the notice of their loss, and will speak for them.
+	Held uint64 `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	// In a question, unless 0: the copy has yet to answer for the verified past, and can send its replies from this epoch on.
+	AnswersFrom   uint64 `protobuf:"varint,5,opt,name=answers_from,json=answersFrom,proto3" json:"answers_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -922,6 +926,20 @@ func (x *Delivered) GetOngoing() bool {
 func (x *Delivered) GetPort() uint32 {
 	if x != nil {
 		return x.Port
+	}
+	return 0
+}
+
+func (x *Delivered) GetHeld() uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Delivered) GetAnswersFrom() uint64 {
+	if x != nil {
+		return x.AnswersFrom
 	}
 	return 0
 }
@@ -2273,11 +2291,13 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x05taken\x18\x05 \x01(\v2\x1d.reprise.mesh.v1.OutputsTakenH\x00R\x05taken\x12:\n" +
 	"\tlistening\x18\x06 \x01(\v2\x1a.reprise.mesh.v1.ListeningH\x00R\tlistening\x124\n" +
 	"\aoutputs\x18\a \x01(\v2\x18.reprise.mesh.v1.OutputsH\x00R\aoutputsB\x06\n" +
-	"\x04kind\"O\n" +
+	"\x04kind\"\x86\x01\n" +
 	"\tDelivered\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aongoing\x18\x02 \x01(\bR\aongoing\x12\x12\n" +
-	"\x04port\x18\x03 \x01(\rR\x04port\"\x8c\x01\n" +
+	"\x04port\x18\x03 \x01(\rR\x04port\x12\x12\n" +
+	"\x04held\x18\x04 \x01(\x04R\x04held\x12!\n" +
+	"\fanswers_from\x18\x05 \x01(\x04R\vanswersFrom\"\x8c\x01\n" +
 	"\aOutputs\x121\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x17.reprise.mesh.v1.OutputR\aoutputs\x12,\n" +
 	"\x05batch\x18\x03 \x01(\v2\x16.reprise.mesh.v1.BatchR\x05batch\x12\x1a\n" +

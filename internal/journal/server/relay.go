@@ -42,8 +42,8 @@ type relay struct {
 	presence                 replies.Presence
 	// strays are the times of replies that no listener here will confirm. Copies keep them while theirs may yet come.
 	strays []time.Duration
-	// delivered holds the latest epoch through which a copy of each shard, which has one port on every worker, has delivered its replies.
-	delivered map[actor.Port]delivery
+	// delivered holds what is said of the replies of each shard, which has one port on every worker.
+	delivered map[actor.Port]word
 	wards     map[actor.Port]ward
 	// waiting are the listeners that have something to flush.
 	waiting []*listener
@@ -57,13 +57,8 @@ func newRelay(now time.Duration) relay {
 	return relay{
 		copies: map[actor.Addr]*source{}, listeners: map[actor.Addr]*listener{}, leases: map[uint64][]lease{},
 		early: map[uint64][]*meshpb.Output{}, earlyUntil: now + earlyFor, missed: map[uint64]time.Duration{}, now: now,
-		presence: replies.NewPresence(now), delivered: map[actor.Port]delivery{}, wards: map[actor.Port]ward{},
+		presence: replies.NewPresence(now), delivered: map[actor.Port]word{}, wards: map[actor.Port]ward{},
 	}
-}
-
-type delivery struct {
-	epoch uint64
-	at    time.Duration
 }
 
 type source struct {
@@ -175,18 +170,6 @@ func (r *relay) keepsEarly() bool { return r.early != nil && r.earlySize < early
 func isAgent(address uint64) bool { return address == model.AgentAddress(model.NodeID(address)) }
 
 func isSession(address uint64) bool { return !isAgent(address) && !model.IsOwnAddress(address) }
-
-func (r *relay) noteDelivered(env actor.Env, from actor.Addr, m *meshpb.Delivered) {
-	port, forCopy := from.Port, from.Node.Role() == model.Journal
-	if forCopy {
-		port = actor.Port(m.Port)
-	}
-	if d, named := r.delivered[port]; m.Epoch == 0 && !forCopy {
-		env.Send(from, &meshpb.Delivered{Epoch: d.epoch, Ongoing: named && env.Uptime()-d.at < time.Second})
-	} else {
-		r.delivered[port] = delivery{max(d.epoch, m.Epoch), env.Uptime()}
-	}
-}
 
 func (r *relay) confirm(env actor.Env, from actor.Addr, m *meshpb.OutputsTaken) {
 	if l := r.listeners[from]; l != nil {

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
@@ -26,11 +27,11 @@ func TestAStreamIsOwedEveryEpochThatSomeLaneHasNotEnded(t *testing.T) {
 		} {
 			began := time.Now()
 			for range 2 {
-				got := lanes.endedByAll(c.sealed, len(c.open), func(ctx context.Context, lane model.LaneID) model.Epoch {
+				got := lanes.endedByAll(c.sealed, len(c.open), func(ctx context.Context, lane model.LaneID) *reprisev1.LaneStatus {
 					if c.open[lane-1] == silent {
 						<-ctx.Done()
 					}
-					return c.open[lane-1]
+					return &reprisev1.LaneStatus{Epoch: uint64(c.open[lane-1])}
 				})
 				if took := time.Since(began); got != c.want || took != c.takes {
 					t.Errorf("%+v: epoch %d, after %v", c, got, took)

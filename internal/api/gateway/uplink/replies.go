@@ -59,6 +59,8 @@ type Listener struct {
 	opened time.Duration
 	// sealed is an epoch that every lane had ended before it opened, whose replies it is not owed.
 	sealed model.Epoch
+	// verified is one that every lane had verified by then, so that its replies can only be repeats.
+	verified model.Epoch
 	// promised says that Listen has returned.
 	promised atomic.Bool
 
@@ -73,7 +75,10 @@ type Listener struct {
 
 // Listen returns once the relays forward an address's replies, which they do until ctx ends. It is owed those of the epochs after sealed.
 func (u *Uplink) Listen(ctx context.Context, address uint64, sealed model.Epoch, account Account) *Listener {
-	l := &Listener{Ready: make(chan struct{}, 1), ctx: ctx, address: address, account: account, sealed: sealed, confirmed: make(chan struct{})}
+	l := &Listener{
+		Ready: make(chan struct{}, 1), ctx: ctx, address: address, account: account,
+		sealed: sealed, verified: u.lanes.verifiedByAll(), confirmed: make(chan struct{}),
+	}
 	context.AfterFunc(ctx, func() { l.fail(ctx.Err()) }) // Its reader may be stuck in a write.
 	u.node.Post(u.self, l)
 	select {
@@ -274,7 +279,9 @@ func (r *listening) pass(relay model.NodeID, msg *meshpb.Outputs) {
 		reply := replyOf(out)
 		for _, l := range listeners {
 			// Copies that lag send replies of earlier epochs, and one who has had some of those expects the rest.
-			l.sealed = min(l.sealed, model.Epoch(out.Epoch)-1)
+			if epoch := model.Epoch(out.Epoch); epoch > l.verified {
+				l.sealed = min(l.sealed, epoch-1)
+			}
 			l.put(reply)
 		}
 	}

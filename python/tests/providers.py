@@ -11,12 +11,13 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from threading import Thread
 from types import SimpleNamespace
 
 from reprise import provider
 
 kind, node, cluster, folder = *sys.argv[1:4], Path(sys.argv[4])
-late = []
+late, bystanders = [], []
 
 
 def count(name):
@@ -35,6 +36,10 @@ class Dial(provider.Device):
             command.check(command.program["seconds"] * 10)
         if "lock" in command.program:
             ctypes.PyDLL(None).usleep(int(command.program["lock"] * 1e6))
+        if "bystander" in command.program and not bystanders:
+            bystanders.append(Thread(target=ctypes.PyDLL(None).usleep, args=[int(command.program["bystander"] * 1e6)]))
+            bystanders[0].start()
+            bystanders[0].join()
         if "late" in command.program:
             late.append(command)
         for earlier in late[:-1]:
@@ -91,6 +96,7 @@ def backends():
     from qiskit.providers import BackendV2
     from qiskit.providers.basic_provider import BasicSimulator
     from qiskit.providers.fake_provider import GenericBackendV2
+    from qiskit.transpiler import InstructionProperties
     from qiskit_aer import AerSimulator
     from qiskit_aer.noise import NoiseModel
 
@@ -148,7 +154,17 @@ def backends():
 
     edited, replaced = NoiseModel(), BackendDevice("replaced", BasicSimulator())
 
+    class Unpicklable(NoiseModel):
+        pass
+
+    local, equipped = Unpicklable(), BackendDevice("equipped", BasicSimulator())
+    retargeted = GenericBackendV2(2, seed=1, noise_info=False)
+
     def tune(*_):
+        local.add_all_qubit_readout_error([[0, 1], [1, 0]], warnings=False)
+        equipped.backend = tuned["tuned"]
+        retargeted.target.update_instruction_properties("measure", (0,), InstructionProperties(error=1))
+        retargeted.target.update_instruction_properties("measure", (1,), InstructionProperties(error=1))
         edited.add_all_qubit_readout_error([[0, 1], [1, 0]], warnings=False)
         replaced.backend = drifting
         for each in tuned.values():
@@ -164,7 +180,11 @@ def backends():
     by_default = {"basic": BasicSimulator(), "drifting": drifting, "own": Own(backend_version="1"), **tuned}
     isolated = [BackendDevice("aer", Counted(), isolated=True), BackendDevice("line", line, isolated=True)]
     isolated += [BackendDevice("edited", AerSimulator(), noise_model=edited), replaced]
-    isolated += [BackendDevice("pooled", AerSimulator(), noise_model=edited, executor=ThreadPoolExecutor(1))]
+    for name, asked in ("pooled", None), ("forked", True):
+        pooled = {"noise_model": edited, "executor": ThreadPoolExecutor(1)}
+        isolated.append(BackendDevice(name, AerSimulator(), isolated=asked, **pooled))
+    isolated += [BackendDevice("local", AerSimulator(), noise_model=local), equipped]
+    by_default |= {"retargeted": retargeted, "stock": AerSimulator()}
     return isolated + [BackendDevice(*each) for each in by_default.items()]
 
 

@@ -32,3 +32,24 @@ def test_nothing_of_a_simulator_outlives_its_provider(killed):
         [sys.executable, "-c", PROVIDER, killed], capture_output=True, timeout=45, start_new_session=True
     )
     assert done.returncode == -9, done.stderr
+
+
+# Its worker hears that the command is abandoned, and then computes for far longer than it may.
+HEEDLESS = """
+import threading, time
+from reprise._apart import Apart
+
+def run(call, abandoned, write):
+    abandoned.wait()
+    while time.process_time() < 10:
+        pass
+    return b"ended"
+
+(abandoned := threading.Event()).set()
+print(Apart(lambda: None, run).run({"id": 1}, abandoned, print))
+"""
+
+
+def test_a_simulator_that_has_heard_of_its_windows_end_and_computes_on_is_killed():
+    done = subprocess.run([sys.executable, "-c", HEEDLESS], capture_output=True, text=True, timeout=120)
+    assert "process ended" in done.stderr and not done.stdout

@@ -211,19 +211,32 @@ def test_an_endless_circuit_fails_only_itself(client, lab):
         assert session.run(FLIP, shots=5, timeout=30).counts == {"01": 5}
 
 
-@pytest.mark.parametrize("device", ["tuned", "modelled", "derived", "drifting", "edited", "pooled"])
+@pytest.mark.parametrize("device", ["tuned", "modelled", "derived", "drifting", "edited", "pooled", "forked"])
 def test_a_backend_of_the_providers_own_sees_what_its_program_changes(client, lab, device):
     lab.process.send_signal(signal.SIGHUP)
     with client.session(f"lab/{device}") as session:
         eventually(lambda: session.run("qubit q; bit c; c = measure q;", shots=5, timeout=30).counts == {"1": 5})
 
 
-@pytest.mark.known_bug("Options field .* is not valid for this backend")
 def test_a_simulator_that_is_isolated_by_default_can_be_replaced(client, lab):
     test_a_backend_of_the_providers_own_sees_what_its_program_changes(client, lab, "drifting")
     with client.session("lab/replaced") as session:
         outcome = session.run("qubit q; bit c; c = measure q;", shots=5, timeout=30)
     assert outcome.counts == {"1": 5}
+
+
+@pytest.mark.parametrize("device", ["retargeted", "local", "equipped"])
+def test_a_simulator_that_is_isolated_by_default_follows_every_change(client, lab, device):
+    test_a_backend_of_the_providers_own_sees_what_its_program_changes(client, lab, "drifting")
+    with client.session(f"lab/{device}") as session:
+        outcome = session.run("qubit q; bit c; c = measure q;", shots=5, timeout=30)
+    assert outcome.counts == {"1": 5}
+
+
+def test_a_simulator_that_is_sent_whole_stays_isolated(client, lab):
+    with client.session("lab/stock", 3) as session:
+        (outcome,) = session.submit([ENDLESS], shots=1).result(60)
+        assert not outcome.ok and session.run(FLIP, shots=5, timeout=30).counts == {"01": 5}
 
 
 @pytest.mark.known_bug("TimeoutError: session .* is still busy")
@@ -506,3 +519,8 @@ def test_a_device_that_keeps_the_providers_lock_is_not_taken_for_paused(client, 
     with client.book("dial/dial", 1) as booking:
         (outcome,) = booking.submit([{"step": 1, "lock": 1.5}], shots=1).result(60)
     assert "needs more than its window" in outcome.error
+
+
+def test_a_command_is_not_blamed_for_a_lock_that_another_thread_kept_once(client, dial):
+    with client.session("dial/dial", 1) as session:
+        assert session.submit([{"step": 1, "bystander": 1.5}], shots=1).result(60)[0].error is None

@@ -159,8 +159,11 @@ class Device(ABC):
     def _forked(self) -> None:  # noqa: B027
         """Is called in an isolated device's process, before any command."""
 
-    def _state(self) -> dict[str, bytes]:
-        """What an isolated device's process is told before each command, since the provider may have changed it."""
+    def _state(self) -> dict[str, bytes] | None:
+        """What an isolated device's process is told before each command, since the provider may have changed it.
+
+        None says that it cannot be told. The command then runs in the provider's process.
+        """
         return {}
 
     def _adopt(self, state: dict[str, bytes]) -> None:  # noqa: B027
@@ -262,11 +265,16 @@ class _Server:
         if abandoned is None:
             last = _last_line(call, lambda: self._check(device, call))
         elif apart := self._apart.get(device.name):
-            last = _last_line(call, lambda: apart.run(call | {"state": device._state()}, abandoned, self._write))
+            last = _last_line(call, lambda: self._run_apart(device, apart, call, abandoned))
         else:
             last = _carry_out(device, call, abandoned, self._write)
         self._write(last)
         self._running.pop(call["id"], None)
+
+    def _run_apart(self, device: Device, apart: Apart, call: Json, abandoned: threading.Event) -> bytes:
+        if (state := device._state()) is None:
+            return _carry_out(device, call, abandoned, self._write)
+        return apart.run(call | {"state": state}, abandoned, self._write)
 
     def _check(self, device: Device, call: Json) -> bytes:
         status = device.check()

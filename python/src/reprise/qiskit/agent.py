@@ -39,7 +39,7 @@ _MAX_RESULT_BITS = 1 << 27
 # These compute in the process that calls them. Not all of their packages need be installed.
 _SIMULATORS_PACKAGES = frozenset({"qiskit", "qiskit_aer", "qiskit_ibm_runtime"})
 _LOCAL_SIMULATORS = frozenset({"AerBackend", "BasicSimulator", "GenericBackendV2", "FakeBackendV2"})
-_RUN_OPTION = "run option "
+_RUN_OPTION, _WHOLE = "run option ", "the whole backend"
 _log = logging.getLogger("reprise.provider")
 
 
@@ -50,7 +50,8 @@ class BackendDevice(provider.Device):
     ones. ``shot_seconds`` is what a shot takes besides its instructions; it defaults to the backend's repetition delay.
     ``qubits`` defaults to the backend's, or to 24 if it states none.
     ``isolated`` is as for :class:`reprise.provider.Device`, and defaults to whether the backend is one of Qiskit's
-    local simulators, with neither it nor this class extended. An isolated one follows changes to its options only.
+    local simulators, with neither it nor this class extended. Such a one follows every change, and runs in this
+    process while it cannot be pickled. With ``isolated=True`` it then follows only options, as any other backend does.
     """
 
     def __init__(
@@ -65,9 +66,8 @@ class BackendDevice(provider.Device):
     ) -> None:
         if not isinstance(backend, BackendV2):
             raise TypeError(f"device {name} needs a BackendV2, not a {type(backend).__name__}")
-        if isolated is None:
-            isolated = type(self) is BackendDevice and _is_local_simulator(backend)
-        super().__init__(name, qubits or backend.num_qubits or 24, isolated=isolated)
+        self._isolated_unasked = isolated is None and type(self) is BackendDevice and _is_local_simulator(backend)
+        super().__init__(name, qubits or backend.num_qubits or 24, isolated=isolated or self._isolated_unasked)
         self.backend, self._run_options = backend, run_options
         if shot_seconds is None:
             shot_seconds = getattr(backend, "default_rep_delay", None) or 0
@@ -80,9 +80,14 @@ class BackendDevice(provider.Device):
         os.environ.pop("QISKIT_FORCE_THREADS", None)
         if aer_jobs := sys.modules.get("qiskit_aer.jobs.aerjob"):
             vars(aer_jobs)["DEFAULT_EXECUTOR"] = ThreadPoolExecutor(max_workers=1)
-        self._inherited = self._state()
+        self._inherited = self._state() or {}
 
-    def _state(self) -> dict[str, bytes]:
+    def _state(self) -> dict[str, bytes] | None:
+        if _is_local_simulator(self.backend):
+            with suppress(Exception):
+                return {_WHOLE: pickle.dumps((self.backend, self._run_options))}
+        if self._isolated_unasked:
+            return None  # Its process could miss a change, and give wrong shots.
         pickled = {}
         run_options = [(_RUN_OPTION + name, value) for name, value in self._run_options.items()]
         for name, value in [*self.backend.options.items(), *run_options]:
@@ -92,6 +97,8 @@ class BackendDevice(provider.Device):
 
     def _adopt(self, state: dict[str, bytes]) -> None:
         changed = {name: pickle.loads(value) for name, value in state.items() if value != self._inherited.get(name)}
+        if _WHOLE in changed:
+            self.backend, self._run_options = changed.pop(_WHOLE)
         for name, value in self._run_options.items():
             self._run_options[name] = changed.pop(_RUN_OPTION + name, value)
         if changed:

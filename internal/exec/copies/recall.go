@@ -45,7 +45,7 @@ func (f *Subscriber) recalled(m *meshpb.FoundCheckpoint) bool {
 	if s.recall.from != s.from || f.env.Uptime() >= s.recall.until {
 		return false
 	}
-	if s.recall.until = 0; epoch >= s.recall.wanted || epoch+recallEpochs < f.epoch || s.rejects(m.Checkpoint) {
+	if s.recall.until = 0; m.LogGone || epoch >= s.recall.wanted || epoch+recallEpochs < f.epoch || s.rejects(m.Checkpoint) {
 		return false
 	}
 	f.env.Log().Warn("an audit asks about an epoch before this copy's checkpoint; starting again from an earlier one",

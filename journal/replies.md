@@ -44,7 +44,7 @@ That left two silent losses: both copies went after their epochs were verified, 
 | Each holder answers for a reply until another does (chosen) | See below |
 
 - **A copy** reports only a margin past a reply that its relay has not let go of: 1,500 epochs or 14 s, whichever is longer. So a new copy has only that much of the verified past to worry about. Copies leave word of how far they have
-  delivered at the relay beside their leader, and their own relays [do so once they are gone](bugs/one-deaf-listener-alarms-all.md). The lane [saves that word](bugs/logs-stood-still-after-a-restart.md) too. Without such word, a new copy sends those replies again, and tells of a loss if its checkpoint lies among them. The notice has an age and an epoch, so that it ends no stream that opened later.
+  delivered at the relay beside their leader, and their own relays [do so once they are gone](bugs/one-deaf-listener-alarms-all.md). The lane [saves that word](bugs/logs-stood-still-after-a-restart.md) too. Without such word, a new copy sends those replies again, and tells of a loss if its checkpoint lies among them. The notice has an age and an epoch, so that it ends no stream that opened later. A new copy [first waits](bugs/a-copy-that-went-back-told-of-a-loss.md) for an older one, and for a relay that holds those replies.
 - **A relay** lets go of an unconfirmed reply after 6 s, and only if a majority of the control lane's replicas has heard it throughout. That includes replies for which it has no listener.
 - **A listener** is sure of a relay while it has all that the relay has, or a majority of those replicas calls the relay silent. After a gap of 5.5 s, only the same run of the relay can reassure it.
   It tells of a loss if another run answers, or if none does within 5 s while other relays do.

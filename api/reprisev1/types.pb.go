@@ -693,7 +693,9 @@ type Job struct {
 	Behind string `protobuf:"bytes,19,opt,name=behind,proto3" json:"behind,omitempty"`
 	// Set if a faulty worker sent something in this job's name, or to this job, that the sender's log does not show.
 	// Its result, error, replies and devices' outcomes may then be wrong.
-	Mismatch      *Mismatch `protobuf:"bytes,20,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
+	Mismatch *Mismatch `protobuf:"bytes,20,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
+	// The project that the job named, once another has been its payer. The spec has the latest payer.
+	AskedProject  string `protobuf:"bytes,21,opt,name=asked_project,json=askedProject,proto3" json:"asked_project,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -866,6 +868,13 @@ func (x *Job) GetMismatch() *Mismatch {
 		return x.Mismatch
 	}
 	return nil
+}
+
+func (x *Job) GetAskedProject() string {
+	if x != nil {
+		return x.AskedProject
+	}
+	return ""
 }
 
 type Mismatch struct {
@@ -1368,7 +1377,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"memory_mib\x18\x0f \x01(\rR\tmemoryMib\x12\"\n" +
 	"\rno_freed_time\x18\x10 \x01(\bR\vnoFreedTime\x12\x1c\n" +
 	"\tcontinues\x18\x14 \x01(\x04R\tcontinues\x12+\n" +
-	"\x11continues_through\x18\x1f \x01(\x04R\x10continuesThrough\"\xc8\x05\n" +
+	"\x11continues_through\x18\x1f \x01(\x04R\x10continuesThrough\"\xed\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12'\n" +
@@ -1393,7 +1402,8 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\fargs_omitted\x18\x11 \x01(\bR\vargsOmitted\x12%\n" +
 	"\x0eresult_omitted\x18\x12 \x01(\bR\rresultOmitted\x12\x16\n" +
 	"\x06behind\x18\x13 \x01(\tR\x06behind\x120\n" +
-	"\bmismatch\x18\x14 \x01(\v2\x14.reprise.v1.MismatchR\bmismatch\"6\n" +
+	"\bmismatch\x18\x14 \x01(\v2\x14.reprise.v1.MismatchR\bmismatch\x12#\n" +
+	"\rasked_project\x18\x15 \x01(\tR\faskedProject\"6\n" +
 	"\bMismatch\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xaa\x02\n" +

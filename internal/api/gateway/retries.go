@@ -144,7 +144,7 @@ func differingField(submit *journalpb.Submit, job *reprisev1.Job, compiledUnder 
 	}
 	asked, _ := specUnder(compiledUnder, plainSpec(submit.Spec))
 	has, _ := specUnder(compiledUnder, plainSpec(job.Spec))
-	if asked.Project == "" || asked.Project == submit.Owner || asked.Continues != 0 {
+	if asked.Project == "" || asked.Project == submit.Owner || asked.Project == job.AskedProject || asked.Continues != 0 {
 		asked.Project = has.Project
 	}
 	if !slices.ContainsFunc(asked.SharedWith, func(name string) bool { return !slices.Contains(has.SharedWith, name) }) {

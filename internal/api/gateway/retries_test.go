@@ -11,7 +11,6 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func TestARequestIDBelongsToItsContent(t *testing.T) {
@@ -68,7 +67,7 @@ func TestAJobCanBeContinuedAfterItsProjectIsRemoved(t *testing.T) {
 }
 
 func TestARetryReturnsAJobWhosePayerHasChanged(t *testing.T) {
-	knownbug.Fails(t, `has another value of project`)
+	t.Parallel()
 	c := startCluster(t)
 	ada, _ := c.researcher("ada")
 	setAdasProject(t, c, "p", false)
@@ -82,4 +81,6 @@ func TestARetryReturnsAJobWhosePayerHasChanged(t *testing.T) {
 	if again := call(t, ada, client.API.Submit, request).Job; again.Id != job.Id {
 		t.Errorf("the retry of job %d is job %d", job.Id, again.Id)
 	}
+	request.Spec.Project = "r"
+	refused(t, connect.CodeAlreadyExists, ada, client.API.Submit, request)
 }

@@ -177,6 +177,7 @@ func (j *job) snapshot() *reprisev1.Job {
 		Id: i.Id, Owner: i.Owner, Spec: i.Spec, State: i.State, Result: i.Result, Reason: i.Reason, Error: i.Error,
 		ProgramHash: i.ProgramHash, StartEpoch: i.StartEpoch, EndEpoch: i.EndEpoch, SubmittedAt: i.SubmittedAt, EndedAt: i.EndedAt,
 		Lanes: i.Lanes, RequestId: i.RequestId, Faults: slices.Clip(i.Faults), ArgsOmitted: i.ArgsOmitted, Mismatch: i.Mismatch,
+		AskedProject: i.AskedProject,
 	}
 }
 

@@ -152,7 +152,9 @@ func TestLargeArgumentsAreReportedOnceAndNotKept(t *testing.T) {
 
 func TestOutcomeDescribesAllOfAJob(t *testing.T) {
 	d, agent, cell := newDriver(), agentSource(1, 0), model.CellOf(1, 0, lanes)
-	d.apply(agentStart(agent, "p", 1), submit("ada", "r", program, &reprisev1.JobSpec{OnFault: reprisev1.OnFault_ON_FAULT_ABORT}),
+	d.apply(parseInput(t, `journal quota{project:"x" members:"ada"}`))
+	d.apply(agentStart(agent, "p", 1), submit("ada", "r", program, &reprisev1.JobSpec{OnFault: reprisev1.OnFault_ON_FAULT_ABORT, Project: "x"}),
+		parseInput(t, `journal quota{project:"x" members:"bob"}`),
 		requests(cell, book(1, "p/0", ms)), devicesDown(agent, "p/0"), requests(cell, ended(reprisev1.JobState_JOB_STATE_TERMINATED, nil)),
 		control(journalSource, &journalpb.Control{Kind: &journalpb.Control_Divergence{Divergence: &journalpb.Divergence{
 			Sends: []*journalpb.WrongSend{{Cell: uint64(cell), Epoch: 1}},

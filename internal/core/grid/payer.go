@@ -76,7 +76,9 @@ func (g *Grid) choosePayer(j *job) {
 		return
 	}
 	if follows && len(j.payers) == 0 {
-		j.payers = []string{asked}
+		if j.payers = []string{asked}; asked != j.info.Owner {
+			j.info.AskedProject = asked
+		}
 	}
 	if follows && !slices.Contains(j.payers, name) {
 		j.payers = append(j.payers, name)

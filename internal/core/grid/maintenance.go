@@ -117,19 +117,17 @@ func (g *Grid) beginClosures() {
 	}
 	for _, c := range g.closures {
 		for _, d := range g.knownDevices(c.Maintenance.Device) {
-			if d.departsFrom(c.Maintenance, g.now()) {
+			if d.departsFrom(c.Maintenance) {
 				except(c, d.name)
 			}
 		}
 	}
 }
 
-// departsFrom reports whether a device on offer lacks its provider's entry, or a retired one has its own of that name to come.
-func (d *device) departsFrom(m *journalpb.Maintenance, now model.Time) bool {
-	if !d.retired {
-		return !slices.ContainsFunc(d.maintenance, func(has *journalpb.Maintenance) bool { return proto.Equal(has, m) })
-	}
-	return slices.ContainsFunc(d.maintenance, func(has *journalpb.Maintenance) bool {
-		return has.RequestId == m.RequestId && has.Device == d.name && model.Time(has.End) > now
+// departsFrom reports whether a device lacks its provider's entry. Earlier rules kept no trace of a removal, so that counts as one.
+// A retired device may have missed a change to the entry, so any of its provider's with that name will do.
+func (d *device) departsFrom(m *journalpb.Maintenance) bool {
+	return !slices.ContainsFunc(d.maintenance, func(has *journalpb.Maintenance) bool {
+		return proto.Equal(has, m) || d.retired && has.RequestId == m.RequestId && has.Device == m.Device
 	})
 }

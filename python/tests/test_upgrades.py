@@ -5,7 +5,7 @@ import shutil
 import time
 
 import pytest
-from cluster import Cluster, eventually, granted
+from cluster import Cluster, events, eventually, granted
 from programs import BELL
 
 from reprise import Command
@@ -54,7 +54,6 @@ def test_a_booking_takes_back_its_rest_under_the_first_semantics(client):
         assert batch.result(60)[0].error is None
 
 
-@pytest.mark.known_bug("the booking has grown")
 def test_a_booking_that_moves_after_the_switch_does_not_grow(grid, client):
     client.admin.tune("beta/q0", shot_s=0.001)
     ahead = client.book("beta/q0", 600)
@@ -65,3 +64,27 @@ def test_a_booking_that_moves_after_the_switch_does_not_grow(grid, client):
     eventually(lambda: len(granted(booking.job)) > 1 or batch.done())
     moves = [record.fields for record in booking.job.records("reservation") if record.fields["kind"] == "moved"]
     assert all(each["end"] <= moves[-1]["end"] for each in granted(booking.job)[1:]), "the booking has grown"
+
+
+@pytest.mark.parametrize("semantics", [pytest.param(2, marks=pytest.mark.known_bug("the booking has grown")), 3])
+def test_a_booking_that_has_moved_does_not_grow_after_a_fault(cluster, tmp_path, semantics):
+    grid = Unswitched(cluster.binary, tmp_path)
+    try:
+        client = grid.operator
+        client.admin.tune("beta/q0", shot_s=0.001)
+        ahead = client.book("beta/q0", 600)
+        booking = client.book("beta/q0", 300)
+        batch = booking.submit([Command(BELL, shots=2100)])
+        grid.cli("cluster", "semantics", semantics)
+        ahead.cancel()
+        batch.result(60)
+        client.admin.fail("beta/q0")
+        eventually(lambda: client.device("beta/q0").down)
+        batch = booking.submit([BELL])
+        eventually(lambda: events(booking.job, "detached"))
+        client.admin.restore("beta/q0")
+        batch.result(60)
+        moves = [record.fields for record in booking.job.records("reservation") if record.fields["kind"] == "moved"]
+        assert all(each["end"] <= moves[-1]["end"] for each in granted(booking.job)[1:]), "the booking has grown"
+    finally:
+        grid.stop()

@@ -14,6 +14,7 @@ import (
 var (
 	messageShape     = vm.NewShape("kind", "value", "tag", "key", "origin", "sender", "noisy", "error")
 	resultShape      = vm.NewShape("kind", "value", "tag", "key", "origin", "sender", "noisy", "error", "command", "last")
+	movedShape       = vm.NewShape("kind", "value", "tag", "key", "origin", "sender", "noisy", "error", "command", "last", "window")
 	outcomeShape     = vm.NewShape("ok", "error", "value", "noisy")
 	reservationShape = vm.NewShape("ok", "error", "id", "part", "device", "start", "end")
 	faultShape       = vm.NewShape("id", "devices", "revoked")
@@ -55,11 +56,24 @@ func (c *Cell) resumeWithMessage(t *vm.Thread, m *message) {
 		vm.String(kindNames[m.kind]), value, vm.Int(m.tag), vm.Int(m.key), vm.Int(m.origin),
 		vm.Int(int64(cmp.Or(m.handle, m.sender))), vm.Bool(m.noisy), failure, vm.Int(int64(m.command)), vm.Bool(m.last),
 	}
-	if m.command != 0 {
+	if r := c.unseenWindow(m); r != nil {
+		c.m.ResumeWithStruct(t, movedShape, append(fields[:], c.reservationValue(r, noReason))...)
+	} else if m.command != 0 {
 		c.m.ResumeWithStruct(t, resultShape, fields[:]...)
 	} else {
 		c.m.ResumeWithStruct(t, messageShape, fields[:8]...)
 	}
+}
+
+// unseenWindow returns the window of a command's outcome, if that may have moved and the program's language cannot ask for its times.
+func (c *Cell) unseenWindow(m *message) *reservation {
+	if !m.last || !c.rules.ShowsMovedWindows() || c.m.Rules().SharesFreedTime() {
+		return nil
+	}
+	if r := c.reservations.get(m.handle); r != nil && r.awaited && r.window.end != 0 {
+		return r
+	}
+	return nil
 }
 
 func (c *Cell) outcomeValue(reason reprisev1.Reason, value vm.Value, noisy bool) vm.Value {

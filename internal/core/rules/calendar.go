@@ -36,3 +36,6 @@ func (s Set) ClosesProviders() bool { return s.Version() >= 3 }
 
 // RefundsFromTheFault says that a window is refunded from when a fault stopped it. Before, that began only when its cell's answer reached the grid.
 func (s Set) RefundsFromTheFault() bool { return s.Version() >= 3 }
+
+// ShowsMovedWindows says that a program without refresh gets, with a command's outcome, the times of a window that may have moved.
+func (s Set) ShowsMovedWindows() bool { return s.Version() >= 3 }

@@ -413,6 +413,8 @@ def run_round(state, args, request, tasks):
             take_shot(request, running[m.command], m)
         else:
             task = running.pop(m.command)
+            if hasattr(m, "window") and m.window.end < state["end"]:  # for the language that lacks refresh
+                state.update(start = m.window.start, end = m.window.end)
             if m.error not in WINDOW_LOST:
                 note_open(state)
                 state["used"] = True

@@ -22,6 +22,7 @@ That holds for each of any number of such jobs. So either all of them can have t
 | A fixed share for each owner | It bounds no sum, and A and B may have one owner. |
 | No bound | One owner can then take the journal nodes down, which is worse. |
 | Let a node journal "this owner is full", and refuse by that input | Both tests would pass, since they keep inputs as recorded. But the fault would change B just as now, with no heir listed, and the bound would lag by some epochs. |
+| Keep the windows that do not fit on disk | A disk fills too, so it only makes the room larger, as `node_memory_mib` does. |
 | Make B's request wait | It waits for as long as A's windows last, and B's releases wait behind it. |
 
 These were weighed on paper. What would work is a change for users: a job that wants many windows states how many when it is submitted. Even then its admission depends on which jobs have ended.

@@ -33,5 +33,10 @@ Connect also sends both requests from one reader, which gave rare failures until
 `TestASlowAttemptWithoutAnEpochUndoesNoLaterChange` is expected to fail.
 
 No node can tell such a request from a new one. In one run a caller sets 90m, 10m, and 90m again. In another it sets 90m, with an extra attempt that is held up, and then 10m. The nodes get the same
-bytes at the same times. The first run must end at 90m, so the second does. **The fix left to try** is to refuse every change without `seen_epoch`. That breaks these calls for both earlier releases'
+bytes at the same times. The first run must end at 90m, so the second does.
+
+That holds only if a node cannot make the caller say more. Over HTTP/1.1 it cannot: after its request such a caller sends nothing but its hang-up, which the link may hold too, and it acknowledges no interim response.
+Over HTTP/2 a node could read the epoch and then send a ping, whose answer comes behind the caller's hang-up. But Go's server lets no handler send one, a proxy would answer it, and it does nothing for HTTP/1.1. It was not built.
+
+**The fix left to try** is to refuse every change without `seen_epoch`. That breaks these calls for both earlier releases'
 clients, and for each script that follows their documents.

@@ -35,6 +35,14 @@ type driver struct {
 	devices []*device
 	stop    context.CancelFunc
 	checks  sync.WaitGroup
+	// waits are those that have ended since the last poll.
+	waits []wait
+}
+
+// wait is a time for which a window's command was held up by an earlier window's.
+type wait struct {
+	window   *agent.Window
+	from, to model.Time
 }
 
 type device struct {
@@ -51,6 +59,11 @@ type device struct {
 	kept atomic.Pointer[error]
 	// downForHealth says that no operator took it down. Only the agent's thread uses it.
 	downForHealth bool
+	// user is the window whose command the device is at work on, if any.
+	user atomic.Pointer[agent.Window]
+	// queued is the window whose command has waited for another's since queuedAt, if any. Only the agent's thread uses them.
+	queued   *agent.Window
+	queuedAt model.Time
 }
 
 type status struct {
@@ -105,7 +118,22 @@ func (d *driver) Target(device int) *reprisev1.DeviceTarget {
 }
 
 func (d *driver) Start(now model.Time, command *agent.Command) {
-	d.Launch(now, command, d.devices[command.Window.Device].run)
+	dev := d.devices[command.Window.Device]
+	if user := dev.user.Load(); user != nil && user != command.Window {
+		dev.queued, dev.queuedAt = command.Window, now
+	}
+	d.Launch(now, command, dev.run)
+}
+
+func (d *driver) Release(now model.Time, window *agent.Window) {
+	d.endWait(now, d.devices[window.Device])
+	d.Driver.Release(now, window)
+}
+
+func (d *driver) endWait(now model.Time, dev *device) {
+	if dev.queued != nil {
+		d.waits, dev.queued = append(d.waits, wait{dev.queued, dev.queuedAt, now}), nil
+	}
 }
 
 func (d *driver) Poll(now model.Time, report agent.Reporter) agent.Progress {
@@ -118,7 +146,15 @@ func (d *driver) Poll(now model.Time, report agent.Reporter) agent.Progress {
 			d.Restore([]int{i})
 			dev.downForHealth = false
 		}
+		if user := dev.user.Load(); user == nil || user == dev.queued || d.IsDown(i) {
+			d.endWait(now, dev)
+		}
 	}
+	// These go before the news of an outage, after which the window's cell may give it up.
+	for _, w := range d.waits {
+		report.HeldUp(w.window, w.from, w.to)
+	}
+	d.waits = nil
 	return d.Driver.Poll(now, report)
 }
 
@@ -226,6 +262,8 @@ func (dev *device) fail(cause error) {
 
 // run gives a command its outcome, unless the device goes down under it.
 func (dev *device) run(t *runner.Task) {
+	dev.user.Store(t.Command.Window)
+	defer dev.user.Store(nil)
 	returned := dev.watchOverrun(t.Context())
 	outcome, err := dev.execute(t)
 	returned()

@@ -11,7 +11,6 @@ import (
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/provider"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 const twoWindows = `
@@ -28,7 +27,6 @@ def main(args):
 
 func TestAWindowThatAnOutstayingCommandTakesIsAFault(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, `ended with "window_ended", and no fault says why`)
 	c := newCluster(t)
 	c.Start(c.Nodes()...)
 	var kept atomic.Bool

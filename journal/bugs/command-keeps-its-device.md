@@ -6,5 +6,8 @@
 - **Fix.** Every call gets a last line. A device is down from 5 s after its command was abandoned until that returns, so later windows are
   revoked and refunded.
 - **Test.** `test_a_late_shot_and_an_endless_estimate_fail_nothing_else`, `test_a_device_is_down_while_a_command_outstays_its_window`.
-- **Cost and limits.** A window that falls within those 5 s still loses its time without a fault.
-  `TestAWindowThatAnOutstayingCommandTakesIsAFault` shows that, and is marked as a known bug.
+- **A second case.** A window within those 5 s still lost its time without a fault. The provider kit now tells its agent how long a command has waited for another window's.
+  From semantics 3 the agent journals that as `HeldUp`, if it was 250 ms or lasted to the window's end. The grid refunds it, and lists the job in a `device_timeout` fault that acts on no process.
+  To take the device down sooner would have terminated jobs under `abort` whenever a provider needs a second to cancel a command.
+  `TestAWindowThatAnOutstayingCommandTakesIsAFault` and `internal/core/grid/testdata/receipts.txt` show it. On real processes, a window of 10 s that waited 2 s was charged 8.04 s.
+- **Limit.** The wait is reported when it ends. As with a lapse, a window that was released before then is refunded only from its release.

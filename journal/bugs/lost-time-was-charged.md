@@ -7,23 +7,22 @@
 **Cause.** Quotas never see a fault, so a window is refunded when its cell keeps it or gives it up. That refund began when the request arrived, however late.
 An agent's start made good the windows that had ended since it last spoke, but not one that was still open.
 
-**Fix.** From semantics 3 (`RefundsFromTheFault`), a notice has a receipt for each paid window: what it had cost, and how much of that was for time before the fault, as the agent dates it.
-The cell hands it back, and the grid refunds the rest. The receipt is enough after the grid has forgotten the window. The refund still follows from a request, so it is the same if the fault is left out.
+**Fix.** From semantics 3 (`RefundsFromTheFault`), a notice says what each open window owes for its time before the fault, as the agent dates it. The cell hands that back with the ids of its revoked windows,
+or if it is terminated, for all of them. The grid refunds the rest. The refund still follows from a request, so it is the same if the fault is left out.
+
+The request may come after the windows have ended. So the grid keeps a *bill* for each paid window that is over, and every refund for a window comes out of that one bill.
+Once a part has 32, the grid asks its cell which it may forget. The answer comes behind any request for a refund, however long the stall.
 
 An agent now speaks for an open window about once a second, and its successor's start refunds from there.
 
 Refunding at the revocation would have been shorter, but quotas would then depend on faults.
 
-**Tests.** `internal/lab/calendar/refunds_test.go`, `internal/core/grid/testdata/receipts.txt` and `TestAnAgentSpeaksForAnOpenWindowAboutOnceASecond`. The two runs are now charged 9.8 s and 10.1 s, for 10 s and 11 s of use.
+**What failed.** At first the grid kept nothing, and the notice had a receipt with each window's whole payment. A notice must fit in a message, so windows past the first 256 had none, nor had a terminated job's other windows.
+And a receipt could not know of a refund that came after it, so time that an agent's restart also took was refunded twice.
 
-**Cost.** About 50 bytes for each paid window in a notice, and again in its answer. One control input a second from each agent that has a long window open.
+**Tests.** `internal/lab/calendar/refunds_test.go`, `internal/core/grid/testdata/receipts.txt`, `TestACellSettlesNoWindowThatMayYetBeStarved` and `TestAnAgentSpeaksForAnOpenWindowAboutOnceASecond`.
+On real processes, with all workers paused for 30 s: 1,500 revoked windows were charged nothing, through a change of leader. A terminated job with two windows, whose agent also restarted, was charged 5.9 s for about 6 s of use.
 
-**Limits.**
-- A restart refunds up to about a second more than was lost.
-- A notice has receipts for 256 windows, and up to 1,024 if they start within 3 s. An epoch with over 8 MiB of answers has no more. Other windows are refunded from the request, as before.
-  `TestEveryWindowOfALargeNoticeIsRefundedHoweverLateTheCellAnswers` shows it, and is marked as a known bug. Without a bound, a notice could outgrow a message.
-- A terminated job's windows that the fault did not revoke are refunded from the request too.
-  `TestATerminatedJobsOtherWindowIsRefundedHoweverLateTheCellAnswers` shows that, and is marked as a known bug.
-- If a lapse refunds a window whose receipt then comes over 10 s after its end, that time is refunded twice.
-  `TestTimeIsRefundedOnceIfAnAgentRestartsBeforeTheCellAnswers` shows it, and is marked too. A lapse may not look at whether a window was revoked, since quotas would then depend on faults.
-  So the grid would have to remember each window that a lapse has refunded for as long as a cell can stall. That has not been built.
+**Cost.** A bill takes 96 bytes of its owner's room. One decision and one request for every 32 paid windows, or more. One control input a second from each agent that has a long window open.
+
+**Limit.** A restart refunds up to about a second more than was lost.

@@ -15,5 +15,5 @@ The choice reads only the job and the quotas, so no fault sways it. `reprise wha
 
 **Cost.** A checkpoint has the names of a job's payers, and a byte for each window that another than the first has paid for.
 
-**Limit.** A cell reports a command that never reached its window by the time lost alone, so that refund goes to the job's latest payer.
-`TestAStarvedWindowIsRefundedToTheProjectThatPaid` shows that, and is marked as a known bug.
+**A second case.** A cell reported a command that never reached its window by the time lost alone, so that refund went to the job's latest payer, and its present period.
+It now names the window, whose [bill](lost-time-was-charged.md) says who paid. `TestAStarvedWindowIsRefundedToTheProjectThatPaid` shows that.

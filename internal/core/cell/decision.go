@@ -42,6 +42,8 @@ func (c *Cell) decide(in *model.Input) {
 			c.succeed(d.Succession)
 		case *journalpb.Decision_Missed:
 			c.missed(d.Missed)
+		case *journalpb.Decision_Settle:
+			c.settleBills(model.Time(d.Settle))
 		case *journalpb.Decision_Refused:
 			c.refused(d.Refused)
 		case *journalpb.Decision_Waiting:

@@ -181,7 +181,7 @@ func (c *Cell) failJob(pid uint64, err error) {
 
 // faulted does what the grid has resolved for one of its faults.
 func (c *Cell) faulted(fault *journalpb.FaultNotice) {
-	c.redeem(fault.Fault, fault.Receipts...)
+	c.redeem(fault.Lost, fault.Revoked)
 	var lost []*reservation
 	for _, id := range fault.Revoked {
 		if r := c.current(id); r != nil && r.held() {

@@ -61,6 +61,17 @@ func (c *Cell) reportStarved(r *reservation, idle model.Idleness) {
 		return
 	}
 	c.flushRequests(false)
-	c.tell(&journalpb.Request{Kind: &journalpb.Request_Starved{Starved: &journalpb.Starved{Device: r.window.device, Lost: int64(lost)}}})
+	c.tell(&journalpb.Request{Kind: &journalpb.Request_Starved{Starved: &journalpb.Starved{Device: r.window.device, Lost: int64(lost), Id: r.id}}})
 	c.flushRequests(false)
+}
+
+// settleBills lets the grid forget what was paid for the windows that ended before some time, up to the first that may yet turn out to be starved.
+func (c *Cell) settleBills(before model.Time) {
+	c.spend(int64(c.reservations.len()) * fuelVisit)
+	for r := range c.reservations.all {
+		if r.busySince != 0 && r.window.end != 0 {
+			before = min(before, r.window.end)
+		}
+	}
+	c.tell(&journalpb.Request{Kind: &journalpb.Request_Settled{Settled: int64(before)}})
 }

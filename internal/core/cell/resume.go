@@ -68,15 +68,12 @@ func (c *Cell) keepPlaces(fault *journalpb.FaultNotice) (keep, forfeit []uint64)
 	return keep, forfeit
 }
 
-// redeem hands back the receipts of windows that a fault has stopped, but for those that the cell had given up.
-func (c *Cell) redeem(fault uint64, receipts ...*journalpb.Receipt) {
-	lost := &journalpb.Lost{Fault: fault}
-	for _, receipt := range receipts {
-		if r := c.current(receipt.Id); r != nil && r.held() || model.Time(receipt.End) <= c.now {
-			lost.Receipts = append(lost.Receipts, receipt)
+// redeem asks for the time that windows have lost to a fault so far.
+func (c *Cell) redeem(lost *journalpb.Lost, ids []uint64) {
+	if lost != nil && (len(ids) > 0 || lost.AllAfter != 0) {
+		if lost.AllAfter == 0 {
+			lost.Ids = ids
 		}
-	}
-	if len(lost.Receipts) > 0 {
 		c.tell(&journalpb.Request{Kind: &journalpb.Request_Lost{Lost: lost}})
 	}
 }

@@ -12,10 +12,14 @@ import (
 // waiting handles a request that landed on a device that is down. If any device
 // of a domain would do, it tries the others.
 func (c *Cell) waiting(notice *journalpb.Waiting) {
-	if notice.Receipt != nil {
-		c.redeem(notice.Fault, notice.Receipt)
-	}
 	r := c.current(notice.Id)
+	if notice.Paid && c.rules.RefundsFromTheFault() {
+		ids := []uint64{notice.Id}
+		if r != nil && r.party.size > 0 { // none of them is granted
+			ids = c.partyIDs(r)
+		}
+		c.redeem(&journalpb.Lost{Fault: notice.Fault}, ids)
+	}
 	if r == nil || !r.pending() {
 		return
 	}
@@ -54,6 +58,13 @@ func (c *Cell) waiting(notice *journalpb.Waiting) {
 	}
 }
 
+func (c *Cell) partyIDs(r *reservation) (ids []uint64) {
+	for _, member := range c.partyOf(r) {
+		ids = append(ids, member.id)
+	}
+	return ids
+}
+
 // dodgesInPlace reports whether a request keeps its window while it tries other devices.
 func (c *Cell) dodgesInPlace(r *reservation) bool {
 	return r.takesRest || r.want.at != 0 && c.rules.WeighsDodging()
@@ -90,11 +101,7 @@ func (c *Cell) declines(r *reservation, g *journalpb.Granted) bool {
 	case r.refunded:
 		c.deviceReturned(r.id)
 	case c.dodgedTooFar(r, model.Time(g.Start)):
-		var given []uint64
-		for _, member := range c.partyOf(r) {
-			given = append(given, member.id)
-		}
-		c.tell(&journalpb.Request{Kind: &journalpb.Request_Release{Release: &journalpb.ReservationSet{Ids: given}}})
+		c.tell(&journalpb.Request{Kind: &journalpb.Request_Release{Release: &journalpb.ReservationSet{Ids: c.partyIDs(r)}}})
 		c.stopDodging(r, true)
 		c.askAgain(r, false)
 	default:

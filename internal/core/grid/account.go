@@ -27,6 +27,7 @@ const (
 	faultBytes  = 1024
 	// spanBytes is for a stretch of freed time.
 	spanBytes = 128
+	billBytes = 96
 
 	// defaultRoom holds until a journal node has said what it has.
 	defaultRoom = 2 << 30

@@ -134,7 +134,7 @@ func (g *generator) addLeaseInputs(inputs []model.Input, sealed uint64) []model.
 	cell := model.CellOf(model.JobID(max(g.jobs-r.IntN(14), 1)), 0, lanes)
 	inputs = slices.Insert(inputs, 0, requests(cell, &journalpb.Request{Kind: &journalpb.Request_Unanswered{Unanswered: g.lastID[cell] - r.Uint64N(2)}}))
 	if sealed%16 == 0 {
-		inputs = append(inputs, requests(cell, &journalpb.Request{Kind: &journalpb.Request_Starved{Starved: &journalpb.Starved{Device: "p0/0", Lost: int64(50 * ms)}}}))
+		inputs = append(inputs, requests(cell, &journalpb.Request{Kind: &journalpb.Request_Starved{Starved: &journalpb.Starved{Device: "p0/0", Lost: int64(50 * ms), Id: g.lastID[cell] - 1}}}))
 	}
 	provider, ago := r.IntN(providerCount), g.now-model.Time(r.IntN(2000))*ms
 	heard := &journalpb.Heard{Epoch: sealed - r.Uint64N(2)}
@@ -148,6 +148,8 @@ func (g *generator) addLeaseInputs(inputs []model.Input, sealed uint64) []model.
 		heard.Through = int64(ago)
 	case n >= 40:
 		return inputs
+	case n >= 35:
+		heard.HeldUp = &journalpb.HeldUp{Cell: uint64(cell), Id: g.lastID[cell], Lost: int64(30 * ms)}
 	}
 	return append(inputs, control(agentSource(provider+1, g.incarnations[provider]), &journalpb.Control{Kind: &journalpb.Control_Heard{Heard: heard}}))
 }
@@ -194,8 +196,9 @@ func receiptsOf(outcome *grid.Outcome) (answers []model.Input) {
 		var all journalpb.Decisions
 		_ = proto.Unmarshal(in.Body, &all) // the grid has just encoded it
 		for _, decision := range all.Decisions {
-			if notice := decision.GetFault(); len(notice.GetReceipts()) > 0 {
-				lost := &journalpb.Lost{Fault: notice.Fault, Receipts: notice.Receipts}
+			if notice := decision.GetFault(); notice.GetLost() != nil {
+				lost := notice.Lost
+				lost.Ids = notice.Revoked
 				answers = append(answers, requests(in.Cell, &journalpb.Request{Kind: &journalpb.Request_Lost{Lost: lost}}))
 			}
 		}

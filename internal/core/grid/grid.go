@@ -293,9 +293,11 @@ func (g *Grid) executeCalendarRequest(in *input, p *part, request *journalpb.Req
 	case request.GetUnanswered() != 0 && set.LeasesWindows():
 		g.unanswered(p, request.GetUnanswered())
 	case request.GetStarved() != nil && set.LeasesWindows() && len(in.requests.Requests) == 1:
-		g.starved(in.ordinal, p.job, request.GetStarved())
+		g.starved(in.ordinal, p, request.GetStarved())
 	case request.GetLost() != nil && set.RefundsFromTheFault():
 		g.redeem(p, request.GetLost())
+	case request.GetSettled() != 0 && set.RefundsFromTheFault():
+		p.settle(model.Time(request.GetSettled()))
 	case request.GetAwait() != 0 && set.SharesFreedTime():
 		g.await(p, request.GetAwait())
 	case request.GetAdvance() != 0 && set.SharesFreedTime():

@@ -76,6 +76,8 @@ type part struct {
 	held byID
 	// withheld is overlay: the reservations that wait for their device, even past their end.
 	withheld byID
+	// bills are those of its paid windows that are over, by id.
+	bills btree.Map[uint64, *bill]
 
 	// decisions are this epoch's, as they are hashed. If start is set, it is sent in place of their first bareBytes.
 	decisions   []byte
@@ -278,6 +280,9 @@ func (g *Grid) endPart(p *part, ended *journalpb.Ended) {
 	if !g.giveUpSet(p, &journalpb.ReservationSet{All: true}, endsByFault(state)) {
 		p.clearing.ended = ended
 		return
+	}
+	if freed := p.settle(never); freed > 0 && endsByFault(state) {
+		g.noteFreed(j, j.firstTerminator(), freed, g.now()+retention)
 	}
 	p.ended, p.deferred = true, nil
 	if p.cell.Part() == 0 {

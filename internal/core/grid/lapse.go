@@ -29,8 +29,16 @@ const (
 type pastWindow struct {
 	windowName
 	spans.Span
-	payment
+	// bill is shared with its part, while that keeps it. It is nil if nothing was paid.
+	bill    *bill
 	expired model.Time
+}
+
+func (w *pastWindow) payment() *payment {
+	if w.bill == nil {
+		return new(payment)
+	}
+	return &w.bill.payment
 }
 
 // noteStop marks every agent if the last seal's lease ran out before this one. One that lives reports what it lost, but a power cut leaves none.
@@ -62,7 +70,7 @@ func (g *Grid) remember(r *reservation) {
 	}
 	// An agent that had lacked news for longer at the seal before would have been taken for silent.
 	span := r.After(d.agent.idleSince(min(g.announced, g.now()) - model.Lease - Silence))
-	d.past = append(d.past, pastWindow{windowName{r.part.cell, r.id}, span, r.payment, g.now()})
+	d.past = append(d.past, pastWindow{windowName{r.part.cell, r.id}, span, g.keepBill(r), g.now()})
 	if r.status == granted && r.Start >= max(g.announced, d.agent.toldUntil) {
 		g.tellMissed(r.part, r.id)
 	}
@@ -94,24 +102,31 @@ func (g *Grid) makeGood(fault uint64, a *agent, span spans.Span, opened map[wind
 		if j == nil || overlap.Length() == 0 || lost < min(Lead, window.Length()) && !missed {
 			return
 		}
-		j.project = cmp.Or(j.info.Spec.Project, j.info.Owner) // A job that has ended is loaded without it.
-		paid.charged -= g.refundInName(fault, j, *paid, min(lost, overlap.After(a.madeGood).Length()))
+		g.refundLapse(fault, j, name.cell, paid, min(lost, overlap.After(a.madeGood).Length()))
 		losses = append(losses, loss{name, j, d, missed})
 	}
 	for _, d := range a.devices {
 		for i := range d.past {
 			// Old ones leave the list only as other jobs' windows enter it, which must not decide who is refunded.
 			if w := &d.past[i]; w.expired+pastRetention > g.now() {
-				visit(d, w.windowName, w.Span, &w.payment)
+				visit(d, w.windowName, w.Span, w.payment())
 			}
 		}
 		for _, r := range d.appendStarting(nil, 0, span.End) {
-			g.preserve(r.part)
 			visit(d, windowName{r.part.cell, r.id}, r.After(heldFrom), &r.payment)
 		}
 	}
 	a.madeGood = max(a.madeGood, span.End)
 	return losses
+}
+
+// refundLapse refunds time out of a window's payment. Its part may have ended.
+func (g *Grid) refundLapse(fault uint64, j *job, cell model.CellID, paid *payment, lost model.Time) {
+	if p := g.parts[cell]; p != nil {
+		g.preserve(p)
+	}
+	j.project = cmp.Or(j.info.Spec.Project, j.info.Owner) // A job that has ended is loaded without it.
+	paid.charged -= g.refundInName(fault, j, *paid, lost)
 }
 
 // lapsed raises the fault of an agent that says it lacked news, if any window lost time by that.
@@ -148,20 +163,49 @@ func (g *Grid) lapsed(id uint64, a *agent, lapse *journalpb.Lapse) {
 	g.record(f.record())
 }
 
-// starved raises the fault of a window whose commands never reached its agent. A stall can outlast
-// the grid's memory of that window and its payment, so the refund goes to the present period.
-func (g *Grid) starved(id uint64, j *job, s *journalpb.Starved) {
-	lost := min(max(model.Time(s.Lost), 0), MaxWindow)
-	if project := g.projectOf(j); project != nil {
-		_, since := g.usage(project)
-		g.refundInName(id, j, j.payment(int64(lost), since), lost)
+// starved raises the fault of a window whose commands never reached its agent.
+func (g *Grid) starved(id uint64, p *part, s *journalpb.Starved) {
+	j, lost := p.job, min(max(model.Time(s.Lost), 0), MaxWindow)
+	if paid, _ := g.paymentFor(p, s.Id); paid != nil {
+		paid.charged -= g.refundInName(id, j, *paid, lost)
 	}
+	device := shorten(s.Device, maxName)
+	g.logLoss(id, reprisev1.Reason_REASON_AGENT_SILENT, j, device, fmt.Sprintf(
+		"a command did not reach %s in the last %d ms of its window; that time is refunded", device, lost/model.Time(time.Millisecond)))
+}
+
+// heldUp raises the fault of a window whose device was kept by an earlier command.
+func (g *Grid) heldUp(id uint64, a *agent, h *journalpb.HeldUp) {
+	name, lost := windowName{model.CellID(h.Cell), h.Id}, min(max(model.Time(h.Lost), 0), MaxWindow)
+	j := g.job(name.cell.Job())
+	if d, paid := g.findWindow(a, name); d != nil && j != nil {
+		g.refundLapse(id, j, name.cell, paid, lost)
+		g.logLoss(id, reprisev1.Reason_REASON_DEVICE_TIMEOUT, j, d.name, fmt.Sprintf(
+			"a command of an earlier window kept %s for %d ms; that time is refunded", d.name, lost/model.Time(time.Millisecond)))
+	}
+}
+
+// findWindow returns the device and payment of one of an agent's windows that is held or lately over, or nil.
+func (g *Grid) findWindow(a *agent, name windowName) (*device, *payment) {
+	if p := g.parts[name.cell]; p != nil {
+		if r, held := p.held.Get(name.id); held && r.device.agent == a {
+			return r.device, &r.payment
+		}
+	}
+	for _, d := range a.devices {
+		if i := slices.IndexFunc(d.past, func(w pastWindow) bool { return w.windowName == name }); i >= 0 && d.past[i].expired+pastRetention > g.now() {
+			return d, d.past[i].payment()
+		}
+	}
+	return nil, nil
+}
+
+// logLoss raises a fault that lists one job, and acts on no process.
+func (g *Grid) logLoss(id uint64, reason reprisev1.Reason, j *job, device, detail string) {
 	if id == g.omitted {
 		return
 	}
-	device := shorten(s.Device, maxName)
-	f := g.newFault(id, reprisev1.Reason_REASON_AGENT_SILENT, fmt.Sprintf(
-		"a command did not reach %s in the last %d ms of its window; that time is refunded", device, lost/model.Time(time.Millisecond)))
+	f := g.newFault(id, reason, detail)
 	f.info.Devices, f.info.Affected = []string{device}, []*reprisev1.Affected{{Job: uint64(j.id)}}
 	g.enterScope(f, j)
 	g.record(f.record())

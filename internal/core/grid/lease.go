@@ -155,6 +155,8 @@ func (g *Grid) heard(id uint64, a *agent, heard *journalpb.Heard) reprisev1.Reas
 	}
 	if heard.Lapse != nil {
 		g.lapsed(id, a, heard.Lapse)
+	} else if heard.HeldUp != nil {
+		g.heldUp(id, a, heard.HeldUp)
 	}
 	a.madeGood = max(a.madeGood, min(model.Time(heard.Through), g.now()))
 	return accepted

@@ -81,6 +81,7 @@ func (g *Grid) load(state *journalpb.GridState) error {
 	}
 	for _, saved := range state.Devices {
 		d := g.deviceByName[saved.Name]
+		g.shareBills(d)
 		if g.Rules().SharesFreedTime() {
 			d.deriveFreeTime(g.now())
 		}
@@ -98,6 +99,17 @@ func (g *Grid) load(state *journalpb.GridState) error {
 		g.endedBytes += j.weight
 	}
 	return nil
+}
+
+// shareBills gives a device's past windows the bills that their parts keep.
+func (g *Grid) shareBills(d *device) {
+	for i, w := range d.past {
+		if p := g.parts[w.cell]; p != nil {
+			if b, kept := p.bills.Get(w.id); kept {
+				d.past[i].bill = b
+			}
+		}
+	}
 }
 
 func (g *Grid) loadDevices(state *journalpb.GridState) error {
@@ -125,9 +137,8 @@ func (g *Grid) loadDevices(state *journalpb.GridState) error {
 		}
 		d.doubt = doubt{spanBetween(saved.Doubt.GetStart(), saved.Doubt.GetEnd()), model.Epoch(saved.Doubt.GetEpoch()), model.JobID(saved.Doubt.GetJob())}
 		for _, w := range saved.Past {
-			d.past = append(d.past, pastWindow{
-				windowName{model.CellID(w.Cell), w.Id}, spanBetween(w.Start, w.End), payment{w.Charged, w.ChargedSince, w.Payer}, model.Time(w.Expired),
-			})
+			paid := &bill{payment{w.Charged, w.ChargedSince, w.Payer}, model.Time(w.End)}
+			d.past = append(d.past, pastWindow{windowName{model.CellID(w.Cell), w.Id}, spanBetween(w.Start, w.End), paid, model.Time(w.Expired)})
 		}
 		for _, o := range saved.Outages {
 			g.addOutage(d, &outage{
@@ -202,6 +213,9 @@ func (g *Grid) loadJob(saved *journalpb.GridJob, devices []*device) error {
 		if c := saved.Parts[i].Clearing; c != nil {
 			p.clearing = &clearing{forfeit: c.Forfeit, ended: c.Ended}
 			g.clearing.Set(p.cell, p)
+		}
+		for _, b := range saved.Parts[i].Bills {
+			p.addBill(b.Id, &bill{payment{b.Charged, b.ChargedSince, b.Payer}, model.Time(b.End)})
 		}
 		if err := g.loadReservations(p, saved.Parts[i].Reservations, devices); err != nil {
 			return err

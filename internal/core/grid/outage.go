@@ -139,7 +139,7 @@ func (g *Grid) withhold(r *reservation, book *journalpb.Book, holdTogether bool)
 	g.recordReservation(reprisev1.ReservationEvent_KIND_WAITING, r, accepted)
 	waiting := &journalpb.Waiting{Id: r.id, Device: r.device.name, Fault: r.fault, HoldTogether: holdTogether}
 	if g.Rules().FollowsOutages() {
-		waiting.Paid, waiting.Receipt = r.charged > 0, g.receipt(r, 0)
+		waiting.Paid = r.charged > 0
 		bytes := 0
 		for _, d := range r.device.agent.devices {
 			if bytes >= noticeBytes && g.Rules().ShortensNotices() {

@@ -5,12 +5,10 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // The job's owner moves from chem to bio between its two windows.
 func TestAStarvedWindowIsRefundedToTheProjectThatPaid(t *testing.T) {
-	knownbug.Fails(t, `bio has used 10s, want 30s\s.*chem has used 20s, want 0s`)
 	d := newDriver()
 	for _, epoch := range []string{
 		`agent 1 provides p 1; journal quota{project:"chem" members:"ada" allowance:100s}; submit ada`,
@@ -18,7 +16,7 @@ func TestAStarvedWindowIsRefundedToTheProjectThatPaid(t *testing.T) {
 		`journal quota{project:"chem" members:"bob" allowance:100s}; journal quota{project:"bio" members:"ada" allowance:100s}`,
 		`cell 1 book{id:2 device:"p/0" duration:30s at:1h}`,
 		`21s`,
-		`cell 1 starved{device:"p/0" lost:20s}`,
+		`cell 1 starved{device:"p/0" lost:20s id:1}`,
 	} {
 		playEpoch(t, d, epoch)
 	}

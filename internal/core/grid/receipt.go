@@ -3,40 +3,39 @@ package grid
 import (
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-// Quotas never see a fault, so a window is refunded only at its cell's request, which a stall can delay past the window's end.
-// The notice therefore has a receipt, which the cell hands back. What is refunded follows from that request and from blind state.
+// Quotas never see a fault, so a window is refunded only at its cell's request, which a stall can delay past the window's end. The
+// notice therefore says what is owed for the time before the fault, and the cell hands that back. What is refunded follows from that
+// request and from blind state. Only a window that is open can owe anything, so a notice has at most one receipt for each device.
 
-// A notice has so many receipts for windows that are near, and so many for others. These values are part of the semantics.
-const nearReceipts, farReceipts = 1024, 256
-
-// receipt returns one for a window that cannot be used from some time on. It returns nil if nothing was paid, or if the epoch has little room left.
-func (g *Grid) receipt(r *reservation, from model.Time) *journalpb.Receipt {
-	if r.charged == 0 || !g.Rules().RefundsFromTheFault() || g.out.answerBytes >= answerBudget/2 {
-		return nil
-	}
-	receipt := &journalpb.Receipt{
-		Id: r.id, Device: r.device.name, End: int64(r.End), Charged: r.charged, ChargedSince: r.chargedSince, Payer: r.payer,
-		Owed: max(r.charged-int64(r.After(from).Length()), 0),
-	}
-	g.out.answerBytes += proto.Size(receipt) // nothing else counts an order to terminate
-	return receipt
-}
-
-// addReceipt adds one to those of a notice, for a window that is about to be revoked. One that was not granted has had its own.
+// addReceipt adds one for a window that cannot be used from some time on, if it is open and paid for.
 func (g *Grid) addReceipt(receipts []*journalpb.Receipt, r *reservation, from model.Time) []*journalpb.Receipt {
-	if r.status != granted || len(receipts) >= nearReceipts || len(receipts) >= farReceipts && r.Start >= g.now()+Near {
+	if r.charged == 0 || r.Start >= g.now() {
 		return receipts
 	}
-	if receipt := g.receipt(r, from); receipt != nil {
-		return append(receipts, receipt)
+	return append(receipts, &journalpb.Receipt{Id: r.id, Owed: max(r.charged-int64(r.After(from).Length()), 0)})
+}
+
+// refundFor returns the request that a part is to hand back, given the receipts of its revoked windows. It returns nil if there is nothing to refund.
+func (g *Grid) refundFor(f *fault, h *hit, p *part, receipts []*journalpb.Receipt) *journalpb.Lost {
+	if !g.Rules().RefundsFromTheFault() || g.projectOf(h.job) == nil && len(h.job.payers) == 0 {
+		return nil
 	}
-	return receipts
+	lost := &journalpb.Lost{Fault: f.info.Id, Receipts: receipts}
+	if h.action != reprisev1.Action_ACTION_TERMINATE {
+		return lost
+	}
+	lost.AllAfter = int64(g.now())
+	for _, holding := range p.devices {
+		if r := holding.device.firstHeld(); r.part == p && (r.status == granted || r.fault != f.info.Id) {
+			lost.Receipts = g.addReceipt(lost.Receipts, r, g.now())
+		}
+	}
+	return lost
 }
 
 // failedAt returns from when devices have been of no use, as far as that time has not been made good.
@@ -49,32 +48,39 @@ func (g *Grid) failedAt(author *agent, down *journalpb.DevicesDown) model.Time {
 
 // redeem refunds the time that windows have lost up to now. What is still to come is refunded when they are kept or given up.
 func (g *Grid) redeem(p *part, lost *journalpb.Lost) {
+	owed := make(map[uint64]int64, len(lost.Receipts))
 	for _, receipt := range lost.Receipts {
-		paid, toCome := g.paymentFor(p, receipt)
+		owed[receipt.Id] = min(max(receipt.Owed, 0), int64(MaxWindow))
+	}
+	for _, id := range slices.Concat(lost.Ids, p.begunOf(model.Time(lost.AllAfter))) {
+		paid, toCome := g.paymentFor(p, id)
 		if paid == nil {
 			continue
 		}
-		if due := paid.charged - min(max(receipt.Owed, 0), int64(MaxWindow)) - int64(toCome); due > 0 {
+		if due := paid.charged - owed[id] - int64(toCome); due > 0 {
 			paid.charged -= g.refundInName(lost.Fault, p.job, *paid, model.Time(due))
+		}
+		if toCome == 0 {
+			paid.charged = 0 // Otherwise a lapse would refund the same time again, out of what is owed.
 		}
 	}
 }
 
-// paymentFor returns what is paid for a window, of which a lapse may have refunded some since its
-// receipt, and how much of the window is to come. It returns nil if the window has been given up.
-func (g *Grid) paymentFor(p *part, receipt *journalpb.Receipt) (*payment, model.Time) {
-	if r, held := p.held.Get(receipt.Id); held {
-		return &r.payment, r.After(g.now()).Length()
+// begunOf returns, of the windows that end after some time, at least those that have begun. The time 0 stands for none.
+func (p *part) begunOf(after model.Time) (ids []uint64) {
+	if after == 0 {
+		return nil
 	}
-	end, d := model.Time(receipt.End), g.device(receipt.Device)
-	if d != nil {
-		name := windowName{p.cell, receipt.Id}
-		if i := slices.IndexFunc(d.past, func(w pastWindow) bool { return w.windowName == name }); i >= 0 && d.past[i].expired+pastRetention > g.now() {
-			return &d.past[i].payment, 0
+	p.bills.Scan(func(id uint64, b *bill) bool {
+		if b.end > after {
+			ids = append(ids, id)
+		}
+		return true
+	})
+	for _, holding := range p.devices {
+		if r := holding.device.firstHeld(); r.part == p {
+			ids = append(ids, r.id)
 		}
 	}
-	if end > g.now() || d != nil && end > g.now()-pastRetention {
-		return nil, 0
-	}
-	return &payment{min(max(receipt.Charged, 0), int64(MaxWindow)), receipt.ChargedSince, receipt.Payer}, 0
+	return ids
 }

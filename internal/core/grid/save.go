@@ -126,9 +126,10 @@ func (d *device) save(set rules.Set) *journalpb.GridDevice {
 		saved.Doubt = &journalpb.GridDoubt{Start: int64(d.doubt.Start), End: int64(d.doubt.End), Epoch: uint64(d.doubt.epoch), Job: uint64(d.doubt.job)}
 	}
 	for _, w := range d.past {
+		paid := w.payment()
 		saved.Past = append(saved.Past, &journalpb.GridPastWindow{
-			Cell: uint64(w.cell), Id: w.id, Start: int64(w.Start), End: int64(w.End), Charged: w.charged, ChargedSince: w.chargedSince, Expired: int64(w.expired),
-			Payer: w.payer,
+			Cell: uint64(w.cell), Id: w.id, Start: int64(w.Start), End: int64(w.End), Expired: int64(w.expired),
+			Charged: paid.charged, ChargedSince: paid.chargedSince, Payer: paid.payer,
 		})
 	}
 	for _, o := range d.outages {
@@ -162,6 +163,10 @@ func (p *part) save(packer *reservationPacker) *journalpb.GridPart {
 	if c := p.clearing; c != nil {
 		saved.Clearing = &journalpb.GridClearing{Forfeit: c.forfeit, Ended: c.ended}
 	}
+	p.bills.Scan(func(id uint64, b *bill) bool {
+		saved.Bills = append(saved.Bills, &journalpb.GridBill{Id: id, End: int64(b.end), Charged: b.charged, ChargedSince: b.chargedSince, Payer: b.payer})
+		return true
+	})
 	return saved
 }
 

@@ -61,6 +61,8 @@ type Reporter interface {
 	// Settings reports, as JSON, the settings or calibration under which the window's next results are
 	// produced. Call it before a window's first result, and again after each change.
 	Settings(window *Window, json []byte)
+	// HeldUp reports that a window's command has waited, from one time to another, because the command of an earlier window had not stopped.
+	HeldUp(window *Window, from, to model.Time)
 	// Down reports devices that failed together, at that time, as one fault. Nobody knows for how long.
 	Down(at model.Time, devices []int, reason reprisev1.Reason, detail string)
 	// Outage is Down for a provider that can say more. It may also name devices that are down already.

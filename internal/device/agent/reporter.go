@@ -75,6 +75,14 @@ func (r reporter) batched(w *window, out *outlet) {
 	}
 }
 
+func (r reporter) HeldUp(window *Window, from, to model.Time) {
+	to = min(to, window.End)
+	if r.lease.inForce && from < to && overdueAt(from, window.End) <= to {
+		held := &journalpb.HeldUp{Cell: uint64(window.Cell), Id: window.Reservation, Lost: int64(to - from)}
+		r.outbox.control(&journalpb.Control{Kind: &journalpb.Control_Heard{Heard: &journalpb.Heard{HeldUp: held}}})
+	}
+}
+
 func (r reporter) Down(at model.Time, devices []int, reason reprisev1.Reason, detail string) {
 	r.Outage(Outage{At: at, Devices: devices, Reason: reason, Detail: detail})
 }

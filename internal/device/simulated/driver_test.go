@@ -62,6 +62,8 @@ func (b *bench) Answer(_ *agent.Command, result *agent.Result) {
 
 func (*bench) Settings(*agent.Window, []byte) {}
 
+func (*bench) HeldUp(*agent.Window, model.Time, model.Time) {}
+
 func (b *bench) Down(at model.Time, devices []int, reason reprisev1.Reason, _ string) {
 	b.Outage(agent.Outage{At: at, Devices: devices, Reason: reason})
 }

@@ -29,7 +29,9 @@ type Heard struct {
 	// Set if news came too late for it.
 	Lapse *Lapse `protobuf:"bytes,2,opt,name=lapse,proto3" json:"lapse,omitempty"`
 	// It has run, or reported in a lapse, every window before this time. Its successor's start makes good those that have ended since.
-	Through       int64 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	Through int64 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	// Ignored if there is a lapse.
+	HeldUp        *HeldUp `protobuf:"bytes,4,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +87,75 @@ func (x *Heard) GetThrough() int64 {
 	return 0
 }
 
+func (x *Heard) GetHeldUp() *HeldUp {
+	if x != nil {
+		return x.HeldUp
+	}
+	return nil
+}
+
+// A window's command has waited for a device that an earlier window's command had not let go of.
+type HeldUp struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Id    uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// In nanoseconds.
+	Lost          int64 `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldUp) Reset() {
+	*x = HeldUp{}
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldUp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldUp) ProtoMessage() {}
+
+func (x *HeldUp) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldUp.ProtoReflect.Descriptor instead.
+func (*HeldUp) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HeldUp) GetCell() uint64 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *HeldUp) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *HeldUp) GetLost() int64 {
+	if x != nil {
+		return x.Lost
+	}
+	return 0
+}
+
 // A span in which an agent lacked news. It opened no window then but those that are listed.
 type Lapse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -97,7 +168,7 @@ type Lapse struct {
 
 func (x *Lapse) Reset() {
 	*x = Lapse{}
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -109,7 +180,7 @@ func (x *Lapse) String() string {
 func (*Lapse) ProtoMessage() {}
 
 func (x *Lapse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -122,7 +193,7 @@ func (x *Lapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapse.ProtoReflect.Descriptor instead.
 func (*Lapse) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{1}
+	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Lapse) GetStart() int64 {
@@ -158,7 +229,7 @@ type Lapse_Opened struct {
 
 func (x *Lapse_Opened) Reset() {
 	*x = Lapse_Opened{}
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -170,7 +241,7 @@ func (x *Lapse_Opened) String() string {
 func (*Lapse_Opened) ProtoMessage() {}
 
 func (x *Lapse_Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -183,7 +254,7 @@ func (x *Lapse_Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapse_Opened.ProtoReflect.Descriptor instead.
 func (*Lapse_Opened) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{1, 0}
+	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{2, 0}
 }
 
 func (x *Lapse_Opened) GetCell() uint64 {
@@ -211,11 +282,16 @@ var File_reprise_journal_v1_agent_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/journal/v1/agent.proto\x12\x12reprise.journal.v1\"h\n" +
+	"\x1ereprise/journal/v1/agent.proto\x12\x12reprise.journal.v1\"\x9d\x01\n" +
 	"\x05Heard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\x05lapse\x18\x02 \x01(\v2\x19.reprise.journal.v1.LapseR\x05lapse\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x03R\athrough\"\xab\x01\n" +
+	"\athrough\x18\x03 \x01(\x03R\athrough\x123\n" +
+	"\aheld_up\x18\x04 \x01(\v2\x1a.reprise.journal.v1.HeldUpR\x06heldUp\"@\n" +
+	"\x06HeldUp\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04lost\x18\x03 \x01(\x03R\x04lost\"\xab\x01\n" +
 	"\x05Lapse\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x128\n" +
@@ -237,20 +313,22 @@ func file_reprise_journal_v1_agent_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_agent_proto_rawDescData
 }
 
-var file_reprise_journal_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_reprise_journal_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_reprise_journal_v1_agent_proto_goTypes = []any{
 	(*Heard)(nil),        // 0: reprise.journal.v1.Heard
-	(*Lapse)(nil),        // 1: reprise.journal.v1.Lapse
-	(*Lapse_Opened)(nil), // 2: reprise.journal.v1.Lapse.Opened
+	(*HeldUp)(nil),       // 1: reprise.journal.v1.HeldUp
+	(*Lapse)(nil),        // 2: reprise.journal.v1.Lapse
+	(*Lapse_Opened)(nil), // 3: reprise.journal.v1.Lapse.Opened
 }
 var file_reprise_journal_v1_agent_proto_depIdxs = []int32{
-	1, // 0: reprise.journal.v1.Heard.lapse:type_name -> reprise.journal.v1.Lapse
-	2, // 1: reprise.journal.v1.Lapse.opened:type_name -> reprise.journal.v1.Lapse.Opened
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: reprise.journal.v1.Heard.lapse:type_name -> reprise.journal.v1.Lapse
+	1, // 1: reprise.journal.v1.Heard.held_up:type_name -> reprise.journal.v1.HeldUp
+	3, // 2: reprise.journal.v1.Lapse.opened:type_name -> reprise.journal.v1.Lapse.Opened
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_agent_proto_init() }
@@ -264,7 +342,7 @@ func file_reprise_journal_v1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_agent_proto_rawDesc), len(file_reprise_journal_v1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

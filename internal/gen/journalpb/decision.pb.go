@@ -86,6 +86,7 @@ type Request struct {
 	//	*Request_Unanswered
 	//	*Request_Starved
 	//	*Request_Lost
+	//	*Request_Settled
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -263,6 +264,15 @@ func (x *Request) GetLost() *Lost {
 	return nil
 }
 
+func (x *Request) GetSettled() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Settled); ok {
+			return x.Settled
+		}
+	}
+	return 0
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -338,6 +348,11 @@ type Request_Lost struct {
 	Lost *Lost `protobuf:"bytes,15,opt,name=lost,proto3,oneof"`
 }
 
+type Request_Settled struct {
+	// Answers a settle: the cell will ask for no more refunds of windows that ended before this time. Since semantics 3.
+	Settled int64 `protobuf:"varint,16,opt,name=settled,proto3,oneof"`
+}
+
 func (*Request_Book) isRequest_Kind() {}
 
 func (*Request_Claim) isRequest_Kind() {}
@@ -368,11 +383,17 @@ func (*Request_Starved) isRequest_Kind() {}
 
 func (*Request_Lost) isRequest_Kind() {}
 
+func (*Request_Settled) isRequest_Kind() {}
+
 // Asks for a refund of the time that windows have lost to a fault so far.
 type Lost struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Fault         uint64                 `protobuf:"varint,1,opt,name=fault,proto3" json:"fault,omitempty"`
-	Receipts      []*Receipt             `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Fault uint64                 `protobuf:"varint,1,opt,name=fault,proto3" json:"fault,omitempty"`
+	// A window without one was of no use from its start.
+	Receipts []*Receipt `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Ids      []uint64   `protobuf:"varint,3,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// If set, it is also for every window that ends after this time.
+	AllAfter      int64 `protobuf:"varint,4,opt,name=all_after,json=allAfter,proto3" json:"all_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,18 +442,25 @@ func (x *Lost) GetReceipts() []*Receipt {
 	return nil
 }
 
-// What a window had cost when a fault stopped it. The cell hands it back, by when the grid may have let the window go.
+func (x *Lost) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *Lost) GetAllAfter() int64 {
+	if x != nil {
+		return x.AllAfter
+	}
+	return 0
+}
+
+// What a window that was open at a fault's notice costs for its time before that fault.
 type Receipt struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Device string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`
-	End    int64                  `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
-	// What its project had paid, in which period, and that project's place among the job's payers.
-	Charged      int64  `protobuf:"varint,4,opt,name=charged,proto3" json:"charged,omitempty"`
-	ChargedSince int64  `protobuf:"varint,5,opt,name=charged_since,json=chargedSince,proto3" json:"charged_since,omitempty"`
-	Payer        uint32 `protobuf:"varint,6,opt,name=payer,proto3" json:"payer,omitempty"`
-	// The part of that which was for time before the fault.
-	Owed          int64 `protobuf:"varint,7,opt,name=owed,proto3" json:"owed,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Owed          int64                  `protobuf:"varint,2,opt,name=owed,proto3" json:"owed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,41 +502,6 @@ func (x *Receipt) GetId() uint64 {
 	return 0
 }
 
-func (x *Receipt) GetDevice() string {
-	if x != nil {
-		return x.Device
-	}
-	return ""
-}
-
-func (x *Receipt) GetEnd() int64 {
-	if x != nil {
-		return x.End
-	}
-	return 0
-}
-
-func (x *Receipt) GetCharged() int64 {
-	if x != nil {
-		return x.Charged
-	}
-	return 0
-}
-
-func (x *Receipt) GetChargedSince() int64 {
-	if x != nil {
-		return x.ChargedSince
-	}
-	return 0
-}
-
-func (x *Receipt) GetPayer() uint32 {
-	if x != nil {
-		return x.Payer
-	}
-	return 0
-}
-
 func (x *Receipt) GetOwed() int64 {
 	if x != nil {
 		return x.Owed
@@ -521,7 +514,9 @@ type Starved struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Device string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
 	// In nanoseconds.
-	Lost          int64 `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost int64 `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
+	// The window's.
+	Id            uint64 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +561,13 @@ func (x *Starved) GetDevice() string {
 func (x *Starved) GetLost() int64 {
 	if x != nil {
 		return x.Lost
+	}
+	return 0
+}
+
+func (x *Starved) GetId() uint64 {
+	if x != nil {
+		return x.Id
 	}
 	return 0
 }
@@ -1104,6 +1106,7 @@ type Decision struct {
 	//	*Decision_Agent
 	//	*Decision_Succession
 	//	*Decision_Missed
+	//	*Decision_Settle
 	//	*Decision_Slow
 	Kind          isDecision_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -1300,6 +1303,15 @@ func (x *Decision) GetMissed() uint64 {
 	return 0
 }
 
+func (x *Decision) GetSettle() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Decision_Settle); ok {
+			return x.Settle
+		}
+	}
+	return 0
+}
+
 func (x *Decision) GetSlow() *Slow {
 	if x != nil {
 		if x, ok := x.Kind.(*Decision_Slow); ok {
@@ -1391,6 +1403,11 @@ type Decision_Missed struct {
 	Missed uint64 `protobuf:"varint,17,opt,name=missed,proto3,oneof"`
 }
 
+type Decision_Settle struct {
+	// The grid would forget what was paid for the windows that ended before this time. The cell answers with settled. Since semantics 3.
+	Settle int64 `protobuf:"varint,18,opt,name=settle,proto3,oneof"`
+}
+
 type Decision_Slow struct {
 	Slow *Slow `protobuf:"bytes,30,opt,name=slow,proto3,oneof"`
 }
@@ -1428,6 +1445,8 @@ func (*Decision_Agent) isDecision_Kind() {}
 func (*Decision_Succession) isDecision_Kind() {}
 
 func (*Decision_Missed) isDecision_Kind() {}
+
+func (*Decision_Settle) isDecision_Kind() {}
 
 func (*Decision_Slow) isDecision_Kind() {}
 
@@ -2075,9 +2094,7 @@ type Waiting struct {
 	// A quota has paid for the window, so the cell should ask to keep it.
 	Paid bool `protobuf:"varint,5,opt,name=paid,proto3" json:"paid,omitempty"`
 	// The job could not have the other windows of its joint booking again, so the cell should not give them up. Since semantics 3.
-	HoldTogether bool `protobuf:"varint,6,opt,name=hold_together,json=holdTogether,proto3" json:"hold_together,omitempty"`
-	// Since semantics 3.
-	Receipt       *Receipt `protobuf:"bytes,7,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	HoldTogether  bool `protobuf:"varint,6,opt,name=hold_together,json=holdTogether,proto3" json:"hold_together,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2154,13 +2171,6 @@ func (x *Waiting) GetHoldTogether() bool {
 	return false
 }
 
-func (x *Waiting) GetReceipt() *Receipt {
-	if x != nil {
-		return x.Receipt
-	}
-	return nil
-}
-
 type FaultNotice struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Fault   uint64                 `protobuf:"varint,1,opt,name=fault,proto3" json:"fault,omitempty"`
@@ -2173,8 +2183,8 @@ type FaultNotice struct {
 	WholeJob bool `protobuf:"varint,6,opt,name=whole_job,json=wholeJob,proto3" json:"whole_job,omitempty"`
 	// Those of the revoked reservations that come back with their device, in the same order.
 	Kept []uint64 `protobuf:"varint,7,rep,packed,name=kept,proto3" json:"kept,omitempty"`
-	// For those that a quota has paid for. Since semantics 3.
-	Receipts      []*Receipt `protobuf:"bytes,8,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// Set if a quota may have paid. The cell hands it back, with the ids of the revoked reservations. Since semantics 3.
+	Lost          *Lost `protobuf:"bytes,8,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2258,9 +2268,9 @@ func (x *FaultNotice) GetKept() []uint64 {
 	return nil
 }
 
-func (x *FaultNotice) GetReceipts() []*Receipt {
+func (x *FaultNotice) GetLost() *Lost {
 	if x != nil {
-		return x.Receipts
+		return x.Lost
 	}
 	return nil
 }
@@ -2491,7 +2501,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"!reprise/journal/v1/decision.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x16reprise/v1/types.proto\"C\n" +
 	"\bRequests\x127\n" +
-	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xe1\x05\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xfd\x05\n" +
 	"\aRequest\x12.\n" +
 	"\x04book\x18\x01 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x04book\x120\n" +
 	"\x05claim\x18\x02 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x05claim\x12>\n" +
@@ -2510,22 +2520,21 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"unanswered\x18\r \x01(\x04H\x00R\n" +
 	"unanswered\x127\n" +
 	"\astarved\x18\x0e \x01(\v2\x1b.reprise.journal.v1.StarvedH\x00R\astarved\x12.\n" +
-	"\x04lost\x18\x0f \x01(\v2\x18.reprise.journal.v1.LostH\x00R\x04lostB\x06\n" +
-	"\x04kind\"U\n" +
+	"\x04lost\x18\x0f \x01(\v2\x18.reprise.journal.v1.LostH\x00R\x04lost\x12\x1a\n" +
+	"\asettled\x18\x10 \x01(\x03H\x00R\asettledB\x06\n" +
+	"\x04kind\"\x84\x01\n" +
 	"\x04Lost\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x127\n" +
-	"\breceipts\x18\x02 \x03(\v2\x1b.reprise.journal.v1.ReceiptR\breceipts\"\xac\x01\n" +
+	"\breceipts\x18\x02 \x03(\v2\x1b.reprise.journal.v1.ReceiptR\breceipts\x12\x10\n" +
+	"\x03ids\x18\x03 \x03(\x04R\x03ids\x12\x1b\n" +
+	"\tall_after\x18\x04 \x01(\x03R\ballAfter\"-\n" +
 	"\aReceipt\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
-	"\x06device\x18\x02 \x01(\tR\x06device\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x03R\x03end\x12\x18\n" +
-	"\acharged\x18\x04 \x01(\x03R\acharged\x12#\n" +
-	"\rcharged_since\x18\x05 \x01(\x03R\fchargedSince\x12\x14\n" +
-	"\x05payer\x18\x06 \x01(\rR\x05payer\x12\x12\n" +
-	"\x04owed\x18\a \x01(\x03R\x04owed\"5\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04owed\x18\x02 \x01(\x03R\x04owed\"E\n" +
 	"\aStarved\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x12\n" +
-	"\x04lost\x18\x02 \x01(\x03R\x04lost\":\n" +
+	"\x04lost\x18\x02 \x01(\x03R\x04lost\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x04R\x02id\":\n" +
 	"\bTogether\x12.\n" +
 	"\x05books\x18\x01 \x03(\v2\x18.reprise.journal.v1.BookR\x05books\"\xd7\x02\n" +
 	"\x04Book\x12\x0e\n" +
@@ -2562,7 +2571,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x05state\x18\x01 \x01(\x0e2\x14.reprise.v1.JobStateR\x05state\x12+\n" +
 	"\x06result\x18\x02 \x01(\v2\x13.reprise.v1.PayloadR\x06result\"G\n" +
 	"\tDecisions\x12:\n" +
-	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\x87\x06\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\xa1\x06\n" +
 	"\bDecision\x121\n" +
 	"\x05start\x18\x01 \x01(\v2\x19.reprise.journal.v1.StartH\x00R\x05start\x127\n" +
 	"\agranted\x18\x02 \x01(\v2\x1b.reprise.journal.v1.GrantedH\x00R\agranted\x127\n" +
@@ -2583,7 +2592,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"succession\x18\x10 \x01(\v2\x1e.reprise.journal.v1.SuccessionH\x00R\n" +
 	"succession\x12\x18\n" +
-	"\x06missed\x18\x11 \x01(\x04H\x00R\x06missed\x12.\n" +
+	"\x06missed\x18\x11 \x01(\x04H\x00R\x06missed\x12\x18\n" +
+	"\x06settle\x18\x12 \x01(\x03H\x00R\x06settle\x12.\n" +
 	"\x04slow\x18\x1e \x01(\v2\x18.reprise.journal.v1.SlowH\x00R\x04slowB\x06\n" +
 	"\x04kind\">\n" +
 	"\n" +
@@ -2635,15 +2645,14 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\arevoked\x18\x04 \x01(\bR\arevoked\"E\n" +
 	"\aRefused\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\"\xd4\x01\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\"\x9d\x01\n" +
 	"\aWaiting\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12\x14\n" +
 	"\x05fault\x18\x03 \x01(\x04R\x05fault\x12\x1b\n" +
 	"\talso_down\x18\x04 \x03(\tR\balsoDown\x12\x12\n" +
 	"\x04paid\x18\x05 \x01(\bR\x04paid\x12#\n" +
-	"\rhold_together\x18\x06 \x01(\bR\fholdTogether\x125\n" +
-	"\areceipt\x18\a \x01(\v2\x1b.reprise.journal.v1.ReceiptR\areceipt\"\x99\x02\n" +
+	"\rhold_together\x18\x06 \x01(\bR\fholdTogether\"\x8e\x02\n" +
 	"\vFaultNotice\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\x12*\n" +
@@ -2651,8 +2660,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\adevices\x18\x04 \x03(\tR\adevices\x12\x18\n" +
 	"\arevoked\x18\x05 \x03(\x04R\arevoked\x12\x1b\n" +
 	"\twhole_job\x18\x06 \x01(\bR\bwholeJob\x12\x12\n" +
-	"\x04kept\x18\a \x03(\x04R\x04kept\x127\n" +
-	"\breceipts\x18\b \x03(\v2\x1b.reprise.journal.v1.ReceiptR\breceipts\"\xc8\x01\n" +
+	"\x04kept\x18\a \x03(\x04R\x04kept\x12,\n" +
+	"\x04lost\x18\b \x01(\v2\x18.reprise.journal.v1.LostR\x04lost\"\xc8\x01\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -2762,17 +2771,16 @@ var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	33, // 34: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
 	27, // 35: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
 	28, // 36: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
-	3,  // 37: reprise.journal.v1.Waiting.receipt:type_name -> reprise.journal.v1.Receipt
-	28, // 38: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
-	34, // 39: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
-	3,  // 40: reprise.journal.v1.FaultNotice.receipts:type_name -> reprise.journal.v1.Receipt
-	25, // 41: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
-	25, // 42: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	28, // 37: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
+	34, // 38: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
+	2,  // 39: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
+	25, // 40: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
+	25, // 41: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_decision_proto_init() }
@@ -2797,6 +2805,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Request_Unanswered)(nil),
 		(*Request_Starved)(nil),
 		(*Request_Lost)(nil),
+		(*Request_Settled)(nil),
 	}
 	file_reprise_journal_v1_decision_proto_msgTypes[13].OneofWrappers = []any{
 		(*Decision_Start)(nil),
@@ -2816,6 +2825,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Decision_Agent)(nil),
 		(*Decision_Succession)(nil),
 		(*Decision_Missed)(nil),
+		(*Decision_Settle)(nil),
 		(*Decision_Slow)(nil),
 	}
 	type x struct{}

@@ -1085,10 +1085,12 @@ type GridPart struct {
 	// Encoded decisions that did not fit into their epoch.
 	Deferred [][]byte `protobuf:"bytes,3,rep,name=deferred,proto3" json:"deferred,omitempty"`
 	// Nine varints for each reservation, and up to two more if its flags say so.
-	Reservations  []byte        `protobuf:"bytes,4,opt,name=reservations,proto3" json:"reservations,omitempty"`
-	Borrows       bool          `protobuf:"varint,5,opt,name=borrows,proto3" json:"borrows,omitempty"`
-	Plans         bool          `protobuf:"varint,6,opt,name=plans,proto3" json:"plans,omitempty"`
-	Clearing      *GridClearing `protobuf:"bytes,7,opt,name=clearing,proto3" json:"clearing,omitempty"`
+	Reservations []byte        `protobuf:"bytes,4,opt,name=reservations,proto3" json:"reservations,omitempty"`
+	Borrows      bool          `protobuf:"varint,5,opt,name=borrows,proto3" json:"borrows,omitempty"`
+	Plans        bool          `protobuf:"varint,6,opt,name=plans,proto3" json:"plans,omitempty"`
+	Clearing     *GridClearing `protobuf:"bytes,7,opt,name=clearing,proto3" json:"clearing,omitempty"`
+	// In order of id. Since semantics 3.
+	Bills         []*GridBill `protobuf:"bytes,8,rep,name=bills,proto3" json:"bills,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1172,6 +1174,91 @@ func (x *GridPart) GetClearing() *GridClearing {
 	return nil
 }
 
+func (x *GridPart) GetBills() []*GridBill {
+	if x != nil {
+		return x.Bills
+	}
+	return nil
+}
+
+// What was paid for a window that is over, while its cell may still ask for a refund.
+type GridBill struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Id           uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	End          int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	Charged      int64                  `protobuf:"varint,3,opt,name=charged,proto3" json:"charged,omitempty"`
+	ChargedSince int64                  `protobuf:"varint,4,opt,name=charged_since,json=chargedSince,proto3" json:"charged_since,omitempty"`
+	// An index into its job's payers.
+	Payer         uint32 `protobuf:"varint,5,opt,name=payer,proto3" json:"payer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GridBill) Reset() {
+	*x = GridBill{}
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GridBill) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GridBill) ProtoMessage() {}
+
+func (x *GridBill) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GridBill.ProtoReflect.Descriptor instead.
+func (*GridBill) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GridBill) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *GridBill) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *GridBill) GetCharged() int64 {
+	if x != nil {
+		return x.Charged
+	}
+	return 0
+}
+
+func (x *GridBill) GetChargedSince() int64 {
+	if x != nil {
+		return x.ChargedSince
+	}
+	return 0
+}
+
+func (x *GridBill) GetPayer() uint32 {
+	if x != nil {
+		return x.Payer
+	}
+	return 0
+}
+
 // A part has given up all its windows, and some are left.
 type GridClearing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1183,7 +1270,7 @@ type GridClearing struct {
 
 func (x *GridClearing) Reset() {
 	*x = GridClearing{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1282,7 @@ func (x *GridClearing) String() string {
 func (*GridClearing) ProtoMessage() {}
 
 func (x *GridClearing) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1295,7 @@ func (x *GridClearing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridClearing.ProtoReflect.Descriptor instead.
 func (*GridClearing) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GridClearing) GetForfeit() bool {
@@ -1235,7 +1322,7 @@ type GridFault struct {
 
 func (x *GridFault) Reset() {
 	*x = GridFault{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1334,7 @@ func (x *GridFault) String() string {
 func (*GridFault) ProtoMessage() {}
 
 func (x *GridFault) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1347,7 @@ func (x *GridFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridFault.ProtoReflect.Descriptor instead.
 func (*GridFault) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GridFault) GetFault() *reprisev1.Fault {
@@ -1290,7 +1377,7 @@ type GridProgram struct {
 
 func (x *GridProgram) Reset() {
 	*x = GridProgram{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1389,7 @@ func (x *GridProgram) String() string {
 func (*GridProgram) ProtoMessage() {}
 
 func (x *GridProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1402,7 @@ func (x *GridProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridProgram.ProtoReflect.Descriptor instead.
 func (*GridProgram) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GridProgram) GetHash() []byte {
@@ -1362,7 +1449,7 @@ type GridProject struct {
 
 func (x *GridProject) Reset() {
 	*x = GridProject{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1461,7 @@ func (x *GridProject) String() string {
 func (*GridProject) ProtoMessage() {}
 
 func (x *GridProject) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1474,7 @@ func (x *GridProject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridProject.ProtoReflect.Descriptor instead.
 func (*GridProject) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GridProject) GetQuota() *Quota {
@@ -1436,7 +1523,7 @@ type GridRefund struct {
 
 func (x *GridRefund) Reset() {
 	*x = GridRefund{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1535,7 @@ func (x *GridRefund) String() string {
 func (*GridRefund) ProtoMessage() {}
 
 func (x *GridRefund) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1548,7 @@ func (x *GridRefund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridRefund.ProtoReflect.Descriptor instead.
 func (*GridRefund) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GridRefund) GetAmount() int64 {
@@ -1497,7 +1584,7 @@ type GridPressure_Owner struct {
 
 func (x *GridPressure_Owner) Reset() {
 	*x = GridPressure_Owner{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1596,7 @@ func (x *GridPressure_Owner) String() string {
 func (*GridPressure_Owner) ProtoMessage() {}
 
 func (x *GridPressure_Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1751,7 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\arefusal\x18\f \x01(\x0e2\x12.reprise.v1.ReasonR\arefusal\x12\x16\n" +
 	"\x06weight\x18\r \x01(\x03R\x06weight\x12\x16\n" +
 	"\x06payers\x18\x0e \x03(\tR\x06payers\x12\x12\n" +
-	"\x04loss\x18< \x01(\x04R\x04loss\"\xfc\x01\n" +
+	"\x04loss\x18< \x01(\x04R\x04loss\"\xb0\x02\n" +
 	"\bGridPart\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12,\n" +
 	"\x04idle\x18\x02 \x01(\v2\x18.reprise.journal.v1.IdleR\x04idle\x12\x1a\n" +
@@ -1672,7 +1759,14 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\freservations\x18\x04 \x01(\fR\freservations\x12\x18\n" +
 	"\aborrows\x18\x05 \x01(\bR\aborrows\x12\x14\n" +
 	"\x05plans\x18\x06 \x01(\bR\x05plans\x12<\n" +
-	"\bclearing\x18\a \x01(\v2 .reprise.journal.v1.GridClearingR\bclearing\"Y\n" +
+	"\bclearing\x18\a \x01(\v2 .reprise.journal.v1.GridClearingR\bclearing\x122\n" +
+	"\x05bills\x18\b \x03(\v2\x1c.reprise.journal.v1.GridBillR\x05bills\"\x81\x01\n" +
+	"\bGridBill\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x18\n" +
+	"\acharged\x18\x03 \x01(\x03R\acharged\x12#\n" +
+	"\rcharged_since\x18\x04 \x01(\x03R\fchargedSince\x12\x14\n" +
+	"\x05payer\x18\x05 \x01(\rR\x05payer\"Y\n" +
 	"\fGridClearing\x12\x18\n" +
 	"\aforfeit\x18\x01 \x01(\bR\aforfeit\x12/\n" +
 	"\x05ended\x18\x02 \x01(\v2\x19.reprise.journal.v1.EndedR\x05ended\"S\n" +
@@ -1709,7 +1803,7 @@ func file_reprise_journal_v1_grid_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_grid_proto_rawDescData
 }
 
-var file_reprise_journal_v1_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_reprise_journal_v1_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_reprise_journal_v1_grid_proto_goTypes = []any{
 	(*GridState)(nil),          // 0: reprise.journal.v1.GridState
 	(*GridPressure)(nil),       // 1: reprise.journal.v1.GridPressure
@@ -1721,61 +1815,63 @@ var file_reprise_journal_v1_grid_proto_goTypes = []any{
 	(*GridOutage)(nil),         // 7: reprise.journal.v1.GridOutage
 	(*GridJob)(nil),            // 8: reprise.journal.v1.GridJob
 	(*GridPart)(nil),           // 9: reprise.journal.v1.GridPart
-	(*GridClearing)(nil),       // 10: reprise.journal.v1.GridClearing
-	(*GridFault)(nil),          // 11: reprise.journal.v1.GridFault
-	(*GridProgram)(nil),        // 12: reprise.journal.v1.GridProgram
-	(*GridProject)(nil),        // 13: reprise.journal.v1.GridProject
-	(*GridRefund)(nil),         // 14: reprise.journal.v1.GridRefund
-	(*GridPressure_Owner)(nil), // 15: reprise.journal.v1.GridPressure.Owner
-	(*Token)(nil),              // 16: reprise.journal.v1.Token
-	(*Submit)(nil),             // 17: reprise.journal.v1.Submit
-	(*GridBounds)(nil),         // 18: reprise.journal.v1.GridBounds
-	(reprisev1.Domain)(0),      // 19: reprise.v1.Domain
-	(*Maintenance)(nil),        // 20: reprise.journal.v1.Maintenance
-	(reprisev1.JobState)(0),    // 21: reprise.v1.JobState
-	(reprisev1.Reason)(0),      // 22: reprise.v1.Reason
-	(*Idle)(nil),               // 23: reprise.journal.v1.Idle
-	(*Ended)(nil),              // 24: reprise.journal.v1.Ended
-	(*reprisev1.Fault)(nil),    // 25: reprise.v1.Fault
-	(*Program)(nil),            // 26: reprise.journal.v1.Program
-	(*StartRef)(nil),           // 27: reprise.journal.v1.StartRef
-	(*Quota)(nil),              // 28: reprise.journal.v1.Quota
+	(*GridBill)(nil),           // 10: reprise.journal.v1.GridBill
+	(*GridClearing)(nil),       // 11: reprise.journal.v1.GridClearing
+	(*GridFault)(nil),          // 12: reprise.journal.v1.GridFault
+	(*GridProgram)(nil),        // 13: reprise.journal.v1.GridProgram
+	(*GridProject)(nil),        // 14: reprise.journal.v1.GridProject
+	(*GridRefund)(nil),         // 15: reprise.journal.v1.GridRefund
+	(*GridPressure_Owner)(nil), // 16: reprise.journal.v1.GridPressure.Owner
+	(*Token)(nil),              // 17: reprise.journal.v1.Token
+	(*Submit)(nil),             // 18: reprise.journal.v1.Submit
+	(*GridBounds)(nil),         // 19: reprise.journal.v1.GridBounds
+	(reprisev1.Domain)(0),      // 20: reprise.v1.Domain
+	(*Maintenance)(nil),        // 21: reprise.journal.v1.Maintenance
+	(reprisev1.JobState)(0),    // 22: reprise.v1.JobState
+	(reprisev1.Reason)(0),      // 23: reprise.v1.Reason
+	(*Idle)(nil),               // 24: reprise.journal.v1.Idle
+	(*Ended)(nil),              // 25: reprise.journal.v1.Ended
+	(*reprisev1.Fault)(nil),    // 26: reprise.v1.Fault
+	(*Program)(nil),            // 27: reprise.journal.v1.Program
+	(*StartRef)(nil),           // 28: reprise.journal.v1.StartRef
+	(*Quota)(nil),              // 29: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
 	2,  // 0: reprise.journal.v1.GridState.agents:type_name -> reprise.journal.v1.GridAgent
 	3,  // 1: reprise.journal.v1.GridState.devices:type_name -> reprise.journal.v1.GridDevice
 	8,  // 2: reprise.journal.v1.GridState.jobs:type_name -> reprise.journal.v1.GridJob
-	11, // 3: reprise.journal.v1.GridState.faults:type_name -> reprise.journal.v1.GridFault
-	12, // 4: reprise.journal.v1.GridState.programs:type_name -> reprise.journal.v1.GridProgram
-	16, // 5: reprise.journal.v1.GridState.tokens:type_name -> reprise.journal.v1.Token
-	13, // 6: reprise.journal.v1.GridState.projects:type_name -> reprise.journal.v1.GridProject
-	17, // 7: reprise.journal.v1.GridState.admissions:type_name -> reprise.journal.v1.Submit
+	12, // 3: reprise.journal.v1.GridState.faults:type_name -> reprise.journal.v1.GridFault
+	13, // 4: reprise.journal.v1.GridState.programs:type_name -> reprise.journal.v1.GridProgram
+	17, // 5: reprise.journal.v1.GridState.tokens:type_name -> reprise.journal.v1.Token
+	14, // 6: reprise.journal.v1.GridState.projects:type_name -> reprise.journal.v1.GridProject
+	18, // 7: reprise.journal.v1.GridState.admissions:type_name -> reprise.journal.v1.Submit
 	4,  // 8: reprise.journal.v1.GridState.closures:type_name -> reprise.journal.v1.GridClosure
 	1,  // 9: reprise.journal.v1.GridState.pressure:type_name -> reprise.journal.v1.GridPressure
-	18, // 10: reprise.journal.v1.GridState.bounds:type_name -> reprise.journal.v1.GridBounds
-	15, // 11: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
-	19, // 12: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
-	20, // 13: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
+	19, // 10: reprise.journal.v1.GridState.bounds:type_name -> reprise.journal.v1.GridBounds
+	16, // 11: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
+	20, // 12: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
+	21, // 13: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
 	7,  // 14: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
 	5,  // 15: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
 	6,  // 16: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
-	20, // 17: reprise.journal.v1.GridClosure.maintenance:type_name -> reprise.journal.v1.Maintenance
+	21, // 17: reprise.journal.v1.GridClosure.maintenance:type_name -> reprise.journal.v1.Maintenance
 	9,  // 18: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
-	21, // 19: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
-	22, // 20: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
-	23, // 21: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
-	10, // 22: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
-	24, // 23: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
-	25, // 24: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
-	26, // 25: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
-	27, // 26: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
-	28, // 27: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
-	14, // 28: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	22, // 19: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
+	23, // 20: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
+	24, // 21: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
+	11, // 22: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
+	10, // 23: reprise.journal.v1.GridPart.bills:type_name -> reprise.journal.v1.GridBill
+	25, // 24: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
+	26, // 25: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
+	27, // 26: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
+	28, // 27: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
+	29, // 28: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
+	15, // 29: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_grid_proto_init() }
@@ -1792,7 +1888,7 @@ func file_reprise_journal_v1_grid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_grid_proto_rawDesc), len(file_reprise_journal_v1_grid_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

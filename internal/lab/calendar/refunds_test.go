@@ -6,7 +6,6 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // stall lets time go by in which no request reaches the grid.
@@ -68,7 +67,6 @@ func TestARefundBeginsWhenTheDeviceFailed(t *testing.T) {
 }
 
 func TestTimeIsRefundedOnceIfAnAgentRestartsBeforeTheCellAnswers(t *testing.T) {
-	knownbug.Fails(t, `the lab has used 1m37\S*, want 103 s`)
 	tell(t, present, func(s *story) {
 		s.Lateness = 0
 		s.setQuota(3600)
@@ -86,7 +84,6 @@ func TestTimeIsRefundedOnceIfAnAgentRestartsBeforeTheCellAnswers(t *testing.T) {
 }
 
 func TestEveryWindowOfALargeNoticeIsRefundedHoweverLateTheCellAnswers(t *testing.T) {
-	knownbug.Fails(t, `the lab has used 2\.2s, want 0 s`)
 	tell(t, present, func(s *story) {
 		s.Lateness = 0
 		s.setQuota(3600)
@@ -101,7 +98,6 @@ func TestEveryWindowOfALargeNoticeIsRefundedHoweverLateTheCellAnswers(t *testing
 
 // The job can use neither window once the fault has terminated it.
 func TestATerminatedJobsOtherWindowIsRefundedHoweverLateTheCellAnswers(t *testing.T) {
-	knownbug.Fails(t, `the lab has used 1[56]\S*, want 6 s`)
 	tell(t, present, func(s *story) {
 		s.Lateness = 0
 		s.setQuota(3600)
@@ -111,5 +107,32 @@ func TestATerminatedJobsOtherWindowIsRefundedHoweverLateTheCellAnswers(t *testin
 		s.stall(10)
 		s.pass(1)
 		s.wantUsed(6)
+	})
+}
+
+func TestAGroupsWindowsAreRefundedHoweverLateTheCellsAnswer(t *testing.T) {
+	tell(t, present, func(s *story) {
+		s.Lateness = 0
+		s.setQuota(3600)
+		s.start("ada", "book('q/0', 5)\nbook('q/0', 50)"+stay, nil)
+		s.start("ada", "book('p/0', 20)"+stay, &reprisev1.JobSpec{OnFault: reprisev1.OnFault_ON_FAULT_ABORT_OWNER})
+		s.pass(3)
+		s.Fail("p/0")
+		s.stall(40)
+		s.pass(1)
+		s.wantUsed(6)
+	})
+}
+
+func TestTheGridForgetsTheBillsOfAJobThatGoesOn(t *testing.T) {
+	tell(t, present, func(s *story) {
+		s.setQuota(3600)
+		s.start("ada", "for i in range(2000): sleep(book('p/0', 0.01).end - now())"+stay, nil)
+		s.pass(30)
+		before := len(s.Grid.Save())
+		s.pass(150)
+		if grown := len(s.Grid.Save()) - before; grown > 2000 {
+			s.t.Errorf("the checkpoint has grown by %d bytes", grown)
+		}
 	})
 }

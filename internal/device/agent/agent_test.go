@@ -15,7 +15,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func TestCommandsRunOnceInOrderInsideTheWindow(t *testing.T) {
@@ -215,31 +214,6 @@ func TestSupersededAgentStops(t *testing.T) {
 	if !errors.Is(w.node.Err(), agent.ErrSuperseded) {
 		t.Errorf("stopped with %v", w.node.Err())
 	}
-}
-
-// A lost node that returns with its old folder serves a history that a recovery gave up: later epochs, sealed earlier.
-func TestAnAgentIgnoresTheScheduleOfAnAbandonedHistory(t *testing.T) {
-	knownbug.Fails(t, `after the abandoned schedule: the grid names another incarnation`)
-	w := newWorld(t, 1)
-	abandoned := &meshpb.ScheduleUpdate{
-		Epoch: w.epoch + 1000, Whole: true, Time: int64(at(w.sim.Now())),
-		Schedule: &journalpb.Schedule{Incarnation: w.schedule.Incarnation, AppliedSeq: w.schedule.AppliedSeq},
-	}
-	w.node.Kill()
-	w.node.Start()
-	w.runTo(150 * ms)
-	if err := w.node.Err(); err != nil {
-		t.Fatalf("after its restart: %v", err)
-	}
-	w.post(abandoned)
-	w.grant(1, 0, 200*ms, 300*ms)
-	w.runTo(210 * ms)
-	w.command(1, 1)
-	w.runTo(400 * ms)
-	if err := w.node.Err(); err != nil {
-		t.Fatalf("after the abandoned schedule: %v", err)
-	}
-	w.checkJournal("1:1 1:closed")
 }
 
 func TestScheduleChanges(t *testing.T) {

@@ -66,6 +66,8 @@ func (h *Host) update(since model.Epoch, schedule *journalpb.Schedule) *meshpb.S
 	return &meshpb.ScheduleUpdate{Epoch: uint64(h.seal.Epoch), Since: uint64(since), Schedule: schedule, Time: int64(h.seal.Time), Doubted: h.seal.Doubted}
 }
 
+func (h *Host) pushesTo(a *agentWatch) bool { return !h.unvouched && h.env.Uptime() < a.expires }
+
 func (h *Host) pushSchedules(changes []*journalpb.Schedule) {
 	for _, change := range changes {
 		node := model.NodeID(change.Agent)
@@ -80,7 +82,7 @@ func (h *Host) pushSchedules(changes []*journalpb.Schedule) {
 		}
 		update := h.update(a.changed, change)
 		a.changed, a.changes = h.seal.Epoch, append(a.changes[max(0, len(a.changes)+1-keptChanges):], update)
-		if h.env.Uptime() < a.expires {
+		if h.pushesTo(a) {
 			h.env.Send(a.addr, update)
 		}
 	}
@@ -93,7 +95,7 @@ func (h *Host) pushSchedules(changes []*journalpb.Schedule) {
 // renewLeases tells the agents whose schedules have not changed, so that none waits for its next heartbeat.
 func (h *Host) renewLeases() {
 	for _, node := range slices.Sorted(maps.Keys(h.schedules.agents)) {
-		if a := h.schedules.agents[node]; a.changed != h.seal.Epoch && h.env.Uptime() < a.expires {
+		if a := h.schedules.agents[node]; a.changed != h.seal.Epoch && h.pushesTo(a) {
 			h.env.Send(a.addr, h.update(a.changed, nil))
 		}
 	}
@@ -105,7 +107,7 @@ func (h *Host) watchSchedule(from actor.Addr, have model.Epoch) {
 	if a.addr, a.expires = from, now+watchLease; !a.outdated {
 		a.silent = 0
 	}
-	if have >= h.seal.Epoch {
+	if have >= h.seal.Epoch || h.unvouched {
 		return
 	}
 	if have > 0 && (have >= a.changed || len(a.changes) > 0 && uint64(have) >= a.changes[0].Since) {

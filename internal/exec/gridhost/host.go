@@ -29,6 +29,8 @@ type Host struct {
 	telemetry  *cache.Writer
 	changes    *history.Changes
 	leader     model.NodeID
+	// unvouched is as in [lane.Leadership]. Meanwhile nothing that the grid decides leaves the host.
+	unvouched bool
 	// containsPanics is as in New.
 	containsPanics bool
 
@@ -51,7 +53,7 @@ type tick struct{}
 // New starts the grid from the latest checkpoint in the node's replica of the control lane.
 // If it contains panics, the grid starts again after one, and the node goes on.
 func New(env actor.Env, store *cache.Store, changes *history.Changes, containsPanics bool) *Host {
-	h := &Host{env: env, telemetry: store.Writer(), changes: changes, containsPanics: containsPanics}
+	h := &Host{env: env, telemetry: store.Writer(), changes: changes, containsPanics: containsPanics, unvouched: true}
 	h.subscriber = copies.New(env, model.ControlLane, 0, env.Self().Node, h, h.toLeader)
 	actor.OnBeat(env, copies.TickEvery, tick{})
 	return h
@@ -91,7 +93,8 @@ func (h *Host) receive(from actor.Addr, msg any) {
 	case *save:
 		h.continueSave(m)
 	case lane.Leadership:
-		h.leader = m.Leader
+		h.leader, h.unvouched = m.Leader, m.Unvouched
+		h.watchJobs()
 	case lane.AskFirstWindow:
 		h.tellFirstWindow()
 	case lane.BarrierPassed:
@@ -113,7 +116,8 @@ func (h *Host) receive(from actor.Addr, msg any) {
 	case *meshpb.WatchMarkers:
 		h.markers.watch(h.env, from, m)
 	case *meshpb.WatchGrid:
-		h.jobs.watch(h.env, from, model.Epoch(m.Epoch), h.seal)
+		h.jobs.asked = jobWatch{from, model.Epoch(m.Epoch)}
+		h.watchJobs()
 	case *meshpb.WhoHearsAgent:
 		h.tellHeard(from.Node, m.Agent)
 	case *meshpb.AgentHeard:
@@ -128,7 +132,7 @@ func (h *Host) flush() {
 	if !h.subscriber.Restored() {
 		return
 	}
-	h.markers.push(h.env)
+	h.pushMarkers()
 	h.answerQueries()
 	if h.subscriber.ReportDue(h.seal.Epoch) {
 		h.telemetry.Flush(h.env)
@@ -136,6 +140,12 @@ func (h *Host) flush() {
 		h.upload()
 	}
 	h.subscriber.Flush()
+}
+
+func (h *Host) pushMarkers() {
+	if !h.unvouched {
+		h.markers.push(h.env)
+	}
 }
 
 // Lengthy implements actor.Lengthy. A marker must not wait for the seals after it, and least of all in only some lanes.
@@ -183,7 +193,7 @@ func (h *Host) Advance(seal model.Seal, _ *model.Input) error {
 	hadInputs := h.unsealed
 	h.seal, h.unsealed = seal, false
 	h.markers.add(seal, h.grid.Decide(seal))
-	h.markers.push(h.env)
+	h.pushMarkers()
 	if hadInputs {
 		h.toOwnLane(lane.GridAt(seal.Epoch))
 	}

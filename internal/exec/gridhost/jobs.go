@@ -21,6 +21,13 @@ type jobUpdates struct {
 	recent   []jobUpdate
 	bulk     int
 	watchers []jobWatcher
+	// asked is the latest request, until it is answered.
+	asked jobWatch
+}
+
+type jobWatch struct {
+	from actor.Addr
+	have model.Epoch
 }
 
 type jobUpdate struct {
@@ -55,6 +62,13 @@ func (j *jobUpdates) add(env actor.Env, seal model.Seal, outcome *grid.Outcome) 
 	j.watchers = slices.DeleteFunc(j.watchers, func(w jobWatcher) bool { return env.Uptime() > w.expires })
 	for _, w := range j.watchers {
 		env.Send(w.addr, msg)
+	}
+}
+
+func (h *Host) watchJobs() {
+	if asked := h.jobs.asked; asked.from.Node != 0 && !h.unvouched && h.subscriber.Restored() {
+		h.jobs.asked = jobWatch{}
+		h.jobs.watch(h.env, asked.from, asked.have, h.seal)
 	}
 }
 

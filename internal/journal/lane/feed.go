@@ -145,8 +145,11 @@ func (l *Lane) expireFeeds() {
 	l.feeds.remove(func(s *subscriber) bool { return now > s.expires })
 }
 
+// mayFeed lets the node's own grid catch up meanwhile. That keeps what it decides to itself.
+func (l *Lane) mayFeed(to actor.Addr) bool { return !l.unvouched || to.Node == l.env.Self().Node }
+
 func (l *Lane) findCheckpoint(from actor.Addr, m *meshpb.FindCheckpoint) {
-	if int(m.Shard) < l.ID.Shards() {
+	if int(m.Shard) < l.ID.Shards() && l.mayFeed(from) {
 		l.env.Send(from, &meshpb.FoundCheckpoint{
 			Session: m.Session, Checkpoint: l.ledger.Checkpoints[m.Shard], VerifiedEpoch: uint64(l.ledger.Verified), DeliveredEpoch: uint64(l.ledger.Delivered),
 		})
@@ -200,6 +203,9 @@ func (l *Lane) sendFeeds() {
 	}
 	f.unsent, f.dueAt = false, 0
 	for _, s := range f.subscribers {
+		if !l.mayFeed(s.addr) {
+			continue
+		}
 		if s.live == nil && !s.reading && s.sent < s.limit {
 			l.catchUp(s)
 		}

@@ -73,6 +73,8 @@ type Lane struct {
 	// leader is set while this replica leads.
 	leader      *leader
 	knownLeader model.NodeID
+	// unvouched keeps the replica's entries within the node; see [replica.Group.Vouched].
+	unvouched bool
 	// refusal is why it last gave up the lead over an entry that it could not save.
 	refusal   string
 	refusedAt time.Duration
@@ -108,7 +110,7 @@ const (
 
 // New starts a replica from what the node's disk holds.
 func New(env actor.Env, cfg Config) *Lane {
-	l := &Lane{Config: cfg, env: env, reach: reach{}, askers: askers{}, clocks: wallClocks{}}
+	l := &Lane{Config: cfg, env: env, reach: reach{}, askers: askers{}, clocks: wallClocks{}, unvouched: true}
 	l.ledger = l.loadLedger()
 	kept, recovered := cfg.Recovered[cfg.ID]
 	l.raft = replica.New(env, replica.Config{
@@ -234,7 +236,7 @@ func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 	case *feedRead:
 		l.feedFromDisk(m)
 	case TellLeadership:
-		l.env.Send(l.local(actor.PortGrid), Leadership{l.knownLeader})
+		l.tellLeadership()
 	case *meshpb.WhoHearsAgent:
 		l.toControlReplicas(actor.PortGrid, m)
 	case Congested:
@@ -340,8 +342,9 @@ func (l *Lane) syncRole() {
 	if known == l.env.Self().Node && !l.raft.Leading() {
 		known = 0
 	}
-	changed := known != l.knownLeader
-	l.knownLeader = known
+	unvouched := !l.raft.Vouched()
+	changed := known != l.knownLeader || unvouched != l.unvouched
+	l.knownLeader, l.unvouched, l.feeds.unsent = known, unvouched, l.feeds.unsent || changed
 	if l.leader != nil && (!l.raft.Leading() || l.leader.term != l.raft.Term()) {
 		l.leader.resign()
 		l.leader = nil
@@ -352,8 +355,12 @@ func (l *Lane) syncRole() {
 		l.env.Log().Info("leading", "lane", l.ID, "term", l.raft.Term())
 	}
 	if changed && l.ID == model.ControlLane {
-		l.env.Send(l.local(actor.PortGrid), Leadership{known})
+		l.tellLeadership()
 	}
+}
+
+func (l *Lane) tellLeadership() {
+	l.env.Send(l.local(actor.PortGrid), Leadership{Leader: l.knownLeader, Unvouched: l.unvouched})
 }
 
 // Apply implements replica.Machine.

@@ -22,7 +22,11 @@ type Congested bool
 type GridAt model.Epoch
 
 // Leadership tells the grid host who leads the control lane; 0 if nobody does.
-type Leadership struct{ Leader model.NodeID }
+type Leadership struct {
+	Leader model.NodeID
+	// Unvouched says that the replica's history may be one that a recovery has given up.
+	Unvouched bool
+}
 
 // TellLeadership asks the control lane for a Leadership, for a grid host that starts after it.
 type TellLeadership struct{}

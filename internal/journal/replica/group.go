@@ -101,6 +101,8 @@ type Group struct {
 	promotable func(model.NodeID) bool
 	recoveries []*journalpb.Kept
 
+	vouchedUntil time.Duration
+
 	couriersAbove int
 
 	now     time.Duration // read once for each call from the actor
@@ -237,6 +239,7 @@ func (g *Group) Flush() {
 	g.askReads()
 	g.drain()
 	g.answerReads()
+	g.checkVouched()
 	g.attest()
 	if g.node.HasReady() && !g.store.stuck {
 		g.wakeBy(g.now)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
@@ -15,11 +16,30 @@ import (
 
 // The origin holds every node of one restore to the history that the first one saw. A later restore with the same configuration
 // must not be held to it too. So each node leaves a mark when it is done, and a second restore meets the marks of the first.
+// That may have been interrupted before any was done, so the node that began it leaves one at once.
 
-const restoredPrefix = "restored-"
+const (
+	restoredPrefix = "restored-"
+	beganKey       = "restore-began"
+)
 
 // ErrUsed marks an archive that an earlier restore has had.
 var ErrUsed = errors.New("belongs to an earlier restore")
+
+// NoteBegun records that a node has begun the archive's restore, unless another did so before. It comes after SetOrigin.
+func (a *Archive) NoteBegun(ctx context.Context, node model.NodeID) error {
+	return a.createMessage(ctx, beganKey, wrapperspb.String(node.String()), new(wrapperspb.StringValue))
+}
+
+// mayHaveBegun reports whether no other node is known to have begun the archive's restore.
+func (a *Archive) mayHaveBegun(ctx context.Context, node model.NodeID) (bool, error) {
+	first := new(wrapperspb.StringValue)
+	err := readMessage(ctx, a.bucket, beganKey, first)
+	if errors.Is(err, ErrMissing) {
+		return true, nil
+	}
+	return first.Value == node.String(), err
+}
 
 // NoteRestored records that a node of the archive's restore is done.
 func (a *Archive) NoteRestored(ctx context.Context, node model.NodeID) error {
@@ -56,8 +76,12 @@ func (a *Archive) CheckUnfinished(ctx context.Context, from string, node model.N
 	if old.location != origin.Archive {
 		return fmt.Errorf("archive %s %w, from %s", a.location, ErrUsed, origin.Archive)
 	}
+	began, err := a.mayHaveBegun(ctx, node)
+	if err != nil {
+		return err
+	}
 	growth, err := old.growth(ctx, origin, now)
-	if err == nil && (growth > mostGrowth || again && (growth > 0 || !slices.Equal(now.Forks, origin.Forks))) {
+	if err == nil && (growth > mostGrowth || (again || began) && (growth > 0 || !slices.Equal(now.Forks, origin.Forks))) {
 		err = fmt.Errorf("archive %s %w, which ends at epoch %d, and %s has since gone on to epoch %d", a.location, ErrUsed, origin.Epoch, origin.Archive, now.Epoch)
 	}
 	return err

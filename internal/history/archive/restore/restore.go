@@ -203,7 +203,10 @@ func (r *restorer) plan(ctx context.Context, own *archive.Archive, begun *histor
 		return err
 	}
 	r.origin = origin
-	return own.SetOrigin(ctx, origin)
+	if err := own.SetOrigin(ctx, origin); err != nil {
+		return err
+	}
+	return own.NoteBegun(ctx, r.Node)
 }
 
 // added goes by the first node's configuration, since adding a node does not change every machine's copy.

@@ -14,7 +14,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func TestASecondRestoreIsNotHeldToTheFirst(t *testing.T) {
@@ -88,7 +87,6 @@ func TestASecondRestoreIsNotHeldToTheFirst(t *testing.T) {
 
 func TestARestoreSoonAfterAnInterruptedDrillHasAllTheHistory(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, "where the drill would have")
 	shape := local.Shape{Archive: "archive", Lanes: 1, Workers: 2}
 	old, c := newCluster(t, shape), newCluster(t, shape)
 	old.Start(old.Nodes()...)
@@ -105,5 +103,25 @@ func TestARestoreSoonAfterAnInterruptedDrillHasAllTheHistory(t *testing.T) {
 	o.Dir = t.TempDir()
 	if end, err := restore.Node(t.Context(), o); err == nil && end == drill {
 		t.Errorf("the restore ends at epoch %d, where the drill would have", end.Epoch)
+	}
+
+	// Another machine may be quicker, and be done before the first is asked.
+	other := o
+	other.Node, other.Dir = c.Nodes()[1], t.TempDir()
+	if _, err := restore.Node(t.Context(), other); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := restore.Node(t.Context(), o); !errors.Is(err, archive.ErrUsed) {
+		t.Errorf("after another node is done: %v", err)
+	}
+	// An earlier release leaves no mark at all.
+	for _, mark := range []string{"restore-began", "restored-journal-2"} {
+		if err := os.Remove(filepath.Join(o.Archive, mark)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	other.Dir = t.TempDir()
+	if _, err := restore.Node(t.Context(), other); !errors.Is(err, archive.ErrUsed) {
+		t.Errorf("after an earlier release's drill: %v", err)
 	}
 }

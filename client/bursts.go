@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"math"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -99,9 +98,9 @@ func (b *batching) send(ctx context.Context, calls []*jobCall) {
 		return
 	}
 	request.Header().Set("Authorization", sent[0].Question.Authorization)
-	earliest := uint64(math.MaxUint64)
+	var earliest recoveryNumber
 	for _, call := range sent {
-		if recovery, known := call.Question.history.known(); known && recovery < earliest {
+		if recovery, known := call.Question.history.known(); known && (earliest == "" || recovery.before(earliest)) {
 			ctx, earliest = call.Question.history.bind(ctx), recovery
 		}
 	}

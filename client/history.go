@@ -1,10 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
-	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -21,10 +21,17 @@ var ErrRecovered = errors.New("the cluster was recovered, and may have lost its 
 
 func recovered() error { return connect.NewError(connect.CodeDataLoss, ErrRecovered) }
 
+// recoveryNumber is in decimal, since a restore's has more than 64 bits.
+type recoveryNumber string
+
+func (n recoveryNumber) before(other recoveryNumber) bool {
+	return cmp.Or(cmp.Compare(len(n), len(other)), cmp.Compare(n, other)) < 0
+}
+
 // history is what lies between two recoveries. Requests whose context has one take effect only within it.
 type history struct {
 	// recovery is the one that began it. It is nil until a response has said.
-	recovery atomic.Pointer[uint64]
+	recovery atomic.Pointer[recoveryNumber]
 
 	mu sync.Mutex
 	// submitted is the latest time at which a job that was seen in it was submitted.
@@ -50,9 +57,9 @@ func inOneHistory(ctx context.Context) context.Context {
 	return new(history).bind(ctx)
 }
 
-func (h *history) known() (recovery uint64, known bool) {
+func (h *history) known() (recovery recoveryNumber, known bool) {
 	if h == nil || h.recovery.Load() == nil {
-		return 0, false
+		return "", false
 	}
 	return *h.recovery.Load(), true
 }
@@ -64,12 +71,11 @@ func (h *history) has(response *http.Response) bool {
 		h.recovery.CompareAndSwap(nil, new(said))
 	}
 	recovery, known := h.known()
-	return !known || said <= recovery
+	return !known || !recovery.before(said)
 }
 
-func recoveryOf(response *http.Response) uint64 {
-	recovery, _ := strconv.ParseUint(response.Header.Get(recoveryHeader), 10, 64) // Before the first, there is no header.
-	return recovery
+func recoveryOf(response *http.Response) recoveryNumber {
+	return recoveryNumber(cmp.Or(response.Header.Get(recoveryHeader), "0")) // Before the first, there is no header.
 }
 
 func (h *history) saw(job *reprisev1.Job) {
@@ -90,7 +96,7 @@ func (c *cluster) roundTripInHistory(next http.RoundTripper, r *http.Request) (*
 	h := historyOf(r.Context())
 	if recovery, known := h.known(); known {
 		r = r.Clone(r.Context())
-		r.Header.Set(recoveryHeader, strconv.FormatUint(recovery, 10))
+		r.Header.Set(recoveryHeader, string(recovery))
 	}
 	response, err := next.RoundTrip(r)
 	if err != nil {

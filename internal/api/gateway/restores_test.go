@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"math/big"
 	"testing"
 	"testing/synctest"
 
@@ -9,7 +10,6 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func TestARequestOfAnotherRestoreIsRefusedWhicheverClockReadLater(t *testing.T) {
@@ -24,16 +24,15 @@ func TestARequestOfAnotherRestoreIsRefusedWhicheverClockReadLater(t *testing.T) 
 		"a node that has missed a recovery":       {later + 1, later, false},
 		"a node that has yet to hear of its name": {later, 0, false},
 	} {
-		if err := sameHistory(fmt.Sprint(c.client), c.node); (connect.CodeOf(err) == connect.CodeDataLoss) != c.refused {
+		if err := sameHistory(fmt.Sprint(c.client), new(big.Int).SetUint64(c.node)); (connect.CodeOf(err) == connect.CodeDataLoss) != c.refused {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
 }
 
 func TestARequestOfAnotherRestoreOfTheSameSecondIsRefused(t *testing.T) {
-	knownbug.Fails(t, `a client of restore \d+ is served by the other`)
 	synctest.Test(t, func(t *testing.T) { // whose clock stands still
-		restore := func() uint64 {
+		restore := func() *big.Int {
 			a, err := archive.Open(t.TempDir())
 			if err != nil {
 				t.Fatal(err)

@@ -3,8 +3,8 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"math/big"
 	"net/http"
-	"strconv"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -30,8 +30,12 @@ const EndpointsHeader = "Reprise-Endpoints"
 // A request that has it, with the number that its sender knows or 0, is refused after a later recovery, or another restore.
 const RecoveryHeader = "Reprise-Recovery"
 
-// restoreShift is where that number has the second of the restore.
-const restoreShift = 32
+const (
+	// restoreShift is where that number has the restore's.
+	restoreShift = 32
+	// recoveryDigits is more than it ever has.
+	recoveryDigits = 64
+)
 
 // ChangeTopology takes the next step of a change, and says what is still awaited.
 func (g *Gateway) ChangeTopology(ctx context.Context, req *connect.Request[reprisev1.ChangeTopologyRequest]) (*connect.Response[reprisev1.ChangeTopologyResponse], error) {
@@ -68,8 +72,8 @@ func (g *Gateway) advertise(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		topology := g.uplink.Topology()
 		recovery := g.recoveryNumber(topology)
-		if recovery > 0 {
-			w.Header().Set(RecoveryHeader, fmt.Sprint(recovery))
+		if recovery.Sign() > 0 {
+			w.Header().Set(RecoveryHeader, recovery.String())
 		}
 		if topology.Version > 1 {
 			w.Header().Set(EndpointsHeader, fmt.Sprint(topology.Version, " ", strings.Join(reshape.Endpoints(topology), " ")))
@@ -83,29 +87,29 @@ func (g *Gateway) advertise(next http.Handler) http.Handler {
 	})
 }
 
-// recoveryNumber puts the time of a restore above the era of the last recovery, since a restore begins the eras anew.
-func (g *Gateway) recoveryNumber(topology *journalpb.Topology) uint64 {
+// recoveryNumber puts the number of a restore above the era of the last recovery, since a restore begins the eras anew.
+func (g *Gateway) recoveryNumber(topology *journalpb.Topology) *big.Int {
 	term := identity.LastRecovery(topology)
 	if g.recovery != nil {
 		term = max(term, g.recovery())
 	}
-	number := archive.EraOf(term)
+	number := new(big.Int).SetUint64(archive.EraOf(term))
 	if g.name != nil {
-		number |= uint64(archive.RestoredAt(g.name())) << restoreShift
+		number.Or(number, new(big.Int).Lsh(archive.RestoreNumber(g.name()), restoreShift))
 	}
 	return number
 }
 
-func sameHistory(header string, recovery uint64) error {
+func sameHistory(header string, recovery *big.Int) error {
 	if header == "" {
 		return nil
 	}
-	known, err := strconv.ParseUint(header, 10, 64)
-	if err != nil {
+	known, ok := new(big.Int).SetString(header[:min(len(header), recoveryDigits)], 10)
+	if !ok || known.Sign() < 0 || len(header) > recoveryDigits {
 		return invalid("%s must be 0, or the number that a response gave", RecoveryHeader)
-	} else if known < recovery {
+	} else if known.Cmp(recovery) < 0 {
 		return refuse(connect.CodeDataLoss, "the cluster was recovered, and may have lost its latest inputs; a job's id may now be another's")
-	} else if restore := recovery >> restoreShift; restore != 0 && known>>restoreShift > restore {
+	} else if restore := new(big.Int).Rsh(recovery, restoreShift); restore.Sign() != 0 && known.Rsh(known, restoreShift).Cmp(restore) > 0 {
 		// Only clocks order two restores, and the client's number cannot fall.
 		return refuse(connect.CodeDataLoss, "this is another restore of the cluster than this client has known, and a job's id may now be another's; open a new client")
 	}

@@ -3,8 +3,11 @@ package archive
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/big"
 	"strconv"
 	"strings"
 	"time"
@@ -129,11 +132,16 @@ func (a *Archive) NameRestored(ctx context.Context, id string) (*journalpb.Clust
 	return name, err
 }
 
-// RestoredAt returns the second since 1970 in which a cluster was restored, or 0. It orders the restores of one configuration.
-func RestoredAt(name *journalpb.ClusterName) uint32 {
-	second, _, _ := strings.Cut(name.GetRestore(), "-")
-	at, _ := strconv.ParseUint(second, 10, 32) // A cluster that was never restored has none.
-	return uint32(at)
+// RestoreNumber tells a cluster's restore from every other, and is 0 if it has had none. It begins
+// with the second since 1970, so that it rises with the restores of one configuration if the clocks do.
+func RestoreNumber(name *journalpb.ClusterName) *big.Int {
+	if name.GetRestore() == "" {
+		return new(big.Int)
+	}
+	second, _, _ := strings.Cut(name.Restore, "-")
+	at, _ := strconv.ParseUint(second, 10, 32) // Without one, the digest is enough.
+	digest := sha256.Sum256([]byte(name.Restore))
+	return new(big.Int).SetBytes(append(binary.BigEndian.AppendUint64(nil, at), digest[:8]...))
 }
 
 // checkOwner comes before anything is written or let go. Its error matches history.ErrBehind while a new archive waits for its name.

@@ -47,7 +47,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	self := findJournal(members.Topology(), o.ID)
 	settings := o.Cluster.LaneSettings()
 	settings.MemoryBytes = MemoryBudget(o.Cluster)
-	settings.Recovered = recovered
+	settings.Recovered, settings.ClockID = recovered, o.clockID()
 	journal, err := server.Open(server.Config{
 		ID: o.ID, Topology: members.Topology(), Configured: o.seeds(), Disk: fs, Lanes: settings, TelemetryBytes: o.Cluster.TelemetryMiB << 20,
 		OnTopology: func(topology *journalpb.Topology) { members.Adopt(topology) }, ContainsPanics: true,

@@ -44,8 +44,9 @@ type Options struct {
 	Lost []model.NodeID
 	// SlowDiskFile, if set, names a file while whose existence the node's disk is slowed.
 	SlowDiskFile string
-	// Skew, if set, is added to the wall clock that the node's actors see.
-	Skew func() time.Duration
+	// Skew, if set, is added to the wall clock that the node's actors see. SkewFile is where it comes from.
+	Skew     func() time.Duration
+	SkewFile string
 	// Metrics, if set, replaces the address for metrics in the configuration.
 	Metrics string
 	// Driver, if set, makes an agent's devices, in place of the simulated ones in the configuration.
@@ -171,7 +172,7 @@ func StartAgent(o Options, credentials *pki.Credentials, driver agent.Driver) (*
 	members := access.NewMembers(o.Cluster.Topology())
 	mesh, err := o.startAgent(credentials, members, driver)
 	if err == nil {
-		monitor.Start(monitor.Config{Mesh: mesh, Members: members, Seeds: o.seeds(), Release: o.Release})
+		monitor.Start(monitor.Config{Mesh: mesh, Members: members, Seeds: o.seeds(), Release: o.Release, ClockID: o.clockID()})
 	}
 	return mesh, err
 }

@@ -1,7 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -11,6 +14,14 @@ import (
 )
 
 const skewReadEvery = 50 * time.Millisecond
+
+// clockID is the same for all nodes that read one wall clock, as containers on one kernel do.
+func (o *Options) clockID() uint64 {
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Only Linux has one.
+	host, _ := os.Hostname()                                  // Machines with neither count as one.
+	digest := sha256.Sum256([]byte(cmp.Or(string(boot), host) + o.SkewFile))
+	return binary.BigEndian.Uint64(digest[:])
+}
 
 // SkewFrom follows the duration that a file holds, until the context ends. It is 0 while the file holds none.
 func SkewFrom(ctx context.Context, path string) func() time.Duration {

@@ -58,7 +58,7 @@ func newNodeCommand() *cobra.Command {
 				}()
 			}
 			if skew != "" {
-				options.Skew = node.SkewFrom(ctx, skew)
+				options.Skew, options.SkewFile = node.SkewFrom(ctx, skew), skew
 			}
 			node.LimitMemory(options.Cluster)
 			go node.PaceNodesCollector(ctx, options.ID.Role())

@@ -1519,7 +1519,9 @@ type ClockSample struct {
 	// Logical time as a control replica knows it; 0 if it does not.
 	Logical int64 `protobuf:"varint,2,opt,name=logical,proto3" json:"logical,omitempty"`
 	// That time went on from a stop without following the clocks, and they have not met it since.
-	Doubted       bool `protobuf:"varint,3,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	Doubted bool `protobuf:"varint,3,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	// The same for all nodes that read one clock, or 0 if the sender does not say.
+	ClockId       uint64 `protobuf:"fixed64,4,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1573,6 +1575,13 @@ func (x *ClockSample) GetDoubted() bool {
 		return x.Doubted
 	}
 	return false
+}
+
+func (x *ClockSample) GetClockId() uint64 {
+	if x != nil {
+		return x.ClockId
+	}
+	return 0
 }
 
 var File_reprise_mesh_v1_lane_proto protoreflect.FileDescriptor
@@ -1712,11 +1721,12 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"millicores\x18* \x01(\rR\n" +
 	"millicores\x12\x14\n" +
 	"\x05cells\x18+ \x01(\rR\x05cells\x12)\n" +
-	"\x04crew\x18, \x01(\v2\x15.reprise.mesh.v1.CrewR\x04crew\"S\n" +
+	"\x04crew\x18, \x01(\v2\x15.reprise.mesh.v1.CrewR\x04crew\"n\n" +
 	"\vClockSample\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x18\n" +
 	"\alogical\x18\x02 \x01(\x03R\alogical\x12\x18\n" +
-	"\adoubted\x18\x03 \x01(\bR\adoubtedB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
+	"\adoubted\x18\x03 \x01(\bR\adoubted\x12\x19\n" +
+	"\bclock_id\x18\x04 \x01(\x06R\aclockIdB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 
 var (
 	file_reprise_mesh_v1_lane_proto_rawDescOnce sync.Once

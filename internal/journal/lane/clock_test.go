@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 const (
@@ -23,6 +22,13 @@ type timeRig struct {
 	uptime        time.Duration
 	last, vouched model.Time
 	booked        bool
+	// workers are the machines that workers run on. Replica N is on machine N.
+	workers []machine
+}
+
+type machine struct {
+	id   uint64
+	skew time.Duration
 }
 
 func newTimeRig(t *testing.T) *timeRig {
@@ -38,11 +44,17 @@ func (r *timeRig) run(d time.Duration, skews ...time.Duration) time.Duration {
 		for i, skew := range skews {
 			if skew != unheard {
 				r.clocks.add(model.NodeID(i+1), now+model.Time(skew), r.helm.now(r.uptime), r.uptime)
+				r.clocks[model.NodeID(i+1)].id = uint64(i + 1)
 			}
+		}
+		for i, m := range r.workers {
+			worker := model.NodeOf(model.Worker, i+1)
+			r.clocks.add(worker, now+model.Time(m.skew), r.helm.now(r.uptime), r.uptime)
+			r.clocks[worker].id = m.id
 		}
 		r.clocks.expire(r.uptime)
 		first := !r.helm.steered
-		wall := r.clocks.read([]uint32{1, 2, 3}, 1, now+model.Time(skews[0]), r.uptime)
+		wall := r.helm.consult(r.clocks, []uint32{1, 2, 3}, ownClock{1, 1, now + model.Time(skews[0])}, r.uptime)
 		wall.vouched, wall.booked = r.vouched, r.booked
 		sealed, ok := r.helm.steer(wall, r.last, r.uptime)
 		if !ok || !first && time.Duration(sealed-r.last) < idleEpoch*99/100 {
@@ -197,12 +209,12 @@ func TestAStartThatWouldPassOverAWindowWaitsAsARunningClusterDoes(t *testing.T) 
 	}
 }
 
-// One replica is down from just after the start, so only the two other clocks can end its doubt.
+// One replica is down from just after the start, and the two other clocks disagree.
 func TestOneWrongClockLeavesNoStartInDoubt(t *testing.T) {
-	knownbug.Fails(t, `off, and doubted: true`)
 	for name, c := range map[string]struct{ stopped, first, wrong time.Duration }{
 		"a true stop":             {stopped: time.Hour, wrong: 10 * time.Minute},
 		"one clock was set right": {first: time.Hour, wrong: time.Hour},
+		"it is a day behind":      {stopped: time.Hour, wrong: -24 * time.Hour},
 	} {
 		r := newTimeRig(t)
 		r.last, r.booked = trueStart-model.Time(c.stopped), true
@@ -212,9 +224,33 @@ func TestOneWrongClockLeavesNoStartInDoubt(t *testing.T) {
 		if r.run(tieBreakWait-time.Second, 0, c.wrong, unheard); !r.helm.doubted {
 			t.Errorf("%s: the doubt ended without a wait for the third clock", name)
 		}
+		r.workers = []machine{{2, c.wrong}, {2, c.wrong}, {4, 0}}
 		if off := r.run(time.Minute, 0, c.wrong, unheard); r.helm.doubted || off.Abs() > time.Second {
 			t.Errorf("%s: logical time is %v off, and doubted: %t", name, off, r.helm.doubted)
 		}
+	}
+}
+
+func TestOnlyMostOfTheOtherMachinesBreakATie(t *testing.T) {
+	const wrong = -time.Hour
+	for name, workers := range map[string][]machine{
+		"on the wrong clock's machine": {{2, wrong}, {2, wrong}},
+		"of an earlier release":        {{0, wrong}},
+		"on machines that disagree":    {{4, wrong}, {4, wrong}, {5, 0}},
+		"with a third time":            {{4, wrong / 2}},
+	} {
+		r := newTimeRig(t)
+		r.last, r.booked, r.workers = trueStart-model.Time(time.Hour), true, workers
+		r.run(time.Second, 0, wrong, 0)
+		if off := r.run(time.Minute, 0, wrong, unheard); !r.helm.doubted || off.Round(time.Minute) != -time.Hour {
+			t.Errorf("with workers %s, logical time is %v off, and doubted: %t", name, off, r.helm.doubted)
+		}
+	}
+	r := newTimeRig(t)
+	r.run(time.Second, 0, 0, 0)
+	r.workers = []machine{{4, time.Hour}}
+	if off := r.run(time.Hour, 0, time.Hour, unheard); off != 0 {
+		t.Errorf("a worker has helped to steer a running cluster %v off", off)
 	}
 }
 

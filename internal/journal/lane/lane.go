@@ -32,6 +32,8 @@ type Settings struct {
 	CourierBytesPerS int
 	// MemoryBytes is the node's budget, which bounds the jobs that it admits while it leads the control lane. 0 means no limit.
 	MemoryBytes int64
+	// ClockID is as in the node's clock samples.
+	ClockID uint64
 }
 
 // The defaults of Settings.

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -29,6 +30,12 @@ type wallClock struct {
 	// rightAt is when the first reading came of those that have all been wrong, or else the latest.
 	rightAt time.Duration
 	wrong   bool
+	// id is the same for nodes that read one clock, or 0 if that is unknown.
+	id uint64
+}
+
+func (w *wallClock) reads(uptime time.Duration) model.Time {
+	return slices.Max(w.offsets) + model.Time(uptime)
 }
 
 func (c wallClocks) add(node model.NodeID, reading, logical model.Time, uptime time.Duration) {
@@ -50,26 +57,33 @@ func (c wallClocks) expire(uptime time.Duration) {
 
 // read returns what the replicas' clocks say now.
 func (c wallClocks) read(replicas []uint32, self model.NodeID, own model.Time, uptime time.Duration) wallTime {
-	var readings []model.Time
+	return judge(c.readings(replicas, self, own, uptime), len(replicas), own)
+}
+
+func (c wallClocks) readings(replicas []uint32, self model.NodeID, own model.Time, uptime time.Duration) (readings []model.Time) {
 	for _, node := range replicas {
 		if w := c[model.NodeID(node)]; model.NodeID(node) == self {
 			readings = append(readings, own)
 		} else if w != nil {
-			readings = append(readings, slices.Max(w.offsets)+model.Time(uptime))
+			readings = append(readings, w.reads(uptime))
 		}
 	}
-	majority := len(replicas)/2 + 1
+	return readings
+}
+
+func judge(readings []model.Time, replicas int, own model.Time) wallTime {
+	majority := replicas/2 + 1
 	if len(readings) < majority {
 		return wallTime{own: own}
 	}
 	slices.Sort(readings)
-	return wallTime{own: own, known: true, least: readings[len(readings)-majority], most: readings[majority-1], partial: len(readings) < len(replicas)}
+	return wallTime{own: own, known: true, least: readings[len(readings)-majority], most: readings[majority-1], partial: len(readings) < replicas}
 }
 
 func (l *Lane) tellClocks() {
 	l.watchForSleep()
 	l.toControlReplicas(actor.LanePort(l.ID), &meshpb.ClockSample{
-		Now: int64(l.env.Now()), Logical: int64(l.logical.now(l.env.Uptime())), Doubted: l.logical.doubted,
+		Now: int64(l.env.Now()), Logical: int64(l.logical.now(l.env.Uptime())), Doubted: l.logical.doubted, ClockId: l.ClockID,
 	})
 }
 
@@ -88,12 +102,13 @@ func (l *Lane) noteClock(node model.NodeID, m *meshpb.ClockSample) {
 		w.offsets = slices.DeleteFunc(w.offsets, func(earlier model.Time) bool { return time.Duration(earlier-model.Time(m.Now))+uptime > briefStop })
 	}
 	l.clocks.add(node, model.Time(m.Now), l.logical.now(uptime), uptime)
+	l.clocks[node].id = cmp.Or(m.ClockId, l.clocks[node].id)
 }
 
 func (c *controlDuties) wallTime() (wallTime, time.Duration) {
 	c.watchForSleep()
 	own, uptime := c.env.Now(), c.env.Uptime()
-	wall := c.clocks.read(c.topology.Lanes[model.ControlLane].Replicas, c.env.Self().Node, own, uptime)
+	wall := c.helm.consult(c.clocks, c.topology.Lanes[model.ControlLane].Replicas, ownClock{c.env.Self().Node, c.ClockID, own}, uptime)
 	wall.vouched = max(model.Time(c.topology.TrueTime), c.sleep.vouched)
 	return c.consultCalendar(c.helm.await(wall, uptime), uptime), uptime
 }

@@ -72,9 +72,10 @@ func (*exchange) Flush() {}
 func (e *exchange) send(status *reprisev1.NodeStatus) {
 	topology := e.Members.Topology()
 	targets := topology.Lanes[model.ControlLane].Replicas
-	if self := e.Mesh.ID(); self.Role() != model.Agent && !slices.Contains(targets, uint32(self)) { // those send their own
+	if !slices.Contains(targets, uint32(e.Mesh.ID())) { // those send their own
+		sample := &meshpb.ClockSample{Now: int64(e.env.Now()), ClockId: e.ClockID}
 		for _, node := range targets {
-			e.env.Send(actor.Addr{Node: model.NodeID(node), Port: actor.LanePort(model.ControlLane)}, &meshpb.ClockSample{Now: int64(e.env.Now())})
+			e.env.Send(actor.Addr{Node: model.NodeID(node), Port: actor.LanePort(model.ControlLane)}, sample)
 		}
 	}
 	// The control lane may have moved while this node was away.

@@ -42,6 +42,8 @@ type Config struct {
 	// Seeds are journal nodes to try when none in the topology answers. The mesh knows their addresses.
 	Seeds   []model.NodeID
 	Release string
+	// ClockID is as in the node's clock samples.
+	ClockID uint64
 	// Address is where the node serves Handler.
 	Address string
 	// Probe, if set, adds what the node's role knows, and clears Ready if it must. It returns how far the node's parts have come.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/lab/audit/trace"
 	"github.com/reprise-grid/reprise/internal/lab/audit/trials"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func TestALostMajorityLosesNothingThatWasArchived(t *testing.T) {
@@ -21,10 +20,8 @@ func TestNoCommandRunsTwiceThroughALoss(t *testing.T) {
 	tryLosses(t, 0)
 }
 
-// It also shows that the trial notices a cluster whose jobs simply go on.
 func TestBeforeSemantics3NoCommandRunsTwiceThroughALoss(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, `(?s)twice after a recovery[^\n]*once.*twice after a restore[^\n]*once`)
 	tryLosses(t, 2)
 }
 

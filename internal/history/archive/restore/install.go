@@ -144,12 +144,18 @@ func opening(plan *historypb.RecoveryPlan, id model.LaneID, state wal.State) *wa
 	return &wal.Write{Lane: id, Entries: entries, State: &state}
 }
 
+// semanticsAfterLoss returns the version that a cluster goes on under. Rules that cannot be told of a loss would run its commands again.
+func semanticsAfterLoss(version uint32) uint32 {
+	for ; ; version++ {
+		if set, err := rules.For(version); err != nil || set.StopsRepeats() {
+			return version
+		}
+	}
+}
+
 // lossEntry is the first in the control lane after a loss. It has the next topology, and tells the grid which lanes are set back.
 func lossEntry(topology *journalpb.Topology, setBack ...uint32) []byte {
 	entry := (&model.Input{Kind: model.KindTopology, Body: model.Marshal(topology)}).Append(nil)
-	if next, err := rules.For(topology.Semantics); err != nil || !next.StopsRepeats() {
-		return entry
-	}
 	loss := &journalpb.Control{Kind: &journalpb.Control_Loss{Loss: &journalpb.Loss{Lanes: setBack}}}
 	source := model.SourceOf(model.NodeID(topology.Lanes[model.ControlLane].Replicas[0]), 0)
 	return (&model.Input{Kind: model.KindControl, Source: source, Body: model.Marshal(loss)}).Append(entry)

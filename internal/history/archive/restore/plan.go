@@ -94,6 +94,7 @@ func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryP
 		r.learn(control.Topology)
 		return nil, errors.New("the control lane names more lanes than any node knew of")
 	}
+	plan.Topology.Semantics = semanticsAfterLoss(plan.Topology.Semantics)
 	// The planner's number keeps two plans from ever sharing a term.
 	for _, a := range s.answers {
 		plan.Term = max(plan.Term, (archive.EraOf(max(a.Term, recoveryTerm(b.recoveries)))+1)<<32|uint64(r.Node.Number()))

@@ -237,7 +237,7 @@ func (r *restorer) firstTokens(ctx context.Context, begun *historypb.Origin) ([]
 // following returns a topology with the nodes and lanes of wanted, which follows the previous one after an epoch.
 func following(wanted, previous *journalpb.Topology, end model.Epoch) *journalpb.Topology {
 	next := proto.CloneOf(wanted)
-	next.Version, next.Semantics = max(previous.Version, wanted.Version)+1, previous.Semantics
+	next.Version, next.Semantics = max(previous.Version, wanted.Version)+1, semanticsAfterLoss(previous.Semantics)
 	next.Claims = previous.Claims
 	for lane, config := range next.Lanes {
 		if config.AfterEpoch = uint64(end) + 1; lane < len(previous.Lanes) {

@@ -111,12 +111,22 @@ func TestAnOlderCopyOfTheFolderGivesNoNameTwice(t *testing.T) {
 	u.contains(u.change("add-agent", "cirq", "--dir", "backup", "--offline"), "agent-5")
 }
 
+func TestTheOfflineFlagStillTellsAClusterThatIsUp(t *testing.T) {
+	t.Parallel()
+	u := newOperator(t)
+	u.copyFolder("backup")
+	u.contains(u.change("add-agent", "acme", "--offline"), "agent-3")
+	u.contains(u.change("add-agent", "bolt", "--dir", "backup"), "agent-4")
+}
+
 func TestANameThatWasIssuedOfflineIsNotGivenAgain(t *testing.T) {
 	t.Parallel()
 	knownbug.Fails(t, "agent-3 was given twice")
 	u := newOperator(t)
 	u.copyFolder("backup")
+	u.ok("down")
 	u.contains(u.change("add-agent", "acme", "--offline"), "agent-3")
+	u.ok("up", "--detach")
 	if strings.HasPrefix(u.change("add-agent", "bolt", "--dir", "backup"), "agent-3") {
 		t.Error("agent-3 was given twice")
 	}

@@ -37,6 +37,9 @@ func (r *Recovery) carryOut(ctx context.Context, plan *historypb.RecoveryPlan) e
 		return err
 	}
 	defer os.RemoveAll(work)
+	if next := plan.Topology.Semantics; next > r.Topology.Semantics {
+		r.Log.Warn("putting newer rules in force, so that no command runs again; upgrade any worker or agent that is older", "semantics", next)
+	}
 	build := r.cutLog
 	if plan.Archived != nil {
 		build = r.rebuildLog

@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -40,12 +43,6 @@ func TestEachRuleForALostMachineIsNeeded(t *testing.T) {
 			m, _ := msg.(*meshpb.Attest)
 			return m.GetRecord().GetAbsence() == nil
 		}},
-		"a lane does not know its elders": {254, "not finished", func(_ *world, _ actor.Addr, msg any) bool {
-			if m, ok := msg.(*meshpb.SetTopology); ok {
-				clear(m.Topology.Lanes[len(m.Topology.Lanes)-1].FoundingRuns)
-			}
-			return true
-		}},
 		"a leaver's grid is silent": {169, "epochs stopped", func(w *world, from actor.Addr, _ any) bool {
 			return from != actor.Addr{Node: model.NodeID(w.latestTopology().Lanes[0].Leaving), Port: actor.PortGrid}
 		}},
@@ -59,6 +56,42 @@ func TestEachRuleForALostMachineIsNeeded(t *testing.T) {
 			w.tamper = append(w.tamper, func(from, _ actor.Addr, msg any) bool { return test.keeps(w, from, msg) })
 			mustViolate(t, w, Progress, test.detail)
 		})
+	}
+}
+
+// The same for a lane's elders. The founder that is lost is none of the control lane's, whose leader would take the change with it.
+func TestALaneThatLosesAFounderBeginsOnlyIfItKnowsItsElders(t *testing.T) {
+	t.Parallel()
+	const seed = 254
+	if violations := Run(seed, nil).Violations; len(violations) > 0 {
+		t.Fatal(violations)
+	}
+	for _, planted := range []bool{false, true} {
+		w := newWorld(seed, nil)
+		w.start()
+		lane := len(w.topology.Lanes)
+		w.net.Run(time.Millisecond)
+		w.operator.changes = []*reprisev1.ChangeTopologyRequest{{Change: &reprisev1.ChangeTopologyRequest_Lanes{Lanes: uint32(lane)}}}
+		w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
+			if m, ok := msg.(*meshpb.SetTopology); ok && planted {
+				clear(m.Topology.Lanes[lane].FoundingRuns)
+			}
+			return true
+		})
+		w.onChange(func(m *meshpb.SetTopology) { w.lose(model.NodeID(slices.Max(m.Topology.Lanes[lane].Replicas))) })
+		w.net.Run(faultsFor)
+		if lanes := w.latestTopology().Lanes; len(lanes) == lane || !slices.Contains(lanes[lane].Founders, uint32(w.gone)) {
+			t.Fatalf("%s is lost, and is no founder of a new lane", w.gone)
+		}
+		if w.heal(); w.settle() {
+			w.check()
+		}
+		stalls := slices.ContainsFunc(w.result.Violations, func(v Violation) bool {
+			return v.Promise == Progress && strings.Contains(v.Detail, "not finished")
+		})
+		if planted && !stalls || !planted && len(w.result.Violations) > 0 {
+			t.Errorf("planted: %t; violations: %v", planted, w.result.Violations)
+		}
 	}
 }
 

@@ -1,7 +1,4 @@
-# A lost node that returns first misleads workers and agents
-
-**Open.** `TestAnAgentIgnoresTheScheduleOfAnAbandonedHistory` is expected to fail. It shows the agent's exit, with a stand-in for the journal; the workers' stall has no test.
-An update names no era today, so a fix that adds one must give it to the stand-in too.
+# A lost node that returned first misled workers and agents
 
 **How it showed.** After `--accept-loss`, the journal nodes were stopped, and one started with the folder that the recovery had given up. It ran alone for 6 s, and its log reached later epochs than the
 recovered one. Both agents exited and said that the grid named another incarnation (8 runs of 8). In 2 runs of 3, a worker's copies also went to the abandoned log's last epoch, and verification stood still
@@ -9,7 +6,18 @@ after the node was replaced. With the node's new folder, nothing happened. The n
 
 **Found by.** A tester of the fix for [a recovered lane's archive](a-recovered-lane-was-never-archived.md), on the running system.
 
-**Likely cause.** Until it hears from a peer, the node serves its committed entries and the schedule that follows from them. An agent takes any update of a later epoch, whatever its era, and a copy seems to do the same.
-Whether such a copy can send a reply of the abandoned history was not tried.
+It was worse than that. Copies ran the abandoned entries, and a session of the recovered cluster got their replies, in 4 runs of 6 of the test below. The other two stalled.
+Commands leave a copy by the same way, but no run has shown one at a device.
 
-**What to do.** Keep lost nodes stopped, as [the guide](../../docs/recovery.md#a-lost-majority) says. If one has run, restart the agents and the workers.
+**Cause.** Until it heard from a leader, the node served its committed entries and the schedule that follows from them. Neither a copy nor an agent can tell which history those are of.
+
+**Fix.** Each accepted loss begins an era of terms. A replica is *vouched for* while it has had a leader within 10 s, in the era of its last committed entry. Otherwise it feeds no worker and names no checkpoint to one,
+and its grid sends no schedule, marker or update of jobs. No message has changed, so this also protects agents of the kits.
+
+**Test.** `TestALostNodeThatRunsBeforeItsPeersMisleadsNobody`, on real nodes. It replaces one that handed an agent such a schedule, which no node sends now.
+
+**Cost.** After 10 s without a leader, a copy or a lane that is behind stops catching up until there is one.
+
+**Limit.** A lost node of an earlier release still serves what it has. So may one that was frozen, and not stopped, in its first moments awake.
+
+**Rejected.** Refusing the links of a node that knows an earlier recovery. A worker that has restarted knows of none, and the lost node takes up the later number from the first peer that it meets.

@@ -29,5 +29,7 @@ One that exists runs, restarts and fills new disks without either.
 An archive does not prevent that if it looks empty, as a folder that is not mounted does, or if nodes that can write their marks have lost them and it is young or does not answer.
 `TestEmptyFoldersFoundNoSecondClusterWhenTheMarksAreLostToo` is expected to fail.
 
-No node can tell by itself, since each machine then has exactly the files that it had at the founding. **The fix left to try** is that nodes never found unasked, and an operator's command
-does it once. That adds a step to every set-up on several machines, and a script that runs the command at each start would bring the bug back.
+**Why no fix closes it.** Compare a set-up by the released guide with a later start of the same images. Each machine has the same files, the archive looks the same, and the same commands are run. The first must found a cluster, so the second does.
+An operator's command that founds it would break every set-up that follows that guide, and a script that runs it at each start would make the two alike again. Word in `client.json` would guard only the copies that had been used since, and not one in an image.
+
+Only the first operator's token is valid in the empty cluster, since all others were in the journal. Witnesses that have kept their folders prevent the founding.

@@ -11,9 +11,13 @@ From semantics 3, the grid refuses an agent that starts for another provider tha
 
 The same list lets `may-stop`, `drain` and `resume` refuse a name that the cluster never had. They had reported success for `worker-99`, as `lost` had for `journal-9`. That now checks the name as soon as lane 0 has a leader.
 
-**Tests.** `TestAnOlderCopyOfTheFolderGivesNoNameTwice`, `TestOfTwoClaimsToANameOnlyTheFirstHolds`, `TestANodeThatNeverWasIsRefused`, and the grid's `agent_keeps_provider.txt`.
+**Tests.** `TestAnOlderCopyOfTheFolderGivesNoNameTwice`, `TestOfTwoClaimsToANameOnlyTheFirstHolds`, `TestANodeThatNeverWasIsRefused`, `TestTheOfflineFlagStillTellsAClusterThatIsUp`, and the grid's `agent_keeps_provider.txt`.
 
-**Cost.** `add-agent` and `add-worker` need a majority of lane 0, or `--offline`. The topology and the API have new fields.
+**Cost.** `add-agent` and `add-worker` need a majority of lane 0, or `--offline`, which still claims the name if the cluster answers within 3 s. The topology and the API have new fields.
 
-**What is left.** A name that was issued offline, or by an earlier release, is unknown to the cluster until its node starts. Such a worker's is forgotten again after an hour of silence.
+**What is left.** A name that was issued while the cluster was down, or by an earlier release, is unknown to the cluster until its node starts. Such a worker's is forgotten again after an hour of silence.
 `TestANameThatWasIssuedOfflineIsNotGivenAgain` is expected to fail.
+
+**Why no fix closes it while names go in order.** One folder issues a name while the cluster is down, and is not used again. The cluster and the older copy are then the same as if it had issued none, so they give the next name, which is that one.
+Only random names would avoid it, and the names of earlier releases only if every new name were random. That would break each script that follows the released guides and expects `agent-3`, so it was not tried.
+The grid refuses a second provider under one name, and tells it to get another.

@@ -12,4 +12,4 @@ they read the same as after a brief stop with the other clock ahead.
 
 **Test.** `TestOneClockThatIsBehindLetsNoWindowRunLate`.
 
-**Cost.** The other bug is open again.
+**Cost.** The other bug needed another fix.

@@ -1,4 +1,4 @@
-# One wrong clock kept every device idle after a long stop (open)
+# One wrong clock kept every device idle after a long stop
 
 **How it showed.** A cluster started after a stop of an hour. One of its three journal nodes then went down, and another's clock was ten minutes ahead. Logical time jumped to the right clock,
 but every command failed with `window_ended` for as long as the node was away, and `reprise cluster` did not say why.
@@ -10,6 +10,15 @@ but every command failed with `window_ended` for as long as the node was away, a
 **What failed.** We let the earlier clock decide once no majority had agreed for 10 s. If that was the wrong one, [windows ran late](one-slow-clock-lets-windows-run-late.md).
 A command at the wrong time is worse than an idle device, so that was undone.
 
-**Open.** Two clocks cannot say which is wrong. Devices stay idle until the wrong clock is set right, or the third node is back. Left to try: the agents' and workers' clocks could break the tie.
+**Fix.** Two clocks cannot say which is wrong, so the cluster's other machines stand in for the replica that is down. If most of them are within a second of one replica's clock, that clock counts twice.
+This holds only at a start and while time is doubted, so no worker or agent helps to steer a cluster whose devices run.
 
-**Test.** `TestOneWrongClockLeavesNoStartInDoubt` is expected to fail.
+A worker on the wrong clock's machine is wrong with it, and would bring the failed fix's bug back. So each sample names its clock, by a digest of the kernel's boot id or else of the host's name, and each clock counts once.
+
+**Tests.** `TestOneWrongClockLeavesNoStartInDoubt`, which now has a worker on a further machine, and `TestOnlyMostOfTheOtherMachinesBreakATie`. On real processes, a command ran within a minute
+of the start, with the wrong clock ten minutes ahead and with it a day behind.
+
+**Cost.** A clock sample has a new field, and agents send one to every control replica. At a start, a wrong journal node's clock now sets the time if most of the other machines are wrong alike.
+
+**What cannot be fixed.** If every node that is up runs on those two machines, there are only two clocks. A true stop with the earlier clock behind then reads the same as a brief one with the later clock ahead,
+so a rule that ends the doubt runs windows late in the first. Devices stay idle there, until the clock is set right or a third machine is up.

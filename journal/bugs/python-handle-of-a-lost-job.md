@@ -9,7 +9,7 @@
 - **Also.** `reprise restore` did not raise that number, so under the old addresses and credentials no client was told. It now holds the second of the restore, above the era of the last recovery.
 - **Found later.** A second restore on a clock that read earlier than the first's had a lower number, so a client that had lived through both could act on another job. No count can order two
   restores from one backup, as neither knows of the other. A node now refuses every request that names another restore than its own, earlier or later.
-- **Test.** `TestARequestOfAnotherRestoreIsRefusedWhicheverClockReadLater`, `test_a_handle_never_takes_another_job_for_its_own`, `test_a_restore_under_the_same_addresses_and_credentials_is_told_too`.
+- **And then.** Two restores whose clocks read the same second had one number. It now also holds 64 bits of a digest of the restore's random name.
+- **Test.** `TestARequestOfAnotherRestoreOfTheSameSecondIsRefused`, `TestARequestOfAnotherRestoreIsRefusedWhicheverClockReadLater`, `test_a_handle_never_takes_another_job_for_its_own`, `test_a_restore_under_the_same_addresses_and_credentials_is_told_too`.
 - **Cost and limits.** One more read for each handle after a recovery. `client.job(id)` finds whichever job has that id now. After a restore on an earlier clock, a client that knew
-  the one before gets `data_loss` for every job until it is opened anew. Two restores whose clocks read the very same second have one number.
-  `TestARequestOfAnotherRestoreOfTheSameSecondIsRefused` shows that, and is marked as a known bug.
+  the one before gets `data_loss` for every job until it is opened anew. So may one after a restore in the same second. A restored cluster's number no longer fits 64 bits.

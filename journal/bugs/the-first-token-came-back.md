@@ -26,5 +26,5 @@ A node that was down or cut off at a revocation, or is back on an old disk, lear
 A valid operator is promised the status at a node without a majority. A valid journal node must be able to catch up from it, or one dead node would stall the other two.
 Having `revoke` wait for every node would not help one that is back on an old disk, and would let a dead node hold up a revocation.
 
-**Left to try, to narrow it.** Workers keep the topology with its revoked keys, but a journal node takes one only from journal nodes. They could bring it signed notices, of tokens too, as they do word of growth.
+**What would only narrow it.** Neither of these has been built, since the argument above holds with both. Workers keep the topology with its revoked keys, but a journal node takes one only from journal nodes. They could bring it signed notices, of tokens too, as they do word of growth.
 And a node without a majority could keep its journal from the keys of nodes that share no lane with it.

@@ -111,6 +111,9 @@ func (t *tracer) cause(ctx context.Context, at spot, item int) (*cell.Cause, err
 		cause := &n.cause
 		if item >= 0 && item < len(n.detail.Contents) {
 			cause = n.detail.Contents[item]
+		} else if carried := len(n.detail.Contents); carried > 0 {
+			// A crossing leaves once its input is done, and what came last in that may have added nothing to it.
+			cause = n.detail.Contents[carried-1]
 		}
 		if known(cause) {
 			return cause, nil

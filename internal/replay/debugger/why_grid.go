@@ -176,7 +176,7 @@ func (w *walk) linkDown(service model.JobID, epoch model.Epoch) (move, error) {
 	return w.record(*found, wholeRecord), nil
 }
 
-// fault ends at a device's fault, and follows a program's into the job in which it arose.
+// fault follows a program's fault into the job in which it arose, and ends at any other.
 func (w *walk) fault(id uint64, in spot) (move, error) {
 	// The whole scope is read, since its first job is the origin. Only what the viewer may see is told.
 	query := &journalpb.Query{Kind: &journalpb.Query_Faults{Faults: &reprisev1.ListFaultsRequest{Fault: id}}}
@@ -187,10 +187,13 @@ func (w *walk) fault(id uint64, in spot) (move, error) {
 	f := answer.Faults[0]
 	event := &reprisev1.Event{Epoch: f.Epoch, Kind: "fault", Fault: id, Text: fmt.Sprintf("fault %d (%s)", id, format.Name(f.Reason))}
 	w.add(event)
-	if len(f.Devices) > 0 || len(f.Affected) == 0 {
-		event.Text = with(event.Text+" struck "+abbreviate(strings.Join(f.Devices, ", ")), ": %s", f.Detail)
+	root := func() (move, error) {
+		event.Text = with(with(event.Text, " struck %s", abbreviate(strings.Join(f.Devices, ", "))), ": %s", f.Detail)
 		w.found.Root = rootInput
 		return nil, nil
+	}
+	if len(f.Devices) > 0 || len(f.Affected) == 0 || f.Reason != reprisev1.Reason_REASON_PROGRAM_ERROR && f.Reason != reprisev1.Reason_REASON_LIMIT {
+		return root()
 	}
 	origin, err := w.visibleJob(w.ctx, model.JobID(f.Affected[0].Job))
 	if err != nil {
@@ -198,13 +201,16 @@ func (w *walk) fault(id uint64, in spot) (move, error) {
 	} else if origin == nil {
 		return w.end(rootPrivate, model.Epoch(f.Epoch), "private", "it arose in a job of the same group that is not shared with you")
 	}
-	event.Text += fmt.Sprintf(" arose in job %d", origin.Id)
 	g, err := w.findGridInput(model.Epoch(f.Epoch), func(g *gridInput) bool {
-		return g.request.GetEscalate() != nil && uint64(g.sender().Job()) == origin.Id && sameError(g.request.GetEscalate().Error, f.Detail)
+		return g.control.GetShed().GetJob() == origin.Id ||
+			g.request.GetEscalate() != nil && uint64(g.sender().Job()) == origin.Id && sameError(g.request.GetEscalate().Error, f.Detail)
 	})
 	if err != nil {
 		return nil, err
+	} else if g.control != nil {
+		return root()
 	}
+	event.Text += fmt.Sprintf(" arose in job %d", origin.Id)
 	failed := func(r *reprisev1.Record) bool {
 		return isTermination(r) && r.GetEscalation().Error == g.request.GetEscalate().Error
 	}

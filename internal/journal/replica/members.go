@@ -116,6 +116,20 @@ func (g *Group) adopt(members *journalpb.Members) {
 	}
 }
 
+// learnRemoval takes the commit index of a peer that denies a pre-vote, if this replica's log has removed that peer by then.
+// A leader that crashed may have saved neither that commit nor its last entries. The peer has both, so it would neither vote nor stand.
+func (g *Group) learnRemoval(node model.NodeID, committed position) {
+	if g.role != raft.StatePreCandidate || committed.index <= g.commit || committed.index > g.last.index {
+		return
+	}
+	if g.durable(g.last.index) == g.last && g.durable(committed.index) == committed && !isVoter(g.membersAt(committed.index), node) {
+		g.step(&raftpb.Message{
+			Type: raftpb.MsgHeartbeat.Enum(), From: new(raft.None), To: new(uint64(g.self)),
+			Term: new(g.term), Commit: new(committed.index), Context: ownCommit,
+		})
+	}
+}
+
 // phantom is a replica that only this one's Raft knows of. Nothing is ever sent to it.
 const phantom = 1 << 40
 

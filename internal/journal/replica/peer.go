@@ -218,6 +218,11 @@ func (g *Group) receiveRaft(p *peer, envelope *meshpb.ReplicaMessage) {
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		g.receiveCandidacy(m, envelope.GetTakeover())
+	case raftpb.MsgPreVoteResp:
+		if m.GetReject() {
+			g.learnRemoval(p.node, position{envelope.GetCommittedTerm(), envelope.GetCommittedIndex()})
+		}
+		g.step(m)
 	case raftpb.MsgVoteResp:
 		if g.now-g.vote.standingSince < voteLifetime || m.GetReject() {
 			g.step(m)

@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
+)
+
+// The leader sends entries before its own disk has them, so a crash can leave the leaver with a longer log, and as the only one that knows of its removal.
+func TestALaneOutlivesACrashOfItsLeaderAsALeaverIsRemoved(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []int{2, 3, 4} {
+		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
+			t.Parallel()
+			eachSeed(t, 10, func(t *testing.T, seed uint64) {
+				c := warm(t, seed, replicas, withWorkers, func(c *cluster) { c.pace = ms })
+				stayer := c.leader(0).self
+				leaver, slow := c.others(stayer)[0], simnet.HealthyDisk
+				slow.Sync = 10 * ms
+				c.sim.Node(stayer).Disk().SetSpeed(slow)
+				c.wanted = c.others(leaver)
+				c.await(5*time.Second, "the removal", func() bool { return !isVoter(c.host(leaver, 0).members, leaver) })
+				c.sim.Node(stayer).Crash()
+				c.start(stayer)
+				c.settle(5*time.Second, c.wanted...)
+			})
+		})
+	}
+}

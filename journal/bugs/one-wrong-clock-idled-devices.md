@@ -15,10 +15,13 @@ This holds only at a start and while time is doubted, so no worker or agent help
 
 A worker on the wrong clock's machine is wrong with it, and would bring the failed fix's bug back. So each sample names its clock, by a digest of the kernel's boot id or else of the host's name, and each clock counts once.
 
+Failing such machines, a clock that is behind the last seal is the wrong one. If that decides nothing either, `reprise cluster` says why no device runs.
+
 **Tests.** `TestOneWrongClockLeavesNoStartInDoubt`, which now has a worker on a further machine, and `TestOnlyMostOfTheOtherMachinesBreakATie`. On real processes, a command ran within a minute
 of the start, with the wrong clock ten minutes ahead and with it a day behind.
 
 **Cost.** A clock sample has a new field, and agents send one to every control replica. At a start, a wrong journal node's clock now sets the time if most of the other machines are wrong alike.
 
-**What cannot be fixed.** If every node that is up runs on those two machines, there are only two clocks. A true stop with the earlier clock behind then reads the same as a brief one with the later clock ahead,
+**What cannot be fixed.** If every node that is up runs on those two machines, there are only two clocks. Unless one is behind the last seal, a true stop with the earlier clock behind then reads the same as a brief one with the later clock ahead,
 so a rule that ends the doubt runs windows late in the first. Devices stay idle there, until the clock is set right or a third machine is up.
+`TestOneClockThatIsAheadIdlesNoDeviceOnTwoMachines` is expected to fail.

@@ -37,7 +37,7 @@ const (
 // logicalClock is a control replica's idea of logical time. The leader's is exact, and the others' are never ahead of that.
 type logicalClock struct {
 	known bool
-	// doubted says that it went on from the last seal before a stop, and that the clocks have not met it since.
+	// doubted says that it went on from a stop, and that a majority of the clocks has not met it since.
 	doubted bool
 	// offset is logical time less this node's uptime. It was last changed at that uptime.
 	offset model.Time
@@ -123,8 +123,9 @@ func (h *helm) steer(wall wallTime, last model.Time, uptime time.Duration) (mode
 			h.leeway = math.MaxInt64
 		} else if stop := time.Duration(h.now(uptime) - last); stop < 0 || stop > h.leeway {
 			h.set(last+model.Time(unsealedRun), uptime)
-			h.doubted = h.doubted || stop > 0
 		}
+		// The doubt ends below, unless the clocks are ahead, or one of a bare majority is.
+		h.doubted = last != 0
 	default:
 		return 0, false
 	}

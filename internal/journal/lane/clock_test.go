@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 const (
@@ -54,7 +55,7 @@ func (r *timeRig) run(d time.Duration, skews ...time.Duration) time.Duration {
 		}
 		r.clocks.expire(r.uptime)
 		first := !r.helm.steered
-		wall := r.helm.consult(r.clocks, []uint32{1, 2, 3}, ownClock{1, 1, now + model.Time(skews[0])}, r.uptime)
+		wall := r.helm.consult(r.clocks, []uint32{1, 2, 3}, ownClock{1, 1, now + model.Time(skews[0])}, r.last, r.uptime)
 		wall.vouched, wall.booked = r.vouched, r.booked
 		sealed, ok := r.helm.steer(wall, r.last, r.uptime)
 		if !ok || !first && time.Duration(sealed-r.last) < idleEpoch*99/100 {
@@ -228,6 +229,38 @@ func TestOneWrongClockLeavesNoStartInDoubt(t *testing.T) {
 		if off := r.run(time.Minute, 0, c.wrong, unheard); r.helm.doubted || off.Abs() > time.Second {
 			t.Errorf("%s: logical time is %v off, and doubted: %t", name, off, r.helm.doubted)
 		}
+	}
+}
+
+// The third replica is down throughout, and no other machine is heard.
+func TestOneSlowClockAtAStartLetsNoWindowRunLate(t *testing.T) {
+	for _, c := range []struct {
+		stopped, skew time.Duration
+		// runs says that the slow clock is behind the last seal, which shows it to be the wrong one.
+		runs bool
+	}{{20 * time.Second, -time.Hour, true}, {time.Hour, -year, true}, {time.Minute, -30 * time.Second, false}, {time.Hour, -time.Hour, false}} {
+		for _, skews := range [][]time.Duration{{0, c.skew, unheard}, {c.skew, 0, unheard}} {
+			r := newTimeRig(t)
+			r.last, r.booked = trueStart-model.Time(c.stopped), true
+			for r.uptime < time.Minute {
+				if off := r.run(idleEpoch, skews...); !r.helm.doubted && off.Abs() > handoverLeeway {
+					t.Fatalf("%+v: devices run while logical time is %v off", c, off)
+				}
+			}
+			if c.runs && r.helm.doubted {
+				t.Errorf("%+v: devices are still idle", c)
+			}
+		}
+	}
+}
+
+// It cannot differ from a longer stop with the earlier clock behind.
+func TestOneClockThatIsAheadIdlesNoDeviceOnTwoMachines(t *testing.T) {
+	knownbug.Fails(t, `devices are still idle`)
+	r := newTimeRig(t)
+	r.last, r.booked = trueStart-model.Time(time.Hour), true
+	if r.run(2*time.Minute, 0, 10*time.Minute, unheard); r.helm.doubted {
+		t.Error("devices are still idle")
 	}
 }
 

@@ -17,7 +17,7 @@ type ownClock struct {
 }
 
 // consult returns what the clocks say now. Once logical time is known and not doubted, only the replicas' count.
-func (h *helm) consult(c wallClocks, replicas []uint32, own ownClock, uptime time.Duration) wallTime {
+func (h *helm) consult(c wallClocks, replicas []uint32, own ownClock, last model.Time, uptime time.Duration) wallTime {
 	wall := c.read(replicas, own.node, own.now, uptime)
 	if h.known && !h.doubted || !wall.partial {
 		return wall
@@ -33,6 +33,11 @@ func (h *helm) consult(c wallClocks, replicas []uint32, own ownClock, uptime tim
 		if 2*agree > len(others) {
 			return judge(append(readings, reading), len(replicas), own.now)
 		}
+	}
+	// Failing those, the last seal does: it has been that late already.
+	slices.Sort(readings)
+	if at := slices.IndexFunc(readings, func(reading model.Time) bool { return time.Duration(last-reading) <= handoverLeeway }); at > 0 {
+		return judge(append(readings, readings[at]), len(replicas), own.now)
 	}
 	return wall
 }

@@ -108,7 +108,7 @@ func (l *Lane) noteClock(node model.NodeID, m *meshpb.ClockSample) {
 func (c *controlDuties) wallTime() (wallTime, time.Duration) {
 	c.watchForSleep()
 	own, uptime := c.env.Now(), c.env.Uptime()
-	wall := c.helm.consult(c.clocks, c.topology.Lanes[model.ControlLane].Replicas, ownClock{c.env.Self().Node, c.ClockID, own}, uptime)
+	wall := c.helm.consult(c.clocks, c.topology.Lanes[model.ControlLane].Replicas, ownClock{c.env.Self().Node, c.ClockID, own}, c.seal.Time, uptime)
 	wall.vouched = max(model.Time(c.topology.TrueTime), c.sleep.vouched)
 	return c.consultCalendar(c.helm.await(wall, uptime), uptime), uptime
 }
@@ -141,6 +141,9 @@ func (c *controlDuties) clockProblems() (problems []string) {
 		problems = append(problems, fmt.Sprintf("most journal nodes' clocks are %s logical time%s; set them right, or it jumps to them in %v; "+
 			"if they are right, run `reprise cluster accept-clocks`",
 			aheadOrBehind(common), held, max(0, c.helm.jumpsIn(common, uptime)).Round(time.Second)))
+	case c.seal.Doubted && wall.partial && time.Duration(wall.most-now) > handoverLeeway:
+		problems = append(problems, "the journal nodes' clocks disagree, and nothing shows which is right, so no device runs; "+
+			"set them right, or start the journal node that is down")
 	case common < -wrongBy:
 		problems = append(problems, fmt.Sprintf("most journal nodes' clocks are %s logical time; it runs %d%% slow until they are set right or catch up",
 			aheadOrBehind(common), 100/steerOneIn))

@@ -248,7 +248,8 @@ func (g *Grid) interrupt(f *fault, r *reservation, jobEnds bool) (news bool) {
 	o, was := r.device.outageOf(f.info.Id), r.status
 	f.keepUntil = max(f.keepUntil, r.End)
 	// This also replaces a fault that withheld the window, which without this one might have been granted.
-	if was != voided || o != nil {
+	// A loss strikes only usable windows, and which those are depends on other faults, so it replaces none.
+	if (was != voided || o != nil) && (r.fault == 0 || f.info.Id != r.part.job.loss) {
 		r.fault, r.delayed = f.info.Id, false
 	}
 	comesBack := o != nil && !o.forGood() && !jobEnds

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -13,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/journal/identity"
 )
 
 // recoveryTerm is that of the entries that a return to the archive writes. It leaves room for the eras between two.
@@ -95,15 +97,34 @@ func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryP
 		return nil, errors.New("the control lane names more lanes than any node knew of")
 	}
 	plan.Topology.Semantics = semanticsAfterLoss(plan.Topology.Semantics)
-	// The planner's number keeps two plans from ever sharing a term.
-	for _, a := range s.answers {
-		plan.Term = max(plan.Term, (archive.EraOf(max(a.Term, recoveryTerm(b.recoveries)))+1)<<32|uint64(r.Node.Number()))
-	}
-	for lane, config := range plan.Topology.Lanes {
+	r.beginEra(plan, s, b)
+	for _, config := range plan.Topology.Lanes {
 		config.AfterEpoch, config.FoundingRuns = min(config.AfterEpoch, control.Epoch), nil
-		config.Recoveries = append(config.Recoveries, &journalpb.Kept{Term: plan.Term, Index: ends[lane].Last.Index})
 	}
 	return plan, nil
+}
+
+// beginEra gives a plan its term, and has its topology record what it keeps.
+//
+// That topology may be the archive's, and name a recovery that none of the logs has been through.
+func (r *Recovery) beginEra(plan *historypb.RecoveryPlan, s survey, b backup) {
+	era := archive.EraOf(recoveryTerm(b.recoveries))
+	if last := identity.LastRecovery(plan.Topology); last > 0 {
+		era = max(era, archive.EraOf(last)+1) // that of its leaders
+	}
+	for _, a := range s.answers {
+		era = max(era, archive.EraOf(a.Term))
+	}
+	// The planner's number keeps two plans from ever sharing a term.
+	plan.Term = (era+1)<<32 | uint64(r.Node.Number())
+	for lane, config := range plan.Topology.Lanes {
+		last := plan.Lanes[lane].Kept
+		// A replica that took up entries which such a recovery gave up would be told to stop.
+		config.Recoveries = slices.DeleteFunc(config.Recoveries, func(kept *journalpb.Kept) bool {
+			return last.GetTerm() < kept.Term && last.GetIndex() > kept.Index
+		})
+		config.Recoveries = append(config.Recoveries, &journalpb.Kept{Term: plan.Term, Index: last.GetIndex()})
+	}
 }
 
 // surveyed is the best logs of a survey, on the nodes that hold them.

@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import count
 from pathlib import Path
+from queue import SimpleQueue
 
 import numpy
 import pytest
@@ -80,13 +81,15 @@ def test_an_interrupt_leaves_no_lock_of_the_connections_held(cluster):
             for line in count(1):
                 with reprise.connect(cluster.config) as client:
                     if not interrupted_at(line, client.devices, carries_requests):
-                        return lines.append(line)
+                        break
                     assert other_thread.submit(client.devices).result(60) and client.devices()
+                survived.put(True)
+        survived.put(False)
 
-    lines, thread = [], threading.Thread(target=interrupt_everywhere, daemon=True)
-    thread.start()
-    thread.join(60)
-    assert lines and lines[0] > 100
+    # A held lock stops one line for good. How many lines there are depends on the libraries, so each has its own limit.
+    survived = SimpleQueue()
+    threading.Thread(target=interrupt_everywhere, daemon=True).start()
+    assert sum(iter(lambda: survived.get(timeout=20), False)) >= 100
 
 
 @pytest.mark.parametrize("first", [1, -1], ids=["answered late", "never answered"])

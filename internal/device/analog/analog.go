@@ -25,8 +25,14 @@ const (
 	MaxMagnitude = 1e6
 )
 
-// longestStep is the time step of a problem whose forces are gentle.
-const longestStep = 0.01
+const (
+	// longestStep is the time step of a problem whose forces are gentle.
+	longestStep = 0.01
+	// longestTurn is the most radians by which an oscillator may turn in a step.
+	longestTurn = 0.1
+	// errorBudget bounds turn⁴ × force × duration, in proportion to which the steps' errors add up.
+	errorBudget = 0.1
+)
 
 // Coupling joins two oscillators, symmetrically: Jij = Jji = Strength.
 type Coupling struct {
@@ -132,9 +138,8 @@ func (p *Problem) steps() (steps float64) {
 	return steps
 }
 
-// stretches divides the run at every corner, so that no pulse is passed over, and finely enough that
-// the fastest oscillator turns by at most a fifth of a radian in a step, however strong the forces are.
-func (p *Problem) stretches() (stretches []stretch) {
+// step is the longest that keeps the whole run accurate, however strong the forces are and however long they act.
+func (p *Problem) step() float64 {
 	pull := make([]float64, len(p.Omega))
 	for _, c := range p.Couplings {
 		pull[c.I] += math.Abs(c.Strength)
@@ -142,15 +147,22 @@ func (p *Problem) stretches() (stretches []stretch) {
 	}
 	k, ks, fastest := p.K.peak(), p.Ks.peak(), 0.0
 	for i, omega := range p.Omega {
-		fastest = max(fastest, math.Abs(omega)+k*pull[i]+ks+p.Sigma*p.Sigma)
+		// The last term is how fast noise spreads 2φ.
+		fastest = max(fastest, math.Abs(omega)+k*pull[i]+ks+4*p.Sigma*p.Sigma)
 	}
-	ends := []float64{0, p.Duration}
+	force := k*slices.Max(pull) + ks
+	return min(longestStep, min(longestTurn, math.Pow(errorBudget/(force*p.Duration), 0.25))/fastest)
+}
+
+// stretches divides the run at every corner, so that no pulse is passed over.
+func (p *Problem) stretches() (stretches []stretch) {
+	step, ends := p.step(), []float64{0, p.Duration}
 	for _, corner := range slices.Concat(p.K, p.Ks) {
 		ends = append(ends, min(max(corner.Time, 0), p.Duration))
 	}
 	ends = slices.Compact(slices.Sorted(slices.Values(ends)))
 	for i, end := range ends[1:] {
-		stretches = append(stretches, stretch{ends[i], end - ends[i], math.Ceil((end - ends[i]) / min(longestStep, 0.2/fastest))})
+		stretches = append(stretches, stretch{ends[i], end - ends[i], math.Ceil((end - ends[i]) / step)})
 	}
 	return stretches
 }
@@ -162,7 +174,8 @@ func Run(ctx context.Context, p *Problem, shots int, random *rand.Rand, each fun
 		return err
 	}
 	n := len(p.Omega)
-	network := network{Problem: p, sin: make([]float64, n), cos: make([]float64, n), before: make([]float64, n), after: make([]float64, n)}
+	scratch := func() []float64 { return make([]float64, n) }
+	network := network{Problem: p, sin: scratch(), cos: scratch(), speed: scratch(), start: scratch(), rates: scratch(), mean: scratch()}
 	stretches := p.stretches()
 	for range shots {
 		phases := slices.Clone(p.Initial)
@@ -187,38 +200,52 @@ func Run(ctx context.Context, p *Problem, shots int, random *rand.Rand, each fun
 // network is a problem with scratch space.
 type network struct {
 	*Problem
-	sin, cos, before, after []float64
+	sin, cos, start, rates, mean []float64
+	// speed is ω plus the noise of the present step.
+	speed []float64
 }
 
-// integrate uses the stochastic Heun method: second order without noise, and
-// strong order 1 with it, since the noise is additive.
+// stages are those of the classical Runge-Kutta method: how far into the step each looks, and its weight.
+var stages = [4]struct{ at, weight float64 }{{0, 1.0 / 6}, {0.5, 1.0 / 3}, {0.5, 1.0 / 3}, {1, 1.0 / 6}}
+
+// integrate takes the noise as a force that is constant in each step, which is sound since it is additive.
+// That is fourth order without noise, and strong order 1 with it.
 func (n *network) integrate(ctx context.Context, s stretch, phases []float64, random *rand.Rand) error {
 	dt := s.length / s.steps
-	kick := n.Sigma * math.Sqrt(dt)
-	before, after := n.before, n.after
+	noise := n.Sigma / math.Sqrt(dt)
 	for step := range int(s.steps) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		n.drift(s, float64(step)*dt, phases, before)
-		for i := range phases {
-			phases[i] += before[i]*dt + kick*random.NormFloat64()
+		for i, phase := range phases {
+			if math.Abs(phase) > math.Pi { // A large phase would round each step's turn.
+				phase = math.Remainder(phase, 2*math.Pi)
+			}
+			n.start[i], n.mean[i], n.speed[i] = phase, 0, n.Omega[i]+noise*random.NormFloat64()
 		}
-		n.drift(s, float64(step+1)*dt, phases, after)
+		for _, stage := range stages {
+			for i := range phases {
+				phases[i] = n.start[i] + stage.at*dt*n.rates[i]
+			}
+			n.drift(s, (float64(step)+stage.at)*dt, phases, n.rates)
+			for i, rate := range n.rates {
+				n.mean[i] += stage.weight * rate
+			}
+		}
 		for i := range phases {
-			phases[i] += (after[i] - before[i]) * dt / 2
+			phases[i] = n.start[i] + dt*n.mean[i]
 		}
 	}
 	return nil
 }
 
-// drift sets rates to dφ/dt at a time into the stretch, without the noise. It takes one sine and cosine
+// drift sets rates to dφ/dt at a time into the stretch. It takes one sine and cosine
 // for each oscillator, rather than one for each coupling.
 func (n *network) drift(s stretch, t float64, phases, rates []float64) {
 	k, ks := n.K.along(s.from, s.from+t), n.Ks.along(s.from, s.from+t)
 	for i, phase := range phases {
 		n.sin[i], n.cos[i] = math.Sincos(phase)
-		rates[i] = n.Omega[i] - ks*2*n.sin[i]*n.cos[i]
+		rates[i] = n.speed[i] - ks*2*n.sin[i]*n.cos[i]
 	}
 	for _, c := range n.Couplings {
 		force := k * c.Strength * (n.sin[c.I]*n.cos[c.J] - n.cos[c.I]*n.sin[c.J])

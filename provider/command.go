@@ -1,17 +1,22 @@
 package provider
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
+	"strconv"
 	"sync"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/vm"
 	"github.com/reprise-grid/reprise/internal/device/qasm"
 	"github.com/reprise-grid/reprise/internal/device/quantum"
 	"github.com/reprise-grid/reprise/internal/device/runner"
+	"github.com/reprise-grid/reprise/internal/platform/usertext"
 )
 
 type (
@@ -43,6 +48,8 @@ type Command struct {
 	// together is how many shots must fit in the window for any to be kept.
 	together int
 	streamed int
+	// lostShot says why a shot could not be reported. It is the command's outcome, whatever Run returns.
+	lostShot error
 }
 
 // Circuit reads the program, in any dialect that the simulated devices read, and binds its inputs.
@@ -57,12 +64,16 @@ func (c *Command) LongestShot() float64 { return c.task.Room().Seconds() / float
 
 // Shot reports the next shot, if the command is streamed. A quantum device's has the key "bits", and an analog one's "phases".
 // It waits while the journal is behind, and returns an error once the window is over. It is not safe for concurrent use.
+// A shot that no program could read, such as one with a whole number from 2⁶³, fails the command.
 func (c *Command) Shot(values map[string]any) error {
+	if c.lostShot != nil {
+		return c.lostShot
+	}
 	if c.Stream {
 		shot := map[string]any{"shot": c.streamed}
 		maps.Copy(shot, values)
-		payload, err := json.Marshal(shot)
-		if err != nil {
+		payload, err := readable(c.streamed, shot)
+		if c.lostShot = err; err != nil {
 			return err
 		}
 		c.task.Answer(model.FlagJSON, c.streamed, payload)
@@ -70,6 +81,35 @@ func (c *Command) Shot(values map[string]any) error {
 	c.streamed++
 	c.task.Shots.Store(int64(c.streamed))
 	return c.task.Context().Err()
+}
+
+// readable encodes a shot. A cell would drop one that it cannot read, and the rest would pass for a fair sample.
+func readable(number int, shot map[string]any) ([]byte, error) {
+	what := "shot " + strconv.Itoa(number)
+	payload, err := json.Marshal(shot)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", what, err)
+	}
+	if tooDeep(payload) {
+		return nil, fmt.Errorf("%s is nested more than %d deep", what, vm.MaxValueDepth)
+	}
+	return payload, usertext.CheckInts(what, string(payload))
+}
+
+func tooDeep(text []byte) bool {
+	if bytes.Count(text, []byte("["))+bytes.Count(text, []byte("{")) <= vm.MaxValueDepth {
+		return false
+	}
+	tokens, depth := json.NewDecoder(bytes.NewReader(text)), 0
+	for token, err := tokens.Token(); err == nil && depth <= vm.MaxValueDepth; token, err = tokens.Token() {
+		switch token {
+		case json.Delim('['), json.Delim('{'):
+			depth++
+		case json.Delim(']'), json.Delim('}'):
+			depth--
+		}
+	}
+	return depth > vm.MaxValueDepth
 }
 
 // Sampled takes all of a circuit's shots, reports those that Shot has not, and returns the outcome for Run to return. In a shot,
@@ -121,7 +161,7 @@ func (dev *device) execute(t *runner.Task) (outcome []byte, err error) {
 		return nil, err
 	}
 	value, err := dev.Run(t.Context(), c)
-	if err != nil {
+	if err = cmp.Or(c.lostShot, err); err != nil {
 		return nil, err
 	}
 	if outcome, err = json.Marshal(value); len(outcome) > model.MaxOutcome && !r.Stream {

@@ -64,6 +64,12 @@ class Scripted(provider.Device):
         time.sleep(program.get("sleep", 0))
         for _ in range(command.shots * program.get("times", 1) if "shot" in program else 0):
             command.shot(**program["shot"])
+        for power in program.get("powers", ()):
+            command.shot(word=2**power)
+        for length in program.get("lengths", ()):
+            command.shot(trace="x" * length)
+        if "rows" in program:
+            return {program["key"]: [[program["element"]] * length for length in program["rows"]]}
         each = program.get("each", {})
         if isinstance(each, list):
             return each * command.shots

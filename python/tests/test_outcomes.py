@@ -77,6 +77,45 @@ def test_large_entries_of_unusual_types_arrive_whole(run):
     assert run("scripted", {"once": once}, 1).value == once
 
 
+@pytest.mark.parametrize(
+    ("key", "element", "rows", "arrives"),
+    [
+        ("samples", 1, [4096] * 1800, True),
+        ("samples", 0.123456789, [200_000] * 2 + [1] * 20, True),
+        ("samples", 0.123456789, [1, 400_000], False),
+        ("samples", 1, [7_400_000], False),
+        ("spins", 1, [4096] * 1800, False),
+    ],
+)
+def test_no_large_outcome_ends_its_session(client, odd, key, element, rows, arrives):  # noqa: F811
+    with client.session("odd/scripted") as session:
+        batch = session.submit([{"key": key, "element": element, "rows": rows}, {"once": {"next": 1}}], shots=1)
+        large, following = batch.result(120)
+    assert following.value == {"next": 1}
+    if arrives:
+        assert large.value == {key: [[element] * length for length in rows]}
+    else:
+        assert str(large.error).startswith("limit: the result is too large")
+
+
+def test_shots_of_nested_phases_do_not_end_their_session(run):
+    phases = [[0.123456789] * 10_000]
+    assert run("scripted", {"shot": {"phases": phases}}, 40, stream=True).shots == [phases] * 40
+
+
+def test_large_shots_do_not_end_their_session(run):
+    outcome = run("scripted", {"lengths": [400_000, 3_900_000, 1]}, 3, stream=True)
+    assert [len(shot["trace"]) for shot in outcome.shots] == [400_000, 3_900_000, 1]
+    outcome = run("scripted", {"lengths": [1, 4_194_270, 1]}, 3, stream=True)
+    assert (len(outcome.shots), outcome.error) == (1, "limit: the result is too large; take fewer shots")
+
+
+def test_a_shot_that_no_program_can_read_is_not_replaced_by_another(run):
+    outcome = run("scripted", {"powers": [1, 63, 2]}, 3, stream=True)
+    assert "shot 1 has the number 9223372036854775808" in str(outcome.error)
+    assert outcome.shots == [{"shot": 0, "word": 2}]
+
+
 def test_more_shots_than_were_asked_for_are_refused(run):
     assert "gave 20 of 10 shots" in str(run("scripted", {"shot": {"bits": "1"}, "times": 2}, 10, stream=True).error)
 

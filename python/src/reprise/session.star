@@ -29,6 +29,10 @@ SHOTS_REPLY_BYTES = 500000
 RECLAIM_LEAD = 0.1
 MOMENT = 0.001
 MAX_ERROR_BYTES = 10000
+TOO_LARGE = "limit: the result is too large; take fewer shots"
+
+# A reply may be nested 200 deep, and has three levels around a value.
+MAX_NESTING = 197
 
 # A queued request takes this much besides its commands.
 REQUEST_BYTES = 1024
@@ -184,9 +188,9 @@ def no_progress():
     return dict(done = 0, covered = 0, sums = None, singly = False, bare = False, noisy = False, shots = [], distrusted = [], size = 0)
 
 def tasks_of(request):
-    """A task asks for at "most" so many of its command's shots at once."""
+    """A task asks for at "most" so many of its command's shots at once. It is "oversized" if one of them fits in no reply."""
     return [
-        dict(index = request.value["first"] + i, command = c, attempts = 0, most = c["shots"], device = None, **no_progress())
+        dict(index = request.value["first"] + i, command = c, attempts = 0, oversized = False, most = c["shots"], device = None, **no_progress())
         for i, c in enumerate(json.decode(request.value["commands"]))
     ]
 
@@ -197,32 +201,57 @@ def retire(request):
     """Tells the door that every command of a request has been answered."""
     send(request.sender, {"retired": size_of(request.value)})
 
+def json_bytes(value, most):
+    """Returns the length of a value's JSON, or any number above "most". Encoding all of an outcome can pass the limit on fuel."""
+    level, elements = [[value]], 0
+    for _ in range(MAX_NESTING):
+        level = [e for each in level for e in (each.values() if type(each) == "dict" else each) if type(e) in ("list", "dict")]
+        if not level:
+            return len(json.encode(value))
+        elements += sum([len(each) for each in level])
+        if 2 * elements > most:
+            break
+    return most + 1
+
 def answer(request, task, value = None, error = None):
     flush_shots(request, task)
     body = dict(index = task["index"], total = request.value["total"], label = task["command"]["label"], device = task["device"], noisy = task["noisy"], value = value, error = error)
     if error and len(error) > MAX_ERROR_BYTES:
         body["error"] = "".join(error.codepoints()[:MAX_ERROR_BYTES // 4])
-    if len(json.encode(body)) > MAX_REPLY_BYTES:
-        body.update(value = None, error = "limit: the result is too large; take fewer shots")
+    if json_bytes(body, MAX_REPLY_BYTES) > MAX_REPLY_BYTES:
+        body.update(value = None, error = TOO_LARGE)
     reply(request.origin, body, tag = request.tag)
 
+def send_entries(request, task, key, whole):
+    """Sends a list or dict in parts, and says whether each entry fitted in one."""
+    kind, entries = (dict, whole.items()) if type(whole) == "dict" else (list, whole)
+    start, step = 0, len(entries)
+    while start < len(entries):
+        some = kind(entries[start:start + step])
+        most = PART_BYTES if len(some) > 1 else MAX_REPLY_BYTES
+        if json_bytes(some, most) <= most:
+            if start:
+                sleep(0)  # one step has too little fuel for all
+            reply(request.origin, {"index": task["index"], "part": {key: some}}, tag = request.tag)
+            start, step = start + len(some), step + 1 + step // 16
+        elif len(some) == 1:
+            return False
+        else:
+            step = len(some) // 2
+    return True
+
 def send_parts(request, task, value, always):
-    """Sends counts or samples ahead of the outcome, if they are large or one piece's. Returns the rest of the value."""
+    """Sends counts or samples ahead of the outcome, if they are large or one piece's. Returns the rest of the value, and an error or None."""
     flush_shots(request, task)  # at shot 0 the client forgets earlier parts
     for key in ("counts", "samples"):
         if type(value) != "dict" or type(value.get(key)) not in ("dict", "list") or not value[key]:
             continue
-        whole = value[key]
-        parts = 1 + len(json.encode(whole)) // PART_BYTES
-        if parts == 1 and not always:
+        if not always and json_bytes(value[key], PART_BYTES) <= PART_BYTES:
             continue
-        entries = list(whole)
-        step = 1 + len(entries) // parts
-        for i in range(0, len(entries), step):
-            some = entries[i:i + step]
-            reply(request.origin, {"index": task["index"], "part": {key: {bits: whole[bits] for bits in some} if type(whole) == "dict" else some}}, tag = request.tag)
+        if not send_entries(request, task, key, value[key]):
+            return None, TOO_LARGE
         value = {name: each for name, each in value.items() if name != key}
-    return value
+    return value, None
 
 def flush_shots(request, task):
     if task["shots"]:
@@ -231,22 +260,28 @@ def flush_shots(request, task):
 
 def take_shot(request, task, m):
     shot = m.value
-    if m.noisy:
-        task["noisy"] = True
-        task["distrusted"].append(task["done"])
-        task["size"] += 8
     has_bits, is_plain = type(shot.get("bits")) == "string", len(shot) == (2 if "shot" in shot else 1)
     if is_plain and has_bits:
-        task["shots"].append(shot["bits"])
-        task["size"] += 3 + len(shot["bits"])
+        shot = shot["bits"]
+        size = 3 + len(shot)
     elif is_plain and type(shot.get("phases")) == "list":
-        task["shots"].append(shot["phases"])
-        task["size"] += 25 * len(shot["phases"])
+        shot = shot["phases"]
+        size = 25 * len(shot) if shot and type(shot[0]) == "float" else json_bytes(shot, MAX_REPLY_BYTES)
     else:  # a provider's own kind of shot
         if shot.get("shot") == task["done"] - task["before"]:  # each piece counts from 0
             shot = dict(shot, shot = task["done"])
-        task["shots"].append(shot)
-        task["size"] += len(json.encode(shot))
+        size = json_bytes(shot, MAX_REPLY_BYTES)
+    if size >= SHOTS_REPLY_BYTES:  # it needs a reply of its own
+        flush_shots(request, task)
+        task["oversized"] = task["oversized"] or json_bytes(shot, MAX_REPLY_BYTES) > MAX_REPLY_BYTES
+    if task["oversized"]:
+        return
+    if m.noisy:
+        task["noisy"] = True
+        task["distrusted"].append(task["done"])
+        size += 8
+    task["shots"].append(shot)
+    task["size"] += size
     if not has_bits:
         task["bare"] = True
     if not task["done"]:
@@ -314,12 +349,15 @@ def take_value(request, task, value):
         value, unjoinable = as_piece(request, task, value)
         if unjoinable:
             return None, "limit: the command had to run in pieces, and there is no rule to join %s; take fewer shots, or a longer window" % ", ".join(unjoinable)
-    return send_parts(request, task, value, always = in_pieces), None
+    return send_parts(request, task, value, always = in_pieces)
 
 def take_outcome(args, request, task, m, error, counts):
     """Answers a task, or returns True if it is to run again."""
     wanted, value = task["command"]["shots"], m.value
     task["noisy"] = task["noisy"] or m.noisy
+    if task["oversized"]:
+        answer(request, task, error = TOO_LARGE)
+        return False
     if not error:
         value, error = take_value(request, task, value)
         if error or task["done"] == wanted:

@@ -10,9 +10,13 @@ The other's replica was down. Any that got through also waited for a twin and a 
 **Fix.** The leader's answer to a report says through which epoch that copy has agreed with another. While its lane's marker is overdue, for up to 6 s, the copy also sends the commands of those epochs
 to the relays on the control lane's nodes. They rest on committed entries and on two copies, so they need no claim and no receipt. A marker's age now counts from its arrival.
 
-**Test.** `TestQueuedCommandsKeepTheirWindowsWhileTheirLaneIsDown`.
+**Found later.** Commands of epochs that were not compared still waited for the lane: those of its last second, and all of two copies that had just started. The copies now send those that way too, if their epochs are committed.
+A relay passes one on once two workers have sent the same, which is what the leader would have checked.
 
-**Cost.** Two new fields on the mesh. During those 6 s, each such command travels once more for each replica of the control lane.
+**Tests.** `TestQueuedCommandsKeepTheirWindowsWhileTheirLaneIsDown`, `TestCommandsOfUncomparedEpochsKeepTheirWindowsWhileTheirLaneIsDown` and `TestNoRelayPassesOnAStrandedCommandThatTheTwinLacks`.
 
-**Limit.** Commands of epochs that were not compared wait for the lane: those of its last second, or all that were queued while the shard had one copy.
-`TestCommandsOfUncomparedEpochsKeepTheirWindowsWhileTheirLaneIsDown` shows that, and is marked as a known bug.
+**Cost.** Three new fields on the mesh. During those 6 s, each such command travels once more for each replica of the control lane.
+
+**Limit.** If the lane goes down while a shard has one copy, the commands that it queued alone wait for the lane, and [a fault refunds their windows](long-stall-costs-windows.md).
+`TestCommandsOfALoneCopyKeepTheirWindowsWhileTheirLaneIsDown` is marked as a known bug. Their receipts could be saved in the control lane. That was not built: with no leader to see a dispute,
+a relay cannot tell a lone copy from a wrong one whose twin has sent nothing, so a wrong command would run although its twin was at work.

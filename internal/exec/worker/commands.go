@@ -133,18 +133,28 @@ func (c *shardCopy) sendCommands() {
 	now := c.env.Uptime()
 	lag := c.commands.lag(now)
 	c.commands.noteSilence(lag)
-	var agreed []*meshpb.Output
+	var agreed, uncompared []*meshpb.Output
 	for _, command := range c.commands.look(c.cells.Flights(lag), now) {
 		if model.CellID(command.Cell) == c.orders.quarantined {
 			continue
 		}
-		// One from a compared epoch rests on committed entries and on two copies, so it can do without the lane.
-		if c.ready.outputs = append(c.ready.outputs, command); c.commands.silent && model.Epoch(command.Epoch) <= c.subscriber.Compared() {
+		c.ready.outputs = append(c.ready.outputs, command)
+		// One that rests on committed entries and on two copies can do without the lane. The relays can see to the second.
+		switch epoch := model.Epoch(command.Epoch); {
+		case !c.commands.silent:
+		case epoch <= c.subscriber.Compared():
 			agreed = append(agreed, command)
+		case epoch <= c.complete():
+			uncompared = append(uncompared, command)
 		}
 	}
-	for m := range c.replies.Batches(agreed) {
-		m.Stranded = true
+	c.strand(agreed, false)
+	c.strand(uncompared, true)
+}
+
+func (c *shardCopy) strand(commands []*meshpb.Output, uncompared bool) {
+	for m := range c.replies.Batches(commands) {
+		m.Stranded, m.Uncompared = true, uncompared
 		c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain}, stranded{m})
 	}
 }

@@ -951,8 +951,10 @@ type Outputs struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Outputs []*Output              `protobuf:"bytes,1,rep,name=outputs,proto3" json:"outputs,omitempty"`
 	Batch   *Batch                 `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
-	// These are commands whose lane is silent, from epochs in which their copy has agreed with another. They go on without that lane.
-	Stranded      bool `protobuf:"varint,4,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	// These are commands whose lane is silent. They go on without it, if their copy has agreed with another on their epochs.
+	Stranded bool `protobuf:"varint,4,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	// With stranded: their epochs are committed, but not compared. A relay passes on only those that two workers have sent.
+	Uncompared    bool `protobuf:"varint,5,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1004,6 +1006,13 @@ func (x *Outputs) GetBatch() *Batch {
 func (x *Outputs) GetStranded() bool {
 	if x != nil {
 		return x.Stranded
+	}
+	return false
+}
+
+func (x *Outputs) GetUncompared() bool {
+	if x != nil {
+		return x.Uncompared
 	}
 	return false
 }
@@ -2297,11 +2306,14 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\aongoing\x18\x02 \x01(\bR\aongoing\x12\x12\n" +
 	"\x04port\x18\x03 \x01(\rR\x04port\x12\x12\n" +
 	"\x04held\x18\x04 \x01(\x04R\x04held\x12!\n" +
-	"\fanswers_from\x18\x05 \x01(\x04R\vanswersFrom\"\x8c\x01\n" +
+	"\fanswers_from\x18\x05 \x01(\x04R\vanswersFrom\"\xac\x01\n" +
 	"\aOutputs\x121\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x17.reprise.mesh.v1.OutputR\aoutputs\x12,\n" +
 	"\x05batch\x18\x03 \x01(\v2\x16.reprise.mesh.v1.BatchR\x05batch\x12\x1a\n" +
-	"\bstranded\x18\x04 \x01(\bR\bstrandedJ\x04\b\x02\x10\x03\"\xbb\x02\n" +
+	"\bstranded\x18\x04 \x01(\bR\bstranded\x12\x1e\n" +
+	"\n" +
+	"uncompared\x18\x05 \x01(\bR\n" +
+	"uncomparedJ\x04\b\x02\x10\x03\"\xbb\x02\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +

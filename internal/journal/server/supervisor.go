@@ -29,8 +29,9 @@ const (
 // supervisor is the actor at a journal node's PortMain. It follows the topology and relays outputs.
 type supervisor struct {
 	*Node
-	env   actor.Env
-	relay relay
+	env     actor.Env
+	relay   relay
+	matcher lane.Matcher
 
 	hosting     bool
 	gridRecords *cache.Store
@@ -57,6 +58,9 @@ func (n *Node) Start(env actor.Env) actor.Actor {
 func (s *supervisor) Receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case *meshpb.Outputs:
+		if m.Uncompared && from.Node.Role() == model.Worker {
+			m = &meshpb.Outputs{Outputs: s.matcher.Match(from.Node, m.Outputs, s.env.Uptime()), Stranded: true}
+		}
 		if from.Node == s.env.Self().Node || from.Node.Role() == model.Worker && !lane.TakeOutputs(s.env, s.Topology(), m) {
 			s.relay.take(s.env, m)
 		}

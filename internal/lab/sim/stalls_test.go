@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid"
@@ -78,7 +81,6 @@ func TestQueuedCommandsKeepTheirWindowsWhileTheirLaneIsDown(t *testing.T) {
 // The commands are queued before the outage, but the copies' reports are lost meanwhile, so their epochs are not compared.
 func TestCommandsOfUncomparedEpochsKeepTheirWindowsWhileTheirLaneIsDown(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, `\d+ of 40 commands ran through the outage`)
 	ran := func(outage bool) int {
 		w := cast(0, map[time.Duration]string{500: "queues"})
 		w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
@@ -96,5 +98,54 @@ func TestCommandsOfUncomparedEpochsKeepTheirWindowsWhileTheirLaneIsDown(t *testi
 	}
 	if n := ran(true); n != 40 {
 		t.Errorf("%d of 40 commands ran through the outage", n)
+	}
+}
+
+// loseLaneWith cuts the data lanes' replicas apart for 4.5 s. No epoch with commands has been compared by then.
+func loseLaneWith(tamper func(from, to actor.Addr, msg any) bool) *world {
+	w := cast(0, map[time.Duration]string{500: "queues"})
+	w.tamper = append(w.tamper, tamper, func(from, to actor.Addr, msg any) bool {
+		now := w.net.Now()
+		if _, report := msg.(*meshpb.Report); report && ofDataLane(to) {
+			return now < 500*time.Millisecond || now >= 2*time.Second
+		}
+		return !ofDataLane(from) || !ofDataLane(to) || from.Node == to.Node || now < 1500*time.Millisecond || now >= 6*time.Second
+	})
+	return w
+}
+
+func TestNoRelayPassesOnAStrandedCommandThatTheTwinLacks(t *testing.T) {
+	t.Parallel()
+	var bad model.NodeID
+	w := loseLaneWith(func(from, to actor.Addr, msg any) bool {
+		if m, _ := msg.(*meshpb.Outputs); m.GetUncompared() && to.Node.Role() == model.Journal && (bad == 0 || bad == from.Node) {
+			wrong := proto.CloneOf(m)
+			for _, command := range wrong.Outputs {
+				command.Payload = &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: `"wrong"`}}
+			}
+			bad, m.Outputs = from.Node, wrong.Outputs
+		}
+		return true
+	})
+	if mustKeepPromises(t, w); bad == 0 {
+		t.Error("no command was stranded")
+	}
+}
+
+// Only one worker's stranded commands come, as if its twin were gone.
+func TestCommandsOfALoneCopyKeepTheirWindowsWhileTheirLaneIsDown(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, `\d+ of 40 commands ran through the outage`)
+	var lone model.NodeID
+	w := loseLaneWith(func(from, _ actor.Addr, msg any) bool {
+		m, _ := msg.(*meshpb.Outputs)
+		if !m.GetStranded() || from.Node.Role() != model.Worker {
+			return true
+		}
+		lone = cmp.Or(lone, from.Node)
+		return from.Node == lone
+	})
+	if mustKeepPromises(t, w); len(w.devices.runs) != 40 {
+		t.Errorf("%d of 40 commands ran through the outage", len(w.devices.runs))
 	}
 }

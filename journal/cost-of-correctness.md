@@ -25,5 +25,12 @@ The same runs, with c748d3b and 4b60a0f. The largest change between them is that
 | While the leader of lane 0 is killed | 121, 81, 61 | 209, 245, 211 |
 | Outside those faults, in the same runs | 18, 18, 19 | 137, 91, 115 |
 
-So a healthy cluster pays a fifth more cores and about 4 ms, and each node's fault now holds routes for 0.1 to 0.2 s. The last row was not traced: the seconds with long waits lie just after faults, and at the run's end.
+So a healthy cluster pays a fifth more cores and about 4 ms, and each node's fault now holds routes for 0.1 to 0.2 s.
 The second run of 4b60a0f waited 109 s for the host's processors, against 3 to 12 in the others.
+
+The last row is one second. The run has about five calm seconds, and in its last the lanes' leads return to the node that was killed, which the benchmark does not count as a fault. In three more runs each, that second's p99 was 23 to 32 ms
+at c748d3b and 127 to 276 ms after the [fixes for streams](bugs/a-copy-that-went-back-told-of-a-loss.md). No copy went back, and no worker was judged slow.
+A build that logged each wait for a twin over 35 ms caught that change of leader in four runs of six. The waits came as the copies' feeds moved between replicas, lasted up to 117 ms, and all ended with the twin's claim.
+So each hop waits for the slower of two feeds that are moving, and none for a twin that is gone. Claiming again as soon as the leader changes left those waits as long, and was not kept.
+
+A worker that stutters is waited for in each pause of under 150 ms, since one prompt claim clears it of being [tardy](bugs/a-wrong-reply-takes-effect-first.md). To wait less would let more take effect on one copy's word.

@@ -11,6 +11,9 @@
 **Found later.** An output still left after 500 ms if its receipt could not be saved, or at once on a full disk, which kept the hole open. It is now dropped, and comes again from either copy.
 Only one whose epoch was already verified leaves that way, since a window's queued commands must run while their lane is down, and replies must not wait for room.
 
+A wrong copy that was never compared could use that way too. Now the copy must also have heard from a leader that it is compared through that epoch: `TestNoReplyOfAnUncomparedCopyLeavesWithoutASavedReceipt`.
+A right copy that has just started sends its queued commands [by way of the control lane's nodes](a-lanes-outage-withheld-commands.md).
+
 **Tests.** `TestAWrongReplyIsAFaultThoughItsRelayDiesToo`, `TestAWrongReplyIsAFaultThoughThePowerIsCutAsItLeaves` and `TestNoReplyLeavesUncheckedWhileItsLaneCanSaveNoReceipt`. The last replaces two that needed such a reply to leave.
 
 **Cost.** Two new kinds of entry, and a commit before an output leaves on one copy's word. While every reply had a receipt, they were 1.2% of the journal of `corvane --scale 0.1`.
@@ -22,5 +25,7 @@ One was also dropped if every copy had started after its epoch. A copy now [goes
 **What remains.** Both tests are expected to fail.
 
 - If no copy can go back, a receipt is still given up without a fault: `TestAWrongReplyIsAFaultThoughNoCopyCanGoBack`. Unlike a stamp, it has no balance to show that anything was wrong, so a fault would mark sound jobs after ordinary power cuts.
-- A wrong copy that outlives the verification of its epoch uncompared can send on a receipt in memory, while its lane can save none. If that relay stops too, no fault comes: `TestAWrongReplyOfAVerifiedEpochIsAFaultThoughItsReceiptIsLost`.
-  A right copy that has restarted is just as uncompared, and its queued commands must run while the lane is down. The relay could hold the copy's sum of that epoch against the journal's, but has those of only 1,000 epochs, and commands queue for hours.
+  [A journal node could answer](stamps-that-no-copy-remembers.md) instead.
+- A leader excuses a copy the epochs that were verified before it first heard of it. A copy that is wrong only in those can send on a receipt in memory, while its lane can save none. If that relay stops too, no fault comes:
+  `TestAWrongReplyOfAnExcusedEpochIsAFaultThoughItsReceiptIsLost`. Every new copy is excused the replies that it sends again. To refuse them on a full disk would hold up verification at their margin, and with it the checkpoint that makes room.
+  The relay could hold the copy's sum of that epoch against the journal's, but has those of only 1,000 epochs, and commands queue for hours.

@@ -16,7 +16,7 @@ The tests are `TestNoSoundJobIsEndedThoughNoCopyRemembersItsStamps` and `TestAWr
 
 **Cost.** Both copies of a shard may go back together, and its jobs then wait while up to 7,000 epochs are run again. That needs a checkpoint and the loss of both copies between a send and its audit, which are about a second apart.
 
-**What remains.** Sound jobs are still ended if the earlier checkpoint is gone or further back than that, or if the shard has since sent 131,072 things, or the lane has chained 1,000 epochs.
+**What remains.** Sound jobs are still ended if the earlier checkpoint or its log is gone, or it is further back than that, or if the shard has since sent 131,072 things, or the lane has chained 1,000 epochs.
 `TestNoSoundJobIsEndedThoughNoCopyCanGoBack` is expected to fail. Without the state before an epoch, nothing can say which of its stamps were right. These were weighed, and not built:
 
 | Option | Against |
@@ -24,3 +24,4 @@ The tests are `TestNoSoundJobIsEndedThoughNoCopyRemembersItsStamps` and `TestAWr
 | Mark them, but end none | The job that did send wrongly may hang, and its end may be dropped as a repeat |
 | Keep each checkpoint back until its epochs are chained and audited | One lane's outage would hold up all lanes' checkpoints, which a full disk needs |
 | Go back however far it takes | The checkpoint before may be an hour old, and every job of the shard would wait for that replay |
+| Ask a journal node, which can derive a cell's records from the log or the archive, as it does for `reprise logs` | Nothing but its size. It would stall no shard and reach any epoch that can be replayed, so it is the fix to build. The simulator runs no such service, so it could not have been tested under faults before this release. |

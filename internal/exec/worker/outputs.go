@@ -17,7 +17,7 @@ func (c *shardCopy) sendOutputs() {
 func (c *shardCopy) relay(messages ...*meshpb.Outputs) {
 	replica, basis := c.subscriber.Replica(), c.subscriber.Basis()
 	for _, m := range messages {
-		if basis.Term == 0 {
+		if m.ComparedEpoch = uint64(c.subscriber.Compared()); basis.Term == 0 {
 			c.env.Send(actor.Addr{Node: replica, Port: actor.PortMain}, m)
 		} else {
 			c.env.Send(actor.Addr{Node: replica, Port: actor.LanePort(c.lane)}, &meshpb.Tentative{Term: basis.Term, Index: basis.Index, Outputs: m})

@@ -954,7 +954,9 @@ type Outputs struct {
 	// These are commands whose lane is silent. They go on without it, if their copy has agreed with another on their epochs.
 	Stranded bool `protobuf:"varint,4,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	// With stranded: their epochs are committed, but not compared. A relay passes on only those that two workers have sent.
-	Uncompared    bool `protobuf:"varint,5,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
+	Uncompared bool `protobuf:"varint,5,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
+	// From a copy: a leader has found nothing wrong with it through this epoch.
+	ComparedEpoch uint64 `protobuf:"varint,6,opt,name=compared_epoch,json=comparedEpoch,proto3" json:"compared_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1015,6 +1017,13 @@ func (x *Outputs) GetUncompared() bool {
 		return x.Uncompared
 	}
 	return false
+}
+
+func (x *Outputs) GetComparedEpoch() uint64 {
+	if x != nil {
+		return x.ComparedEpoch
+	}
+	return 0
 }
 
 type Batch struct {
@@ -2306,14 +2315,15 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\aongoing\x18\x02 \x01(\bR\aongoing\x12\x12\n" +
 	"\x04port\x18\x03 \x01(\rR\x04port\x12\x12\n" +
 	"\x04held\x18\x04 \x01(\x04R\x04held\x12!\n" +
-	"\fanswers_from\x18\x05 \x01(\x04R\vanswersFrom\"\xac\x01\n" +
+	"\fanswers_from\x18\x05 \x01(\x04R\vanswersFrom\"\xd3\x01\n" +
 	"\aOutputs\x121\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x17.reprise.mesh.v1.OutputR\aoutputs\x12,\n" +
 	"\x05batch\x18\x03 \x01(\v2\x16.reprise.mesh.v1.BatchR\x05batch\x12\x1a\n" +
 	"\bstranded\x18\x04 \x01(\bR\bstranded\x12\x1e\n" +
 	"\n" +
 	"uncompared\x18\x05 \x01(\bR\n" +
-	"uncomparedJ\x04\b\x02\x10\x03\"\xbb\x02\n" +
+	"uncompared\x12%\n" +
+	"\x0ecompared_epoch\x18\x06 \x01(\x04R\rcomparedEpochJ\x04\b\x02\x10\x03\"\xbb\x02\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +

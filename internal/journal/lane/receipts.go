@@ -17,7 +17,7 @@ import (
 // A reply or command on one copy's word leaves once its receipt is committed, so that it is audited whoever dies.
 const (
 	// After receiptPatience, which outlasts an election, it is dropped, and so sent again. Only one whose epoch was verified when
-	// it came leaves anyway, as replies must while the disks are full. Only this replica's memory then has its receipt.
+	// it came, and its copy compared, leaves anyway, as replies must while the disks are full. Only this replica's memory then has its receipt.
 	receiptPatience = 500 * time.Millisecond
 	// receiptsAgainAfter without an answer, they are offered again.
 	receiptsAgainAfter = 100 * time.Millisecond
@@ -31,7 +31,7 @@ type receipting struct {
 	offeredTo      model.NodeID
 	offeredAt      time.Duration
 	saved, refused bool
-	// verified says that all their epochs were so when the message came.
+	// verified says that all their epochs were so when the message came, and that their copy had been compared that far.
 	verified bool
 }
 
@@ -59,7 +59,8 @@ func (l *Lane) beginReceipting(m *meshpb.Outputs) receipting {
 		h.lastID = l.env.Rand().Uint64() >> 1 // An answer to an earlier run of this node must name nothing.
 	}
 	h.lastID++
-	return receipting{id: h.lastID, verified: !slices.ContainsFunc(m.Outputs, func(out *meshpb.Output) bool { return model.Epoch(out.Epoch) > l.ledger.Verified })}
+	through := min(uint64(l.ledger.Verified), m.ComparedEpoch)
+	return receipting{id: h.lastID, verified: !slices.ContainsFunc(m.Outputs, func(out *meshpb.Output) bool { return out.Epoch > through })}
 }
 
 func (l *Lane) appendReceipts(r *journalpb.Receipts, m *meshpb.Outputs) *journalpb.Receipts {

@@ -105,7 +105,7 @@ func TestAReplyThatLeavesWithoutASavedReceiptIsAudited(t *testing.T) {
 		for _, out := range m.outputs {
 			if cell := model.CellID(out.Cell); m.has(cell.Job()) {
 				follower := model.NodeID(m.topology.Lanes[cell.Lane()].Replicas[1])
-				m.workers[0].Post(actor.Addr{Node: follower, Port: actor.PortMain}, &meshpb.Outputs{Outputs: []*meshpb.Output{out}})
+				m.workers[0].Post(actor.Addr{Node: follower, Port: actor.PortMain}, &meshpb.Outputs{Outputs: []*meshpb.Output{out}, ComparedEpoch: out.Epoch})
 			}
 		}
 	})

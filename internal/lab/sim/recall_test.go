@@ -92,9 +92,9 @@ type idle struct{}
 func (idle) Receive(actor.Addr, any) {}
 func (idle) Flush()                  {}
 
-// The bad worker is never compared, its replies come only after their epochs are verified, and no receipt is saved.
-func TestAWrongReplyOfAVerifiedEpochIsAFaultThoughItsReceiptIsLost(t *testing.T) {
-	knownbug.Fails(t, `sent out .* but the journal gives`)
+// newBelated has a bad worker that is never compared. Its replies come only after their epochs are verified, and no receipt is saved.
+// If it is excused, it takes itself to be compared, as one does that a leader has first heard of after those epochs.
+func newBelated(excused bool) *misled {
 	const lateAt, latePort = 8 * time.Second, twinPort
 	m := newMisled(misledReply)
 	m.linger = 12 * time.Second
@@ -116,6 +116,9 @@ func TestAWrongReplyOfAVerifiedEpochIsAFaultThoughItsReceiptIsLost(t *testing.T)
 		if from.Node != m.bad || !m.corrupted || len(outputs.GetOutputs()) == 0 || !m.has(model.CellID(outputs.Outputs[0].Cell).Job()) {
 			return true
 		}
+		if excused {
+			outputs.ComparedEpoch = outputs.Outputs[len(outputs.Outputs)-1].Epoch
+		}
 		if epoch, lane := outputs.Outputs[0].Epoch, model.CellID(outputs.Outputs[0].Cell).Lane(); m.net.Now() > lateAt {
 			return m.journal.ledgers[lane].Verified >= model.Epoch(epoch)
 		}
@@ -129,6 +132,28 @@ func TestAWrongReplyOfAVerifiedEpochIsAFaultThoughItsReceiptIsLost(t *testing.T)
 			m.net.After(time.Duration(i)*time.Millisecond, send)
 		}
 	})
+	return m
+}
+
+func TestNoReplyOfAnUncomparedCopyLeavesWithoutASavedReceipt(t *testing.T) {
+	t.Parallel()
+	m := newBelated(false)
+	m.hearRelayed()
+	late := 0
+	m.tamper = append(m.tamper, func(from, _ actor.Addr, _ any) bool {
+		if from.Node == m.bad && from.Port == twinPort {
+			late++
+		}
+		return true
+	})
+	if accused := m.mustRun(t).accusations(); late == 0 || len(accused) > 0 {
+		t.Errorf("%d messages came late, and these replies left: %v", late, accused)
+	}
+}
+
+func TestAWrongReplyOfAnExcusedEpochIsAFaultThoughItsReceiptIsLost(t *testing.T) {
+	knownbug.Fails(t, `sent out .* but the journal gives`)
+	m := newBelated(true)
 	m.cutPowerAtAWrongReply(t)
 	m.mustRun(t)
 }

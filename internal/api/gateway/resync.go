@@ -4,16 +4,26 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-// resyncPage is how many jobs a watcher that has missed changes asks for at a time.
-const resyncPage = 1000
+const (
+	// resyncPage is how many jobs a watcher that has missed changes asks for at a time.
+	resyncPage = 1000
+	// changesAfterEnd is how long the grid keeps an ended job, which can meanwhile be shared, or marked as untrusted.
+	changesAfterEnd = 10 * time.Minute
+	// dateWait bounds the search for the time of a watcher's epoch.
+	dateWait = 2 * time.Second
+)
 
 // missedEnd is a job whose end a watcher has yet to hear of. Beyond the first response's worth, job is nil until its turn.
 type missedEnd struct {
@@ -24,7 +34,8 @@ type missedEnd struct {
 
 // missed is what a watcher has yet to hear of, up to the epoch through which it is then current.
 type missed struct {
-	through   uint64
+	through uint64
+	// live also has the jobs that were amended after an end that the watcher is past.
 	live      []*reprisev1.Job
 	liveBytes int
 	ends      []missedEnd
@@ -63,7 +74,7 @@ func (g *Gateway) resync(ctx context.Context, stream *jobStream, after uint64) (
 
 // listMissed reads the grid and the catalog. It sends live jobs under the old epoch if they fill a response.
 func (g *Gateway) listMissed(ctx context.Context, stream *jobStream, after uint64) (*missed, error) {
-	m, listed, endBytes := new(missed), map[uint64]bool{}, 0
+	m, listed, endBytes, amended := new(missed), map[uint64]bool{}, 0, g.amendedAfter(ctx, after)
 	read := func(list func(*journalpb.Query) (*journalpb.Answer, error)) error {
 		for before := uint64(0); ; {
 			answer, err := list(jobsBefore(before, resyncPage))
@@ -72,11 +83,11 @@ func (g *Gateway) listMissed(ctx context.Context, stream *jobStream, after uint6
 			}
 			for _, job := range answer.Jobs {
 				// An end after the new epoch is among the updates that follow.
-				if before = job.Id; listed[job.Id] || final(job) && (job.EndEpoch <= after || job.EndEpoch > m.through) {
+				if before = job.Id; listed[job.Id] || final(job) && (job.EndEpoch <= after && !amended(job) || job.EndEpoch > m.through) {
 					continue
 				}
 				size := proto.Size(job)
-				if listed[job.Id] = true; !final(job) {
+				if listed[job.Id] = true; !final(job) || job.EndEpoch <= after {
 					m.live, m.liveBytes = append(m.live, job), m.liveBytes+size
 					continue
 				}
@@ -104,6 +115,23 @@ func (g *Gateway) listMissed(ctx context.Context, stream *jobStream, after uint6
 		err = read(func(query *journalpb.Query) (*journalpb.Answer, error) { return g.catalog(ctx, query, m.present) })
 	}
 	return m, err
+}
+
+// amendedAfter returns a test of whether a job that had ended by an epoch may have been shared with the caller, or marked, since then.
+func (g *Gateway) amendedAfter(ctx context.Context, epoch uint64) func(*reprisev1.Job) bool {
+	viewer := access.CallerOf(ctx).Viewer()
+	date := sync.OnceValue(func() time.Time {
+		ctx, cancel := context.WithTimeout(ctx, dateWait)
+		defer cancel()
+		times, err := g.history.Times(ctx, model.Epoch(epoch), model.Epoch(epoch))
+		if err != nil || len(times) == 0 {
+			return time.Time{} // A state may be reported twice, but not left out.
+		}
+		return time.Unix(0, int64(times[0]))
+	})
+	return func(job *reprisev1.Job) bool {
+		return (job.Mismatch != nil || viewer != "" && viewer != job.Owner) && job.EndedAt.AsTime().Add(changesAfterEnd).After(date())
+	}
 }
 
 // endedJobs returns the jobs of some ends, and reads those that were not kept from the catalog.

@@ -133,3 +133,28 @@ func TestALateWatcherCanResumeFromEachResponseOfALongList(t *testing.T) {
 		t.Errorf("the watcher has not heard that job %d runs", live)
 	}
 }
+
+func TestALateWatcherHearsOfAnEndedJobThatWasSharedMeanwhile(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	_, token := c.researcher("ada")
+	owner, reader := c.client(c.token, c.endpoints[0]), c.client(token.Token, c.endpoints[0])
+	shared := must(owner.Wait(t.Context(), submit(t, owner, "def main(args):\n    return 1\n").Id))
+	call(t, owner, client.API.Share, &reprisev1.ShareRequest{Job: shared.Id, With: []string{"ada"}})
+	outrunFeed(t, c)
+	last := submit(t, reader, echoProgram).Id
+
+	done, heard := errors.New("done"), map[uint64]bool{}
+	err := reader.WatchJobs(t.Context(), shared.EndEpoch, func(r *reprisev1.WatchJobsResponse) error {
+		for _, job := range r.Jobs {
+			heard[job.Id] = true
+		}
+		if heard[last] {
+			return done
+		}
+		return nil
+	})
+	if !errors.Is(err, done) || !heard[shared.Id] {
+		t.Errorf("the watcher has heard of %v, and job %d was shared: %v", heard, shared.Id, err)
+	}
+}

@@ -1,6 +1,7 @@
 package commands
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -85,7 +86,7 @@ func describeFault(f *reprisev1.Fault) string {
 	unlisted := int64(f.Revoked)
 	for _, a := range f.Affected {
 		unlisted -= int64(a.Revoked)
-		fmt.Fprintf(&affected, "job %d: %s, %d revoked", a.Job, format.Name(a.Action), a.Revoked)
+		fmt.Fprintf(&affected, "job %d: %s, %d revoked", a.Job, cmp.Or(format.Name(a.Action), "no action"), a.Revoked)
 		if a.ThroughJob != 0 {
 			fmt.Fprintf(&affected, ", in the group of job %d", a.ThroughJob)
 		}

@@ -162,14 +162,37 @@ func (c *Cell) borrow(r *reservation, cmd *command) bool {
 	if r.window.agent != lender {
 		return false
 	}
-	// The program has been told the device, so no other will do.
+	c.makeReal(r)
+	if c.rules.BooksQueuedStandIns() && c.hasHadAll(cmd.process) {
+		c.bookStandInsAfter(r)
+	}
+	return true
+}
+
+// hasHadAll reports whether the loan has no further outcome of a process's own.
+func (c *Cell) hasHadAll(process uint64) bool {
+	o, _ := c.nextLent(process, false)
+	return o == nil || o.failure == NothingMoreLent
+}
+
+// bookStandInsAfter books those that a reservation's holder has asked for since, at no stated time.
+// They all began at once, and would end while it waits for its turn.
+func (c *Cell) bookStandInsAfter(first *reservation) {
+	for r := range c.holdings {
+		if r.window.agent == lender && r.holder == first.holder && r.handle > first.handle && r.want.at == 0 {
+			c.makeReal(r)
+		}
+	}
+}
+
+// makeReal turns a stand-in into a request. The program has been told the device, so no other will do.
+func (c *Cell) makeReal(r *reservation) {
 	if r.want.pin(r.window.device); r.want.at <= c.now {
 		r.want.at = 0
 	}
 	r.window, r.awaited = window{}, c.mayAdvance(r)
 	c.timers.cancel(&r.timer)
 	c.ask(r, false, nil)
-	return true
 }
 
 func (c *Cell) requestOf(cmd *command) [sha256.Size]byte {

@@ -121,3 +121,23 @@ func TestTheFirstRulesKnowNoLoan(t *testing.T) {
 		t.Error("the samples are the same")
 	}
 }
+
+// The windows would each have had their turn, so none may pass as a stand-in while an earlier one is in use.
+func TestAContinuationGetsTheWindowsThatItHasQueued(t *testing.T) {
+	const source = `
+def sample(n):
+    windows = [book("p/0", 0.3, wait = False) for _ in range(6)]
+    for i in range(n):
+        run(windows[i], "circuit", inputs = {"i": i})
+
+def main(args):
+    spawn(sample, 2, domain = "quantum", watch = True)
+    return recv(kind = "exit").value
+`
+	l := newLab(t, 1, rules.Latest())
+	job := l.wait(l.submit(source, nil))
+	longer := l.changed(source, "sample, 2", "sample, 6")
+	next := l.wait(l.continued(job, longer))
+	l.wantBorrowed(next, job, 2, 6)
+	l.wantSame(next, longer)
+}

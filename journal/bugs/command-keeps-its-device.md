@@ -10,4 +10,5 @@
   From semantics 3 the agent journals that as `HeldUp`, if it was 250 ms or lasted to the window's end. The grid refunds it, and lists the job in a `device_timeout` fault that acts on no process.
   To take the device down sooner would have terminated jobs under `abort` whenever a provider needs a second to cancel a command.
   `TestAWindowThatAnOutstayingCommandTakesIsAFault` and `internal/core/grid/testdata/receipts.txt` show it. On real processes, a window of 10 s that waited 2 s was charged 8.04 s.
-- **Limit.** The wait is reported when it ends. As with a lapse, a window that was released before then is refunded only from its release.
+- **A third case.** The wait is reported when it ends. A job that gave up after 2 s and released its window paid for those, and no fault listed it. A tester of that fix showed it on the running system.
+  For 10 s the grid now remembers what was paid for a window that is given up with a command out. The same transcript shows it.

@@ -29,8 +29,16 @@ type drain struct {
 func (d *drain) countSent(part int)     { d.sent[part]++; d.reported = false }
 func (d *drain) countReceived(part int) { d.received[part]++; d.reported = false }
 
-func releaseAll() *journalpb.Request {
-	return &journalpb.Request{Kind: &journalpb.Request_Release{Release: &journalpb.ReservationSet{All: true}}}
+func (c *Cell) releaseAll() *journalpb.Request {
+	return &journalpb.Request{Kind: &journalpb.Request_Release{Release: &journalpb.ReservationSet{All: true, At: c.releaseTime()}}}
+}
+
+// releaseTime dates the windows that the cell gives up now, since a stall can hold up its request. It returns 0 for no date.
+func (c *Cell) releaseTime() int64 {
+	if c.lastReservation == 0 || !c.rules.RefundsFromTheRelease() {
+		return 0
+	}
+	return int64(c.now)
 }
 
 func (c *Cell) finish() {
@@ -41,7 +49,7 @@ func (c *Cell) finish() {
 	c.logJob(&reprisev1.JobEvent{State: reprisev1.JobState_JOB_STATE_FINISHING})
 	if c.lastReservation > 0 {
 		c.leaveAllUnanswered()
-		c.tell(releaseAll())
+		c.tell(c.releaseAll())
 	}
 	for r := range c.holdings {
 		c.logReservation(reprisev1.ReservationEvent_KIND_RELEASED, r, noReason, 0)
@@ -95,7 +103,7 @@ func (c *Cell) end(e ending) {
 		c.tell(&journalpb.Request{Kind: &journalpb.Request_Escalate{Escalate: e.failure}})
 	}
 	c.leaveAllUnanswered()
-	request, kind := releaseAll(), reprisev1.ReservationEvent_KIND_RELEASED
+	request, kind := c.releaseAll(), reprisev1.ReservationEvent_KIND_RELEASED
 	if e.byFault {
 		request.Kind = &journalpb.Request_Forfeit{Forfeit: request.GetRelease()}
 		kind = reprisev1.ReservationEvent_KIND_FORFEITED

@@ -334,7 +334,7 @@ func (c *Cell) refused(refusal *journalpb.Refused) {
 
 func (c *Cell) forfeit(ids ...uint64) {
 	if len(ids) > 0 {
-		c.tell(&journalpb.Request{Kind: &journalpb.Request_Forfeit{Forfeit: &journalpb.ReservationSet{Ids: ids}}})
+		c.tell(&journalpb.Request{Kind: &journalpb.Request_Forfeit{Forfeit: &journalpb.ReservationSet{Ids: ids, At: c.releaseTime()}}})
 	}
 }
 
@@ -346,7 +346,7 @@ func (c *Cell) release(r *reservation) {
 		return
 	}
 	c.leaveUnanswered(r)
-	c.tell(&journalpb.Request{Kind: &journalpb.Request_Release{Release: &journalpb.ReservationSet{Ids: []uint64{r.id}}}})
+	c.tell(&journalpb.Request{Kind: &journalpb.Request_Release{Release: &journalpb.ReservationSet{Ids: []uint64{r.id}, At: c.releaseTime()}}})
 	c.logReservation(reprisev1.ReservationEvent_KIND_RELEASED, r, noReason, 0)
 	c.conclude(r, over, reprisev1.Reason_REASON_CANCELLED)
 }

@@ -3,6 +3,7 @@ package grid
 import (
 	"math/bits"
 
+	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -16,7 +17,7 @@ const leastBills, windowsPerBill = 32, 8
 
 type bill struct {
 	payment
-	end model.Time
+	spans.Span
 }
 
 // keepBill returns the bill of a window that has just expired, or nil if nothing is paid for it.
@@ -24,7 +25,7 @@ func (g *Grid) keepBill(r *reservation) *bill {
 	if r.charged == 0 {
 		return nil
 	}
-	p, b := r.part, &bill{r.payment, r.End}
+	p, b := r.part, &bill{r.payment, r.Span}
 	p.addBill(r.id, b)
 	if n := p.bills.Len(); n >= max(leastBills, p.held.Len()/windowsPerBill) && bits.OnesCount(uint(n)) == 1 {
 		g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Settle{Settle: int64(g.now())}}, p)
@@ -42,7 +43,7 @@ func (p *part) addBill(id uint64, b *bill) {
 func (p *part) settle(before model.Time) (freed int64) {
 	ids, bills := p.bills.KeyValues()
 	for i, b := range bills {
-		if b.end < before {
+		if b.End < before {
 			p.bills.Delete(ids[i])
 			freed += billBytes
 		}
@@ -51,13 +52,13 @@ func (p *part) settle(before model.Time) (freed int64) {
 	return freed
 }
 
-// paymentFor returns what is still paid for a window, or nil, and how much of the window is to come.
-func (g *Grid) paymentFor(p *part, id uint64) (*payment, model.Time) {
+// paymentFor returns what is still paid for a window, or nil, and the window's times.
+func (p *part) paymentFor(id uint64) (*payment, spans.Span) {
 	if r, held := p.held.Get(id); held {
-		return &r.payment, r.After(g.now()).Length()
+		return &r.payment, r.Span
 	}
 	if b, kept := p.bills.Get(id); kept {
-		return &b.payment, 0
+		return &b.payment, b.Span
 	}
-	return nil, 0
+	return nil, spans.Span{}
 }

@@ -30,7 +30,7 @@ func (g *Grid) disposal(forfeit bool) func(*reservation) {
 
 // giveUpSet releases or forfeits windows, and reports whether that is done.
 func (g *Grid) giveUpSet(p *part, set *journalpb.ReservationSet, forfeit bool) bool {
-	if !set.All {
+	if g.refundDelay(p, set); !set.All {
 		g.giveUp(p, set.Ids, g.disposal(forfeit))
 		return true
 	}

@@ -128,7 +128,7 @@ func randomLane(seed uint64) []epoch {
 	return lane
 }
 
-// addLeaseInputs leaves commands unanswered or undelivered, and has agents confirm, lapse and fall silent.
+// addLeaseInputs leaves commands unanswered or undelivered, has cells release late, and has agents confirm, lapse and fall silent.
 func (g *generator) addLeaseInputs(inputs []model.Input, sealed uint64) []model.Input {
 	r := g.leases
 	cell := model.CellOf(model.JobID(max(g.jobs-r.IntN(14), 1)), 0, lanes)
@@ -137,6 +137,11 @@ func (g *generator) addLeaseInputs(inputs []model.Input, sealed uint64) []model.
 		inputs = append(inputs, requests(cell, &journalpb.Request{Kind: &journalpb.Request_Starved{Starved: &journalpb.Starved{Device: "p0/0", Lost: int64(50 * ms), Id: g.lastID[cell] - 1}}}))
 	}
 	provider, ago := r.IntN(providerCount), g.now-model.Time(r.IntN(2000))*ms
+	if sealed%8 == 4 {
+		late := &journalpb.ReservationSet{Ids: []uint64{g.lastID[cell] - 1}, All: sealed%32 == 4, At: int64(ago)}
+		inputs = append(inputs, requests(cell,
+			&journalpb.Request{Kind: &journalpb.Request_Release{Release: late}}, &journalpb.Request{Kind: &journalpb.Request_Settled{Settled: int64(ago)}}))
+	}
 	heard := &journalpb.Heard{Epoch: sealed - r.Uint64N(2)}
 	switch n := r.IntN(100); {
 	case n < 2:

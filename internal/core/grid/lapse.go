@@ -65,15 +65,29 @@ func (g *Grid) remember(r *reservation) {
 		return
 	}
 	d := r.device
-	for len(d.past) >= maxPastWindows || len(d.past) > 0 && d.past[0].expired+pastRetention <= g.now() {
-		d.past = d.past[1:]
-	}
 	// An agent that had lacked news for longer at the seal before would have been taken for silent.
 	span := r.After(d.agent.idleSince(min(g.announced, g.now()) - model.Lease - Silence))
-	d.past = append(d.past, pastWindow{windowName{r.part.cell, r.id}, span, g.keepBill(r), g.now()})
+	d.addPast(pastWindow{windowName{r.part.cell, r.id}, span, g.keepBill(r), g.now()})
 	if r.status == granted && r.Start >= max(g.announced, d.agent.toldUntil) {
 		g.tellMissed(r.part, r.id)
 	}
+}
+
+// rememberUnanswered keeps what is paid for the time so far of a window that is given up with a command out, which may have been held up.
+// It has no span, so no lapse concerns it.
+func (g *Grid) rememberUnanswered(r *reservation) {
+	if r.unanswered && r.Start < g.now() {
+		paid := r.payment
+		paid.charged = max(paid.charged-int64(r.After(g.now()).Length()), 0)
+		r.device.addPast(pastWindow{windowName: windowName{r.part.cell, r.id}, bill: &bill{payment: paid}, expired: g.now()})
+	}
+}
+
+func (d *device) addPast(w pastWindow) {
+	for len(d.past) >= maxPastWindows || len(d.past) > 0 && d.past[0].expired+pastRetention <= w.expired {
+		d.past = d.past[1:]
+	}
+	d.past = append(d.past, w)
 }
 
 func (g *Grid) tellMissed(p *part, id uint64) {
@@ -166,7 +180,7 @@ func (g *Grid) lapsed(id uint64, a *agent, lapse *journalpb.Lapse) {
 // starved raises the fault of a window whose commands never reached its agent.
 func (g *Grid) starved(id uint64, p *part, s *journalpb.Starved) {
 	j, lost := p.job, min(max(model.Time(s.Lost), 0), MaxWindow)
-	if paid, _ := g.paymentFor(p, s.Id); paid != nil {
+	if paid, _ := p.paymentFor(s.Id); paid != nil {
 		paid.charged -= g.refundInName(id, j, *paid, lost)
 	}
 	device := shorten(s.Device, maxName)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -53,16 +54,37 @@ func (g *Grid) redeem(p *part, lost *journalpb.Lost) {
 		owed[receipt.Id] = min(max(receipt.Owed, 0), int64(MaxWindow))
 	}
 	for _, id := range slices.Concat(lost.Ids, p.begunOf(model.Time(lost.AllAfter))) {
-		paid, toCome := g.paymentFor(p, id)
-		if paid == nil {
-			continue
+		if paid, window := p.paymentFor(id); paid != nil {
+			g.refundPast(paid, window, owed[id], func(due model.Time) int64 { return g.refundInName(lost.Fault, p.job, *paid, due) })
 		}
-		if due := paid.charged - owed[id] - int64(toCome); due > 0 {
-			paid.charged -= g.refundInName(lost.Fault, p.job, *paid, model.Time(due))
+	}
+}
+
+// refundDelay refunds the time that has passed since a cell gave up windows, if a stall has held up its request.
+// The cell will answer no notice about them, so this also covers what a fault took meanwhile.
+func (g *Grid) refundDelay(p *part, set *journalpb.ReservationSet) {
+	at, ids := model.Time(set.At), set.Ids
+	if at <= 0 || at > g.now()-model.Lease || !g.Rules().RefundsFromTheRelease() {
+		return
+	}
+	if set.All {
+		ids = p.begunOf(at)
+	}
+	for _, id := range ids {
+		if paid, window := p.paymentFor(id); paid != nil && window.End > at {
+			g.refundPast(paid, window, int64(max(at-window.Start, 0)), func(due model.Time) int64 { return g.refund(p.job, *paid, due) })
 		}
-		if toCome == 0 {
-			paid.charged = 0 // Otherwise a lapse would refund the same time again, out of what is owed.
-		}
+	}
+}
+
+// refundPast refunds what is paid for a window's time up to now, less what it owes.
+func (g *Grid) refundPast(paid *payment, window spans.Span, owed int64, refund func(due model.Time) int64) {
+	toCome := window.After(g.now()).Length()
+	if due := paid.charged - owed - int64(toCome); due > 0 {
+		paid.charged -= refund(model.Time(due))
+	}
+	if toCome == 0 {
+		paid.charged = 0 // Otherwise a lapse would refund the same time again, out of what is owed.
 	}
 }
 
@@ -72,7 +94,7 @@ func (p *part) begunOf(after model.Time) (ids []uint64) {
 		return nil
 	}
 	p.bills.Scan(func(id uint64, b *bill) bool {
-		if b.end > after {
+		if b.End > after {
 			ids = append(ids, id)
 		}
 		return true

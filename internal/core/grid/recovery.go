@@ -34,7 +34,7 @@ func (g *Grid) lose(id uint64, loss *journalpb.Loss) {
 	passed := map[model.JobID]bool{}
 	for _, d := range g.allDevices() {
 		for _, w := range d.past {
-			passed[w.cell.Job()] = passed[w.cell.Job()] || w.expired == g.now()
+			passed[w.cell.Job()] = passed[w.cell.Job()] || w.expired == g.now() && w.End != 0
 		}
 	}
 	f := g.newFault(id, reprisev1.Reason_REASON_OUTCOME_UNKNOWN, lossDetail)

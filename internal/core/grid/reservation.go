@@ -139,6 +139,7 @@ func (g *Grid) giveUp(p *part, ids []uint64, dispose func(*reservation)) {
 			g.unshare(r, false)
 			g.takeBack(r)
 			g.castDoubt(r)
+			g.rememberUnanswered(r)
 			g.vacate(r)
 			r.unhold()
 			r.device.lookAt = 0

@@ -164,7 +164,9 @@ func (p *part) save(packer *reservationPacker) *journalpb.GridPart {
 		saved.Clearing = &journalpb.GridClearing{Forfeit: c.forfeit, Ended: c.ended}
 	}
 	p.bills.Scan(func(id uint64, b *bill) bool {
-		saved.Bills = append(saved.Bills, &journalpb.GridBill{Id: id, End: int64(b.end), Charged: b.charged, ChargedSince: b.chargedSince, Payer: b.payer})
+		saved.Bills = append(saved.Bills, &journalpb.GridBill{
+			Id: id, Start: int64(b.Start), End: int64(b.End), Charged: b.charged, ChargedSince: b.chargedSince, Payer: b.payer,
+		})
 		return true
 	})
 	return saved

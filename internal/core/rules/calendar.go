@@ -39,3 +39,6 @@ func (s Set) RefundsFromTheFault() bool { return s.Version() >= 3 }
 
 // ShowsMovedWindows says that a program without refresh gets, with a command's outcome, the times of a window that may have moved.
 func (s Set) ShowsMovedWindows() bool { return s.Version() >= 3 }
+
+// RefundsFromTheRelease says that a window is refunded from when its cell gave it up, if word of that was held up. Before, that began when it reached the grid.
+func (s Set) RefundsFromTheRelease() bool { return s.Version() >= 3 }

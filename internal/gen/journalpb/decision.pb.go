@@ -824,7 +824,9 @@ type ReservationSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ids   []uint64               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	// Every reservation of the cell.
-	All           bool `protobuf:"varint,2,opt,name=all,proto3" json:"all,omitempty"`
+	All bool `protobuf:"varint,2,opt,name=all,proto3" json:"all,omitempty"`
+	// When the cell released or forfeited them, or 0. Since semantics 3.
+	At            int64 `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -871,6 +873,13 @@ func (x *ReservationSet) GetAll() bool {
 		return x.All
 	}
 	return false
+}
+
+func (x *ReservationSet) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
 }
 
 // A process's fault passed the last supervisor.
@@ -2556,10 +2565,11 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x06Resume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\trest_only\x18\x02 \x01(\bR\brestOnly\x12\x1a\n" +
-	"\bpatience\x18\x03 \x01(\x03R\bpatience\"4\n" +
+	"\bpatience\x18\x03 \x01(\x03R\bpatience\"D\n" +
 	"\x0eReservationSet\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x10\n" +
-	"\x03all\x18\x02 \x01(\bR\x03all\"f\n" +
+	"\x03all\x18\x02 \x01(\bR\x03all\x12\x0e\n" +
+	"\x02at\x18\x03 \x01(\x03R\x02at\"f\n" +
 	"\bEscalate\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x04R\aprocess\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\x12\x14\n" +

@@ -1190,6 +1190,7 @@ type GridBill struct {
 	ChargedSince int64                  `protobuf:"varint,4,opt,name=charged_since,json=chargedSince,proto3" json:"charged_since,omitempty"`
 	// An index into its job's payers.
 	Payer         uint32 `protobuf:"varint,5,opt,name=payer,proto3" json:"payer,omitempty"`
+	Start         int64  `protobuf:"varint,6,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1255,6 +1256,13 @@ func (x *GridBill) GetChargedSince() int64 {
 func (x *GridBill) GetPayer() uint32 {
 	if x != nil {
 		return x.Payer
+	}
+	return 0
+}
+
+func (x *GridBill) GetStart() int64 {
+	if x != nil {
+		return x.Start
 	}
 	return 0
 }
@@ -1760,13 +1768,14 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\aborrows\x18\x05 \x01(\bR\aborrows\x12\x14\n" +
 	"\x05plans\x18\x06 \x01(\bR\x05plans\x12<\n" +
 	"\bclearing\x18\a \x01(\v2 .reprise.journal.v1.GridClearingR\bclearing\x122\n" +
-	"\x05bills\x18\b \x03(\v2\x1c.reprise.journal.v1.GridBillR\x05bills\"\x81\x01\n" +
+	"\x05bills\x18\b \x03(\v2\x1c.reprise.journal.v1.GridBillR\x05bills\"\x97\x01\n" +
 	"\bGridBill\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x18\n" +
 	"\acharged\x18\x03 \x01(\x03R\acharged\x12#\n" +
 	"\rcharged_since\x18\x04 \x01(\x03R\fchargedSince\x12\x14\n" +
-	"\x05payer\x18\x05 \x01(\rR\x05payer\"Y\n" +
+	"\x05payer\x18\x05 \x01(\rR\x05payer\x12\x14\n" +
+	"\x05start\x18\x06 \x01(\x03R\x05start\"Y\n" +
 	"\fGridClearing\x12\x18\n" +
 	"\aforfeit\x18\x01 \x01(\bR\aforfeit\x12/\n" +
 	"\x05ended\x18\x02 \x01(\v2\x19.reprise.journal.v1.EndedR\x05ended\"S\n" +

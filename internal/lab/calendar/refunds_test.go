@@ -136,3 +136,37 @@ func TestTheGridForgetsTheBillsOfAJobThatGoesOn(t *testing.T) {
 		}
 	})
 }
+
+// The job lets go of its window after 3 s, during a stall, and so never answers the fault. The window is still held after the shorter stall.
+func TestAWindowIsChargedOnlyUntilItsJobLetsGoHoweverLateTheGridHears(t *testing.T) {
+	for name, then := range map[string]string{"end": "", "release": "release(w)" + stay, "failure": "fail('no')"} {
+		for _, stall := range []float64{10, 40} {
+			t.Run(fmt.Sprint(name, stall), func(t *testing.T) {
+				tell(t, present, func(s *story) {
+					s.Lateness = 0
+					s.setQuota(3600)
+					s.start("bob", "book('q/0', 100)"+stay, nil)
+					s.start("ada", "w = book('p/0', 20)\nsleep(3)\n"+then, nil)
+					s.stall(4)
+					s.Fail("p/0")
+					s.stall(stall)
+					s.pass(1)
+					s.wantUsed(103)
+				})
+			})
+		}
+	}
+}
+
+func TestACancelledJobIsNotChargedForAStall(t *testing.T) {
+	tell(t, present, func(s *story) {
+		s.Lateness = 0
+		s.setQuota(3600)
+		job := s.start("ada", "book('p/0', 10)\nbook('p/0', 10)\nbook('p/0', 100)"+stay, nil)
+		s.pass(3)
+		s.Control(&journalpb.Control{Kind: &journalpb.Control_Cancel{Cancel: uint64(job)}})
+		s.stall(30)
+		s.pass(1)
+		s.wantUsed(3)
+	})
+}

@@ -50,6 +50,23 @@ func (a Matrix) Eigen(hermitian bool, pay func(rotations int)) (values []Complex
 	return values, vectors, true
 }
 
+// RealColumns returns the real part of each unit column, at length 1 again. Complex shifts can make the
+// vectors of a real matrix's repeated real value complex, and their real parts are eigenvectors too.
+func (a Matrix) RealColumns() Matrix {
+	columns := a.Transpose()
+	for i := range columns.Rows {
+		column := Matrix{1, columns.Cols, columns.Row(i)}
+		if !slices.ContainsFunc(column.Data, func(z Complex) bool { return z.Im != 0 }) {
+			continue
+		}
+		length := column.Map(func(z Complex) Complex { return Real(z.Re) }).Norm()
+		for k, z := range column.Data {
+			column.Data[k] = Real(z.Re / length)
+		}
+	}
+	return columns.Transpose()
+}
+
 // noise is how far rounding may move an eigenvalue that is not very sensitive.
 func (s *schur) noise() float64 { return float64(s.negligible * float64(100*s.t.Rows)) }
 

@@ -31,3 +31,6 @@ func (s Set) KeepsTinyDigits() bool { return s.Version() >= 3 }
 
 // ThawsMessages reports whether a message holds copies of frozen lists, dicts, sets and arrays. Before, only one to another part did.
 func (s Set) ThawsMessages() bool { return s.Version() >= 3 }
+
+// ScalesRealEigenvectors reports whether linalg.eig gives a real matrix with real values vectors of length 1. Before, those of a repeated value could be shorter.
+func (s Set) ScalesRealEigenvectors() bool { return s.Version() >= 3 }

@@ -74,6 +74,9 @@ func eigen(name string, hermitian, withVectors bool) definition {
 		unreal := slices.ContainsFunc(values, func(z linear.Complex) bool { return z.Im != 0 })
 		result := m.vectorValue(values, unreal || a.isComplex && !hermitian)
 		if withVectors {
+			if !hermitian && !unreal && !a.isComplex && m.rules.ScalesRealEigenvectors() {
+				vectors = vectors.RealColumns()
+			}
 			return m.sequenceOf(KindTuple, result, matrixValue(vectors, unreal || a.isComplex))
 		}
 		return result

@@ -16,3 +16,13 @@ f"{1.5!r:.2f}"  ### value: makes text
 ---
 same((round(1.5, 999), round(123456.5, 995), round(5e-324, 999), round(-1e15 - 0.5, 990)), (1.5, 123456.5, 5e-324, -1e15 - 0.5))
 same((cmath.sqrt(5e-324), cmath.sqrt(-5e-324), cmath.sqrt(1.5e-323)), (complex(2.2227587494850775e-162, 0), complex(0, 2.2227587494850775e-162), complex(math.sqrt(1.5e-323), 0)))
+---
+# The real eigenvectors of a repeated value have length 1.
+def check_vectors(a):
+    values, vectors = linalg.eig(a)
+    for i, value in enumerate(values):
+        v = vectors.T[i]
+        same((round(linalg.norm(v), 12), round(linalg.norm(a @ v - v * value), 9), round(max(v) - max(math.fabs(v)), 6)), (1.0, 0.0, 0.0))
+    same(abs(linalg.det(vectors)) > 1e-4, True)
+check_vectors(matrix([[4, -2, -4, -1], [0, 2, 0, 0], [-2, 0, 2, 2], [4, -2, -4, -1]]))
+check_vectors(matrix([[2, -1, 1, -2], [-2, 3, -1, 4], [0, 0, 2, 0], [0, -2, 2, -2]]))

@@ -167,7 +167,12 @@ func (c Cluster) Remove(ctx context.Context, node, successor model.NodeID) error
 			return err
 		}
 		// Until replicas have saved that the node is let go, a power cut would have them wait for it.
-		if err := c.await(ctx, func(*reprisev1.GetClusterResponse) []string { return nil }); err != nil {
+		// But no epoch is verified while a lane is out of room, which may take the next replacement.
+		status, err := c.Status(ctx)
+		if err == nil && !reshape.OutOfRoom(status) {
+			err = c.await(ctx, func(*reprisev1.GetClusterResponse) []string { return nil })
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -204,8 +204,13 @@ func (g *Group) nextMembers(keepingUp map[model.NodeID]bool) *journalpb.Members 
 			options = append(options, without(g.members, node))
 		}
 	}
+	// A lane that is out of room has none to lose, and can reach new disks only with the votes of full ones.
+	outOfRoom := !g.Writable()
+	works := func(p *peer) bool {
+		return keepingUp[p.node] || outOfRoom && p.full && !p.exhausted && p.proven && g.following(p)
+	}
 	for _, next := range options {
-		if g.quorum(next, func(p *peer) bool { return keepingUp[p.node] }) {
+		if g.quorum(next, works) {
 			return next
 		}
 	}

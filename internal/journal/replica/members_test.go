@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 )
 
@@ -28,4 +29,23 @@ func TestALaneOutlivesACrashOfItsLeaderAsALeaverIsRemoved(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALaneWithFullDisksMovesToNewOnes(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, 5, func(t *testing.T, seed uint64) {
+		c := warm(t, seed, 3)
+		for _, id := range c.founders {
+			c.sim.Node(id).Disk().SetCapacity(c.sim.Node(id).Disk().Used() + reserveBytes*3/4)
+		}
+		c.await(time.Second, "the leader to refuse", func() bool { return c.leader(0) != nil && !c.leader(0).Writable() })
+		c.wanted = []model.NodeID{node(3), node(4), node(5)}
+		c.add(node(4))
+		c.add(node(5))
+		c.await(20*time.Second, "room on the new disks", func() bool {
+			leader := c.leader(0)
+			return leader != nil && leader.Writable() && len(leader.Members()) == len(c.wanted)
+		})
+		c.auditHistory(node(4), 0)
+	})
 }

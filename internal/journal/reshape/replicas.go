@@ -107,7 +107,10 @@ func (p *plan) move(lane int, target []uint32) {
 		step = without(step, id)
 	}
 	// The grid runs only on the wanted replicas, so enough of them must be working already.
-	newcomers, working := len(step)-count(voter, step...), count(sound, step...)
+	works := func(id uint32) bool {
+		return sound(id) || outOfRoom(p.status, status) && voter(id) && isFull(p.node(id))
+	}
+	newcomers, working := len(step)-count(voter, step...), count(works, step...)
 	outgoing := len(status.Replicas) - count(func(id uint32) bool { return findReplica(status, name(id)) != nil }, step...)
 	givingUp, kept := len(leavers) > 0 && !voter(leavers[0]), ""
 	if len(leavers) > 0 && !givingUp {

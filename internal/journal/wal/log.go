@@ -17,6 +17,9 @@ import (
 // MaxEntryBytes is the most data that one entry can hold.
 const MaxEntryBytes = 48 << 20
 
+// DefaultReserveBytes is the free space below which a log stops being Writable. Below a quarter of it, the log is Exhausted.
+const DefaultReserveBytes = 256 << 20
+
 // Why a read can fail.
 var (
 	ErrCompacted   = errors.New("the entry has been compacted away")
@@ -30,7 +33,7 @@ type Options struct {
 	SegmentBytes int
 	// CacheBytes bounds the newest entries kept in memory, over all lanes: 128 MiB.
 	CacheBytes int
-	// ReserveBytes is the free space below which the log stops being Writable: 256 MiB.
+	// ReserveBytes is the free space below which the log stops being Writable: DefaultReserveBytes.
 	// Writes go on into the reserve, so that lanes can still elect, seal and compact.
 	ReserveBytes int64
 }
@@ -39,7 +42,7 @@ func (o Options) withDefaults() Options {
 	return Options{
 		SegmentBytes: min(cmp.Or(o.SegmentBytes, 64<<20), 1<<30), // offsets have 32 bits
 		CacheBytes:   cmp.Or(o.CacheBytes, 128<<20),
-		ReserveBytes: cmp.Or(o.ReserveBytes, 256<<20),
+		ReserveBytes: cmp.Or(o.ReserveBytes, DefaultReserveBytes),
 	}
 }
 

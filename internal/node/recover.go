@@ -34,7 +34,7 @@ const headersWithin = 10 * time.Second
 // recovery is the node's part in one, which only answers its peers unless the node accepts a loss.
 func (o *Options) recovery(credentials *pki.Credentials, members *access.Members, fs disk.FS) *restore.Recovery {
 	r := &restore.Recovery{
-		Archive: o.Cluster.ArchiveLocation(), Node: o.ID, Topology: members.Topology(), Configured: map[model.NodeID]string{},
+		Archive: o.Cluster.ArchiveLocation(), Node: o.ID, Cluster: o.identity, Topology: members.Topology(), Configured: map[model.NodeID]string{},
 		Lost: o.Lost, Dir: o.DataDir, FS: fs, Client: &http.Client{Transport: credentials.APITransport()}, Log: o.Log,
 	}
 	for _, journal := range o.Cluster.Journals {

@@ -77,7 +77,9 @@ type StandResponse struct {
 	// Why it has found that no plan can be made.
 	Refusal string `protobuf:"bytes,9,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The nodes whose disks its operator has declared gone.
-	Lost          []uint32 `protobuf:"varint,10,rep,packed,name=lost,proto3" json:"lost,omitempty"`
+	Lost []uint32 `protobuf:"varint,10,rep,packed,name=lost,proto3" json:"lost,omitempty"`
+	// Only from a recovering node whose folder is tied to a cluster: that cluster's name.
+	Name          *journalpb.ClusterName `protobuf:"bytes,11,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,6 +180,13 @@ func (x *StandResponse) GetRefusal() string {
 func (x *StandResponse) GetLost() []uint32 {
 	if x != nil {
 		return x.Lost
+	}
+	return nil
+}
+
+func (x *StandResponse) GetName() *journalpb.ClusterName {
+	if x != nil {
+		return x.Name
 	}
 	return nil
 }
@@ -313,7 +322,9 @@ type RecoveryPlan struct {
 	Topology *journalpb.Topology `protobuf:"bytes,2,opt,name=topology,proto3" json:"topology,omitempty"`
 	Lanes    []*LanePlan         `protobuf:"bytes,3,rep,name=lanes,proto3" json:"lanes,omitempty"`
 	// Set if the cluster goes back to its archive, as in the archive's record of the recovery.
-	Archived      *Origin `protobuf:"bytes,4,opt,name=archived,proto3" json:"archived,omitempty"`
+	Archived *Origin `protobuf:"bytes,4,opt,name=archived,proto3" json:"archived,omitempty"`
+	// The cluster whose logs these are, if any node knew. An empty node takes it up with the plan.
+	Name          *journalpb.ClusterName `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +383,13 @@ func (x *RecoveryPlan) GetLanes() []*LanePlan {
 func (x *RecoveryPlan) GetArchived() *Origin {
 	if x != nil {
 		return x.Archived
+	}
+	return nil
+}
+
+func (x *RecoveryPlan) GetName() *journalpb.ClusterName {
+	if x != nil {
+		return x.Name
 	}
 	return nil
 }
@@ -816,8 +834,8 @@ var File_reprise_history_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"!reprise/history/v1/recovery.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/archive.proto\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\"\x0e\n" +
-	"\fStandRequest\"\xbf\x03\n" +
+	"!reprise/history/v1/recovery.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/archive.proto\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/identity.proto\x1a\x1dreprise/journal/v1/lane.proto\"\x0e\n" +
+	"\fStandRequest\"\xf4\x03\n" +
 	"\rStandResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x128\n" +
@@ -829,7 +847,8 @@ const file_reprise_history_v1_recovery_proto_rawDesc = "" +
 	"\tfulfilled\x18\b \x01(\bR\tfulfilled\x12\x18\n" +
 	"\arefusal\x18\t \x01(\tR\arefusal\x12\x12\n" +
 	"\x04lost\x18\n" +
-	" \x03(\rR\x04lost\x1aZ\n" +
+	" \x03(\rR\x04lost\x123\n" +
+	"\x04name\x18\v \x01(\v2\x1f.reprise.journal.v1.ClusterNameR\x04name\x1aZ\n" +
 	"\n" +
 	"LanesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x126\n" +
@@ -841,12 +860,13 @@ const file_reprise_history_v1_recovery_proto_rawDesc = "" +
 	"\x04last\x18\x01 \x01(\v2\x1b.reprise.history.v1.EntryIdR\x04last\x12\x18\n" +
 	"\achained\x18\x02 \x01(\x04R\achained\x12\x14\n" +
 	"\x05leads\x18\x03 \x01(\bR\x05leads\x12\x16\n" +
-	"\x06commit\x18\x04 \x01(\x04R\x06commit\"\xc8\x01\n" +
+	"\x06commit\x18\x04 \x01(\x04R\x06commit\"\xfd\x01\n" +
 	"\fRecoveryPlan\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x128\n" +
 	"\btopology\x18\x02 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x122\n" +
 	"\x05lanes\x18\x03 \x03(\v2\x1c.reprise.history.v1.LanePlanR\x05lanes\x126\n" +
-	"\barchived\x18\x04 \x01(\v2\x1a.reprise.history.v1.OriginR\barchived\"\x9f\x01\n" +
+	"\barchived\x18\x04 \x01(\v2\x1a.reprise.history.v1.OriginR\barchived\x123\n" +
+	"\x04name\x18\x05 \x01(\v2\x1f.reprise.journal.v1.ClusterNameR\x04name\"\x9f\x01\n" +
 	"\bLanePlan\x12/\n" +
 	"\x04best\x18\x01 \x01(\v2\x1b.reprise.history.v1.EntryIdR\x04best\x12/\n" +
 	"\x04kept\x18\x02 \x01(\v2\x1b.reprise.history.v1.EntryIdR\x04kept\x12\x16\n" +
@@ -904,46 +924,49 @@ func file_reprise_history_v1_recovery_proto_rawDescGZIP() []byte {
 
 var file_reprise_history_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_reprise_history_v1_recovery_proto_goTypes = []any{
-	(*StandRequest)(nil),         // 0: reprise.history.v1.StandRequest
-	(*StandResponse)(nil),        // 1: reprise.history.v1.StandResponse
-	(*EntryId)(nil),              // 2: reprise.history.v1.EntryId
-	(*LaneStanding)(nil),         // 3: reprise.history.v1.LaneStanding
-	(*RecoveryPlan)(nil),         // 4: reprise.history.v1.RecoveryPlan
-	(*LanePlan)(nil),             // 5: reprise.history.v1.LanePlan
-	(*ReachRequest)(nil),         // 6: reprise.history.v1.ReachRequest
-	(*ReachResponse)(nil),        // 7: reprise.history.v1.ReachResponse
-	(*ExamineRequest)(nil),       // 8: reprise.history.v1.ExamineRequest
-	(*ExamineResponse)(nil),      // 9: reprise.history.v1.ExamineResponse
-	nil,                          // 10: reprise.history.v1.StandResponse.LanesEntry
-	(*journalpb.Topology)(nil),   // 11: reprise.journal.v1.Topology
-	(*Origin)(nil),               // 12: reprise.history.v1.Origin
-	(*journalpb.Divergence)(nil), // 13: reprise.journal.v1.Divergence
+	(*StandRequest)(nil),          // 0: reprise.history.v1.StandRequest
+	(*StandResponse)(nil),         // 1: reprise.history.v1.StandResponse
+	(*EntryId)(nil),               // 2: reprise.history.v1.EntryId
+	(*LaneStanding)(nil),          // 3: reprise.history.v1.LaneStanding
+	(*RecoveryPlan)(nil),          // 4: reprise.history.v1.RecoveryPlan
+	(*LanePlan)(nil),              // 5: reprise.history.v1.LanePlan
+	(*ReachRequest)(nil),          // 6: reprise.history.v1.ReachRequest
+	(*ReachResponse)(nil),         // 7: reprise.history.v1.ReachResponse
+	(*ExamineRequest)(nil),        // 8: reprise.history.v1.ExamineRequest
+	(*ExamineResponse)(nil),       // 9: reprise.history.v1.ExamineResponse
+	nil,                           // 10: reprise.history.v1.StandResponse.LanesEntry
+	(*journalpb.Topology)(nil),    // 11: reprise.journal.v1.Topology
+	(*journalpb.ClusterName)(nil), // 12: reprise.journal.v1.ClusterName
+	(*Origin)(nil),                // 13: reprise.history.v1.Origin
+	(*journalpb.Divergence)(nil),  // 14: reprise.journal.v1.Divergence
 }
 var file_reprise_history_v1_recovery_proto_depIdxs = []int32{
 	11, // 0: reprise.history.v1.StandResponse.topology:type_name -> reprise.journal.v1.Topology
 	10, // 1: reprise.history.v1.StandResponse.lanes:type_name -> reprise.history.v1.StandResponse.LanesEntry
 	4,  // 2: reprise.history.v1.StandResponse.plan:type_name -> reprise.history.v1.RecoveryPlan
-	2,  // 3: reprise.history.v1.LaneStanding.last:type_name -> reprise.history.v1.EntryId
-	11, // 4: reprise.history.v1.RecoveryPlan.topology:type_name -> reprise.journal.v1.Topology
-	5,  // 5: reprise.history.v1.RecoveryPlan.lanes:type_name -> reprise.history.v1.LanePlan
-	12, // 6: reprise.history.v1.RecoveryPlan.archived:type_name -> reprise.history.v1.Origin
-	2,  // 7: reprise.history.v1.LanePlan.best:type_name -> reprise.history.v1.EntryId
-	2,  // 8: reprise.history.v1.LanePlan.kept:type_name -> reprise.history.v1.EntryId
-	2,  // 9: reprise.history.v1.ReachResponse.last:type_name -> reprise.history.v1.EntryId
-	13, // 10: reprise.history.v1.ReachResponse.unbalanced:type_name -> reprise.journal.v1.Divergence
-	11, // 11: reprise.history.v1.ReachResponse.topology:type_name -> reprise.journal.v1.Topology
-	3,  // 12: reprise.history.v1.StandResponse.LanesEntry.value:type_name -> reprise.history.v1.LaneStanding
-	0,  // 13: reprise.history.v1.RecoveryService.Stand:input_type -> reprise.history.v1.StandRequest
-	6,  // 14: reprise.history.v1.RecoveryService.Reach:input_type -> reprise.history.v1.ReachRequest
-	8,  // 15: reprise.history.v1.RecoveryService.Examine:input_type -> reprise.history.v1.ExamineRequest
-	1,  // 16: reprise.history.v1.RecoveryService.Stand:output_type -> reprise.history.v1.StandResponse
-	7,  // 17: reprise.history.v1.RecoveryService.Reach:output_type -> reprise.history.v1.ReachResponse
-	9,  // 18: reprise.history.v1.RecoveryService.Examine:output_type -> reprise.history.v1.ExamineResponse
-	16, // [16:19] is the sub-list for method output_type
-	13, // [13:16] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 3: reprise.history.v1.StandResponse.name:type_name -> reprise.journal.v1.ClusterName
+	2,  // 4: reprise.history.v1.LaneStanding.last:type_name -> reprise.history.v1.EntryId
+	11, // 5: reprise.history.v1.RecoveryPlan.topology:type_name -> reprise.journal.v1.Topology
+	5,  // 6: reprise.history.v1.RecoveryPlan.lanes:type_name -> reprise.history.v1.LanePlan
+	13, // 7: reprise.history.v1.RecoveryPlan.archived:type_name -> reprise.history.v1.Origin
+	12, // 8: reprise.history.v1.RecoveryPlan.name:type_name -> reprise.journal.v1.ClusterName
+	2,  // 9: reprise.history.v1.LanePlan.best:type_name -> reprise.history.v1.EntryId
+	2,  // 10: reprise.history.v1.LanePlan.kept:type_name -> reprise.history.v1.EntryId
+	2,  // 11: reprise.history.v1.ReachResponse.last:type_name -> reprise.history.v1.EntryId
+	14, // 12: reprise.history.v1.ReachResponse.unbalanced:type_name -> reprise.journal.v1.Divergence
+	11, // 13: reprise.history.v1.ReachResponse.topology:type_name -> reprise.journal.v1.Topology
+	3,  // 14: reprise.history.v1.StandResponse.LanesEntry.value:type_name -> reprise.history.v1.LaneStanding
+	0,  // 15: reprise.history.v1.RecoveryService.Stand:input_type -> reprise.history.v1.StandRequest
+	6,  // 16: reprise.history.v1.RecoveryService.Reach:input_type -> reprise.history.v1.ReachRequest
+	8,  // 17: reprise.history.v1.RecoveryService.Examine:input_type -> reprise.history.v1.ExamineRequest
+	1,  // 18: reprise.history.v1.RecoveryService.Stand:output_type -> reprise.history.v1.StandResponse
+	7,  // 19: reprise.history.v1.RecoveryService.Reach:output_type -> reprise.history.v1.ReachResponse
+	9,  // 20: reprise.history.v1.RecoveryService.Examine:output_type -> reprise.history.v1.ExamineResponse
+	18, // [18:21] is the sub-list for method output_type
+	15, // [15:18] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_reprise_history_v1_recovery_proto_init() }

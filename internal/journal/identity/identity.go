@@ -221,7 +221,7 @@ func (r *Record) Blank() bool { return r.introduction.Load().Blank }
 // Name returns that of the node's cluster.
 func (r *Record) Name() *journalpb.ClusterName { return r.introduction.Load().Name }
 
-// Owns reports whether an archive that bears that name is the cluster's. A blank node learns its restore from it.
+// Owns reports whether an archive or a recovery's plan that bears that name is the cluster's. A blank node learns its restore from it.
 func (r *Record) Owns(name *journalpb.ClusterName) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -21,6 +21,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb/historypbconnect"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/identity"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
@@ -38,6 +39,7 @@ const (
 type Recovery struct {
 	Archive string
 	Node    model.NodeID
+	Cluster *identity.Record
 	// Topology is the latest that the node knows, and Configured has the API addresses in its configuration.
 	Topology   *journalpb.Topology
 	Configured map[model.NodeID]string
@@ -175,7 +177,7 @@ func (r *Recovery) Run(ctx context.Context, listen func(address string) error) (
 		if !r.mayPlan(s) {
 			continue
 		}
-		plan, err := r.makePlan(ctx, s)
+		plan, err := r.namedPlan(ctx, s)
 		if err == nil {
 			return r.takeUp(ctx, s, plan, false)
 		} else if errors.As(err, new(refusal)) {
@@ -201,6 +203,9 @@ func (r *Recovery) open(ctx context.Context) error {
 	r.Topology, r.voidBelow = later(r.Topology, b.topology), recoveryTerm(b.recoveries)
 	own := Standing(log, r.Topology)
 	own.Node, own.Run = uint32(r.Node), rand.Uint64()|1
+	if !r.Cluster.Blank() {
+		own.Name = r.Cluster.Name()
+	}
 	for _, node := range r.Lost {
 		own.Lost = append(own.Lost, uint32(node))
 	}
@@ -244,8 +249,26 @@ func (r *Recovery) mayPlan(s survey) bool {
 	return len(s.those(func(a *historypb.StandResponse) bool { return undecided(a) && a.Follows != uint32(r.Node) })) == 0
 }
 
+// namedPlan makes a plan that says whose logs it goes on from. No link has told the empty nodes that, and once
+// they held its topology they would pass for a cluster that was never restored.
+func (r *Recovery) namedPlan(ctx context.Context, s survey) (*historypb.RecoveryPlan, error) {
+	name, err := s.name()
+	if err != nil {
+		return nil, err
+	}
+	plan, err := r.makePlan(ctx, s)
+	if err == nil {
+		plan.Name = name
+	}
+	return plan, err
+}
+
 // takeUp changes the node's log as planned, unless it has been already.
 func (r *Recovery) takeUp(ctx context.Context, s survey, plan *historypb.RecoveryPlan, fulfilled bool) (map[model.LaneID]wal.Entry, error) {
+	if plan.Name != nil && !r.Cluster.Owns(plan.Name) {
+		return nil, errors.New("the others have recovered another cluster than this node's, or the other side of a restore; " +
+			"check its configuration, or keep a copy of its data folder, then start the node with an empty one")
+	}
 	due := r.own.Term < plan.Term && (!fulfilled || len(r.still.Lanes()) > 0)
 	had := r.own
 	if plan.Term == r.voidBelow {

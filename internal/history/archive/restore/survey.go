@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -43,6 +45,20 @@ func (s survey) best(lane int) (best *historypb.StandResponse) {
 		}
 	}
 	return best
+}
+
+// name returns that of the cluster whose folders the recovering nodes have, or nil if all began empty.
+func (s survey) name() (*journalpb.ClusterName, error) {
+	named := s.those(func(a *historypb.StandResponse) bool { return undecided(a) && a.Name != nil })
+	if len(named) == 0 {
+		return nil, nil //nolint:nilnil // Only the archive can tell them.
+	}
+	name := s.answers[named[0]].Name
+	if others := slices.DeleteFunc(slices.Clone(named), func(node uint32) bool { return proto.Equal(s.answers[node].Name, name) }); len(others) > 0 {
+		return nil, refusal{fmt.Errorf("the folder of %s is of another cluster than that of %s, or from the other side of a restore; "+
+			"keep a copy of each that was left behind, and start its node with an empty one. No log has been changed", model.NodeID(named[0]), names(others))}
+	}
+	return name, nil
 }
 
 // voters are a lane's replicas, and the node with its best log, which may have been leaving it.

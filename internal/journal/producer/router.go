@@ -178,7 +178,9 @@ func (r *Router) adopt(topology *journalpb.Topology) {
 	for _, node := range topology.Nodes {
 		r.env.Learn(model.NodeID(node.Id), node.MeshAddress)
 	}
-	for _, lane := range topology.Lanes[min(len(r.routes), len(topology.Lanes)):] {
+	// A recovery may give up lanes that had been added.
+	r.routes = r.routes[:min(len(r.routes), len(topology.Lanes))]
+	for _, lane := range topology.Lanes[len(r.routes):] {
 		r.routes = append(r.routes, route{reign: reign{leader: model.NodeID(lane.Replicas[0])}})
 	}
 }

@@ -29,8 +29,9 @@ type laneDropped struct{ lane model.LaneID }
 
 // askAboutLeaving asks the leader of each lane that is moving away how far it is.
 func (s *supervisor) askAboutLeaving() {
-	for _, id := range s.Lanes() {
-		if config := s.Topology().Lanes[id]; !s.wanted(config) {
+	// A node that missed a recovery may run a lane that the topology no longer has.
+	for i, config := range s.Topology().Lanes {
+		if id := model.LaneID(i); slices.Contains(s.Lanes(), id) && !s.wanted(config) {
 			for _, node := range config.Replicas {
 				s.env.Send(actor.Addr{Node: model.NodeID(node), Port: actor.LanePort(id)}, &meshpb.GetLaneStatus{})
 			}

@@ -1,0 +1,35 @@
+package producer
+
+import (
+	"testing"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
+)
+
+func TestALaneThatARecoveryGaveUpIsUnknownUntilItIsAddedAgain(t *testing.T) {
+	withLane := func(version uint64, replica int) *journalpb.Topology {
+		next := topology(version, 1, 2, 3)
+		next.Lanes = append(next.Lanes, &journalpb.LaneConfig{Replicas: []uint32{uint32(journal(replica))}})
+		return next
+	}
+	w, from := newWorld(1), actor.Addr{Node: journal(1), Port: actor.PortMain}
+	var router *Router
+	w.Add(model.NodeOf(model.Worker, 1), func(n *simnet.Node) {
+		n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
+			router = NewRouter(env, withLane(2, 2))
+			router.Receive(from, topology(10_001, 1, 2, 3))
+			router.callRoll()
+			if leader := router.Leader(1); leader != 0 {
+				t.Errorf("%s leads a lane that is gone", leader)
+			}
+			router.Receive(from, withLane(10_002, 3))
+			return simnet.Func(func(actor.Addr, any) {})
+		})
+	})
+	if w.Run(refreshGap); router.Leader(1) != journal(3) {
+		t.Errorf("the new lane's leader is taken to be %s", router.Leader(1))
+	}
+}

@@ -112,6 +112,21 @@ func (a *Archive) find(ctx context.Context, lane model.LaneID, count uint64, rea
 	return a.Summary(ctx, lane, uint64(number))
 }
 
+// predates reports whether the segments of a lane that was added after an epoch are those of an earlier lane of its number,
+// which a recovery gave up. They stay until the new one's replicas have forked. What cannot be read is left to its readers.
+func (a *Archive) predates(ctx context.Context, extent []uint64, lane model.LaneID, after uint64) bool {
+	if after == 0 {
+		return false
+	}
+	at := &historypb.Origin{Extent: extent}
+	seal, _, err := a.SealOf(ctx, at, model.ControlLane, after+1)
+	if err != nil || seal.Epoch == 0 {
+		return false
+	}
+	marker, _, err := a.SealOf(ctx, at, lane, after+1)
+	return err == nil && marker.Time != seal.Time
+}
+
 // leaveAbandoned forks the lane's archive if its next segment is of a history that an accepted loss gave up.
 // That does not wait for a segment to put in its place, since a restore would meanwhile return the wrong history.
 func (a *Archiver) leaveAbandoned(ctx context.Context) error {

@@ -258,6 +258,9 @@ func (a *Archive) Extent(ctx context.Context) ([]uint64, error) {
 		if last != nil {
 			extent[lane] = last.Number + 1
 		}
+		if last.GetEnd().GetEpoch() > 0 && a.predates(ctx, extent, model.LaneID(lane), topology.Lanes[lane].AfterEpoch) {
+			extent[lane] = 0
+		}
 	}
 	return extent, nil
 }

@@ -243,6 +243,10 @@ func (g *Group) fence(f floor) {
 		return
 	}
 	if !gd.fenced {
+		// A lane that is added after a recovery begins in its era, clear of any lane that it gave up.
+		if f.log.index == 0 && len(g.recoveries) == 1 && g.recoveries[0].Index == 0 {
+			f.term = max(f.term, g.recoveries[0].Term)
+		}
 		g.raiseTerm(f.term)
 		gd.floor, gd.fenced = f, true
 	} else if f.log.before(gd.floor.log) {

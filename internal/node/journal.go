@@ -79,7 +79,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	}
 	history, err := keeper.Start(keeper.Config{
 		Self: o.ID, Dir: filepath.Join(o.DataDir, keeper.Folder), Journal: journal, Disk: fs, Changes: journal.Changes(), Mesh: mesh, Log: o.Log,
-		Archive: o.Cluster.ArchiveLocation(), KeepLocal: o.Cluster.KeepLocal.Duration, Term: journal.Log().Term,
+		Archive: o.Cluster.ArchiveLocation(), KeepLocal: o.Cluster.KeepLocal.Duration, Term: journal.Log().Term, Snapshot: journal.Log().Snapshot,
 		Client: &http.Client{Transport: credentials.APITransport()}, Cluster: o.identity, FirstToken: bootstrap[:],
 	})
 	if err != nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
@@ -68,6 +69,15 @@ func startReplica(t *testing.T, location string, script *historytest.Script, o r
 			return func(_ context.Context, in *model.Input) ([]byte, error) { return script.Carry(in), nil }
 		},
 	})
+	fold := func(index uint64) []byte {
+		books := ledger.New(script.Lane)
+		for i, entry := range script.Entries[:index] {
+			if err := books.Apply(uint64(i+1), entry); err != nil {
+				t.Error(err)
+			}
+		}
+		return books.Save()
+	}
 	r.Archiver = &Archiver{
 		Archive: kept, Self: model.NodeOf(model.Journal, o.number+1), Index: lane, KeepLocal: o.keepLocal, Cluster: o.cluster,
 		Await: func(context.Context, model.Epoch) (history.Head, error) {
@@ -79,14 +89,9 @@ func startReplica(t *testing.T, location string, script *historytest.Script, o r
 			}
 			return o.era << 32, nil
 		},
+		Snapshot: func(model.LaneID) wal.Snapshot { return wal.Snapshot{Index: r.first() - 1, Data: fold(r.first() - 1)} },
 		Compact: func(index uint64, state []byte) {
-			books := ledger.New(script.Lane)
-			for i, entry := range script.Entries[:index] {
-				if err := books.Apply(uint64(i+1), entry); err != nil {
-					t.Error(err)
-				}
-			}
-			if !bytes.Equal(state, books.Save()) {
+			if !bytes.Equal(state, fold(index)) {
 				t.Errorf("the state at entry %d is not the fold of the entries", index)
 			}
 			r.journal.Compact(script.Lane, index)

@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/journal/packs"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
 )
 
 const (
@@ -40,7 +41,9 @@ type Archiver struct {
 	// Compact asks the log to let go of its entries through index, given the saved ledger there.
 	Compact func(index uint64, state []byte)
 	// Term returns the Raft term of an entry in the log.
-	Term      func(lane model.LaneID, index uint64) (uint64, error)
+	Term func(lane model.LaneID, index uint64) (uint64, error)
+	// Snapshot returns what stands in the log for the entries that it has let go.
+	Snapshot  func(model.LaneID) wal.Snapshot
 	KeepLocal time.Duration
 	// Cluster, if set, must own the archive.
 	Cluster Cluster

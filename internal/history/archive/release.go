@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/index"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 )
 
 const (
@@ -144,6 +145,9 @@ func (a *Archiver) upload(ctx context.Context, segment *historypb.Summary, head 
 	if err := a.checkOwner(ctx); err != nil {
 		return err
 	}
+	if err := a.mendBefore(ctx, segment, head); err != nil {
+		return err
+	}
 	if err := a.checkHistory(ctx, segment); err != nil {
 		return err
 	}
@@ -158,9 +162,40 @@ func (a *Archiver) upload(ctx context.Context, segment *historypb.Summary, head 
 	if err := a.securePacks(ctx, segment, false); err != nil {
 		return err
 	}
+	books, err := a.ledgerBefore(ctx, segment)
+	if err != nil {
+		return err
+	}
 	mending := errors.Is(cause, errDamaged)
 	if mending {
 		a.Index.Log.Warn("writing a damaged segment to the archive again; check its store", "lane", a.Index.Lane, "segment", segment.Number)
 	}
-	return a.Archive.upload(ctx, a.Self, a.Index, segment, head.Divergences, mending)
+	return a.Archive.upload(ctx, a.Self, a.Index, segment, books, head.Divergences, mending)
+}
+
+// mendBefore writes the segment before one again, if the archive has lost its end and the log still holds it. The next goes on from there.
+func (a *Archiver) mendBefore(ctx context.Context, segment *historypb.Summary, head history.Head) error {
+	if segment.Number <= a.released {
+		return nil
+	}
+	before, err := a.Index.Summary(segment.Number - 1)
+	if err != nil {
+		return err
+	}
+	if err = a.Archive.confirm(ctx, before); errors.Is(err, ErrMissing) || errors.Is(err, errDamaged) {
+		return a.upload(ctx, before, head, err)
+	}
+	return err
+}
+
+// ledgerBefore reads the archive's. If that is damaged and too old to mend, the log begins with a copy.
+func (a *Archiver) ledgerBefore(ctx context.Context, segment *historypb.Summary) (*ledger.Ledger, error) {
+	books, err := a.Archive.ledgerBefore(ctx, segmentID{a.Index.Lane, segment.Number})
+	if errors.Is(err, errDamaged) {
+		if base := a.Snapshot(a.Index.Lane); base.Index == segment.Start.Index {
+			a.Index.Log.Warn("an archived segment is damaged, and the log has let it go; restore it from a backup", "error", err)
+			return ledger.Load(a.Index.Lane, base.Data)
+		}
+	}
+	return books, err
 }

@@ -62,10 +62,10 @@ func (a *Archive) confirm(ctx context.Context, segment *historypb.Summary) error
 	return a.sync(stem + receiptSuffix)
 }
 
-// upload archives a closed segment. Each node names its objects after itself, so
+// upload archives a closed segment, given the lane's ledger before it. Each node names its objects after itself, so
 // two that upload at once cannot spoil what the other has verified. One that
 // mends a segment takes a new name, and replaces the receipt.
-func (a *Archive) upload(ctx context.Context, node model.NodeID, lane *index.Lane, segment *historypb.Summary, divergences []*journalpb.Divergence, mending bool) error {
+func (a *Archive) upload(ctx context.Context, node model.NodeID, lane *index.Lane, segment *historypb.Summary, books *ledger.Ledger, divergences []*journalpb.Divergence, mending bool) error {
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
 	id := segmentID{lane.Lane, segment.Number}
@@ -75,10 +75,6 @@ func (a *Archive) upload(ctx context.Context, node model.NodeID, lane *index.Lan
 	}
 	if holder != a {
 		return fmt.Errorf("archive %s has lost segment %d of lane %d, and is only read; restore it from a backup", holder.location, id.number, id.lane)
-	}
-	books, err := a.ledgerBefore(ctx, id)
-	if err != nil {
-		return err
 	}
 	indexFile, err := lane.File(id.number)
 	if err != nil {

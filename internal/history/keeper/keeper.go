@@ -27,6 +27,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/history/rederive"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
@@ -59,9 +60,10 @@ type Config struct {
 	FirstToken []byte
 	// KeepLocal is how long the log keeps what is archived. 0 means archive.DefaultKeepLocal.
 	KeepLocal time.Duration
-	// Term returns the Raft term of an entry in the log. It is needed only with an archive.
-	Term func(lane model.LaneID, index uint64) (uint64, error)
-	Log  *slog.Logger
+	// Term and Snapshot are the log's. They are needed only with an archive.
+	Term     func(lane model.LaneID, index uint64) (uint64, error)
+	Snapshot func(model.LaneID) wal.Snapshot
+	Log      *slog.Logger
 }
 
 // Keeper is the history of one journal node.
@@ -266,7 +268,7 @@ func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 	if k.archive != nil {
 		r.archiver = &archive.Archiver{
 			Archive: k.archive, Self: k.config.Self, Index: r.index, Await: k.source.Await, Term: k.config.Term, Cluster: k.config.Cluster,
-			KeepLocal: cmp.Or(k.config.KeepLocal, archive.DefaultKeepLocal), FirstToken: k.config.FirstToken,
+			KeepLocal: cmp.Or(k.config.KeepLocal, archive.DefaultKeepLocal), FirstToken: k.config.FirstToken, Snapshot: k.config.Snapshot,
 			Compact: func(index uint64, state []byte) {
 				if r.catalog != nil {
 					r.catalog.Secure(ctx, model.Epoch(r.index.Lasting()[0].GetEpoch()))

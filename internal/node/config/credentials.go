@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -20,6 +21,12 @@ const (
 
 func (c *Cluster) credential(name string) string {
 	return filepath.Join(c.Resolve(c.Credentials), name)
+}
+
+// alone runs a change to the folder while no other command makes one. A change reads anew what it rests on, and
+// never waits for the cluster, so that a command which does holds up no other.
+func (c *Cluster) alone(change func() error) error {
+	return disk.WhileLocked(c.Resolve(c.Credentials), change)
 }
 
 func (c *Cluster) readPair(name string) (pair pki.Pair, err error) {
@@ -49,8 +56,18 @@ func (c *Cluster) Authority() (*pki.Authority, error) {
 	return pki.LoadAuthority(pair)
 }
 
-// Issue writes a node's credentials. A journal node also gets an API certificate for these hosts.
-func (c *Cluster) Issue(identity pki.Identity, apiHosts ...string) error {
+// Issue writes the credentials of a new worker or agent.
+func (c *Cluster) Issue(identity pki.Identity) error {
+	return c.alone(func() error {
+		if slices.Contains(c.issued("crt"), identity.Node) {
+			return fmt.Errorf("another command has just given out the name %s; run this one again", identity.Node)
+		}
+		return c.issue(identity)
+	})
+}
+
+// issue writes a node's credentials. A journal node also gets an API certificate for these hosts.
+func (c *Cluster) issue(identity pki.Identity, apiHosts ...string) error {
 	authority, err := c.Authority()
 	if err != nil {
 		return err

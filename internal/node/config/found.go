@@ -46,6 +46,14 @@ func Found(dir string, c *Cluster, providers []string) error {
 	if err := disk.MakeDir(c.Resolve(c.Credentials)); err != nil {
 		return err
 	}
+	return c.alone(func() error { return c.writeFounding(token, providers) })
+}
+
+func (c *Cluster) writeFounding(token string, providers []string) error {
+	// Another command may have founded one meanwhile.
+	if err := c.checkVacant(); err != nil {
+		return err
+	}
 	draft := *c
 	draft.file = draftName
 	if err := draft.Save(); err != nil {
@@ -163,17 +171,17 @@ func (c *Cluster) makeKeys() (config client.Config, err error) {
 func (c *Cluster) issueAll(providers []string) error {
 	for _, j := range c.Journals {
 		host, _, _ := net.SplitHostPort(j.API)
-		if err := c.Issue(pki.Identity{Node: ID(j.Name)}, host); err != nil {
+		if err := c.issue(pki.Identity{Node: ID(j.Name)}, host); err != nil {
 			return err
 		}
 	}
 	for i := range c.Workers {
-		if err := c.Issue(pki.Identity{Node: model.NodeOf(model.Worker, i+1)}); err != nil {
+		if err := c.issue(pki.Identity{Node: model.NodeOf(model.Worker, i+1)}); err != nil {
 			return err
 		}
 	}
 	for i, a := range c.Agents {
-		if err := c.Issue(pki.Identity{Node: ID(a.Name), Provider: providers[i]}); err != nil {
+		if err := c.issue(pki.Identity{Node: ID(a.Name), Provider: providers[i]}); err != nil {
 			return err
 		}
 	}

@@ -19,10 +19,13 @@ const nextAuthorityKey = "ca-next.key"
 
 // Renew gives nodes new keys and certificates, or with none named, every node that the folder has credentials for. It returns those nodes.
 func (c *Cluster) Renew(nodes ...model.NodeID) ([]model.NodeID, error) {
-	if len(nodes) == 0 {
-		nodes = c.issued("crt")
-	}
-	return nodes, c.renew(nodes, true)
+	err := c.alone(func() error {
+		if len(nodes) == 0 {
+			nodes = c.issued("crt")
+		}
+		return c.renew(nodes, true)
+	})
+	return nodes, err
 }
 
 // renew passes over what the present authority has issued, unless all is set.
@@ -106,6 +109,17 @@ func (c *Cluster) certificates() (certs [][]byte) {
 
 // TakeAuthorityStep changes the credentials folder, and the operator's client configuration. An interrupted step can be taken again.
 func (c *Cluster) TakeAuthorityStep(step AuthorityStep) error {
+	return c.alone(func() error {
+		if due, _, err := c.NextAuthorityStep(); err != nil {
+			return err
+		} else if due != step {
+			return fmt.Errorf("another command has just taken step %d of replacing the authority; do what it says before you take the next", step)
+		}
+		return c.takeAuthorityStep(step)
+	})
+}
+
+func (c *Cluster) takeAuthorityStep(step AuthorityStep) error {
 	authority, err := c.Authority()
 	if err != nil {
 		return err
@@ -140,7 +154,9 @@ func (c *Cluster) trust(bundle []byte) error {
 }
 
 // ReplaceSigningKey makes a new key for signing evidence. The operator's client configuration keeps the old one's public half.
-func (c *Cluster) ReplaceSigningKey() error {
+func (c *Cluster) ReplaceSigningKey() error { return c.alone(c.replaceSigningKey) }
+
+func (c *Cluster) replaceSigningKey() error {
 	text, err := pki.NewSigningKey()
 	if err != nil {
 		return err

@@ -104,16 +104,29 @@ func (c *Cluster) NextName(role model.Role) model.NodeID {
 }
 
 // AddJournal issues the credentials of a journal node that will join, and appends
-// it to the file, whose other lines stay as they are.
+// it to the file, whose other lines stay as they are. It does neither if another command has just done so.
 func (c *Cluster) AddJournal(j Journal) error {
 	j.Added = true
+	return c.alone(func() error {
+		now, err := Load(c.Path())
+		if err != nil {
+			return err
+		}
+		if c.Journals = now.Journals; slices.Contains(c.Journals, j) {
+			return nil
+		}
+		return c.appendJournal(j)
+	})
+}
+
+func (c *Cluster) appendJournal(j Journal) error {
 	grown := *c
 	grown.Journals = append(slices.Clip(c.Journals), j)
 	if err := grown.validate(); err != nil {
 		return err
 	}
 	host, _, _ := net.SplitHostPort(j.API)
-	if err := c.Issue(pki.Identity{Node: ID(j.Name)}, host); err != nil {
+	if err := c.issue(pki.Identity{Node: ID(j.Name)}, host); err != nil {
 		return err
 	}
 	table, err := toml.Marshal(map[string][]Journal{"journal": {j}})
@@ -129,6 +142,10 @@ const removedEnding = "removed"
 
 // Retire deletes a removed node's credentials, and leaves a mark in their place.
 func (c *Cluster) Retire(id model.NodeID) error {
+	return c.alone(func() error { return c.retire(id) })
+}
+
+func (c *Cluster) retire(id model.NodeID) error {
 	if err := disk.WritePath(c.credential(id.String()+"."+removedEnding), nil, 0o644); err != nil {
 		return err
 	}

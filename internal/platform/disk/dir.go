@@ -29,21 +29,38 @@ func OpenDir(name string) (*Dir, error) {
 	if err := MakeDir(name); err != nil {
 		return nil, err
 	}
-	lock, err := os.Open(name)
-	if err != nil {
+	lock, err := lockDir(name, unix.LOCK_NB)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, fmt.Errorf("data folder %s is %w; stop that node, or give this one its own folder", name, ErrLocked)
+	} else if err != nil {
 		return nil, err
-	}
-	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			err = fmt.Errorf("data folder %s is %w; stop that node, or give this one its own folder", name, ErrLocked)
-		}
-		return nil, errors.Join(err, lock.Close())
 	}
 	root, err := os.OpenRoot(name)
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return &Dir{root: root, lock: lock}, nil
+}
+
+// WhileLocked waits until no other caller, in any process, holds a folder, and holds it while change runs.
+func WhileLocked(name string, change func() error) error {
+	lock, err := lockDir(name, 0)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return change()
+}
+
+func lockDir(name string, flags int) (*os.File, error) {
+	lock, err := os.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|flags); err != nil {
+		return nil, errors.Join(&fs.PathError{Op: "lock", Path: name, Err: err}, lock.Close())
+	}
+	return lock, nil
 }
 
 // MakeDir is os.MkdirAll that also syncs the entry of each folder that it makes.

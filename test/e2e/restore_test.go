@@ -61,7 +61,7 @@ func TestARestoreKeepsTheAgentsNamesAndTheFirstToken(t *testing.T) {
 	u.ok("up", "--detach")
 	u.stopOnceArchived()
 
-	drill := u.upRestored("drill")
+	drill := u.upRestored("drill", "--providers", "alpha,beta")
 	drill.wantNodes("journal-1", "journal-2", "journal-3", "worker-1", "worker-2", "worker-3", "agent-3", "agent-4")
 	drill.contains(drill.ok("devices"), "acme/q0", "alpha/q2", "beta/q0")
 	drill.contains(drill.change("add-agent", "acme", "--dir", "drill"), "agent-5", "remove agent-1")
@@ -75,6 +75,20 @@ func TestARestoreKeepsTheAgentsNamesAndTheFirstToken(t *testing.T) {
 	u.must(settings.Save(filepath.Join(u.dir, "first.json")))
 	holder := u.with("REPRISE_CONFIG", "first.json")
 	u.eventually("the first token is valid", func() bool { return holder.command(t.Context(), "token", "list").Run() == nil })
+}
+
+func TestARestoreSimulatesOnlyTheStockProvidersThatTheClusterHad(t *testing.T) {
+	t.Parallel()
+	u := archivingOperator(t, "--providers", "acme,beta")
+	u.stopOnceArchived()
+	drill := u.upRestored("drill")
+	drill.wantNodes("journal-1", "journal-2", "journal-3", "worker-1", "worker-2", "worker-3", "agent-2")
+	if devices := drill.ok("devices"); strings.Contains(devices, "alpha") {
+		t.Errorf("the restored cluster has devices that the old one never had:\n%s", devices)
+	}
+	said, err := u.command(t.Context(), "restore", "--from", ".reprise/archive", "--dir", "again").CombinedOutput()
+	u.must(err)
+	u.contains(string(said), "The devices of acme will be down")
 }
 
 func TestARestoreKeepsAnAddedJournalNode(t *testing.T) {

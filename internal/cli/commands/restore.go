@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/cli/format"
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/qasm"
@@ -55,6 +56,8 @@ func newRestoreCommand() *cobra.Command {
 	flags.BoolVar(&r.partial, "partial", false, "restore even if some lane's archive ends minutes before the others")
 	flags.AddFlagSet(shapeFlags(&r.shape))
 	flags.Lookup("lanes").Usage = "data lanes (default: as many as the old cluster had)"
+	providers := flags.Lookup("providers")
+	providers.Usage, providers.DefValue = "providers to simulate (default: those of alpha and beta that the old cluster had)", "[]"
 	flags.Lookup("archive").Usage += ` (default "archive")`
 	return command
 }
@@ -139,6 +142,7 @@ func (r *restoreCommand) cluster(command *cobra.Command) (*config.Cluster, error
 	if err != nil {
 		return nil, err
 	}
+	r.chooseProviders(command, old.Grid)
 	r.shape.Agent = agentsFor(old.Grid)
 	if r.shape.Lanes = max(r.shape.Lanes, old.Lanes); r.shape.Archive == "" {
 		r.shape.Archive = "archive"
@@ -149,6 +153,26 @@ func (r *restoreCommand) cluster(command *cobra.Command) (*config.Cluster, error
 	}
 	// The names on the command line may yet be refused.
 	return created.Cluster, restore.MarkUnfinished(created.DataDir(created.Nodes()[0]))
+}
+
+// chooseProviders adds no provider unasked, and simulates only the stock ones. The journal does not say which
+// devices are real, and a simulator under the name of real equipment would pass for it.
+func (r *restoreCommand) chooseProviders(command *cobra.Command, old *grid.Grid) {
+	var had []string
+	for _, agent := range old.Agents() {
+		if agent.Provider != "" {
+			had = append(had, agent.Provider)
+		}
+	}
+	if !command.Flags().Changed("providers") {
+		r.shape.Providers = slices.DeleteFunc(slices.Clone(r.shape.Providers), func(provider string) bool { return !slices.Contains(had, provider) })
+	}
+	for _, provider := range had {
+		if !slices.Contains(r.shape.Providers, provider) {
+			fmt.Fprintf(command.ErrOrStderr(), "The devices of %s will be down until you give it an agent with `reprise cluster add-agent`. "+
+				"To simulate them, restore into a new folder, and name it in --providers.\n", format.Text(provider))
+		}
+	}
 }
 
 // agentsFor gives each provider the agent and the devices that the old grid has for it. One that has no agent there gets a name that no other has had.

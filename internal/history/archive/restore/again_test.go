@@ -62,7 +62,7 @@ func TestALaneThatIsAddedAgainIsNotTheOneThatWasGivenUp(t *testing.T) {
 	copyFolder(t, filepath.Join(c.ArchiveLocation(), "lane-2"), abandoned)
 	c.Archive, c.AcceptLoss = "", true
 	c.Start(c.Nodes()...)
-	c.Wait(c.Submit(relay, relayOf(4)))
+	awaitHashed(t, c, c.Wait(c.Submit(relay, relayOf(4))).EndEpoch)
 	c.Stop(c.Nodes()...)
 	c.Archive, c.AcceptLoss = "archive", false
 	c.Start(c.Nodes()...)

@@ -3,12 +3,16 @@ package restore_test
 import (
 	"context"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/node"
 	"github.com/reprise-grid/reprise/internal/node/local"
 )
@@ -62,6 +66,12 @@ func TestARestoredClusterRecoversWithoutItsArchive(t *testing.T) {
 	if job := c.Wait(kept); job.EndEpoch != kept.EndEpoch {
 		t.Fatalf("the job ended in epoch %d, and now in %d", kept.EndEpoch, job.EndEpoch)
 	}
+	// Without the archive there may be no history to ask for hashes.
+	end := c.Wait(c.Submit(relay, relayOf(4))).EndEpoch
+	historytest.Eventually(t, "every lane to go on", func() bool {
+		status, err := client.Call(t.Context(), c.Client, client.API.GetCluster, &reprisev1.GetClusterRequest{})
+		return err == nil && !slices.ContainsFunc(status.Lanes, func(lane *reprisev1.LaneStatus) bool { return lane.VerifiedEpoch < end })
+	})
 	c.Stop(c.Nodes()...)
 	c.Archive, c.AcceptLoss = "second", false
 	c.Start(c.Nodes()...)

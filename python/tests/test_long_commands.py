@@ -1,6 +1,8 @@
 """Commands that are longer than a window, and results that are larger than a message."""
 
+import time
 from collections import Counter
+from datetime import UTC, datetime, timedelta
 
 import pytest
 from cluster import events, granted
@@ -45,6 +47,32 @@ def test_a_booking_refuses_only_the_command_that_is_longer_than_its_rest(client,
     assert long.error.startswith("device_error: the command needs 29 s") and "shots that fit" in long.error
     assert short.ok
     assert finished(booking) == [3100, 10]
+
+
+def test_a_stall_does_not_let_the_rest_of_a_booking_end_later(cluster, client, slow):
+    with client.book(slow, 20) as booking:
+        batch = booking.submit([reprise.Command(BELL, shots=n) for n in (2100, 19_000, 10)])
+        # The stall covers the first command's end, and is too short for the agent to miss its news.
+        time.sleep(1.8)
+        with cluster.paused("worker-1", "worker-2", "worker-3"):
+            time.sleep(0.8)
+        first, long, short = batch.result(90)
+    assert first.ok and short.ok and "shots that fit" in long.error
+    whole, *_, rest = granted(booking.job)
+    assert rest["end"] <= whole["end"]
+
+
+def test_maintenance_does_not_let_the_rest_of_a_booking_end_later(client, admin, slow):
+    with client.book(slow, 30) as booking:
+        window = booking.hold(60)
+        booking.run(BELL, shots=3100, timeout=90)
+        name = admin.add_maintenance(slow, window.start, datetime.now(UTC) + timedelta(seconds=2))
+        try:
+            long, short = booking.submit([reprise.Command(BELL, shots=n) for n in (29_000, 10)]).result(90)
+        finally:
+            admin.remove_maintenance(slow, name)
+        assert short.ok and "shots that fit" in long.error
+        assert booking.hold(60).end <= window.end
 
 
 def test_no_command_of_a_session_overtakes_one_that_waits_for_the_next_window(client, slow):

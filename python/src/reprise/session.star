@@ -61,6 +61,26 @@ def log(event, **details):
 def describe(window):
     return {"id": window.id, "device": window.device, "start": window.start, "end": window.end}
 
+def exchange(window, seconds, end, to):
+    """Gives a window back for a new one that is over by "end", or for None.
+
+    A stated start could be refused as late, and the time would then be free for others. So the grid chooses the start,
+    and a window that a stall or maintenance has pushed past the end is exchanged again.
+    """
+    lead = RECLAIM_LEAD
+    while True:
+        # The grid takes both requests together, so nobody else can get that time.
+        release(window)
+        if seconds < RECLAIM_LEAD:
+            return None
+        window = book(window.device, seconds, at_least = MOMENT, movable = False, to = to)
+        if not window.ok:
+            return None
+        if window.end <= end:
+            return window
+        lead *= 2
+        seconds = end - max(window.start, now() + lead) - MOMENT
+
 def reclaim(state, args, to):
     """Books what is left of a window that was interrupted, once its device is back. Returns None if that is gone."""
     device, start = state["revoked"].device, max(state["start"], now() + RECLAIM_LEAD)
@@ -70,13 +90,8 @@ def reclaim(state, args, to):
     if seconds < RECLAIM_LEAD or (args["renew"] and device != args["device"]):
         return None
     if state["lost"] == "window_ended" and refresh(state["revoked"]).ok:
-        # The grid takes both requests together, so nobody else can get that time.
-        release(state["revoked"])
-        window = book(device, seconds, at_least = MOMENT, movable = False, to = to)
-        if window.ok and window.start >= state["end"]:  # it has been closed for maintenance
-            release(window)
-            return None
-    elif args["at"] or state["start"] <= now():
+        return exchange(state["revoked"], seconds, state["end"], to)
+    if args["at"] or state["start"] <= now():
         window = book(device, seconds, at = start, at_least = MOMENT, to = to)
 
         # Semantics 1 refuses a start that has passed while the device was down.

@@ -141,6 +141,13 @@ func (f *fetcher) returned(peer model.NodeID) {
 	}
 }
 
+// leaveUploader is called as a pack is committed. Its upload has ended, and answers no more.
+func (f *fetcher) leaveUploader(w *want) {
+	if at := slices.IndexFunc(f.transfers, func(t *transfer) bool { return t.want == w && t.source == w.uploader }); at >= 0 {
+		f.end(f.transfers[at])
+	}
+}
+
 func (f *fetcher) sources(w *want) (sources []actor.Addr) {
 	for _, node := range f.peers() {
 		sources = append(sources, actor.Addr{Node: node, Port: actor.PacksPort(f.files.Lane)})
@@ -148,7 +155,7 @@ func (f *fetcher) sources(w *want) (sources []actor.Addr) {
 	switch now := f.env.Uptime(); {
 	case w.uploader.Node == 0 || now >= w.holdEnds:
 		return sources
-	case w.isOverdue(now): // Its worker is slow, and a majority has the pack.
+	case w.committed: // A majority has the pack, so its upload is over.
 		return append(sources, w.uploader)
 	default:
 		return slices.Insert(sources, 0, w.uploader)

@@ -94,3 +94,17 @@ func TestSlowUploadsDoNotKeepACommittedPackWaiting(t *testing.T) {
 		t.Error("the committed pack has not been fetched")
 	}
 }
+
+// An upload ends once a majority has its packs. A replica that waited for it each time could not keep up with frequent checkpoints.
+func TestACommittedPackIsNotAwaitedFromItsUpload(t *testing.T) {
+	sim, store, pack := lackingStore(t, true)
+	sim.Add(model.NodeOf(model.Worker, 1), func(n *simnet.Node) {
+		n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
+			env.Send(actor.Addr{Node: asker, Port: actor.PacksPort(1)}, &meshpb.HoldPacks{Epoch: pack.Epoch, Packs: []*journalpb.Pack{pack}})
+			return simnet.Func(func(actor.Addr, any) {})
+		})
+	}).Start()
+	if sim.Run(silentFor / 2); !store.has(pack) {
+		t.Error("the committed pack has not been fetched")
+	}
+}

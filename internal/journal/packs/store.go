@@ -239,6 +239,7 @@ func (s *Store) needPack(p *journalpb.Pack, lasting bool) {
 	w := s.fetcher.want(p)
 	if !w.committed {
 		w.committedAt = s.env.Uptime()
+		s.fetcher.leaveUploader(w)
 	}
 	w.lasting, w.committed = w.lasting || lasting, true
 }

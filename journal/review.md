@@ -97,6 +97,39 @@ Two tests had lost strictness. The producer's gap test covered only the control 
 could land in the log's unused zeros, and now cannot. The changes to the chaos test and to the replacement of members are stricter:
 the power cut at the instant that a leaver is let go is now in `TestReplicasAreReplacedUnderLoad`.
 
+## The fixes since semantics 2
+
+Some 60,000 lines of fixes followed ed40cd2, by many authors. One reader went through their product code, looking for lost data,
+wrong answers, replay that differs, rules that leak into earlier semantics, and fixes that contradict each other.
+
+- **Read, through c69510ef:** the changes to `internal/{journal,exec,core,history,replay,node,platform}`, `internal/device`, the gateway, `provider` and `client`.
+  Also most of those to the command line and the Python package, and most of the ten commits that followed.
+- **Not read:** tests, generated code, `internal/lab`, the web page's scripts, most of `qasm/value.go`, and of Python, `client.py`, `job.py`, `messages.py`,
+  `admin.py`, the Qiskit primitives and a few small modules.
+
+Reading alone proved no bug. Random runs did, where they joined features that no test had had together. Their programs were not kept.
+
+| Run | Size | Result |
+|---|---|---|
+| The simulator, on four commits from 20f91cfc to c69510ef | Seeds 150300060 to 150307559 | No violation |
+| ed40cd2 against 20f91cfc, on fresh tapes of semantics 2 | 940 tapes | The same hashes and checkpoints. Semantics 1 was not compared with its own release. |
+| Random calendars with faults, stalls and upgrades: replay, rerun, continuation, evidence, `why` | About 800 | [`why` blamed the wrong item](bugs/why-blamed-an-inputs-last-item.md). Reading that code showed [three kinds of fault that it could not explain](bugs/why-knew-only-two-kinds-of-fault.md). |
+| Both containment tests on such calendars, with recoveries, mismatches and sheds | 950, and 650 after the fix | [Four breaches, of one cause](bugs/a-recovery-renamed-freed-time.md), and then none |
+| Fresh seeds of the rerun's eventful job | 2,500 reruns, 2,500 continuations, and 600 with `why` on every record | Two continuations differed; see below |
+| The seeded tests of the grid, cell and replica | 300, 150 and 1,000 seeds | No failure |
+
+In one of those continuations, a process used up its restarts before another had woken, since borrowed outcomes come at once. In the other, a child that
+the rerun never had took an outcome first, for the same command on the same device, and its owner's command ran again. The loan allows that. Nothing is used twice.
+
+Suspected, and neither proved nor fixed:
+
+- At the switch to semantics 3, a cell whose agents the lane did not know may lose the last results of a window that has just ended, if it also holds one of another provider.
+- A copy that has over 131,072 marks may forget epochs that it will not go back for. Stamps of an unbalanced epoch then count as unchecked.
+- A part's deferred answers have no bound of their own.
+
+An earlier suspicion, that a leader could become the only voter during a handover, cannot happen by reading: the follower's request arrives before the acknowledgement that its removal waits for.
+Of the testers' other leftovers, a register named `pi`, `logs --through` a future epoch, and the ledger's 30 days of agents' incarnations were not tried.
+
 ## Left open
 
 - While one data lane has no majority, nothing settles, so outboxes and the grid's decisions grow until it returns.

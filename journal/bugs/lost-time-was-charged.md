@@ -23,6 +23,6 @@ And a receipt could not know of a refund that came after it, so time that an age
 **Tests.** `internal/lab/calendar/refunds_test.go`, `internal/core/grid/testdata/receipts.txt`, `TestACellSettlesNoWindowThatMayYetBeStarved` and `TestAnAgentSpeaksForAnOpenWindowAboutOnceASecond`.
 On real processes, with all workers paused for 30 s: 1,500 revoked windows were charged nothing, through a change of leader. A terminated job with two windows, whose agent also restarted, was charged 5.9 s for about 6 s of use.
 
-**Cost.** A bill takes 96 bytes of its owner's room. One decision and one request for every 32 paid windows, or more. One control input a second from each agent that has a long window open.
+**Cost.** A bill takes 96 bytes of its owner's room. One decision and one request for every 32 paid windows, or more. A window that its agent never closes, as after a restart, keeps the part's later bills for 11 minutes, and then until their count has doubled. One control input a second from each agent that has a long window open.
 
 **Limit.** A restart refunds up to about a second more than was lost.

@@ -12,6 +12,11 @@ import (
 )
 
 func TestACellSettlesNoWindowThatMayYetBeStarved(t *testing.T) {
+	t.Run("its agent closes it", func(t *testing.T) { testSettling(t, true) })
+	t.Run("its agent is gone", func(t *testing.T) { testSettling(t, false) })
+}
+
+func testSettling(t *testing.T, closed bool) {
 	const source = "def work():\n    run(book('p/0', 5), 'x')\ndef main(args):\n    spawn(work, domain='quantum')\n    sleep(1000)"
 	l, end := newLane(t), origin+model.Time(5*time.Second)
 	lastRequest := func() *journalpb.Request {
@@ -37,9 +42,15 @@ func TestACellSettlesNoWindowThatMayYetBeStarved(t *testing.T) {
 	if got := settled(); got != end {
 		t.Errorf("before its agent has closed the window, the cell settles up to %v, want %v", got, end)
 	}
-	l.results(job1, model.Item{Flags: model.FlagClosed, Reservation: id, Payload: model.Idleness{Command: 1, Since: origin}.Pack()})
-	if request := lastRequest(); request.GetStarved().GetId() != id {
-		t.Errorf("the cell asks %v, want a refund of window %d", request, id)
+	if closed {
+		l.results(job1, model.Item{Flags: model.FlagClosed, Reservation: id, Payload: model.Idleness{Command: 1, Since: origin}.Pack()})
+		if request := lastRequest(); request.GetStarved().GetId() != id {
+			t.Errorf("the cell asks %v, want a refund of window %d", request, id)
+		}
+	} else {
+		l.mark(time.Minute)
+		l.mark(10 * time.Minute)
+		l.run()
 	}
 	if got := settled(); got != end+1 {
 		t.Errorf("afterwards it settles up to %v, want %v", got, end+1)

@@ -31,3 +31,10 @@ func (o *Options) inheritTokens(ctx context.Context, api *gateway.Gateway) {
 		history.Sleep(ctx, wait)
 	}
 }
+
+// repeatRevocations ends again the operators' tokens whose revocations a recovery has given up, as far as the node or the archive knew of them.
+func (o *Options) repeatRevocations(ctx context.Context, api *gateway.Gateway, told *notices) {
+	for o.identity.LatestRecovery() > 0 && ctx.Err() == nil && api.RevokeAgain(ctx, told.Revoked()) != nil {
+		history.Sleep(ctx, inheritRetry)
+	}
+}

@@ -125,6 +125,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	beside.Go(func() { recovery.Watch(ctx) })
 	beside.Go(func() { o.markRun(ctx, journal) })
 	beside.Go(func() { o.inheritTokens(ctx, api) })
+	beside.Go(func() { o.repeatRevocations(ctx, api, told) })
 	if alone {
 		awaitClosed(ctx.Done(), callersHeard)
 	}

@@ -88,13 +88,17 @@ func (o *Options) followNotices(n *notices, epoch func() uint64) (stop func(), _
 	go func() {
 		defer close(stopped)
 		defer kept.Close()
-		n.follow(ctx, kept.Board(o.identity, cmp.Or(o.Cluster.ID, o.Cluster.OperatorTokenHash)), epoch)
+		n.follow(ctx, o.board(kept), epoch)
 	}()
 	n.awaitRound()
 	return func() {
 		cancel()
 		awaitClosed(stopped, time.After(archiveWait)) // No context ends the wait for a folder's server.
 	}, nil
+}
+
+func (o *Options) board(kept *archive.Archive) *archive.Board {
+	return kept.Board(o.identity, cmp.Or(o.Cluster.ID, o.Cluster.OperatorTokenHash))
 }
 
 // follow tries again after any error, which the archiver reports.

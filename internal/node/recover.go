@@ -35,7 +35,7 @@ const headersWithin = 10 * time.Second
 func (o *Options) recovery(credentials *pki.Credentials, members *access.Members, fs disk.FS) *restore.Recovery {
 	r := &restore.Recovery{
 		Archive: o.Cluster.ArchiveLocation(), Node: o.ID, Cluster: o.identity, Topology: members.Topology(), Configured: map[model.NodeID]string{},
-		Lost: o.Lost, Dir: o.DataDir, FS: fs, Client: &http.Client{Transport: credentials.APITransport()}, Log: o.Log,
+		Lost: o.Lost, Board: o.board, Dir: o.DataDir, FS: fs, Client: &http.Client{Transport: credentials.APITransport()}, Log: o.Log,
 	}
 	for _, journal := range o.Cluster.Journals {
 		r.Configured[config.ID(journal.Name)] = journal.API

@@ -75,6 +75,25 @@ func (g *Gateway) Inherit(ctx context.Context, hashes [][]byte) error {
 	return nil
 }
 
+// revocation begins with a grant for the bootstrap token, which does nothing to one that the grid holds.
+func revocation(token *journalpb.Token) []*journalpb.Control {
+	return []*journalpb.Control{grant(token), {Kind: &journalpb.Control_RevokeToken{RevokeToken: token.Id}}}
+}
+
+// RevokeAgain saves the revocations of these tokens that the grid lacks.
+func (g *Gateway) RevokeAgain(ctx context.Context, tokens []*journalpb.Token) error {
+	for _, token := range tokens {
+		held, err := g.uplink.Query(ctx, &journalpb.Query{Kind: &journalpb.Query_Tokens{Tokens: true}, TokenId: token.Id})
+		if err == nil && !findToken(held.Tokens, token.Id).GetRevoked() {
+			_, err = g.uplink.SaveControls(ctx, g.packControls(revocation(token)...), false)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // WhoAmI returns the caller.
 func (g *Gateway) WhoAmI(ctx context.Context, _ *connect.Request[reprisev1.WhoAmIRequest]) (*connect.Response[reprisev1.WhoAmIResponse], error) {
 	caller := access.CallerOf(ctx)
@@ -141,8 +160,7 @@ func (g *Gateway) RevokeToken(ctx context.Context, r *connect.Request[reprisev1.
 	}
 	// Operators may revoke the very token that they are using, and should still hear that it worked.
 	ctx = context.WithoutCancel(ctx)
-	// The grant is for the bootstrap token, and does nothing to any other.
-	err = g.control(ctx, grant(token), &journalpb.Control{Kind: &journalpb.Control_RevokeToken{RevokeToken: token.Id}})
+	err = g.control(ctx, revocation(token)...)
 	if g.tokens.Changed(); err == nil && token.Operator {
 		g.tokens.Spread(ctx)
 	}

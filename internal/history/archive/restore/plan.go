@@ -35,6 +35,8 @@ type backup struct {
 	needs []uint64
 	// recoveries counts the returns to it so far.
 	recoveries uint64
+	// refusals is the latest notice of removed nodes and revoked keys, or nil.
+	refusals *journalpb.Topology
 }
 
 func readBackup(ctx context.Context, location string) (b backup, _ error) {
@@ -66,6 +68,9 @@ func readBackup(ctx context.Context, location string) (b backup, _ error) {
 func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryPlan, error) {
 	// The archive may have grown until the last node stopped.
 	b, err := readBackup(ctx, r.Archive)
+	if err == nil {
+		b.refusals, err = r.readRefusals(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -92,6 +97,7 @@ func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryP
 	s.markSetBack(plan)
 	control := ends[model.ControlLane]
 	plan.Topology = proto.CloneOf(later(s.topology, control.Topology))
+	keepRefusing(plan.Topology, b.refusals)
 	if plan.Topology.Version += topologyLeap; len(plan.Topology.Lanes) != len(plan.Lanes) {
 		r.learn(control.Topology)
 		return nil, errors.New("the control lane names more lanes than any node knew of")
@@ -203,7 +209,9 @@ func (r *Recovery) planReturn(ctx context.Context, s survey, b backup, plan *his
 	} else if err != nil {
 		return nil, err
 	}
-	b.at.Topology = following(later(s.topology, b.topology), b.topology, model.Epoch(b.at.Epoch))
+	wanted := proto.CloneOf(later(s.topology, b.topology))
+	keepRefusing(wanted, b.refusals)
+	b.at.Topology = following(wanted, b.topology, model.Epoch(b.at.Epoch))
 	b.at.Topology.Version += topologyLeap
 	for lane, config := range b.at.Topology.Lanes {
 		kept := &journalpb.Kept{Term: recoveryTerm(b.recoveries + 1)}

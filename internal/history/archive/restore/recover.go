@@ -21,6 +21,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb/historypbconnect"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/journal/identity"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -43,6 +44,8 @@ type Recovery struct {
 	// Topology is the latest that the node knows, and Configured has the API addresses in its configuration.
 	Topology   *journalpb.Topology
 	Configured map[model.NodeID]string
+	// Board returns the cluster's notices in its archive.
+	Board func(*archive.Archive) *archive.Board
 	// Lost are the nodes whose disks the operator has declared gone. The plan waits for every other.
 	Lost []model.NodeID
 	// Dir is the node's data folder, and FS is that folder.

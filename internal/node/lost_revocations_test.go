@@ -1,0 +1,58 @@
+package node_test
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/cli/operator"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/history/historytest"
+	"github.com/reprise-grid/reprise/internal/node/local"
+	"github.com/reprise-grid/reprise/internal/node/nodetest"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
+)
+
+func TestARecoveryKeepsTheRevocationsThatTheArchiveHasNoticeOf(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2, Archive: "archive", CheckpointEvery: time.Hour})
+	ctx, journals, cluster := t.Context(), nodes(model.Journal, 1, 2, 3), operator.Cluster{API: c.Client}
+	all := slices.Concat(journals, nodes(model.Worker, 1, 2))
+	c.Start(all...)
+	created, err := client.Call(ctx, c.Client, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: "olga", Operator: true})
+	must(t, err)
+	olga := atFirst(t, c, created.Token)
+	must(t, cluster.AwaitHealthy(ctx))
+	c.Stop(journals[2])
+
+	var ways []way
+	for _, id := range nodes(model.Agent, 4, 5) {
+		must(t, c.Issue(pki.Identity{Node: id, Provider: id.String()}))
+		key, err := c.NodeCredentials(id)
+		must(t, err)
+		if ways = append(ways, waysOfKey(t, c, id.String(), key)...); id.Number() == 4 {
+			must(t, cluster.Remove(ctx, id, 0))
+		} else {
+			must(t, cluster.Revoke(ctx, id.String(), key.Summary().Ends.Add(time.Second), false))
+		}
+	}
+	// This returns once the notices are posted.
+	must(t, second(client.Call(ctx, c.Client, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: created.Info.Id})))
+	c.Stop(all...)
+	for _, id := range journals[:2] {
+		must(t, os.RemoveAll(c.DataDir(id)))
+	}
+
+	c.AcceptLoss = true
+	c.Start(all...)
+	c.Wait(c.Submit("def main(args):\n    pass\n", nil))
+	historytest.Eventually(t, "the token to be refused", func() bool {
+		return connect.CodeOf(second(olga.API().WhoAmI(ctx, connect.NewRequest(&reprisev1.WhoAmIRequest{})))) == connect.CodeUnauthenticated
+	})
+	wantShut(t, "after a recovery", ways...)
+}

@@ -6,7 +6,7 @@ Whoever ran them wrote none of the fixes. There were four checks, and the latest
 
 ## The latest check
 
-It ran at `f90a560`, which has [a fix](bugs/a-copy-that-went-back-told-of-a-loss.md) for the streams that ended without need in the third check. **That failure still shows.**
+It ran at `f90a560`, which has [a fix](bugs/a-copy-that-went-back-told-of-a-loss.md) for the streams that ended without need in the third check. **That failure still showed.** Its causes were found and fixed after this check.
 Of 22 runs, 18 passed, three failed `coverage` in that way, and one has no verdict. No run found anything lost, repeated or wrong.
 
 Every run is below, and none was repeated. They ran four or five at a time on 16 of a machine's 32 cores, beside a full CI; `heavy-5-stale` ran alone. A run's load is the machine's load average
@@ -74,7 +74,7 @@ at its start or its end, whichever was higher. Every seed was fresh, but for the
 |---|---|---|---|
 | An old image of the founder stops the sound nodes | The system | The image ran alone for 5 s, and then the other two started. Both exited, said that a majority had lost data, and asked for empty folders, though they held the only true history. The image leads its lane alone, and a replica believes any leader that says it has diverged. Three runs of three at `4e49fa1`. | [Fixed](bugs/an-old-founder-stopped-the-sound-nodes.md). At `64345df`, both stay up and list the saved job. |
 | A watcher heard of an ended job as running | The system | In `avail-mid-replace`, a node that was being replaced gave present states under an old epoch, and its stream ended. The next node replayed the changes since that epoch. | [Fixed](bugs/a-watcher-heard-an-ended-job-run.md). The seed passes at `8d84c89`, but it showed only by chance. |
-| Streams ended without need, again | The system | In `device-one-clock` and `power-3` at `64345df`, every stream ended with word of a loss, 4 to 11 s after the last power cut. So none was owed a reply, and the runs lacked what they must cover. Nothing was lost or wrong. The likely cause is that copies now [go back for an audit](bugs/stamps-that-no-copy-remembers.md), which they did 196 and 97 times. No experiment confirmed that. | **Still shows** at `f90a560`, after [a fix](bugs/a-copy-that-went-back-told-of-a-loss.md). The seed of `power-3` passes, but that of `device-one-clock` fails, and so does a fresh seed of each. See [the latest check](#the-latest-check). |
+| Streams ended without need, again | The system | In `device-one-clock` and `power-3` at `64345df`, every stream ended with word of a loss, 4 to 11 s after the last power cut. So none was owed a reply, and the runs lacked what they must cover. Nothing was lost or wrong. The likely cause is that copies now [go back for an audit](bugs/stamps-that-no-copy-remembers.md), which they did 196 and 97 times. No experiment confirmed that. | **Still showed** at `f90a560`, after [a fix](bugs/a-copy-that-went-back-told-of-a-loss.md). The seed of `power-3` passes, but that of `device-one-clock` fails, and so does a fresh seed of each. See [the latest check](#the-latest-check). |
 | That image takes a job from a client as old | The system | The same runs. The job was lost. | [Open](bugs/an-old-founder-forked-its-cluster.md) |
 | Waiting for a lost machine | The system | `avail-5-power`, and the directed case of a clean stop. Nothing was lost. | [Open](bugs/waiting-for-a-lost-machine.md) |
 | Logs stood still after a restart | The system | The earlier check's script still showed 7 to 8 s at `4e49fa1`, and no wait at `d8ce2b5`. | [Fixed](bugs/logs-stood-still-after-a-restart.md) |
@@ -186,7 +186,7 @@ Of 41 runs of that checker, 31 passed. No acknowledged input was lost, no hash c
 | Lost device time was charged | `wild-devices` 250, and a script | [Fixed, with limits](bugs/lost-time-was-charged.md); not run again |
 | Logs stood still after a restart | `mix-all-3` 6963, and a script | [Fixed](bugs/logs-stood-still-after-a-restart.md) |
 | Reruns missed a service's end, or finished later; `commands` hung | Scripts | Fixed: [the end](bugs/a-rerun-missed-a-services-end.md), [the finish](bugs/a-rerun-finished-later.md), [the hang](bugs/commands-hung-on-streamed-shots.md) |
-| Not healthy after 40 s under memory pressure | `spill` 2: a replica kept lacking packs, and copies kept moving. Nothing was lost. Seeds 1 and 3 passed. | Unexplained |
+| Not healthy after 40 s under memory pressure | `spill` 2: a replica kept lacking packs, and copies kept moving. Nothing was lost. Seeds 1 and 3 passed. | The lacking packs match [a bug that was fixed later](bugs/packs-awaited-for-minutes.md). That scenario was not kept. A stand-in, with 20 jobs of 6 MB on nodes of 1,024 MiB, spilled on every worker and was healthy within 14.3 s each time. One with 60 such jobs on two cores, more than the nodes admit, never finished its set-up. |
 | Errors in the tester's own load | `wild-all` 41 and 200 | Mended |
 
 It did not check S3, replies to agents, Go sessions, floods of callers, hostile input, a worker or agent that breaks the mesh protocol, the web page, or the rates.

@@ -9,3 +9,5 @@
 **Fix.** It prints `no action`.
 
 **Test.** `TestAFaultThatActsOnNoProcessSaysSo`.
+
+**Cost.** None known.

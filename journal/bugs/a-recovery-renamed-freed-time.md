@@ -12,3 +12,5 @@ still usable, and the first failure had decided which those were.
 **Fix.** In semantics 3, a loss names only windows that no fault has named, as other terminations do.
 
 **Test.** `TestALossNamesTheSameHeirsWithoutAnEarlierFault`.
+
+**Cost.** It changes a rule of semantics 3, whose fixtures were recorded again.

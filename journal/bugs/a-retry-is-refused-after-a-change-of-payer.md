@@ -1,4 +1,4 @@
-# A retry is refused once its job's payer has changed
+# A retry was refused once its job's payer had changed
 
 **How it showed.** A job was submitted with `--project` and a request id. That project was removed, or lost its owner, and the job [paid from another](running-job-escaped-its-quota.md).
 The same submission then gets `already_exists`, with "another value of project; use a new request_id". The error names the job. Whoever follows its advice runs the work twice.

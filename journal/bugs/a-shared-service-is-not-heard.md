@@ -5,7 +5,7 @@ The last release prints it.
 
 **Found by.** A tester of the fix for [a repeated send's first reply](a-repeated-send-printed-a-later-reply.md), on the running system.
 
-**Cause.** From semantics 3, nodes [push no reply](python-reply-from-another-part.md) of another researcher's job that the session has not written to. A Go session read the logs only while none of its streams was whole.
+**Cause.** Unless semantics 1 is in force, this release's nodes [push no reply](python-reply-from-another-part.md) of another researcher's job that the session has not written to. A Go session read the logs only while none of its streams was whole.
 
 **Fix.** A node still pushes no such reply. If the job is a service that the caller may see, and the stream has set `tell_withheld`, the node names the job and the epoch. The session then follows the calls in its asked jobs' logs,
 and reads the reply from the service's log only if they lead there. To be shared, or linked and never called, is not enough. Until it has read them, the session takes no stream's word for those epochs.

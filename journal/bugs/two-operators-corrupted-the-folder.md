@@ -10,6 +10,8 @@
 
 **Tests.** `TestOperatorsWhoActAtOnceLeaveASoundFolder`, `TestOnlyOneOfSeveralFoundsACluster`.
 
+**Cost.** A change waits for any other that is under way, and a command that was overtaken must be run again.
+
 **What is left.** Over a network file system, the lock may hold only among one machine's commands.
 
 **Rejected.** Holding the lock for a whole command. `add-journal` waits without limit for its node, and would hold up a `revoke`, or the `remove` that it needs.

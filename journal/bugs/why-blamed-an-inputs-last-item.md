@@ -10,3 +10,5 @@ part's window, it failed. That was 7 of 150 random calendars, with six records t
 **Fix.** The chain goes on from the last thing that the crossing carries.
 
 **Test.** `TestWhyFollowsACrossingToWhatItCarries`.
+
+**Cost.** None known.

@@ -11,3 +11,5 @@
 **Fix.** It follows only a program's fault. Any other ends the chain, with its own words.
 
 **Test.** `TestWhyExplainsAnEndThatNoDeviceOrProgramCaused`.
+
+**Cost.** None known.

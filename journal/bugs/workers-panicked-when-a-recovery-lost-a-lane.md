@@ -9,3 +9,5 @@
 **Fix.** The router drops the routes of lanes that a topology lacks. Agents and gateways have the same router. A journal node that has missed the recovery looked up its running lanes in the same way, and now goes by the topology's; that was found by reading, and has no test.
 
 **Test.** `TestALaneThatARecoveryGaveUpIsUnknownUntilItIsAddedAgain`.
+
+**Cost.** None known.

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
@@ -20,36 +22,38 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
-// rally has each part answer the other's message at once, for ever.
+// rally has each part answer the other's message at once, for as many exchanges as a client asks of part 0.
 const rally = `
 def main(args):
     ballast = [str(random.word()) for _ in range(args["ballast"])]
-    if part() == 0:
-        send(pid(1, 0), 0)
     while True:
-        send(pid(1 - part(), 0), recv().value + len(ballast))
+        left = recv().value
+        if part() == 1:
+            send(pid(0, 0), left - len(ballast))
+        elif left > 0:
+            send(pid(1, 0), left - 1 + len(ballast))
 `
 
 func TestSendersAreRunAgainFromTheirCheckpoints(t *testing.T) {
 	t.Parallel()
-	for name, ballast := range map[string]int{"in the log": 0, "in packs": 20_000} {
-		t.Run(name, func(t *testing.T) { examineRally(t, ballast) })
-	}
+	// A checkpoint holds the messages that are not yet settled, so only a short rally is sure to leave it small.
+	t.Run("in the log", func(t *testing.T) { examineRally(t, 0, 8) })
+	t.Run("in packs", func(t *testing.T) { examineRally(t, 20_000, 1<<30) })
 }
 
-func examineRally(t *testing.T, ballast int) {
+func examineRally(t *testing.T, ballast, exchanges int) {
 	t.Parallel()
 	c := newCluster(t, local.Shape{Journals: 1, Replicas: 1, Workers: 2})
 	c.Start(c.Nodes()...)
 	sender := model.CellOf(model.JobID(c.Submit(rally, &reprisev1.JobSpec{Parts: 2, ArgsJson: fmt.Sprintf(`{"ballast": %d}`, ballast)}).Id), 1, 2)
-	awaitRally(t, c, sender.Job())
+	awaitRally(t, c, sender.Job(), exchanges)
 	// A shard that is behind may skip the checkpoint that was asked for, and this asks again.
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	if _, err := operator.Checkpoint(ctx, c.Client); err != nil {
 		t.Fatal(err)
 	}
-	awaitRally(t, c, sender.Job())
+	awaitRally(t, c, sender.Job(), exchanges)
 	c.Stop(c.Nodes()...)
 
 	files, err := disk.OpenDir(c.DataDir(nodesOf(c, model.Journal)[0]))
@@ -80,8 +84,8 @@ func examineRally(t *testing.T, ballast int) {
 	}
 }
 
-// awaitRally waits until both parts have sent several messages from now on.
-func awaitRally(t *testing.T, c *nodetest.Cluster, job model.JobID) {
+// awaitRally asks for exchanges, and waits until both parts have sent several messages from now on.
+func awaitRally(t *testing.T, c *nodetest.Cluster, job model.JobID, exchanges int) {
 	seen := func() (values int) {
 		for _, block := range c.Logs(&reprisev1.LogsRequest{Job: uint64(job)}) {
 			values += len(block.Records)
@@ -90,6 +94,15 @@ func awaitRally(t *testing.T, c *nodetest.Cluster, job model.JobID) {
 	}
 	awaitHashed(t, c, c.Wait(c.Submit(relay, relayOf(1))).EndEpoch)
 	before := seen()
+	session, err := c.Client.OpenSession(t.Context(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer session.Close()
+	serve := &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: strconv.Itoa(exchanges)}}
+	if err := session.Send(t.Context(), client.Message{Job: uint64(job), Payload: serve}); err != nil {
+		t.Fatal(err)
+	}
 	historytest.Eventually(t, "the rally", func() bool { return seen() > before+20 })
 }
 

@@ -30,6 +30,16 @@ func TestARequestOfAnotherRestoreIsRefusedWhicheverClockReadLater(t *testing.T) 
 	}
 }
 
+// The original disks may be put back after a restore. A node that has yet to hear of its name looks the same, so the client must try others.
+func TestAClientOfARestoreIsNotServedByANodeThatKnowsOfNone(t *testing.T) {
+	if err := sameHistory(fmt.Sprint(1000<<restoreShift), big.NewInt(1)); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("got %v", err)
+	}
+	if err := sameHistory("2", big.NewInt(1)); err != nil {
+		t.Errorf("a node that has only missed a recovery: %v", err)
+	}
+}
+
 func TestARequestOfAnotherRestoreOfTheSameSecondIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { // whose clock stands still
 		restore := func() *big.Int {

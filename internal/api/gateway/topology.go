@@ -109,9 +109,15 @@ func sameHistory(header string, recovery *big.Int) error {
 		return invalid("%s must be 0, or the number that a response gave", RecoveryHeader)
 	} else if known.Cmp(recovery) < 0 {
 		return refuse(connect.CodeDataLoss, "the cluster was recovered, and may have lost its latest inputs; a job's id may now be another's")
-	} else if restore := new(big.Int).Rsh(recovery, restoreShift); restore.Sign() != 0 && known.Rsh(known, restoreShift).Cmp(restore) > 0 {
+	}
+	switch restore := new(big.Int).Rsh(recovery, restoreShift); {
+	case known.Rsh(known, restoreShift).Cmp(restore) == 0:
+		return nil
+	case restore.Sign() == 0:
+		// This node may be a stray, or have an empty folder, so another may serve.
+		return refuse(connect.CodeUnavailable, "this client has known a restore of the cluster, and this node knows of none; if the original disks are back, open a new client")
+	default:
 		// Only clocks order two restores, and the client's number cannot fall.
 		return refuse(connect.CodeDataLoss, "this is another restore of the cluster than this client has known, and a job's id may now be another's; open a new client")
 	}
-	return nil
 }

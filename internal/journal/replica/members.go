@@ -204,8 +204,8 @@ func (g *Group) nextMembers(keepingUp map[model.NodeID]bool) *journalpb.Members 
 			options = append(options, without(g.members, node))
 		}
 	}
-	// A lane that is out of room has none to lose, and can reach new disks only with the votes of full ones.
-	outOfRoom := !g.Writable()
+	// A lane that has no healthy majority has none to lose, and can reach new disks only with the votes of full ones.
+	outOfRoom := !g.Writable() || !g.quorum(g.members, func(p *peer) bool { return keepingUp[p.node] })
 	works := func(p *peer) bool {
 		return keepingUp[p.node] || outOfRoom && p.full && !p.exhausted && p.proven && g.following(p)
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,6 +30,21 @@ func TestALaneOutlivesACrashOfItsLeaderAsALeaverIsRemoved(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALaneWithAFullDiskReplacesADeadReplica(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, 5, func(t *testing.T, seed uint64) {
+		c := warm(t, seed, 3, func(c *cluster) { c.pace = 100 * ms }) // which leaves the reserve some room
+		followers := c.others(c.leader(0).self)
+		c.wanted = append(c.others(followers[0]), node(4))
+		c.sim.Node(followers[0]).Crash()
+		full := c.sim.Node(followers[1]).Disk()
+		full.SetCapacity(full.Used() + reserveBytes*3/4)
+		c.add(node(4))
+		c.await(20*time.Second, "the move", func() bool { return c.leader(0) != nil && slices.Equal(c.leader(0).Members(), c.wanted) })
+		c.auditHistory(node(4), 0)
+	})
 }
 
 func TestALaneWithFullDisksMovesToNewOnes(t *testing.T) {

@@ -12,18 +12,20 @@ func isFull(node *reprisev1.NodeStatus) bool {
 	return node.GetUp() && node.DiskFreeBytes < wal.DefaultReserveBytes && node.DiskFreeBytes >= wal.DefaultReserveBytes/4
 }
 
-// outOfRoom reports whether so many of a lane's voters are full that the rest are no majority.
+// outOfRoom reports whether some of a lane's voters are full, and the healthy ones are no majority.
 func outOfRoom(status *reprisev1.GetClusterResponse, lane *reprisev1.LaneStatus) bool {
-	voters, full := 0, 0
+	voters, healthy, full := 0, 0, false
 	for _, r := range lane.Replicas {
 		if r.Learner {
 			continue
 		}
 		if voters++; isFull(findNode(status, r.Node)) {
-			full++
+			full = true
+		} else if r.Healthy {
+			healthy++
 		}
 	}
-	return full > 0 && 2*full >= voters
+	return full && 2*healthy <= voters
 }
 
 // OutOfRoom reports whether some lane takes no inputs for its full disks. status must list the nodes.

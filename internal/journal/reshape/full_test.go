@@ -7,6 +7,16 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 )
 
+func TestAFullReplicaHelpsToReplaceADeadOne(t *testing.T) {
+	g := newGrid(t, 4, 1)
+	status := g.status()
+	findNode(status, "journal-1").Up, findNode(status, "journal-2").DiskFreeBytes = false, wal.DefaultReserveBytes-1
+	findReplica(status.Lanes[0], "journal-1").Healthy, findReplica(status.Lanes[0], "journal-2").Healthy = false, false
+	if next, pending, err := Step(g.topology, status, onNodes(4, 2, 3)); err != nil || next == nil || !slices.Contains(next.Lanes[0].Replicas, journal(4)) {
+		t.Errorf("the lane does not move: %q, %v", pending, err)
+	}
+}
+
 func TestFullReplicasCountOnlyInALaneThatIsOutOfRoom(t *testing.T) {
 	for _, c := range []struct {
 		full  []string

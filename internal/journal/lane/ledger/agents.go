@@ -17,6 +17,8 @@ const (
 	maxGuardedCells = 1 << 15
 	// unguardedFor lets in the last results of windows from before every cell was guarded. The grid names the agents of those that remain.
 	unguardedFor = model.Time(10 * time.Minute)
+	// earlierAgents stands in a cell's list for those that it had before it was guarded. It lets in any for that long.
+	earlierAgents = 0
 )
 
 // unguardedKey names the time until which cells that were named no agent take anyone's results. It is kept like a stream.
@@ -40,7 +42,7 @@ func (s *Streams) strict() bool {
 // foreign passes the empty input for no job, which takes the place of results that were refused.
 func (s *Streams) foreign(in *model.Input) bool {
 	named, guarded := s.agents.named[in.Cell]
-	if in.Cell.Job() == 0 && len(in.Body) == 0 {
+	if in.Cell.Job() == 0 && len(in.Body) == 0 || !s.strict() && slices.Contains(named, earlierAgents) {
 		return false
 	}
 	return (guarded || s.strict()) && !slices.Contains(named, uint32(model.SourceNode(in.Source)))
@@ -69,7 +71,10 @@ func (s *Streams) noteAgents(in *model.Input) {
 				delete(a.named, a.started[0])
 				a.started = a.started[1:]
 			}
-			a.guard(in.Cell, nil)
+			if d.GetStart() == nil && !s.strict() {
+				named = []uint32{earlierAgents}
+			}
+			a.guard(in.Cell, named)
 		}
 		if guarded && agent != 0 && !slices.Contains(named, agent) {
 			a.named[in.Cell] = append(slices.Clip(named), agent)

@@ -173,3 +173,17 @@ func TestResultsFromBeforeEveryCellWasGuardedHaveTimeToArrive(t *testing.T) {
 	age(t, l, 2*time.Minute)
 	want(t, l, late, Foreign)
 }
+
+// The grid names only the agents of the windows that are still held at the switch.
+func TestAWindowThatEndedBeforeTheSwitchKeepsItsResultsThoughAnotherAgentIsNamed(t *testing.T) {
+	l, cell := New(1), model.CellOf(1, 0, 1)
+	late := model.Input{Kind: model.KindResults, Cell: cell, Source: model.SourceOf(model.NodeOf(model.Agent, 1), 1), Seq: 1}
+	named := &journalpb.Decision{Kind: &journalpb.Decision_Agent{Agent: uint32(model.NodeOf(model.Agent, 2))}}
+	pass(t, l, 1, time.Second, false)
+	age(t, l, time.Second)
+	apply(t, l, model.Input{Kind: model.KindDecision, Cell: cell, Body: model.Marshal(&journalpb.Decisions{Decisions: []*journalpb.Decision{named}})})
+	age(t, l, 9*time.Minute)
+	want(t, l, late, Next)
+	age(t, l, 2*time.Minute)
+	want(t, l, late, Foreign)
+}

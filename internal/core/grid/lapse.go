@@ -140,7 +140,7 @@ func (g *Grid) refundLapse(fault uint64, j *job, cell model.CellID, paid *paymen
 		g.preserve(p)
 	}
 	j.project = cmp.Or(j.info.Spec.Project, j.info.Owner) // A job that has ended is loaded without it.
-	paid.charged -= g.refundInName(fault, j, *paid, lost)
+	paid.deduct(g.refundInName(fault, j, *paid, lost), g.now())
 }
 
 // lapsed raises the fault of an agent that says it lacked news, if any window lost time by that.
@@ -181,7 +181,7 @@ func (g *Grid) lapsed(id uint64, a *agent, lapse *journalpb.Lapse) {
 func (g *Grid) starved(id uint64, p *part, s *journalpb.Starved) {
 	j, lost := p.job, min(max(model.Time(s.Lost), 0), MaxWindow)
 	if paid, _ := p.paymentFor(s.Id); paid != nil {
-		paid.charged -= g.refundInName(id, j, *paid, lost)
+		paid.deduct(g.refundInName(id, j, *paid, lost), g.now())
 	}
 	device := shorten(s.Device, maxName)
 	g.logLoss(id, reprisev1.Reason_REASON_AGENT_SILENT, j, device, fmt.Sprintf(

@@ -137,7 +137,7 @@ func (g *Grid) loadDevices(state *journalpb.GridState) error {
 		}
 		d.doubt = doubt{spanBetween(saved.Doubt.GetStart(), saved.Doubt.GetEnd()), model.Epoch(saved.Doubt.GetEpoch()), model.JobID(saved.Doubt.GetJob())}
 		for _, w := range saved.Past {
-			paid := &bill{payment: payment{w.Charged, w.ChargedSince, w.Payer}}
+			paid := &bill{payment: payment{charged: w.Charged, chargedSince: w.ChargedSince, payer: w.Payer}}
 			d.past = append(d.past, pastWindow{windowName{model.CellID(w.Cell), w.Id}, spanBetween(w.Start, w.End), paid, model.Time(w.Expired)})
 		}
 		for _, o := range saved.Outages {
@@ -215,7 +215,7 @@ func (g *Grid) loadJob(saved *journalpb.GridJob, devices []*device) error {
 			g.clearing.Set(p.cell, p)
 		}
 		for _, b := range saved.Parts[i].Bills {
-			p.addBill(b.Id, &bill{payment{b.Charged, b.ChargedSince, b.Payer}, spanBetween(b.Start, b.End)})
+			p.addBill(b.Id, &bill{payment{b.Charged, b.ChargedSince, b.Payer, model.Time(b.RefundedAt)}, spanBetween(b.Start, b.End)})
 		}
 		if err := g.loadReservations(p, saved.Parts[i].Reservations, devices); err != nil {
 			return err
@@ -260,6 +260,13 @@ func (g *Grid) loadReservations(p *part, packed []byte, devices []*device) error
 				return errors.New("a reservation has an unknown payer")
 			}
 			r.payer, packed = uint32(payer), packed[n:]
+		}
+		if flags&flagRefunded != 0 {
+			at, n := binary.Varint(packed)
+			if n <= 0 {
+				return errors.New("a reservation is cut short")
+			}
+			r.refundedAt, packed = model.Time(at), packed[n:]
 		}
 		if r.End > g.now() {
 			if next, found := r.device.held.EndingAfter(r.Start); r.Length() == 0 || found && next.Start < r.End {

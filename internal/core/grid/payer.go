@@ -15,11 +15,20 @@ type payment struct {
 	charged, chargedSince int64
 	// payer is that project's place among the job's payers.
 	payer uint32
+	// refundedAt is when some of the window's past time was last refunded, or 0.
+	refundedAt model.Time
+}
+
+// deduct takes a refund of past time out of a payment.
+func (p *payment) deduct(amount int64, now model.Time) {
+	if amount > 0 {
+		p.charged, p.refundedAt = p.charged-amount, now
+	}
 }
 
 // payment returns one by the job's present project.
 func (j *job) payment(charged, since int64) payment {
-	return payment{charged, since, uint32(max(slices.Index(j.payers, j.project), 0))}
+	return payment{charged: charged, chargedSince: since, payer: uint32(max(slices.Index(j.payers, j.project), 0))}
 }
 
 // mayCharge reports whether a researcher may use a project. Everyone has one of their own name.

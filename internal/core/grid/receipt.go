@@ -72,7 +72,9 @@ func (g *Grid) refundDelay(p *part, set *journalpb.ReservationSet) {
 	}
 	for _, id := range ids {
 		if paid, window := p.paymentFor(id); paid != nil && window.End > at {
-			g.refundPast(paid, window, int64(max(at-window.Start, 0)), func(due model.Time) int64 { return g.refund(p.job, *paid, due) })
+			// An earlier refund is not owed again. One that came after the cell let go may have been for the time since.
+			owed := min(int64(at-window.Start), paid.charged-int64(window.After(max(at, paid.refundedAt)).Length()))
+			g.refundPast(paid, window, max(owed, 0), func(due model.Time) int64 { return g.refund(p.job, *paid, due) })
 		}
 	}
 }
@@ -81,7 +83,7 @@ func (g *Grid) refundDelay(p *part, set *journalpb.ReservationSet) {
 func (g *Grid) refundPast(paid *payment, window spans.Span, owed int64, refund func(due model.Time) int64) {
 	toCome := window.After(g.now()).Length()
 	if due := paid.charged - owed - int64(toCome); due > 0 {
-		paid.charged -= refund(model.Time(due))
+		paid.deduct(refund(model.Time(due)), g.now())
 	}
 	if toCome == 0 {
 		paid.charged = 0 // Otherwise a lapse would refund the same time again, out of what is owed.

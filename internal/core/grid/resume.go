@@ -47,7 +47,7 @@ func (g *Grid) resume(r *reservation, book *journalpb.Book) reprisev1.Reason {
 			reason = reprisev1.Reason_REASON_QUOTA
 		}
 		if r.charged == 0 {
-			r.payment = payment{int64(paid), old.chargedSince, old.payer}
+			r.payment = payment{charged: int64(paid), chargedSince: old.chargedSince, payer: old.payer}
 		}
 	}
 	if reason == accepted && r.device == old.device {

@@ -166,6 +166,7 @@ func (p *part) save(packer *reservationPacker) *journalpb.GridPart {
 	p.bills.Scan(func(id uint64, b *bill) bool {
 		saved.Bills = append(saved.Bills, &journalpb.GridBill{
 			Id: id, Start: int64(b.Start), End: int64(b.End), Charged: b.charged, ChargedSince: b.chargedSince, Payer: b.payer,
+			RefundedAt: int64(b.refundedAt),
 		})
 		return true
 	})
@@ -212,6 +213,8 @@ const (
 	flagUnanswered
 	// flagPayer says that one more varint follows, after that of flagAsked.
 	flagPayer
+	// flagRefunded says that one more varint follows, after that of flagPayer.
+	flagRefunded
 	flagsEnd
 	statusMask = 3
 )
@@ -246,7 +249,8 @@ func (w *reservationPacker) pack(p *part) []byte {
 		}
 		fields[fieldFlags] |= flagIf(r.borrowed, flagBorrowed) | flagIf(r.supervised, flagSupervised) | flagIf(r.movable, flagMovable) |
 			flagIf(r.spread, flagSpread) | flagIf(r.stated, flagStated) | flagIf(r.awaited, flagAwaited) | flagIf(r.kept, flagKept) |
-			flagIf(r.delayed, flagDelayed) | flagIf(r.asked != 0, flagAsked) | flagIf(r.unanswered, flagUnanswered) | flagIf(r.payer != 0, flagPayer)
+			flagIf(r.delayed, flagDelayed) | flagIf(r.asked != 0, flagAsked) | flagIf(r.unanswered, flagUnanswered) | flagIf(r.payer != 0, flagPayer) |
+			flagIf(r.refundedAt != 0, flagRefunded)
 		for _, v := range fields {
 			buf = binary.AppendVarint(buf, v)
 		}
@@ -255,6 +259,9 @@ func (w *reservationPacker) pack(p *part) []byte {
 		}
 		if r.payer != 0 {
 			buf = binary.AppendUvarint(buf, uint64(r.payer))
+		}
+		if r.refundedAt != 0 {
+			buf = binary.AppendVarint(buf, int64(r.refundedAt))
 		}
 	}
 	w.buf = buf

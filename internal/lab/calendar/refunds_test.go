@@ -3,8 +3,10 @@ package calendar_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -155,6 +157,26 @@ func TestAWindowIsChargedOnlyUntilItsJobLetsGoHoweverLateTheGridHears(t *testing
 				})
 			})
 		}
+	}
+}
+
+// The lapse refunds 2 s. The window is still held after the shorter stall, and over after the longer.
+func TestALateReleaseKeepsAnEarlierRefund(t *testing.T) {
+	for _, stall := range []float64{10, 40} {
+		t.Run(fmt.Sprint(stall), func(t *testing.T) {
+			tell(t, present, func(s *story) {
+				s.Lateness = 0
+				s.setQuota(3600)
+				s.start("ada", "w = book('p/0', 20)\nsleep(8)\nrelease(w)"+stay, nil)
+				s.pass(5)
+				s.ReportLapse("p", s.Now()-2*model.Time(time.Second))
+				s.pass(1)
+				s.wantUsed(18)
+				s.stall(stall)
+				s.pass(1)
+				s.wantUsed(6)
+			})
+		})
 	}
 }
 

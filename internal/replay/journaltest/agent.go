@@ -54,6 +54,12 @@ func (j *Journal) Report(down *journalpb.DevicesDown) {
 	j.agentOf(down.Devices[0]).control(&journalpb.Control{Kind: &journalpb.Control_DevicesDown{DevicesDown: down}})
 }
 
+// ReportLapse has a provider's agent say in the next epoch that it has lacked news since some time.
+func (j *Journal) ReportLapse(provider string, since model.Time) {
+	heard := &journalpb.Heard{Lapse: &journalpb.Lapse{Start: int64(since), End: int64(j.Now())}}
+	j.agentOf(provider).control(&journalpb.Control{Kind: &journalpb.Control_Heard{Heard: heard}})
+}
+
 // Restore brings devices of one provider back in the next epoch.
 func (j *Journal) Restore(devices ...string) {
 	j.agentOf(devices[0]).control(&journalpb.Control{Kind: &journalpb.Control_DevicesUp{DevicesUp: &journalpb.DevicesUp{Devices: devices}}})

@@ -21,6 +21,7 @@ Blank nodes do not count against a node that has a history, and a minority stops
 
 A folder of an earlier release has no file. Its shape is read from the control lane's first topology, or confirmed by a peer. Once such a cluster has changed its
 topology, its files are no longer compared, since they decide nothing and may have drifted. Nodes of an earlier release skip the introduction as an unknown message. The topologies that they send are heard in its place.
+After a restore, [they are not believed](bugs/an-earlier-release-broke-a-restore.md).
 
 An empty archive may be named only by a replica of the control lane whose log is whole, in a cluster that has never seen an archive at that location. Nodes save that
 they have, and tell each other, so a new machine without its mount knows too. An archive of an earlier release is named once the control lane has found its own segment there.

@@ -54,7 +54,7 @@ func TestAStoppedClustersFolder(t *testing.T) {
 			t.Run(node.Name, func(t *testing.T) { c.wantHistory(t, cluster.DataDir(config.ID(node.Name))) })
 		}
 		t.Run("evidence", c.wantEvidence)
-		t.Run("restore", c.wantRestored)
+		t.Run("restore", func(t *testing.T) { c.wantRestored(t, map[string]uint32{"semantics1": 3, "semantics2": 3}[name]) })
 	})
 }
 
@@ -83,13 +83,16 @@ func (c *stoppedCluster) wantEvidence(t *testing.T) {
 	}
 }
 
-func (c *stoppedCluster) wantRestored(t *testing.T) {
+func (c *stoppedCluster) wantRestored(t *testing.T, newSemantics uint32) {
 	node, dir := model.NodeOf(model.Journal, 1), t.TempDir()
 	end, err := restore.Node(t.Context(), restore.Options{
 		From: filepath.Join(c.dir, archiveFolder), Archive: t.TempDir(), Node: node, Dir: dir,
 		Topology: lane.FirstTopology([]*journalpb.JournalNode{{Id: uint32(node)}}, 2, 1, rules.Latest()),
 	})
 	must(t, err)
+	if end.NewSemantics != newSemantics {
+		t.Errorf("the restore says that it puts semantics %d in force, want %d", end.NewSemantics, newSemantics)
+	}
 	f := &fixture{manifest: manifest{Through: c.Through}}
 	f.start(t, filepath.Join(c.dir, "data", node.String()), t.TempDir())
 	if hashes, err := f.source.Hashes(t.Context(), end.Epoch, end.Epoch); err != nil || end.Epoch == 0 || hashes[0] != end.Hash {

@@ -113,6 +113,9 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 			return fmt.Errorf("restoring %s: %w%s", name, err, howToGoOn(names, dirOf))
 		}
 	}
+	if end.NewSemantics != 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "The restored cluster follows semantics %d, so that no command runs again. Upgrade any node or agent that is older.\n", end.NewSemantics)
+	}
 	at, hash := end.Time.Format(time.RFC3339Nano), hex.EncodeToString(end.Hash[:])
 	if r.asJSON {
 		return json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"epoch": end.Epoch, "time": at, "hash": hash})

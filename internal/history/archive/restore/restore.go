@@ -72,6 +72,8 @@ type End struct {
 	Epoch model.Epoch
 	Time  time.Time
 	Hash  model.Hash
+	// NewSemantics, unless 0, is the version that the restore puts in force from there.
+	NewSemantics uint32
 }
 
 // Node restores one journal node.
@@ -150,6 +152,9 @@ func Node(ctx context.Context, o Options) (End, error) {
 	}
 	if err := r.install(dir, o.Dir, work); err != nil {
 		return End{}, err
+	}
+	if r.topology.Semantics != old.Topology.Semantics {
+		end.NewSemantics = r.topology.Semantics
 	}
 	return end, own.NoteRestored(ctx, o.Node)
 }

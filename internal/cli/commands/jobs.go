@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -157,7 +158,7 @@ func (r remote) await(ctx context.Context, id uint64) (*reprisev1.Job, error) {
 		}
 		told = job.WaitingFor
 	})
-	if errors.Is(err, client.ErrRecovered) {
+	if connect.CodeOf(err) == connect.CodeDataLoss {
 		return nil, fmt.Errorf("%w; `reprise jobs` shows whether the job that was number %d is left", err, id)
 	} else if err != nil {
 		return nil, fmt.Errorf("%w; job %d is not affected, and `reprise status %d --wait` waits again", err, id, id)

@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,8 +11,12 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/live"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
 // echoToFirst sends every message's value to whoever wrote first.
@@ -22,6 +28,27 @@ def main(args):
         reply(first.origin, m.value)
         m = recv()
 `
+
+// askForSchedules is a further agent. It returns a function that reports whether a node sends it a schedule within some time.
+func askForSchedules(t *testing.T, c *nodetest.Cluster) func(model.NodeID, time.Duration) bool {
+	authority, err := c.Authority()
+	must(t, err)
+	credentials, err := authority.Credentials(pki.Identity{Node: model.NodeOf(model.Agent, 9), Provider: "further"})
+	must(t, err)
+	return func(id model.NodeID, within time.Duration) bool {
+		mesh, err := live.Start(live.Config{TLS: credentials, Peers: c.MeshAddresses(), Log: slog.New(slog.DiscardHandler)})
+		must(t, err)
+		defer mesh.Close()
+		for end := time.Now().Add(within); time.Now().Before(end); {
+			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+			_, err := mesh.Call(ctx, actor.Addr{Node: id, Port: actor.PortGrid}, new(meshpb.WatchSchedule))
+			if cancel(); err == nil {
+				return true
+			}
+		}
+		return false
+	}
+}
 
 func TestALostNodeThatRunsBeforeItsPeersMisleadsNobody(t *testing.T) {
 	t.Parallel()
@@ -77,6 +104,7 @@ func TestALostNodeThatRunsBeforeItsPeersMisleadsNobody(t *testing.T) {
 		}
 	}
 	echo("before")
+	schedules := askForSchedules(t, c)
 
 	c.Stop(journals...)
 	for _, id := range journals[1:] {
@@ -84,13 +112,18 @@ func TestALostNodeThatRunsBeforeItsPeersMisleadsNobody(t *testing.T) {
 		move(c.DataDir(id), current)
 		move(lost, c.DataDir(id))
 		c.Start(id)
-		time.Sleep(3 * time.Second)
+		if schedules(id, 3*time.Second) {
+			t.Errorf("%s hands an agent the schedule of the abandoned history", id)
+		}
 		c.Stop(id)
 		move(c.DataDir(id), lost)
 		move(current, c.DataDir(id))
 	}
 	c.Start(journals...)
 	echo("after")
+	if !schedules(journals[1], time.Minute) {
+		t.Error("a sound node hands out no schedule")
+	}
 	say(session, "end")
 	_, err = c.History().Await(ctx, model.Epoch(c.Wait(job).EndEpoch))
 	must(t, err)

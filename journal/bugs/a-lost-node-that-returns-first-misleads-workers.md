@@ -15,6 +15,8 @@ Commands leave a copy by the same way, but no run has shown one at a device.
 and its grid sends no schedule, marker or update of jobs. No message has changed, so this also protects agents of the kits.
 
 **Test.** `TestALostNodeThatRunsBeforeItsPeersMisleadsNobody`, on real nodes. It replaces one that handed an agent such a schedule, which no node sends now.
+At first it also passed with the guard of schedules taken out, so it now asks the lost nodes for one. `TestNothingThatTheGridDecidesLeavesItsHostUntilTheReplicaIsVouchedFor` covers each of the grid's outputs,
+and `TestOnlyARecentLeaderOfItsOwnEraVouchesForAReplica` the rule.
 
 **Cost.** After 10 s without a leader, a copy or a lane that is behind stops catching up until there is one.
 

@@ -16,6 +16,7 @@ The released rules have no such input, and are frozen. So a recovery or a restor
 
 **Test.** `TestACommandOfAStretchThatWasLostDoesNotRunAgain` and the grid's `recovery.txt` show what the input does. `TestARecoveryTellsTheGridWhatItHasSetBack` and `TestARestoreTellsTheGridThatAllIsSetBack` show that it is written.
 The audit's `TestNoCommandRunsTwiceThroughALoss` counts commands at a device. `TestBeforeSemantics3NoCommandRunsTwiceThroughALoss` does so for a cluster with the released rules.
+`TestTheTrialOfALossNoticesACommandThatRunsAgain` shows that they would see a repeat: it takes a whole folder back, and tells no node.
 
 **Cost.** Those jobs lose their bookings, however far away, and must be submitted again. That is their owners' choice, and is logged as a new job. So is a submission that was lost, and that its client repeats.
 

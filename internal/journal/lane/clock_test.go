@@ -256,11 +256,24 @@ func TestOneSlowClockAtAStartLetsNoWindowRunLate(t *testing.T) {
 
 // It cannot differ from a longer stop with the earlier clock behind.
 func TestOneClockThatIsAheadIdlesNoDeviceOnTwoMachines(t *testing.T) {
-	knownbug.Fails(t, `devices are still idle`)
-	r := newTimeRig(t)
-	r.last, r.booked = trueStart-model.Time(time.Hour), true
-	if r.run(2*time.Minute, 0, 10*time.Minute, unheard); r.helm.doubted {
-		t.Error("devices are still idle")
+	for name, c := range map[string]struct{ stopped, first, wrong time.Duration }{
+		"a true stop":             {stopped: time.Hour, wrong: 10 * time.Minute},
+		"a brief stop":            {stopped: 20 * time.Second, wrong: 10 * time.Minute},
+		"one clock was set right": {first: time.Hour, wrong: time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Fails(t, `devices are still idle`)
+			r := newTimeRig(t)
+			r.last, r.booked = trueStart-model.Time(c.stopped), true
+			if c.first != 0 {
+				r.run(time.Second, c.first, c.wrong, c.first)
+			}
+			if off := r.run(2*time.Minute, 0, c.wrong, unheard); r.helm.doubted {
+				t.Error("devices are still idle")
+			} else if off.Abs() > time.Second {
+				t.Errorf("devices run while logical time is %v off", off)
+			}
+		})
 	}
 }
 

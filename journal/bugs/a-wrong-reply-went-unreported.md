@@ -21,11 +21,11 @@ When a lane goes down, the outputs of its unverified epochs wait for its return.
 
 **Receipts that were given up.** One was dropped if 131,072 of its shard were already waiting. It now stays in the log until there is room: `TestReceiptsThatFindNoRoomAreReadFromTheLogLater`.
 One was also dropped if every copy had started after its epoch. A copy now [goes back](stamps-that-no-copy-remembers.md) to run it: `TestAWrongReplyIsAFaultThoughEveryCopyStartsAfterIt`.
+If none can, [a journal node reads the records](stamps-that-no-copy-remembers.md).
 
 **What remains.** Both tests are expected to fail.
 
-- If no copy can go back, a receipt is still given up without a fault: `TestAWrongReplyIsAFaultThoughNoCopyCanGoBack`. Unlike a stamp, it has no balance to show that anything was wrong, so a fault would mark sound jobs after ordinary power cuts.
-  [A journal node could answer](stamps-that-no-copy-remembers.md) instead.
+- If those cannot be read either, a receipt is still given up without a fault: `TestAWrongReplyIsAFaultThoughNoRecordIsRead`. Unlike a stamp, it has no balance to show that anything was wrong, so a fault would mark sound jobs after ordinary power cuts.
 - A leader excuses a copy the epochs that were verified before it first heard of it. A copy that is wrong only in those can send on a receipt in memory, while its lane can save none. If that relay stops too, no fault comes:
   `TestAWrongReplyOfAnExcusedEpochIsAFaultThoughItsReceiptIsLost`. Every new copy is excused the replies that it sends again. To refuse them on a full disk would hold up verification at their margin, and with it the checkpoint that makes room.
   The relay could hold the copy's sum of that epoch against the journal's, but has those of only 1,000 epochs, and commands queue for hours.

@@ -1,4 +1,4 @@
-# Stamps that no copy remembers (open where no copy can go back)
+# Stamps that no copy remembers (open where their records cannot be read either)
 
 **How it showed.** A wrong crossing was stamped, and the copies that knew its epoch were gone before the audit. Its jobs were put in a fault's scope, but were neither marked nor ended, so one could give a wrong result or hang.
 
@@ -12,16 +12,28 @@
 
 **Found later.** Sound jobs that had sent something in those epochs were then marked and ended too. In seed 48 there were 68 accusations, and 10 wrong stamps. A copy that is asked about an epoch before its checkpoint now
 starts again from an earlier one, runs that epoch, and answers. It first asks whether there is one, and tries once. That also finds [wrong replies](a-wrong-reply-went-unreported.md) that no copy remembered.
-The tests are `TestNoSoundJobIsEndedThoughNoCopyRemembersItsStamps` and `TestAWrongStampIsFoundThoughNoCopyCanGoBack`.
+The tests are `TestNoSoundJobIsEndedThoughNoCopyRemembersItsStamps` and `TestAWrongStampIsFoundThoughNoCopyCanGoBackAndNoRecordIsRead`.
 
 **Cost.** Both copies of a shard may go back together, and its jobs then wait while up to 7,000 epochs are run again. That needs a checkpoint and the loss of both copies between a send and its audit, which are about a second apart.
 
-**What remains.** Sound jobs are still ended if the earlier checkpoint or its log is gone, or it is further back than that, or if the shard has since sent 131,072 things, or the lane has chained 1,000 epochs.
-`TestNoSoundJobIsEndedThoughNoCopyCanGoBack` is expected to fail. Without the state before an epoch, nothing can say which of its stamps were right. These were weighed, and not built:
+**Where no copy can go back.** Sound jobs were still ended if the earlier checkpoint or its log was gone, or it was further back than that, or if the shard had since sent 131,072 things, or the lane had chained 1,000 epochs.
+Once each copy has had its turn, the replica now appeals to a referee on its own node. That reads the sender's records as `reprise logs` does, from a cache or by replay, and checked against the journal's digests.
+It denies a send only if it has read all of that cell's records of those epochs. No shard waits for it. Receipts of replies and commands go the same way.
+
+An inquest is now announced for 6,000 epochs, not 1,000. Otherwise a leader that stopped during an appeal left the wrong stamps unaccused.
+
+The tests are `TestNoSoundJobIsEndedThoughNoCopyCanGoBack`, `TestAWrongReplyIsAFaultThoughNoCopyCanGoBack`, `TestAnAppealOutlivesItsLeader`, `TestTheRefereeIsAskedOnlyWhatNoCopyHasVouchedFor` and `TestOnlyWhatWholeRecordsLackIsDenied`.
+The simulator holds the real hearing on the committed entries, but in no time, and without caches or checkpoints. So real processes were tried too, with a build whose copies remember nothing:
+in the promise check's `power-3` and a run of mixed faults, referees were asked about 74,536 sound sends, and found each. With the plain build, `power-3` brought 98 appeals about 5,282 sends, which used to be given up. No wrong send was tried on real processes.
+
+An appeal costs a journal node a read of those cells' records, at worst a replay from their checkpoint. It can delay the end of a job that did send wrongly, and that shard's later audits, by 20 s.
+
+**What remains.** Sound jobs are still ended if their records cannot be had within those 20 s either, as when the caches are gone and the archive is down, or the replay is too long.
+`TestNoSoundJobIsEndedThoughNoCopyCanGoBackAndNoRecordIsRead` is expected to fail. Nothing can then say which stamps were right. These were weighed, and not built:
 
 | Option | Against |
 |---|---|
 | Mark them, but end none | The job that did send wrongly may hang, and its end may be dropped as a repeat |
 | Keep each checkpoint back until its epochs are chained and audited | One lane's outage would hold up all lanes' checkpoints, which a full disk needs |
 | Go back however far it takes | The checkpoint before may be an hour old, and every job of the shard would wait for that replay |
-| Ask a journal node, which can derive a cell's records from the log or the archive, as it does for `reprise logs` | Nothing but its size. It would stall no shard and reach any epoch that can be replayed, so it is the fix to build. The simulator runs no such service, so it could not have been tested under faults before this release. |
+| Wait for the records however long it takes | The job that did send wrongly would run on, and might give a wrong result |

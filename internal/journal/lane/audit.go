@@ -22,7 +22,7 @@ const (
 	auditEvery = 100 * time.Millisecond
 	// askAgainAfter without an answer, a question or a finding is repeated.
 	askAgainAfter = 400 * time.Millisecond
-	// After maxDoubts answers, each copy has had its turn.
+	// After maxDoubts answers, each copy has had its turn, and the referee has the last word.
 	maxDoubts = 4
 	// These bound one question, one finding, and what waits for each shard before the log is read no further.
 	maxAsked, maxFound, maxReceipts = 1 << 15, 1024, 1 << 17
@@ -214,6 +214,10 @@ func (l *Lane) ask(id shardID, d *docket) {
 	if d.attempt, d.askedAt = d.attempt+1, now; d.id == 0 {
 		d.id = l.env.Rand().Uint64() | 1
 	}
+	if d.doubts == maxDoubts {
+		l.appeal(d)
+		return
+	}
 	question := &meshpb.Audit{Id: d.id, Shard: uint32(id.shard), Attempt: uint32(d.attempt)}
 	for _, r := range d.asked {
 		question.Epochs, question.Marks = append(question.Epochs, uint64(r.epoch)), append(question.Marks, r.mark)
@@ -234,8 +238,8 @@ func (l *Lane) audited(m *meshpb.Audited) {
 	l.offerFinding()
 }
 
-// judge takes an answer, and returns what it shows to be wrong. It keeps what another copy may know about. It
-// keeps every stamp for each copy's turn too, since one that nobody vouches for is taken to be wrong.
+// judge takes an answer, and returns what it shows to be wrong. It keeps what another copy or the referee may know about.
+// It keeps every stamp for each copy's turn too, since one that nobody vouches for is taken to be wrong.
 func (d *docket) judge(m *meshpb.Audited) []*journalpb.WrongSend {
 	var wrong, unchecked []*journalpb.WrongSend
 	d.id, d.doubts = 0, d.doubts+1
@@ -244,13 +248,13 @@ func (d *docket) judge(m *meshpb.Audited) []*journalpb.WrongSend {
 	for place, r := range asked {
 		_, denied := slices.BinarySearch(m.Denied, uint32(place))
 		_, unknown := slices.BinarySearch(m.Unknown, uint32(place))
-		stamp, last := r.kind == journalpb.WrongSend_KIND_CROSSING, d.doubts == maxDoubts
+		stamp, last := r.kind == journalpb.WrongSend_KIND_CROSSING, d.doubts > maxDoubts
 		switch r.vouched = r.vouched || !denied && !unknown; {
 		case denied:
 			wrong = append(wrong, r.accuse(false))
 		case last && stamp && !r.vouched:
 			unchecked = append(unchecked, r.accuse(true))
-		case !last && (stamp || unknown):
+		case !last && !r.vouched, stamp && d.doubts < maxDoubts:
 			d.asked = append(d.asked, r)
 		}
 	}

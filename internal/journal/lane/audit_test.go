@@ -25,6 +25,22 @@ func TestOneDenialOfAStampOutweighsAnyVouching(t *testing.T) {
 	}
 }
 
+func TestTheRefereeIsAskedOnlyWhatNoCopyHasVouchedFor(t *testing.T) {
+	const stamp = journalpb.WrongSend_KIND_CROSSING
+	d := docket{asked: []receipt{{cell: 1, kind: stamp}, {cell: 2}, {cell: 3, kind: stamp}, {cell: 4, kind: stamp}, {cell: 5}}}
+	wrong := d.judge(&meshpb.Audited{Unknown: []uint32{0, 1, 2}})
+	for d.doubts < maxDoubts {
+		wrong = append(wrong, d.judge(&meshpb.Audited{Unknown: []uint32{0, 1, 2, 3}})...)
+	}
+	if len(wrong) > 0 || len(d.asked) != 3 {
+		t.Fatalf("the copies accuse %v, and leave %v", wrong, d.asked)
+	}
+	wrong = d.judge(&meshpb.Audited{Denied: []uint32{1}, Unknown: []uint32{2}})
+	if len(wrong) != 2 || wrong[0].Cell != 2 || wrong[0].Unchecked || wrong[1].Cell != 3 || !wrong[1].Unchecked || len(d.asked) > 0 {
+		t.Errorf("want cell 2 accused and cell 3 unchecked, got %v, and %v left", wrong, d.asked)
+	}
+}
+
 func TestReceiptsThatFindNoRoomAreReadFromTheLogLater(t *testing.T) {
 	const offers = maxReceipts/offeredReceipts + 2
 	self := model.NodeOf(model.Journal, 1)

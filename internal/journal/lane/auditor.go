@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// An inquest is announced until inquestEpochs after its epochs are chained.
-	inquestEpochs = 1000
+	// A copy can show that it was right in an epoch until provableEpochs after that is chained. An inquest
+	// is announced until inquestEpochs after, so that a leader which stops during an appeal has a successor.
+	provableEpochs, inquestEpochs = 1000, 6000
 	// The lane waits for the disk while it reads its log back, so one reader gets only so much at each tick, in steps of recallStep entries.
 	recallBytes, recallEntries, recallStep = 16 << 20, 4096, 32
 	// closeAuditsEvery, the leader journals how far its audits have come.
@@ -57,7 +58,8 @@ func (c *controlDuties) announceInquests() {
 		return
 	}
 	c.chain.inquestAt = c.env.Uptime() + askAgainAfter
-	for _, d := range c.chain.divergences {
+	// A lane remembers only so many as closed.
+	for _, d := range c.chain.divergences[max(0, len(c.chain.divergences)-ledger.KeptInquests):] {
 		if !d.Unbalanced || model.Epoch(d.ThroughEpoch)+inquestEpochs < c.chain.epoch {
 			continue
 		}

@@ -26,9 +26,9 @@ type sums struct {
 	wanted model.Epoch
 }
 
-// advance keeps an epoch for as long as an inquest may ask about it.
+// advance keeps an epoch for as long as a copy is likely to be asked about it.
 func (s *sums) advance(index uint64, chained model.Epoch) {
-	floor := chained - min(chained, inquestEpochs)
+	floor := chained - min(chained, provableEpochs)
 	if s.of == nil {
 		*s = sums{of: map[model.Epoch]*[model.ShardsPerLane]uint64{}, floor: floor, unread: index}
 	}

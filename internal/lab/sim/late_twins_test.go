@@ -114,11 +114,43 @@ func TestAReplyThatLeavesWithoutASavedReceiptIsAudited(t *testing.T) {
 	}
 }
 
-// The planted bug is copies that disown what they remember. That they all start again afterwards is no excuse.
+// Otherwise verification would wait at their margin while the disks are full.
+func TestRepliesOfAComparedCopyLeaveWithoutASavedReceipt(t *testing.T) {
+	t.Parallel()
+	w := newReplying(time.Minute)
+	// A leader would save its own receipts, so only followers get the replies.
+	leads, relayed := map[actor.Addr]bool{}, map[uint64]bool{}
+	w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
+		switch m := msg.(type) {
+		case *meshpb.SaveReceipts:
+			leads[to] = true
+			return false
+		case *meshpb.Outputs:
+			lane := actor.Addr{Node: to.Node, Port: actor.LanePort(from.Port.ShardLane())}
+			return from.Node.Role() != model.Worker || !leads[lane] || len(m.Outputs) == 0
+		case *meshpb.Tentative:
+			return m.Outputs == nil
+		}
+		return true
+	})
+	w.net.Observe = func(from, to actor.Addr, msg any) {
+		outputs, _ := msg.(*meshpb.Outputs)
+		for _, out := range outputs.GetOutputs() {
+			if from.Node == to.Node && to.Port == actor.PortMain {
+				relayed[out.Number] = true
+			}
+		}
+	}
+	if w.net.Run(6 * time.Second); len(leads) == 0 || len(relayed) < 40 {
+		t.Errorf("%d replies were relayed, and receipts were offered to %v", len(relayed), leads)
+	}
+}
+
+// The planted bug is copies that disown what they remember, with no referee to put it right. That they all start again afterwards is no excuse.
 func TestAStampThatIsBlamedThoughACopyRemembersItIsNoticed(t *testing.T) {
 	t.Parallel()
 	m := newMisled(misledCall)
-	m.linger = 14 * time.Second
+	m.linger, m.unreadable = 14*time.Second, true
 	m.vanish()
 	m.tamper = append(m.tamper, func(_, _ actor.Addr, msg any) bool {
 		if answer, ok := msg.(*meshpb.Audited); ok && len(answer.Denied) > 0 {

@@ -273,7 +273,7 @@ func TestAWrongStampIsFoundThoughNoCopyRemembersItsEpoch(t *testing.T) {
 	t.Parallel()
 	m := newMisled("    request('calibration', m.value)\n    sleep(2)\n")
 	m.vanish()
-	m.forgetsEpochs = true
+	m.forgetsEpochs, m.unreadable = true, true
 	// So a copy answers that has started from a later checkpoint.
 	m.tamper = append(m.tamper, func(_, _ actor.Addr, msg any) bool {
 		if answer, ok := msg.(*meshpb.Audited); ok && len(answer.Denied) > 0 {

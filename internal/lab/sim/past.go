@@ -23,6 +23,8 @@ import (
 type past struct {
 	world *world
 	head  history.Head
+	// fromStart leaves out the checkpoints, whose disks may still be failing.
+	fromStart bool
 
 	inputs      [][]placed           // by lane: what the machines saw
 	digests     [][]model.CellDigest // by lane: what was saved live
@@ -71,17 +73,25 @@ func must[M any, P interface {
 	return msg
 }
 
-func newPast(w *world) *past {
+func emptyPast(w *world) *past {
 	control := w.journal.ledgers[0]
 	lanes := len(w.journal.entries)
-	p := &past{
+	return &past{
 		world: w, head: history.Head{Chained: control.Chained, Topology: w.latestTopology(), Divergences: control.Divergences},
 		inputs: make([][]placed, lanes), digests: make([][]model.CellDigest, lanes), checkpoints: map[shardID][]savedCheckpoint{},
 		outputs: map[outputID]*meshpb.Output{}, mismatches: map[model.JobID]*reprisev1.Mismatch{},
 	}
-	for lane, entries := range w.journal.entries {
+}
+
+func (p *past) readLanes() {
+	for lane, entries := range p.world.journal.entries {
 		p.read(model.LaneID(lane), entries)
 	}
+}
+
+func newPast(w *world) *past {
+	p := emptyPast(w)
+	p.readLanes()
 	p.runGrid()
 	for _, inputs := range p.inputs[1:] {
 		p.runCells(inputs)
@@ -117,6 +127,9 @@ func (p *past) read(lane model.LaneID, entries [][]byte) {
 				p.hashes = append(p.hashes, model.SplitHashes(must[journalpb.Hashes](in.Body).Hashes)...)
 			case model.KindChunk:
 				chunk := must[journalpb.Chunk](in.Body)
+				if p.fromStart {
+					continue
+				}
 				if chunk.Layout != nil {
 					p.readPacked(lane, chunk)
 				} else if uploads[in.Source] = append(uploads[in.Source], chunk.Data...); in.Seq == uint64(chunk.Total) {

@@ -58,20 +58,46 @@ func TestAWrongReplyIsAFaultThoughEveryCopyStartsAfterIt(t *testing.T) {
 	}
 }
 
-func TestAWrongStampIsFoundThoughNoCopyCanGoBack(t *testing.T) {
+func TestAWrongStampIsFoundThoughNoCopyCanGoBackAndNoRecordIsRead(t *testing.T) {
 	t.Parallel()
 	m := newForgotten(misledCall)
 	m.hideEarlierCheckpoints()
+	m.unreadable = true
 	if accused := m.mustRun(t).accusations(); !slices.ContainsFunc(accused, (*journalpb.WrongSend).GetUnchecked) {
 		t.Errorf("accused: %v", accused)
 	}
 }
 
 func TestNoSoundJobIsEndedThoughNoCopyCanGoBack(t *testing.T) {
+	t.Parallel()
+	m := newForgotten(misledCall)
+	m.hideEarlierCheckpoints()
+	m.mustSpareSoundJobs(t)
+}
+
+func TestNoSoundJobIsEndedThoughNoCopyCanGoBackAndNoRecordIsRead(t *testing.T) {
 	knownbug.Fails(t, `was never misled, and is JOB_STATE_TERMINATED`)
 	m := newForgotten(misledCall)
 	m.hideEarlierCheckpoints()
-	m.mustRun(t)
+	m.unreadable = true
+	m.mustSpareSoundJobs(t)
+}
+
+// The power is cut again while the referees are at work, over 1,000 epochs after the wrong stamps.
+func TestAnAppealOutlivesItsLeader(t *testing.T) {
+	t.Parallel()
+	m := newForgotten(misledCall + "    sleep(14)\n")
+	m.hideEarlierCheckpoints()
+	m.linger, m.refereesAt = 28*time.Second, 22*time.Second
+	m.net.After(m.refereesAt, func() { m.cutPower(m.bad) })
+	m.mustSpareSoundJobs(t)
+}
+
+func (m *misled) mustSpareSoundJobs(t *testing.T) {
+	t.Helper()
+	if len(m.mustRun(t).wrongStamps()) == 0 {
+		t.Error("no wrong crossing was stamped")
+	}
 	for _, j := range m.jobs {
 		if !m.told[model.JobID(j.job.Id)] && j.job.State != reprisev1.JobState_JOB_STATE_SUCCEEDED {
 			t.Errorf("job %d was never misled, and is %s", j.job.Id, j.job.State)
@@ -80,9 +106,20 @@ func TestNoSoundJobIsEndedThoughNoCopyCanGoBack(t *testing.T) {
 }
 
 func TestAWrongReplyIsAFaultThoughNoCopyCanGoBack(t *testing.T) {
+	t.Parallel()
+	m := newForgotten(misledReply)
+	m.hideEarlierCheckpoints()
+	m.hearRelayed()
+	if len(m.mustRun(t).accusations()) == 0 {
+		t.Error("no reply was found wrong")
+	}
+}
+
+func TestAWrongReplyIsAFaultThoughNoRecordIsRead(t *testing.T) {
 	knownbug.Fails(t, `sent out .* but the journal gives`)
 	m := newForgotten(misledReply)
 	m.hideEarlierCheckpoints()
+	m.unreadable = true
 	m.hearRelayed()
 	m.mustRun(t)
 }

@@ -29,6 +29,8 @@ const (
 	PortWitness
 	// PortOperators shares what a journal node remembers of the operators' tokens.
 	PortOperators
+	// PortReferee tells a journal node's own lanes what cells have sent, by their records.
+	PortReferee
 
 	// PortTemporary is the first of the ports that a runtime hands out for single requests.
 	PortTemporary Port = 1 << 31

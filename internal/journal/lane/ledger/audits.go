@@ -7,8 +7,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-// keptInquests is more than are announced at once.
-const keptInquests = 1024
+// KeptInquests is as many as are announced at once, at most.
+const KeptInquests = 1024
 
 // Audits is how far the lane's leaders have come in asking the agreed copies about what has taken effect.
 type Audits struct {
@@ -36,7 +36,7 @@ func (a *Audits) noteReceipts(index uint64) {
 func (a *Audits) apply(done *journalpb.Audits) error {
 	a.First = max(a.First, done.GetBeforeIndex())
 	a.inquests = slices.Concat(a.inquests, done.GetInquests())
-	a.inquests = a.inquests[max(0, len(a.inquests)-keptInquests):]
+	a.inquests = a.inquests[max(0, len(a.inquests)-KeptInquests):]
 	return nil
 }
 

@@ -68,6 +68,10 @@ class Scripted(provider.Device):
             command.shot(word=2**power)
         for length in program.get("lengths", ()):
             command.shot(trace="x" * length)
+        for length in program.get("traces", ()):
+            command.shot(phases=[0.5, [0.123456789] * length])
+        if "flat" in program:
+            return {"samples": [1] * program["flat"]}
         if "rows" in program:
             return {program["key"]: [[program["element"]] * length for length in program["rows"]]}
         each = program.get("each", {})

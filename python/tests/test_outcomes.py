@@ -103,6 +103,15 @@ def test_shots_of_nested_phases_do_not_end_their_session(run):
     assert run("scripted", {"shot": {"phases": phases}}, 40, stream=True).shots == [phases] * 40
 
 
+def test_shots_of_a_phase_and_a_trace_do_not_end_their_session(run):
+    assert run("scripted", {"traces": [20_000] * 30}, 30, stream=True).shots == [[0.5, [0.123456789] * 20_000]] * 30
+
+
+def test_millions_of_small_samples_do_not_end_their_session(client, odd):  # noqa: F811
+    with client.session("odd/scripted") as session:
+        assert session.run({"flat": 7_400_000}, shots=1, timeout=120).value == {"samples": [1] * 7_400_000}
+
+
 def test_large_shots_do_not_end_their_session(run):
     outcome = run("scripted", {"lengths": [400_000, 3_900_000, 1]}, 3, stream=True)
     assert [len(shot["trace"]) for shot in outcome.shots] == [400_000, 3_900_000, 1]

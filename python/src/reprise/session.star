@@ -240,7 +240,7 @@ def answer(request, task, value = None, error = None):
 def send_entries(request, task, key, whole):
     """Sends a list or dict in parts, and says whether each entry fitted in one."""
     kind, entries = (dict, whole.items()) if type(whole) == "dict" else (list, whole)
-    start, step = 0, len(entries)
+    start, step = 0, min(len(entries), PART_BYTES // 2)
     while start < len(entries):
         some = kind(entries[start:start + step])
         most = PART_BYTES if len(some) > 1 else MAX_REPLY_BYTES
@@ -281,7 +281,7 @@ def take_shot(request, task, m):
         size = 3 + len(shot)
     elif is_plain and type(shot.get("phases")) == "list":
         shot = shot["phases"]
-        size = 25 * len(shot) if shot and type(shot[0]) == "float" else json_bytes(shot, MAX_REPLY_BYTES)
+        size = 25 * len(shot) if shot and all([type(each) == "float" for each in shot]) else json_bytes(shot, MAX_REPLY_BYTES)
     else:  # a provider's own kind of shot
         if shot.get("shot") == task["done"] - task["before"]:  # each piece counts from 0
             shot = dict(shot, shot = task["done"])

@@ -22,6 +22,8 @@ const (
 	// maxExpansionSteps bounds the work of Bind. MaxOps alone would not: empty
 	// gates and loops can expand exponentially into nothing.
 	maxExpansionSteps = 10_000_000
+	// cheapQubits is how many cost little to simulate. Tools pad wide registers with id, which must not make those too large.
+	cheapQubits = 12
 )
 
 // Error is a mistake in a circuit, or a limit that it passes.
@@ -110,6 +112,8 @@ type Op struct {
 	// Cost is the number of expression nodes and bits that Execute visits.
 	Cost int
 
+	// isID marks the gate id, which does nothing to Qubit, but may fail like any other.
+	isID bool
 	// effect updates memory and reports whether to jump.
 	effect func(Memory) (jump bool, err error)
 }

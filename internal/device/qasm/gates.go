@@ -191,6 +191,7 @@ func (c *compiler) applyModified(line int, g *gate, args []float64, modifiers []
 	if slices.ContainsFunc(c.ops[start:], func(op Op) bool { return op.Kind != OpGate }) {
 		return errorAt(line, "a gate that resets a qubit cannot take a modifier")
 	}
+	c.ops = c.ops[:start+len(slices.DeleteFunc(c.ops[start:], func(op Op) bool { return op.isID }))]
 	if m.controls > 0 {
 		return c.addControls(line, start, qubits[:m.controls], m.negated)
 	}
@@ -203,6 +204,9 @@ func (c *compiler) apply(line int, g *gate, args []float64, qubits []int) error 
 	}
 	if g.matrix != nil {
 		return c.applyPrimitive(line, g, args, qubits)
+	}
+	if g == c.library["id"] && c.lister == nil { // Its qubit may never be simulated, so finish gives it its target.
+		return c.emit(Op{Kind: OpGate, Line: line, Gate: Gate{Matrix: Identity, Target: None}, Qubit: qubits[0], isID: true})
 	}
 	if len(g.definition.body) == 0 {
 		return nil

@@ -99,6 +99,10 @@ func TestNoise(t *testing.T) {
 		{"x q[0];", quantum.Noise{Readout: 0.1}, distribution{"01": 0.81, "00": 0.09, "11": 0.09, "10": 0.01}},
 		{"x q[0];", quantum.Noise{OneQubit: 0.3}, distribution{"01": 1 - flip, "00": flip}},
 		{"x q[0]; x q[0];", quantum.Noise{OneQubit: 0.3}, distribution{"00": 1 - flipOfTwo, "01": flipOfTwo}},
+		{"id q[0];", quantum.Noise{OneQubit: 0.3}, distribution{"00": 1 - flip, "01": flip}},
+		{"ctrl @ id q[0], q[1];", quantum.Noise{}, distribution{"00": 1}},
+		{"id q[1]; x q[1];", quantum.Noise{OneQubit: 0.3}, distribution{"10": 1 - flipOfTwo, "00": flipOfTwo}},
+		{"qubit[30] spare; id spare; id q[1]; x q[1];", quantum.Noise{OneQubit: 0.3}, distribution{"10": 1 - flipOfTwo, "00": flipOfTwo}},
 		{"cx q[0], q[1];", quantum.Noise{TwoQubit: 0.3}, distribution{"00": 0.76, "01": 0.08, "10": 0.08, "11": 0.08}},
 	} {
 		// A leading reset makes every shot run in full, which must not change the answer.

@@ -48,7 +48,7 @@ func TestParquetKeepsEveryValue(t *testing.T) {
 func TestJSONLinesHasOneLineForEachValue(t *testing.T) {
 	_, file := written(t, NewJSONLines)
 	want := []string{
-		`0,"name":"n","value":0}`, `0,"name":"n","value":-9223372036854775808}`, `2,"name":"θ","value":0}`, `2,"name":"θ","value":"-Inf"}`,
+		`0,"name":"n","value":0}`, `0,"name":"n","value":-9223372036854775808}`, `2,"name":"θ","value":0.0}`, `2,"name":"θ","value":"-Inf"}`,
 		`0,"name":"print","value":{"a":"<b>"}}`, `0,"name":"raw","value":{"base64":"AP8="}}`, `0,"name":"none","value":null}`,
 	}
 	var got []string

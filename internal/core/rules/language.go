@@ -34,3 +34,6 @@ func (s Set) ThawsMessages() bool { return s.Version() >= 3 }
 
 // ScalesRealEigenvectors reports whether linalg.eig gives a real matrix with real values vectors of length 1. Before, those of a repeated value could be shorter.
 func (s Set) ScalesRealEigenvectors() bool { return s.Version() >= 3 }
+
+// ConjugatesZero reports whether a conjugate turns an imaginary part of 0 into -0, as in Python. Before, it stayed 0.
+func (s Set) ConjugatesZero() bool { return s.Version() >= 3 }

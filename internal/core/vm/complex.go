@@ -204,12 +204,20 @@ func cmathFunctions() []definition {
 	}
 }
 
+// conjugator returns the conjugation of a program's numbers. The sign of a zero decides the side of a branch cut, and a real number has none.
+func (m *Machine) conjugator(isComplex bool) func(linear.Complex) linear.Complex {
+	if !isComplex || !m.rules.ConjugatesZero() {
+		return linear.Complex.Conj
+	}
+	return func(z linear.Complex) linear.Complex { return linear.Complex{Re: z.Re, Im: -z.Im} }
+}
+
 func scalarMethods() []definition {
 	return []definition{{"conjugate", "", func(m *Machine, c *Call) Value {
 		if c.receiver.isNumber() {
 			return c.receiver
 		}
-		return m.newComplex(c.receiver.scalar().Conj())
+		return m.newComplex(m.conjugator(true)(c.receiver.scalar()))
 	}}}
 }
 

@@ -182,7 +182,7 @@ func (m *Machine) matrixAttr(a *matrix, name string) Value {
 		m.allocMatrix(a.Rows, a.Cols, 2)
 		return matrixValue(a.Transpose(), a.isComplex)
 	case "H":
-		return m.mapMatrix(m.matrixAttr(a, "T").matrix(), a.isComplex, linear.Complex.Conj)
+		return m.mapMatrix(m.matrixAttr(a, "T").matrix(), a.isComplex, m.conjugator(a.isComplex))
 	case "real":
 		return m.mapMatrix(a, false, func(z linear.Complex) linear.Complex { return z })
 	case "imag":
@@ -214,7 +214,8 @@ func (m *Machine) equalMatrices(a, b *matrix) bool {
 func matrixMethods() []definition {
 	return []definition{
 		{"conjugate", "", func(m *Machine, c *Call) Value {
-			return m.mapMatrix(c.receiver.matrix(), c.receiver.matrix().isComplex, linear.Complex.Conj)
+			a := c.receiver.matrix()
+			return m.mapMatrix(a, a.isComplex, m.conjugator(a.isComplex))
 		}},
 		{"tolist", "", func(m *Machine, c *Call) Value { return m.rowsOf(c.receiver.matrix()) }},
 		{"trace", "", func(m *Machine, c *Call) Value {

@@ -26,3 +26,9 @@ def check_vectors(a):
     same(abs(linalg.det(vectors)) > 1e-4, True)
 check_vectors(matrix([[4, -2, -4, -1], [0, 2, 0, 0], [-2, 0, 2, 2], [4, -2, -4, -1]]))
 check_vectors(matrix([[2, -1, 1, -2], [-2, 3, -1, 4], [0, 0, 2, 0], [0, -2, 2, -2]]))
+---
+# A conjugate lies on the other side of the negative axis.
+z = complex(-4, 0)
+same((cmath.sqrt(z.conjugate()).imag, cmath.phase(z.conjugate()), cmath.phase(z.conjugate().conjugate())), (-2.0, -math.pi, math.pi))
+same((cmath.phase(matrix([[z]]).H[0, 0]), cmath.phase(matrix([[z]]).conjugate()[0, 0])), (-math.pi, -math.pi))
+same(cmath.phase(matrix([[-4]]).H[0, 0]), math.pi)

@@ -12,3 +12,8 @@ Those with a stated time are left alone, since they do not end early.
 **Test.** `TestAContinuationGetsTheWindowsThatItHasQueued`.
 
 **Cost.** Those windows are paid for whether or not they get a command, as in a job that borrows nothing.
+
+**A second case.** A tester of this fix showed on the running system that they still ended together if the program was slower than one window before its first new command.
+With windows of 0.3 s and a sleep of 0.1 s after each command, all four new commands got `window_ended`. A holder's stand-ins on one device now expire one after another, as its windows would,
+though each still shows a start of now. To delay the starts would make a program that sleeps until them wait for outcomes that it has already. `TestAContinuationsQueuedStandInsLastUntilTheirTurn` shows it.
+The search for the one ahead covers the part's last 256 bookings, so a queue that is spread more thinly than that ends as before.

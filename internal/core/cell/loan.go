@@ -146,9 +146,28 @@ func (c *Cell) standIn(r *reservation) bool {
 	start := max(c.now, r.want.at)
 	r.state, r.window = granted, window{device: o.device, domain: o.domain, agent: lender, start: start, end: start + r.want.duration}
 	c.logReservation(reprisev1.ReservationEvent_KIND_STAND_IN, r, noReason, 0)
-	c.timers.set(r, r.window.end)
+	c.timers.set(r, c.standInExpiry(r))
 	c.answerBooking(r, noReason)
 	return true
+}
+
+// standInExpiry is when a stand-in's turn would be over. Real windows would follow one another, though all of these open at once.
+func (c *Cell) standInExpiry(r *reservation) model.Time {
+	const mostLooks = 256
+	if !c.rules.BooksQueuedStandIns() || r.want.at != 0 {
+		return r.window.end
+	}
+	for back := uint64(1); back < r.handle && back <= mostLooks; back++ {
+		ahead := c.current(r.handle - back)
+		if ahead != nil && ahead.isQueuedStandInOf(r.holder) && ahead.window.device == r.window.device {
+			return max(r.window.end, ahead.at+r.want.duration)
+		}
+	}
+	return r.window.end
+}
+
+func (r *reservation) isQueuedStandInOf(holder uint64) bool {
+	return r.state == granted && r.window.agent == lender && r.holder == holder && r.want.at == 0
 }
 
 // borrow reports whether a command is not to be sent now: because the loan answers it, or because its window is not real yet.
@@ -179,7 +198,7 @@ func (c *Cell) hasHadAll(process uint64) bool {
 // They all began at once, and would end while it waits for its turn.
 func (c *Cell) bookStandInsAfter(first *reservation) {
 	for r := range c.holdings {
-		if r.window.agent == lender && r.holder == first.holder && r.handle > first.handle && r.want.at == 0 {
+		if r.isQueuedStandInOf(first.holder) && r.handle > first.handle {
 			c.makeReal(r)
 		}
 	}

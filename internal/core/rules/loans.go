@@ -4,5 +4,6 @@ package rules
 // says which process got what. Before, any device that the booking allowed would do, and any process.
 func (s Set) KeepsLentDevices() bool { return s.Version() >= 3 }
 
-// BooksQueuedStandIns says that a process's first command without an outcome also books its later stand-ins. Before, those ended while it waited.
+// BooksQueuedStandIns says that a process's first command without an outcome also books its later stand-ins, and that those of
+// one device expire one after another. Before, they ended together, while it waited.
 func (s Set) BooksQueuedStandIns() bool { return s.Version() >= 3 }

@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/replay"
 	"github.com/reprise-grid/reprise/internal/replay/rerun"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // submitContinuation starts a job with what a rerun took of another.
@@ -140,4 +141,77 @@ def main(args):
 	next := l.wait(l.continued(job, longer))
 	l.wantBorrowed(next, job, 2, 6)
 	l.wantSame(next, longer)
+}
+
+// The program is slower than one window, though far quicker than its queue of them.
+func TestAContinuationsQueuedStandInsLastUntilTheirTurn(t *testing.T) {
+	const source = `
+def sample(n):
+    windows = [book("p/0", 0.3, movable = False) for _ in range(6)]
+    for i in range(n):
+        run(windows[i], "circuit", inputs = {"i": i})
+        sleep(0.1)
+
+def main(args):
+    spawn(sample, 4, domain = "quantum", watch = True)
+    return recv(kind = "exit").value
+`
+	l := newLab(t, 1, rules.Latest())
+	job := l.wait(l.submit(source, nil))
+	longer := l.changed(source, "sample, 4", "sample, 6")
+	next := l.wait(l.continued(job, longer))
+	l.wantBorrowed(next, job, 4, 6)
+	l.wantSame(next, longer)
+}
+
+// Whoever holds the device takes all the tasks. In the continuation both hold it at once, so the tasks change hands.
+func TestAContinuationBorrowsForTasksThatChangeHands(t *testing.T) {
+	const source = `
+def work(boss):
+    window = book("p/0", 1.0)
+    sleep(max(window.start - now(), 0.0))
+    while True:
+        send(boss, "next")
+        run(window, "circuit", inputs = {"i": recv().value})
+
+def main(args):
+    for _ in range(2):
+        spawn(work, me(), domain = "quantum")
+    for i in range(4):
+        send(recv().sender, i)
+    sleep(0.5)
+`
+	l := newLab(t, 1, rules.Latest())
+	job := l.wait(l.submit(source, nil))
+	l.wantBorrowed(l.wait(l.continued(job, source)), job, 4, 4)
+}
+
+// The rerun stops while the second process still waits for its window. In the continuation that opens at once.
+func TestAContinuationGivesNoOutcomeToAProcessThatTheRerunNeverReached(t *testing.T) {
+	knownbug.Fails(t, "took the outcome of another")
+	const source = `
+def sample(pause):
+    window = book("p/0", 1.0)
+    sleep(max(window.start - now(), 0.0) + pause)
+    run(window, "circuit")
+    if False:
+        run(window, "another circuit")
+
+def main(args):
+    for pause in (0.2, 0.0):
+        spawn(sample, pause, domain = "quantum", watch = True)
+    for _ in range(2):
+        recv(kind = "exit")
+`
+	l := newLab(t, 1, rules.Latest())
+	job := l.wait(l.submit(source, nil))
+	first, further := l.commands(job)[0], l.changed(source, "False", "True")
+	if lent := l.rerun(job, further).Loan().Outcomes; lent != 1 {
+		t.Fatalf("the rerun took %d outcomes, want only the first process's", lent)
+	}
+	for _, c := range l.commands(l.wait(l.continued(job, further))) {
+		if c.BorrowedJob != 0 && c.Process != first.Process {
+			t.Errorf("process %d took the outcome of another, %d", c.Process, first.Process)
+		}
+	}
 }

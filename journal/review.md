@@ -121,11 +121,11 @@ Reading alone proved no bug. Random runs did, where they joined features that no
 In one of those continuations, a process used up its restarts before another had woken, since borrowed outcomes come at once. In the other, a child that
 the rerun never had took an outcome first, for the same command on the same device, and its owner's command ran again. The loan allows that. Nothing is used twice.
 
-Suspected, and neither proved nor fixed:
+Suspected, and followed up later:
 
-- At the switch to semantics 3, a cell whose agents the lane did not know may lose the last results of a window that has just ended, if it also holds one of another provider.
-- A copy that has over 131,072 marks may forget epochs that it will not go back for. Stamps of an unbalanced epoch then count as unchecked.
-- A part's deferred answers have no bound of their own.
+- At the switch to semantics 3, a cell whose agents the lane did not know may lose the last results of a window that has just ended, if it also holds one of another provider. A test showed that, and it is [fixed](bugs/a-window-before-the-switch-lost-its-results.md).
+- A copy that has over 131,072 marks may forget epochs that it will not go back for. Stamps of an unbalanced epoch then count as unchecked. See [stamps that no copy remembers](bugs/stamps-that-no-copy-remembers.md).
+- A part's deferred answers have no bound of their own. But fuel bounds its requests: on real processes with the longest epoch, a job that booked and released 313,000 windows in 12 s waited one epoch for its next answer.
 
 An earlier suspicion, that a leader could become the only voter during a handover, cannot happen by reading: the follower's request arrives before the acknowledgement that its removal waits for.
 Of the testers' other leftovers, a register named `pi`, `logs --through` a future epoch, and the ledger's 30 days of agents' incarnations were not tried.

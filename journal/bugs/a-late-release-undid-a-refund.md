@@ -12,4 +12,5 @@
 
 **Cost.** Ten bytes in a saved window or bill that has had a refund.
 
-**Limit.** If a window had one refund before its release, and another while that was held up, it may still pay for some of the time between the release and the second, up to the amount of the first.
+**Open.** If a window had one refund before its release, and another while that was held up, it may still pay for some of the time between the release and the second, up to the amount of the first.
+An exact sum needs the time of every refund, which was not tried. `TestALateReleaseKeepsARefundFromBeforeItAndOneFromAfterIt` is expected to fail.

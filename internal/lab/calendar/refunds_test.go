@@ -8,6 +8,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // stall lets time go by in which no request reaches the grid.
@@ -178,6 +179,24 @@ func TestALateReleaseKeepsAnEarlierRefund(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALateReleaseKeepsARefundFromBeforeItAndOneFromAfterIt(t *testing.T) {
+	knownbug.Fails(t, `has used 8\.0\d*s, want 6 s`)
+	tell(t, present, func(s *story) {
+		s.Lateness = 0
+		s.setQuota(3600)
+		s.start("ada", "w = book('p/0', 20)\nsleep(8)\nrelease(w)"+stay, nil)
+		s.pass(5)
+		s.ReportLapse("p", s.Now()-2*model.Time(time.Second))
+		s.pass(1)
+		s.Lateness = 1
+		s.pass(8)
+		s.ReportLapse("p", s.Now()-model.Time(time.Second))
+		s.stall(2)
+		s.pass(1)
+		s.wantUsed(6)
+	})
 }
 
 func TestACancelledJobIsNotChargedForAStall(t *testing.T) {

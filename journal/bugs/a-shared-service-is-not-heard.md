@@ -21,3 +21,12 @@ and reads the reply from the service's log only if they lead there. To be shared
 
 **Cost.** Two new fields in the API. Such a reply waits until its epoch is verified, which takes two workers. A service that knows a session's address and was never called can make it search its asked jobs' logs, with a second's pause after each search.
 A service that is reached only through one which the caller may not see is not heard, as in Python, since nothing shows that it was called.
+
+**Earlier clients.** They do not set `tell_withheld`, and so miss such a reply. On the running system, a Go session of either release got 0 of 50 with no error, and their `reprise send --reply` and Python's `ask` timed out.
+All of them get it from a cluster of the second release. No released page passes an `origin` out of its job: there a service answers its caller, which still works. The gain is that [no stranger can reply](replies-from-a-strangers-job.md).
+
+| For them | Verdict |
+|---|---|
+| End their stream with `failed_precondition` | Tried. Go sessions and `reprise send` gave that error, but the released Python packages hide a stream's errors, and still timed out. And a service that was never called ended the stream too, so whoever knows a session's address could end it. |
+| End it with `unavailable` | They open it again, and at most read the logs of the jobs that they asked. |
+| Let the node follow the calls, for them alone | Not built. It would be a second copy of the clients' search, kept only so that old programs run, and a stranger could make a node do it. |

@@ -83,7 +83,7 @@ func (r *run) exercise(ctx context.Context) error {
 	config := load.Config{
 		Size: r.Size, Seed: r.Seed, Recorder: r.recorder, API: r.cluster.api, Direct: r.cluster.direct, StartAgent: r.cluster.startAgent,
 	}
-	r.stage = &faults.Stage{Injector: r.cluster.injector, AgentNodes: r.cluster.agents, Random: r.random, Hold: r.Hold}
+	r.stage = &faults.Stage{Injector: r.cluster.injector, AgentNodes: r.cluster.agents, Random: r.random, Hold: r.Hold, Rest: calm / 10}
 	if r.Cluster == "" {
 		config.Simulated, r.stage.Cluster = simulated+"/q0", r.cluster.Cluster
 	}
@@ -139,7 +139,6 @@ func (r *run) disturb(ctx context.Context) error {
 		if err := r.stage.Run(ctx, name); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
-		load.Sleep(ctx, calm/10)
 	}
 	if len(r.Hostile) > 0 {
 		trials.Hostile(ctx, r.recorder, r.cluster.api, r.Hostile, r.say)

@@ -33,8 +33,8 @@ type Stage struct {
 	// AgentNodes are those of the load's providers.
 	AgentNodes []model.NodeID
 	Random     *rand.Rand
-	// Hold is how long a fault lasts.
-	Hold time.Duration
+	// Hold is how long a fault lasts. Rest follows it, so that the next does not catch the inputs that are held against this one.
+	Hold, Rest time.Duration
 
 	// fault is the one in progress.
 	fault *trace.Fault
@@ -68,6 +68,7 @@ func (s *Stage) play(ctx context.Context, name string, script script) error {
 	s.fault.Settled = recorder.Now()
 	recorder.Edit(func(t *trace.Trace) { t.Faults = append(t.Faults, s.fault) })
 	recorder.Must(trace.Recovery, "recovering from "+name, err)
+	load.Sleep(ctx, s.Rest)
 	return err
 }
 

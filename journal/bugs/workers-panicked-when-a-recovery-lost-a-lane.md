@@ -6,8 +6,8 @@
 
 **Cause.** A worker starts from its saved topology. Its router kept a route for each lane that it had ever known, and looked each up in the present topology.
 
-**Fix.** The router drops the routes of lanes that a topology lacks. Agents and gateways have the same router. A journal node that has missed the recovery looked up its running lanes in the same way, and now goes by the topology's; that was found by reading, and has no test.
+**Fix.** The router drops the routes of lanes that a topology lacks. Agents and gateways have the same router. A journal node that has missed the recovery looked up its running lanes in the same way, and now goes by the topology's.
 
-**Test.** `TestALaneThatARecoveryGaveUpIsUnknownUntilItIsAddedAgain`.
+**Tests.** `TestALaneThatARecoveryGaveUpIsUnknownUntilItIsAddedAgain`, and for the journal node, `TestANodeThatMissedARecoveryStopsIfItHoldsALaneThatWasGivenUp`.
 
 **Cost.** None known.

@@ -146,6 +146,10 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 	p.lateness, p.full, p.proven = time.Duration(m.GetLateness()), m.GetDiskFull(), m.GetProven()
 	p.exhausted = m.GetDiskExhausted()
 	g.measure(p, m)
+	if g.predates(m) {
+		g.tellDiverged(p)
+		return
+	}
 
 	g.learnAbsence(cmp.Or(m.GetProbe().GetAbsence(), m.GetReport().GetAbsence()))
 	if g.shunsAbsent(p.node) || g.shunsAbsent(g.self) {
@@ -154,7 +158,7 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 
 	if g.diverged(m) {
 		if !g.mayBeOutgrown(p, m) {
-			g.send(p, &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Diverged{Diverged: new(meshpb.Diverged)}})
+			g.tellDiverged(p)
 		}
 		return
 	}
@@ -243,6 +247,26 @@ func (g *Group) receiveRaft(p *peer, envelope *meshpb.ReplicaMessage) {
 
 // SetRecoveries says what recoveries kept of the lane, which its log cannot show once it has let those entries go.
 func (g *Group) SetRecoveries(recoveries []*journalpb.Kept) { g.recoveries = recoveries }
+
+// FirstTerm returns that of the recovery which a lane began at or after, or 0. An earlier entry is of a lane that was given up whole.
+func FirstTerm(recoveries []*journalpb.Kept) (term uint64) {
+	for _, kept := range recoveries {
+		if kept.Index == 0 {
+			term = kept.Term
+		}
+	}
+	return term
+}
+
+// predates reports whether a peer holds a lane that was given up whole. Its log would be the best of a lane that has yet to begin, so no replica may hear it.
+func (g *Group) predates(m *meshpb.ReplicaMessage) bool {
+	latest := max(m.GetCommittedTerm(), m.GetReport().GetLastTerm())
+	return latest > 0 && latest < FirstTerm(g.recoveries)
+}
+
+func (g *Group) tellDiverged(p *peer) {
+	g.send(p, &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Diverged{Diverged: new(meshpb.Diverged)}})
+}
 
 // diverged reports whether this is a leader, and a peer has committed an entry that the lane does not
 // hold. Only the loss of a majority can cause that, and Raft would take the peer's log for its own.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/cache"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/journal/replica"
 	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/journal/witness"
@@ -117,6 +119,10 @@ func (s *supervisor) Flush() { s.relay.flush(s.env) }
 // adopt starts the lanes that are new to this node. One that is moving away
 // keeps running, since it may be needed until its successor has caught up.
 func (s *supervisor) adopt(topology *journalpb.Topology) {
+	if err := s.checkGivenUp(topology); err != nil {
+		s.env.Fail(err)
+		return
+	}
 	for _, node := range topology.Nodes {
 		s.env.Learn(model.NodeID(node.Id), node.MeshAddress)
 	}
@@ -140,6 +146,22 @@ func (s *supervisor) adopt(topology *journalpb.Topology) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.topology, s.lanes = topology, running
+}
+
+// checkGivenUp refuses a log with a lane that a recovery gave up whole, since one that is added later takes its number.
+func (s *supervisor) checkGivenUp(topology *journalpb.Topology) error {
+	for _, id := range s.log.Lanes() {
+		var first uint64
+		if int(id) < len(topology.Lanes) {
+			first = replica.FirstTerm(topology.Lanes[id].Recoveries)
+		} else if all := topology.Lanes[model.ControlLane].Recoveries; len(all) > 0 {
+			first = all[len(all)-1].Term
+		}
+		if term, _ := s.log.Term(id, s.log.Last(id)); term > 0 && term < first {
+			return fmt.Errorf("the cluster has recovered without lane %d as this node holds it; keep a copy of this node's data folder, then start the node with an empty one", id)
+		}
+	}
+	return nil
 }
 
 // spread passes on what a lane here has learnt, since epochs wait for the founders of a new lane to hear of it.

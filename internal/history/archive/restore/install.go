@@ -127,6 +127,12 @@ func (r *Recovery) cutLog(_ context.Context, plan *historypb.RecoveryPlan, work 
 			err = errors.Join(err, log.Seed(opening(plan, own.lane, state)))
 		}
 	}
+	// The node may have begun a lane without saving the topology that added it.
+	for _, id := range log.Lanes() {
+		if int(id) >= len(plan.Lanes) && log.Last(id) > 0 {
+			lost, err = true, errors.Join(err, log.Seed(&wal.Write{Lane: id, Drop: true}))
+		}
+	}
 	return lost, errors.Join(err, log.Close(), dir.SyncDir(wal.Dir))
 }
 

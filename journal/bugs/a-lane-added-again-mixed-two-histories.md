@@ -15,4 +15,8 @@
 
 **Cost.** Opening an archive searches two lanes' segments for each lane that was added.
 
-**What is left.** Earlier releases did not list their recoveries in the topology. A lane that they gave up, and that is added again, still begins in era 0 and is not archived. `reprise cluster` says so, and no restore mixes the two.
+**After an earlier release's recovery.** Those left no record in the topology, so the new lane began in the old one's era, and was never archived. That showed on real nodes with the folders of ed40cd2.
+Now an added lane forks at its first segment in any era, if the archive's control lane has this lane's seal and not that of the segment which it holds. That also mends a lane that an earlier release has added again.
+`TestALaneThatIsAddedAgainInTheSameEraIsArchived` shows it. `Fork` has a new field, since the first attempt wrote an empty object, which reads as damage.
+
+**Rejected.** Beginning such a lane in the era of the control lane's leader. Replicas of an earlier release would not, and be told that they had diverged.

@@ -200,6 +200,9 @@ func (a *Archiver) archive(ctx context.Context, number uint64) error {
 			return err
 		}
 	}
+	if err := a.leavePredecessor(ctx, segment); err != nil {
+		return err
+	}
 	for turn := a.turnAt(segment); ; history.Sleep(ctx, 2*pollEvery) {
 		if err = a.Archive.confirm(ctx, segment); errors.Is(err, errForeign) {
 			a.settledEra = 0

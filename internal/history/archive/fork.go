@@ -127,6 +127,33 @@ func (a *Archive) predates(ctx context.Context, extent []uint64, lane model.Lane
 	return err == nil && marker.Time != seal.Time
 }
 
+// leavePredecessor forks an added lane's archive if its first segment is that of an earlier lane of its number. It needs no later
+// era, which the recoveries of earlier releases gave to no added lane: the archive's own control lane shows which of the two is its history.
+func (a *Archiver) leavePredecessor(ctx context.Context, segment *historypb.Summary) error {
+	lane, configs := a.Index.Lane, a.Index.Journal.Topology().GetLanes()
+	if segment.Number > 0 || int(lane) >= len(configs) || configs[lane].AfterEpoch == 0 {
+		return nil
+	}
+	// The forks are counted before the segment is found to differ, so that all replicas make the same one.
+	forks, err := a.Archive.forksOf(ctx, lane, true)
+	if err != nil || !errors.Is(a.Archive.confirm(ctx, segment), errForeign) {
+		return err
+	}
+	if sealed, err := a.Archive.timeOf(ctx, segment.End.Epoch); err != nil || sealed != model.Time(segment.End.Time) {
+		return err
+	}
+	if extent, err := a.Archive.Extent(ctx); err != nil || int(lane) >= len(extent) || extent[lane] > 0 {
+		return err
+	}
+	return a.fork(ctx, len(forks)+1, &historypb.Fork{Era: a.eraAt(segment.End.Index), AfterEpoch: configs[lane].AfterEpoch})
+}
+
+// fork writes the lane's fork of that number, unless another replica has.
+func (a *Archiver) fork(ctx context.Context, number int, fork *historypb.Fork) error {
+	a.Index.Log.Warn("the archive holds a history that was given up; going on beside it", "lane", a.Index.Lane, "from_segment", fork.Segments)
+	return a.Archive.createMessage(ctx, forkKey(a.Index.Lane, number), fork, new(historypb.Fork))
+}
+
 // leaveAbandoned forks the lane's archive if its next segment is of a history that an accepted loss gave up.
 // That does not wait for a segment to put in its place, since a restore would meanwhile return the wrong history.
 func (a *Archiver) leaveAbandoned(ctx context.Context) error {
@@ -150,8 +177,7 @@ func (a *Archiver) leaveAbandoned(ctx context.Context) error {
 	if abandoned, err := a.abandons(ctx, archived, reached); !abandoned {
 		return err
 	}
-	lane.Log.Warn("the archive holds a history that was given up; going on beside it", "lane", lane.Lane, "from_segment", a.archived)
-	return a.Archive.createMessage(ctx, forkKey(lane.Lane, len(forks)+1), &historypb.Fork{Segments: a.archived, Era: era}, new(historypb.Fork))
+	return a.fork(ctx, len(forks)+1, &historypb.Fork{Segments: a.archived, Era: era})
 }
 
 // abandons reports whether the lane shares its history with an archived segment's up to that segment, but not through it.

@@ -80,3 +80,19 @@ func TestALaneThatIsAddedAgainIsNotTheOneThatWasGivenUp(t *testing.T) {
 		t.Errorf("without the new lane, the archive ends at epoch %d, and with it at %d", end, whole)
 	}
 }
+
+// The recoveries of earlier releases left no record, so a lane that was added after one has the era of the lane that it gave up.
+func TestALaneThatIsAddedAgainInTheSameEraIsArchived(t *testing.T) {
+	t.Parallel()
+	shape := local.Shape{Lanes: 1, Workers: 2, Archive: "archive"}
+	c, other := newCluster(t, shape), newCluster(t, shape)
+	other.Start(other.Nodes()...)
+	growTo(t, other, 2)
+	other.Stop(other.Nodes()...)
+	c.Start(c.Nodes()...)
+	awaitArchived(t, c, c.Wait(c.Submit(relay, relayOf(4))).EndEpoch)
+	copyFolder(t, filepath.Join(other.ArchiveLocation(), "lane-2"), filepath.Join(c.ArchiveLocation(), "lane-2"))
+	growTo(t, c, 2)
+	c.Stop(c.Nodes()...)
+	wantArchiveReplays(t, c.ArchiveLocation())
+}

@@ -12,4 +12,6 @@
 
 **Cost.** A field in `StandResponse` and one in `RecoveryPlan`.
 
-**What is left.** If the only survivor's file `identity` is damaged too, and there is no archive, nothing has the name. The nodes then agree that the cluster was never restored.
+**With a damaged record.** If the only survivor's file `identity` was damaged too, the nodes agreed that the cluster was never restored, and then took its own archive for another cluster's.
+The file `origin` has the restore's name as well, and a journal node now goes by that. `TestARestoredFolderKnowsItsRestoreAlthoughItsRecordIsDamaged` shows it.
+Only the loss of both files, with every other disk and the archive out of reach, leaves nothing that has the name.

@@ -84,6 +84,9 @@ func Open(cfg Config) (*Record, error) {
 	}
 	// A restore that was not told the id leaves it to the first start.
 	switch id := saved.GetName().GetId(); {
+	case err != nil && journal && loadOrigin(cfg.Disk).GetRestore() != "":
+		cfg.Log.Warn("cannot read which cluster this folder is of; going by its file "+originFile, "error", err)
+		r.known.Name.Restore, r.known.Blank = loadOrigin(cfg.Disk).GetRestore(), false
 	case err != nil:
 		cfg.Log.Warn("cannot read which cluster this folder is of; the others will say", "error", err)
 		r.lost = true

@@ -225,3 +225,16 @@ func TestAnEmptyNodeLearnsThatTheArchiveIsNotNew(t *testing.T) {
 		t.Error("another location may be new")
 	}
 }
+
+func TestARestoredFolderKnowsItsRestoreAlthoughItsRecordIsDamaged(t *testing.T) {
+	survivor := journals(t, "first")[0]
+	survivor.must(disk.WriteFile(survivor.Disk, FileName, []byte("no longer a record")))
+	for range 2 {
+		if survivor.start(); survivor.Blank() || survivor.Name().Restore != "first" {
+			t.Fatalf("it says %v", survivor.Introduction())
+		}
+	}
+	if meet(survivor, journals(t, "second")[1]) {
+		t.Error("it joins a later restore")
+	}
+}

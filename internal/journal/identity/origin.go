@@ -20,12 +20,19 @@ const (
 
 // Origin returns what the cluster was restored from, or nil if it was not or this node does not know.
 func (r *Record) Origin() *historypb.Origin {
-	var kept historypb.KeptOrigin
-	data, err := disk.ReadChecked(r.Disk, originFile)
-	if err != nil || proto.Unmarshal(data, &kept) != nil || kept.Format != originFormat || kept.Restore != r.Name().GetRestore() {
-		return nil // The archive supplies it again.
+	if kept := loadOrigin(r.Disk); kept.GetRestore() == r.Name().GetRestore() {
+		return kept.GetOrigin()
 	}
-	return kept.Origin
+	return nil
+}
+
+// loadOrigin returns nil if the file is missing or damaged. The archive supplies it again.
+func loadOrigin(files disk.FS) *historypb.KeptOrigin {
+	kept := new(historypb.KeptOrigin)
+	if data, err := disk.ReadChecked(files, originFile); err != nil || proto.Unmarshal(data, kept) != nil || kept.Format != originFormat {
+		return nil
+	}
+	return kept
 }
 
 // NoteOrigin keeps the origin of the cluster's archive.

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -280,4 +281,23 @@ func BenchmarkIndexing(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/1e6, "ns/input")
 	b.ReportMetric(float64(indexBytes)/1e6, "B/input")
+}
+
+func TestWhatOnlyTheArchiveHoldsIsNoDamageToANodeWithoutIt(t *testing.T) {
+	script := historytest.NewScript(1, 1, 0, lastEpoch, 40)
+	index, journal, _ := indexed(t, script, disk.NewMem(1))
+	released, _ := index.Summary(1)
+	journal.Compact(1, released.End.Index)
+	if err := index.Evict(2); err != nil {
+		t.Fatal(err)
+	}
+	first, _ := index.segment(0)
+	index.timelines.Purge()
+	if _, err := first.timeline(t.Context()); err == nil || !strings.Contains(err.Error(), "archive setting") {
+		t.Fatalf("reading a segment that the log has let go: %v", err)
+	}
+	last, _ := index.segment(index.Closed() - 1)
+	if _, err := last.timeline(t.Context()); err != nil {
+		t.Errorf("reading one that it holds: %v", err)
+	}
 }

@@ -307,10 +307,19 @@ func (l *Lane) closeSegment() error {
 	return nil
 }
 
+// unsetArchive is the error of a node that has no archive, and whose log begins at that entry.
+type unsetArchive uint64
+
+func (first unsetArchive) Error() string {
+	return fmt.Sprintf("entries before %d are only in the archive; give this node the cluster's archive setting", uint64(first))
+}
+
+func (unsetArchive) Unwrap() error { return history.ErrNoArchive }
+
 // importSegments copies from the archive the summaries of all that lies before the log's first entry.
 func (l *Lane) importSegments(ctx context.Context, first uint64) error {
 	if l.Archive == nil {
-		return fmt.Errorf("entries before %d are only in the archive; give this node the cluster's archive setting", first)
+		return unsetArchive(first)
 	}
 	count := l.open.number
 	for end := uint64(0); end+1 < first; count++ {

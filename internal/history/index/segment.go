@@ -149,8 +149,10 @@ func (l *Lane) readSection(ctx context.Context, s *historypb.Summary, section *h
 	if len(data) == 0 {
 		return nil, nil
 	}
-	if l.Archive == nil || s.Start.Index+1 >= l.Journal.First(l.Lane) {
+	if first := l.Journal.First(l.Lane); s.Start.Index+1 >= first {
 		return nil, errDamaged
+	} else if l.Archive == nil {
+		return nil, unsetArchive(first) // Building the index again would only lose the rest of it.
 	}
 	data, err := l.Archive.ReadIndex(ctx, l.Lane, s.Number, section.GetOffset(), section.GetSize())
 	if err == nil && Checksum(data) != section.GetChecksum() {

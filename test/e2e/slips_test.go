@@ -84,6 +84,17 @@ func TestCommandsLeaveAnotherClusterAlone(t *testing.T) {
 	}
 }
 
+func TestAnAddedJournalNodeThatTheFolderCannotTakeIsNamed(t *testing.T) {
+	t.Parallel()
+	u := newOperator(t)
+	// Unlike a folder's mode, this stops any user.
+	obstacle := filepath.Join(u.dir, ".reprise/credentials/journal-4.key")
+	u.must(os.MkdirAll(filepath.Join(obstacle, "full"), 0o700))
+	u.fails("journal-4 is now a member", "cluster", "add-journal")
+	u.must(os.RemoveAll(obstacle))
+	u.contains(u.change("add-journal"), "Added journal-4")
+}
+
 func TestAddingAJournalNodeIsFinishedOrUndoneAndReplacesAnother(t *testing.T) {
 	t.Parallel()
 	u := newOperator(t)

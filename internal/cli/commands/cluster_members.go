@@ -152,7 +152,10 @@ func (f folder) addJournal(ctx context.Context, hosts []string, replaced model.N
 	add := &reprisev1.AddJournal{Node: j.Name, ApiAddress: j.API, MeshAddress: j.Mesh}
 	err = f.live.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_AddJournal{AddJournal: add}})
 	if err == nil && entry < 0 {
-		err = f.AddJournal(j)
+		if err = f.AddJournal(j); err != nil {
+			err = fmt.Errorf("%s is now a member, but this folder could not be given its credentials: %w; "+
+				"run this again once the folder can be written, or undo it with `reprise cluster remove %[1]s`", id, err)
+		}
 	}
 	if err == nil {
 		err = f.bringUp(id, len(hosts) == 0)

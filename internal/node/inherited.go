@@ -32,9 +32,16 @@ func (o *Options) inheritTokens(ctx context.Context, api *gateway.Gateway) {
 	}
 }
 
-// repeatRevocations ends again the operators' tokens whose revocations a recovery has given up, as far as the node or the archive knew of them.
+// repeatRevocations ends again the tokens whose revocations a recovery has given up, as far as the node or the archive knew of them.
+// The start has not waited for an archive that is slow.
 func (o *Options) repeatRevocations(ctx context.Context, api *gateway.Gateway, told *notices) {
-	for o.identity.LatestRecovery() > 0 && ctx.Err() == nil && api.RevokeAgain(ctx, told.Revoked()) != nil {
-		history.Sleep(ctx, inheritRetry)
+	for repeated := false; o.identity.LatestRecovery() > 0 && ctx.Err() == nil; history.Sleep(ctx, inheritRetry) {
+		complete := told.rounds == nil || told.read.Load()
+		if repeated && !complete {
+			continue
+		}
+		if repeated = api.RevokeAgain(ctx, told.revoked()) == nil; repeated && complete {
+			return
+		}
 	}
 }

@@ -27,6 +27,9 @@ func TestARecoveryKeepsTheRevocationsThatTheArchiveHasNoticeOf(t *testing.T) {
 	created, err := client.Call(ctx, c.Client, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: "olga", Operator: true})
 	must(t, err)
 	olga := atFirst(t, c, created.Token)
+	researcher, err := client.Call(ctx, c.Client, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: "ada"})
+	must(t, err)
+	ada := atFirst(t, c, researcher.Token)
 	must(t, cluster.AwaitHealthy(ctx))
 	c.Stop(journals[2])
 
@@ -43,6 +46,7 @@ func TestARecoveryKeepsTheRevocationsThatTheArchiveHasNoticeOf(t *testing.T) {
 	}
 	// This returns once the notices are posted.
 	must(t, second(client.Call(ctx, c.Client, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: created.Info.Id})))
+	must(t, second(client.Call(ctx, c.Client, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: researcher.Info.Id})))
 	c.Stop(all...)
 	for _, id := range journals[:2] {
 		must(t, os.RemoveAll(c.DataDir(id)))
@@ -54,5 +58,39 @@ func TestARecoveryKeepsTheRevocationsThatTheArchiveHasNoticeOf(t *testing.T) {
 	historytest.Eventually(t, "the token to be refused", func() bool {
 		return connect.CodeOf(second(olga.API().WhoAmI(ctx, connect.NewRequest(&reprisev1.WhoAmIRequest{})))) == connect.CodeUnauthenticated
 	})
+	historytest.Eventually(t, "the researcher's token to be refused", func() bool {
+		return connect.CodeOf(second(ada.API().WhoAmI(ctx, connect.NewRequest(&reprisev1.WhoAmIRequest{})))) == connect.CodeUnauthenticated
+	})
 	wantShut(t, "after a recovery", ways...)
+}
+
+func TestRevocationsAreRepeatedFromAnArchiveThatAnswersLate(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2, Archive: "archive", CheckpointEvery: time.Hour})
+	ctx, journals, cluster := t.Context(), nodes(model.Journal, 1, 2, 3), operator.Cluster{API: c.Client}
+	all, folder := slices.Concat(journals, nodes(model.Worker, 1, 2)), c.ArchiveLocation()
+	c.Start(all...)
+	created, err := client.Call(ctx, c.Client, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: "olga", Operator: true})
+	must(t, err)
+	olga := atFirst(t, c, created.Token)
+	ask := func() error { return second(olga.API().WhoAmI(ctx, connect.NewRequest(&reprisev1.WhoAmIRequest{}))) }
+	must(t, cluster.AwaitHealthy(ctx))
+	c.Stop(journals[2])
+	must(t, second(client.Call(ctx, c.Client, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: created.Info.Id})))
+	c.Stop(all...)
+	for _, id := range journals[:2] {
+		must(t, os.RemoveAll(c.DataDir(id)))
+	}
+
+	must(t, os.Rename(folder, folder+"-unmounted"))
+	c.Archive, c.AcceptLoss = "", true
+	c.Start(all...)
+	c.Wait(c.Submit("def main(args):\n    pass\n", nil))
+	c.Stop(journals[2])
+	c.Archive, c.AcceptLoss = "archive", false
+	c.Start(journals[2])
+	c.Wait(c.Submit("def main(args):\n    pass\n", nil))
+	historytest.Eventually(t, "the revocation to be lost", func() bool { return ask() == nil })
+	must(t, os.Rename(folder+"-unmounted", folder))
+	historytest.Eventually(t, "the token to be refused", func() bool { return connect.CodeOf(ask()) == connect.CodeUnauthenticated })
 }

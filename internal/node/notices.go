@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,25 @@ type notices struct {
 	refusals atomic.Pointer[access.Members]
 	// rounds takes channels, each to be closed after the next round. It is nil without an archive.
 	rounds chan chan struct{}
+	// read says that the archive's notices have been taken.
+	read atomic.Bool
+	// researchers has their revoked tokens by id, which the book does not keep. Only a recovery needs them.
+	researchers sync.Map
+}
+
+// revoked returns all the tokens that the node or the archive knows to be so.
+func (n *notices) revoked() []*journalpb.Token {
+	tokens := n.Revoked()
+	for _, token := range n.researchers.Range {
+		tokens = append(tokens, token.(*journalpb.Token))
+	}
+	return tokens
+}
+
+// Post implements access.Memory.
+func (n *notices) Post(token *journalpb.Token) {
+	n.researchers.Store(token.Id, token)
+	n.awaitRound()
 }
 
 // later returns the archive's refusals if they are later than the node's own, and otherwise those.
@@ -117,7 +137,9 @@ func (n *notices) follow(ctx context.Context, board *archive.Board, epoch func()
 		if !read || time.Since(moved) > outOfTouchAfter {
 			posted, err := board.Read(ctx)
 			read = err == nil
-			n.take(posted)
+			if n.take(posted); read {
+				n.read.Store(true)
+			}
 		}
 		_ = board.Post(ctx, n.own())
 		close(done)
@@ -128,7 +150,7 @@ func (n *notices) own() archive.Notices {
 	topology := n.members.Topology()
 	return archive.Notices{
 		Refusals: &journalpb.Topology{Version: topology.Version, Removed: topology.Removed, Revoked: topology.Revoked},
-		Growth:   n.record.Growth(), Tokens: n.Revoked(),
+		Growth:   n.record.Growth(), Tokens: n.revoked(),
 	}
 }
 
@@ -137,5 +159,10 @@ func (n *notices) take(posted archive.Notices) {
 		n.refusals.Store(access.NewMembers(posted.Refusals))
 	}
 	n.Revoke(posted.Tokens)
+	for _, token := range posted.Tokens {
+		if !token.Operator {
+			n.researchers.Store(token.Id, token)
+		}
+	}
 	n.record.HearFromArchive(posted.Growth)
 }

@@ -14,5 +14,14 @@ the operators' tokens that it or the archive knows to be revoked.
 
 **Cost.** One question to the grid for each such token at a start. If the loss also took the token that replaced the last valid one, the operator must set a new `operator_token_hash`.
 
-**Limits.** The token works for a moment after the lanes have leaders. Researchers' tokens have no notice, so their revocations are lost like other inputs, and must be repeated.
-So must the removal of a journal node that the recovered lanes still count on.
+**Researchers' tokens.** They had no notice at first. Now the node that revokes one posts it, and waits up to 2 s for the archive. If the archive is down until that node stops, there is none.
+Each costs one small object, which a journal node reads as it starts. The same test shows it.
+
+**An archive that answers late.** A tester of this fix found that a node went only by what it had read in its first 2 s, so the token stayed valid until another start. It now repeats the revocations once it has read the notices.
+`TestRevocationsAreRepeatedFromAnArchiveThatAnswersLate` shows it.
+
+**Limits.** A token works for a moment after the lanes have leaders. A plan that is made without the archive cannot read its notice of removed nodes and revoked keys, and outranks it afterwards, so repeat those.
+
+**Still open: the removal of a journal node.** If the recovered topology lists the node, it is a member again, and must be removed again. Its lanes count on its vote and may need its log,
+and a topology cannot both list a node and refuse it. Dropping it in the plan would mean choosing other replicas there, with no check that a majority is left. That was not attempted.
+It does not pass unseen: the recovery waits for that node until it is started or named in `--lost`. `TestARecoveryKeepsTheRemovalOfAJournalNode` is marked as failing.

@@ -46,6 +46,8 @@ type Memory interface {
 	Recall(forStatus bool) ([]*journalpb.Token, error)
 	// Share tells the journal nodes that are up, and the archive, what it has been given. It waits for none of them for long.
 	Share()
+	// Post tells the archive of a researcher's token that has been revoked. It does not wait for long.
+	Post(*journalpb.Token)
 }
 
 // Tokens is a node's copy of the grid's tokens. It is safe for concurrent use.
@@ -113,6 +115,18 @@ func (t *Tokens) Spread(ctx context.Context) {
 			memory.Share()
 		}
 	case <-ctx.Done():
+	}
+}
+
+// Revoked is given a token whose revocation has been saved. It returns once that would outlast a recovery, as far as it can see to that.
+func (t *Tokens) Revoked(ctx context.Context, token *journalpb.Token) {
+	t.mu.Lock()
+	memory := t.memory
+	t.mu.Unlock()
+	if token.Operator {
+		t.Spread(ctx)
+	} else if memory != nil {
+		memory.Post(token)
 	}
 }
 

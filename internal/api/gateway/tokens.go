@@ -161,8 +161,8 @@ func (g *Gateway) RevokeToken(ctx context.Context, r *connect.Request[reprisev1.
 	// Operators may revoke the very token that they are using, and should still hear that it worked.
 	ctx = context.WithoutCancel(ctx)
 	err = g.control(ctx, revocation(token)...)
-	if g.tokens.Changed(); err == nil && token.Operator {
-		g.tokens.Spread(ctx)
+	if g.tokens.Changed(); err == nil {
+		g.tokens.Revoked(ctx, token)
 	}
 	return respond(&reprisev1.RevokeTokenResponse{}, err)
 }

@@ -18,7 +18,7 @@ type Notices struct {
 	Refusals *journalpb.Topology
 	// Growth is the latest word of it, or nil.
 	Growth *journalpb.Growth
-	// Tokens are operators' that are revoked.
+	// Tokens are revoked ones.
 	Tokens []*journalpb.Token
 }
 

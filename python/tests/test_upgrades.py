@@ -58,12 +58,18 @@ def test_a_booking_that_moves_after_the_switch_does_not_grow(grid, client):
     client.admin.tune("beta/q0", shot_s=0.001)
     ahead = client.book("beta/q0", 600)
     booking = client.book("beta/q0", 20)
-    batch = booking.submit([Command(BELL, shots=n) for n in (2100, 19_000)])
+    booking.submit([Command(BELL, shots=n) for n in (2100, 19_000)])
     grid.cli("cluster", "semantics", 3)
     ahead.cancel()
-    eventually(lambda: len(granted(booking.job)) > 1 or batch.done())
-    moves = [record.fields for record in booking.job.records("reservation") if record.fields["kind"] == "moved"]
-    assert all(each["end"] <= moves[-1]["end"] for each in granted(booking.job)[1:]), "the booking has grown"
+    eventually(lambda: len(events(booking.job, "booked")) > 1)
+    log = [record.fields for record in booking.job.records("reservation")]
+    end = [each["end"] for each in log if each["kind"] == "moved"][-1]
+    # After a stall a late window is exchanged unused. It is paid for only until the next one starts.
+    released = {each["id"] for each in log if each["kind"] == "released"}
+    unused = released - {command.reservation for command in booking.job.commands()}
+    *between, last = granted(booking.job)[1:]
+    held = [each for each in between if each["id"] not in unused] + [last]
+    assert all(each["end"] <= end for each in held), "the booking has grown"
 
 
 @pytest.mark.parametrize("semantics", [pytest.param(2, marks=pytest.mark.known_bug("the booking has grown")), 3])
@@ -84,6 +90,7 @@ def test_a_booking_that_has_moved_does_not_grow_after_a_fault(cluster, tmp_path,
         eventually(lambda: events(booking.job, "detached"))
         client.admin.restore("beta/q0")
         batch.result(60)
+        eventually(lambda: len(events(booking.job, "booked")) > 1)  # A reply can come before the log shows it.
         moves = [record.fields for record in booking.job.records("reservation") if record.fields["kind"] == "moved"]
         assert all(each["end"] <= moves[-1]["end"] for each in granted(booking.job)[1:]), "the booking has grown"
     finally:

@@ -13,3 +13,4 @@
 **Test.** `TestNoise`.
 
 **Cost and limits.** Each `id` counts as an operation. In a wider circuit, a qubit that has only `id` still has no gate error. Nor has an `id` under a modifier.
+Qubits that have only `id` now take time to simulate. With 11 of them beside one that is measured and corrected, 100,000 shots took 22 s on a busy machine, against 0.1 s in the last release.

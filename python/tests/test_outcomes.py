@@ -1,6 +1,7 @@
 """Devices that return more or less than the simulated ones do."""
 
 import pytest
+from cluster import granted
 from qiskit import QuantumCircuit
 from qiskit.exceptions import QiskitError
 from qiskit.primitives import BackendSamplerV2
@@ -117,6 +118,45 @@ def test_large_shots_do_not_end_their_session(run):
     assert [len(shot["trace"]) for shot in outcome.shots] == [400_000, 3_900_000, 1]
     outcome = run("scripted", {"lengths": [1, 4_194_270, 1]}, 3, stream=True)
     assert (len(outcome.shots), outcome.error) == (1, "limit: the result is too large; take fewer shots")
+
+
+@pytest.fixture
+def overflow(client, odd):  # noqa: F811
+    """Streams shots. In a piece that has `of` shots, the first is too heavy for the mailbox."""
+
+    def overflow(shots, of, outcome):
+        with client.session("odd/scripted", memory_mib=16) as session:
+            return session.submit([{"heavy": of, "once": outcome}], shots=shots, stream=True).result(60)[0]
+
+    return overflow
+
+
+def test_a_shot_that_overflows_the_mailbox_is_taken_again(overflow):
+    outcome = overflow(3, 3, {"phases": [0.5], "samples": []})
+    assert (outcome.error, outcome.shots, outcome.value) == (None, [[0.5]] * 3, {"phases": [0.5], "samples": []})
+
+
+def test_an_overflow_is_named_if_the_rest_cannot_be_joined(overflow):
+    assert "only 2 of 3 shots came singly" in str(overflow(3, 3, {"energy": -1}).error)
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        {"phases": [0.5], "samples": []},
+        pytest.param({"counts": {"1": 1}}, marks=pytest.mark.known_bug("its shots are missing")),
+    ],
+)
+def test_a_command_whose_shots_all_overflow_the_mailbox_fails(overflow, value):
+    assert overflow(1, 1, value).error == "mailbox_full", "its shots are missing"
+
+
+def test_an_analog_stream_goes_on_in_the_next_window(grid, client):  # noqa: F811
+    grid.operator.admin.tune("beta/a0", shot_s=0.001)
+    with client.session("beta/a0", 1) as session:
+        outcome = session.run({"omega": [1], "duration": 0.1}, shots=1500, stream=True, timeout=90)
+    assert (len(outcome.shots), outcome.value) == (1500, {"phases": outcome.shots[-1], "samples": []})
+    assert len(granted(session.job)) > 1
 
 
 def test_a_shot_that_no_program_can_read_is_not_replaced_by_another(run):

@@ -340,8 +340,9 @@ def as_piece(request, task, value):
     if task["singly"] and not task["bare"] and "counts" in kept:
         kept["counts"] = None  # the client counts the shots
 
-    # "phases" is the last shot, so the last piece has it.
-    sums = sorted([key for key, entry in kept.items() if entry != None and key != "phases"])
+    # "phases" is the last shot, so the last piece has it. Shots that were streamed leave "samples" empty.
+    latest = ["phases", "samples"] if task["singly"] and kept.get("samples") == [] else ["phases"]
+    sums = sorted([key for key, entry in kept.items() if entry != None and key not in latest])
     if task["sums"] not in (None, sums):
         unjoinable = sorted(set(sums + task["sums"]))
     elif task["covered"] != task["before"] or task["done"] != task["before"] + task["asked"]:
@@ -362,9 +363,16 @@ def take_value(request, task, value):
     in_pieces = task["before"] > 0 or task["done"] < wanted
     if in_pieces:
         value, unjoinable = as_piece(request, task, value)
+        if unjoinable and 0 < came and came < task["asked"]:
+            return None, "limit: only %d of %d shots came singly, and there is no rule to join %s to more; if the device gave them all, the session needs more memory_mib" % (came, task["asked"], ", ".join(unjoinable))
         if unjoinable:
             return None, "limit: the command had to run in pieces, and there is no rule to join %s; take fewer shots, or a longer window" % ", ".join(unjoinable)
     return send_parts(request, task, value, always = in_pieces)
+
+def lost_all_shots(request, task, value):
+    """A job is not told of shots that overflow its mailbox. An analog outcome shows that some were streamed."""
+    is_analog = type(value) == "dict" and value.get("phases") != None and value.get("samples") == []
+    return is_analog and request.value["stream"] and task["done"] == task["before"]
 
 def take_outcome(args, request, task, m, error, counts):
     """Answers a task, or returns True if it is to run again."""
@@ -373,6 +381,8 @@ def take_outcome(args, request, task, m, error, counts):
     if task["oversized"]:
         answer(request, task, error = TOO_LARGE)
         return False
+    if not error and lost_all_shots(request, task, value):
+        value, error = None, "mailbox_full"
     if not error:
         value, error = take_value(request, task, value)
         if error or task["done"] == wanted:

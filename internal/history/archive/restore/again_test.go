@@ -18,10 +18,7 @@ import (
 // growTo adds lanes, and returns once the archive holds some of them.
 func growTo(t *testing.T, c *nodetest.Cluster, lanes uint32) {
 	t.Helper()
-	request := &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Lanes{Lanes: lanes}}
-	if _, err := client.Call(t.Context(), c.Client, client.API.ChangeTopology, request); err != nil {
-		t.Fatal(err)
-	}
+	change(t, c, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Lanes{Lanes: lanes}})
 	end := c.Wait(c.Submit(relay, relayOf(4))).EndEpoch
 	c.Submit(relay, relayOf(1<<30))
 	historytest.Eventually(t, "every lane to be archived", func() bool {

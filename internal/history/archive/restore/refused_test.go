@@ -16,20 +16,22 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
+// change repeats a request until it is complete, as the API asks.
+func change(t *testing.T, c *nodetest.Cluster, request *reprisev1.ChangeTopologyRequest) {
+	t.Helper()
+	historytest.Eventually(t, request.String(), func() bool {
+		response, err := client.Call(t.Context(), c.Client, client.API.ChangeTopology, request)
+		return err == nil && response.Pending == ""
+	})
+}
+
 func TestARestoreUnderTheSameAuthorityRefusesWhatWasRefused(t *testing.T) {
 	t.Parallel()
 	old, removed := newCluster(t, local.Shape{Archive: "archive", Workers: 3}), model.NodeOf(model.Worker, 3)
 	old.Start(slices.DeleteFunc(old.Nodes(), func(id model.NodeID) bool { return id == removed })...)
 	old.Submit(relay, relayOf(1<<30))
-	for _, request := range []*reprisev1.ChangeTopologyRequest{
-		{Change: &reprisev1.ChangeTopologyRequest_Drain{Drain: &reprisev1.DrainNode{Node: removed.String()}}},
-		{Change: &reprisev1.ChangeTopologyRequest_Remove{Remove: removed.String()}},
-	} {
-		historytest.Eventually(t, request.String(), func() bool {
-			_, err := client.Call(t.Context(), old.Client, client.API.ChangeTopology, request)
-			return err == nil
-		})
-	}
+	change(t, old, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Drain{Drain: &reprisev1.DrainNode{Node: removed.String()}}})
+	change(t, old, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Remove{Remove: removed.String()}})
 	awaitArchived(t, old, old.Wait(old.Submit(relay, relayOf(4))).EndEpoch+150)
 	old.Stop(old.Nodes()...)
 

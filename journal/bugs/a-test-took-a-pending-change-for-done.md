@@ -1,0 +1,16 @@
+# A test took a pending change for done
+
+**How it showed.** `TestARestoreUnderTheSameAuthorityRefusesWhatWasRefused` failed once, at a load over 300, while the control lane changed its leader: the archive had no removal.
+
+**Found by.** CI.
+
+**Cause.** The test's, by reading. `ChangeTopology` must be repeated until `pending` is empty, since another change may be saved in its place. The test went on after the first answer, and so did `growTo`.
+
+**Fix.** Both repeat the request, as the command line does. The assertions are the same.
+
+**Test.** That one. The failure was not reproduced.
+
+**Cost.** None.
+
+**Two others failed in that run,** in which processes stalled for 6 to 30 s. Both are unchanged, and need a machine that does not.
+`TestAJobThatQueuedOpensOnItsWork` needs a job whose life is mostly its wait, and this one took 6 s to end. In `test_a_silent_node_is_left_for_another`, the probe of the devices missed three windows of 1 s.

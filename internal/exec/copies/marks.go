@@ -11,16 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
-// SendMark identifies a reply, command or crossing by the Sent record in which its cell logs it. So what
-// has taken effect can be held against the very bytes on which two copies have agreed.
-func SendMark(cell model.CellID, sent record.Packed) uint64 {
-	var both [16]byte
-	binary.LittleEndian.PutUint64(both[:], uint64(cell))
-	binary.LittleEndian.PutUint64(both[8:], xxhash.Sum64(sent))
-	return xxhash.Sum64(both[:])
-}
-
-// Dated is a SendMark that also tells epochs apart.
+// Dated is a record.SendMark that also tells epochs apart.
 func Dated(mark uint64, epoch model.Epoch) uint64 { return mark + uint64(epoch) }
 
 // DigestMark is a block's share in the sum by which a copy's epoch is held against the journal's.
@@ -28,7 +19,7 @@ func DigestMark(d model.CellDigest) uint64 {
 	return binary.LittleEndian.Uint64(d.Digest[:]) * (2*uint64(d.Cell) + 1)
 }
 
-// Marker finds the SendMark of what a copy has sent. It keeps a buffer between calls.
+// Marker finds the record.SendMark of what a copy has sent. It keeps a buffer between calls.
 type Marker struct{ block []byte }
 
 // keptBlockBytes bounds that buffer.
@@ -56,7 +47,7 @@ func (m *Marker) mark(cell model.CellID, sent *reprisev1.Sent) uint64 {
 		m.block = block
 	}
 	_, length := binary.Uvarint(block)
-	return SendMark(cell, block[length:])
+	return record.SendMark(cell, block[length:])
 }
 
 // Shard returns the number of the copy's shard in its lane.

@@ -51,7 +51,7 @@ func (t *testimony) note(d model.CellDigest, records []byte) {
 	before := len(marks)
 	for packed := range record.All(records) {
 		if packed.Kind() == record.KindSent {
-			marks = append(marks, copies.SendMark(d.Cell, packed))
+			marks = append(marks, record.SendMark(d.Cell, packed))
 		}
 	}
 	if len(marks) > before {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
-	"github.com/reprise-grid/reprise/internal/exec/copies"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/records"
@@ -136,7 +135,7 @@ func (h *Hearing) readCell(ctx context.Context, logs *records.Service, places []
 			if packed.Kind() != record.KindSent {
 				continue
 			}
-			for _, place := range wanted[lane.Send{Cell: d.Cell, Epoch: d.Epoch, Mark: copies.SendMark(d.Cell, packed)}] {
+			for _, place := range wanted[lane.Send{Cell: d.Cell, Epoch: d.Epoch, Mark: record.SendMark(d.Cell, packed)}] {
 				h.logged[place] = true
 			}
 		}

@@ -12,7 +12,6 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
-	"github.com/reprise-grid/reprise/internal/exec/copies"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/records"
@@ -68,7 +67,7 @@ func TestOnlyWhatWholeRecordsLackIsDenied(t *testing.T) {
 		go Serve(t.Context(), node, src, slog.New(slog.DiscardHandler))
 		synctest.Wait()
 		send := func(cell model.CellID, epoch model.Epoch, off uint64) lane.Send {
-			return lane.Send{Cell: cell, Epoch: epoch, Mark: copies.SendMark(cell, slices.Collect(record.All(block))[0]) + off}
+			return lane.Send{Cell: cell, Epoch: epoch, Mark: record.SendMark(cell, slices.Collect(record.All(block))[0]) + off}
 		}
 		for _, c := range []struct {
 			sends           []lane.Send

@@ -12,7 +12,7 @@ type Appeal struct {
 	Sends []Send
 }
 
-// Send is a reply, command or crossing, by its copies.SendMark.
+// Send is a reply, command or crossing, by its record.SendMark.
 type Send struct {
 	Cell  model.CellID
 	Epoch model.Epoch

@@ -121,10 +121,9 @@ func runRole(ctx context.Context, o Options, credentials *pki.Credentials, fs di
 }
 
 func (o *Options) meshConfig(credentials *pki.Credentials, members *access.Members) live.Config {
-	config := live.Config{TLS: credentials, Peers: o.Cluster.MeshAddresses(), Pinned: o.Dial, Allow: members.Allow, Skew: o.Skew, Log: o.Log}
+	config := live.Config{TLS: credentials, Peers: o.Cluster.MeshAddresses(), Pinned: o.Dial, Allow: o.allow(members), Skew: o.Skew, Log: o.Log}
 	if o.identity != nil {
-		d := &door{Record: o.identity, members: members}
-		config.Introducer, config.Allow = d, d.allow
+		config.Introducer = o.identity
 	}
 	return config
 }

@@ -383,6 +383,8 @@ type introducer struct{ said *journalpb.Identity }
 func (i introducer) Introduction() proto.Message          { return i.said }
 func (introducer) Meet(model.NodeID, proto.Message) error { return nil }
 
+func (introducer) Admit(model.NodeID, proto.Message, proto.Message) error { return nil }
+
 // A removed journal machine still holds the key that signs word of growth.
 func TestARemovedNodesWordOfGrowthStopsNobody(t *testing.T) {
 	t.Parallel()

@@ -20,6 +20,13 @@ and `TestOnlyARecentLeaderOfItsOwnEraVouchesForAReplica` the rule.
 
 **Cost.** After 10 s without a leader, a copy or a lane that is behind stops catching up until there is one.
 
-**Limit.** A lost node of an earlier release still serves what it has. So may one that was frozen, and not stopped, in its first moments awake.
+**Two cases were left,** and a tester of the fix showed both on real processes: agents exited, and copies disagreed.
 
-**Rejected.** Refusing the links of a node that knows an earlier recovery. A worker that has restarted knows of none, and the lost node takes up the later number from the first peer that it meets.
+- *A lost node of an earlier release* knows no such rule. So a worker or an agent takes no checkpoint, entry, schedule or command from a journal node whose link names an earlier recovery than it knows, or none.
+  One that knows of no recovery yet does take them, and starts afresh when it hears of one. This goes by the link: a first attempt went by the node's name, which the lost node shares with the one that replaced it.
+- *A node that was frozen* still believed in its leader as it woke, and that vouched for it for 10 s more. The rule above missed it if a peer had told it the recovery's number. After a freeze of 10 s,
+  a replica now waits 3 s, unless it leads and has committed a new entry. That is also the cost, for a sound node.
+
+`TestALostNodeThatServesItsHistoryIsNotBelieved`, `TestAWorkerThatAnEarlierReleaseHasFedStartsAfreshOnWordOfARecovery` and the test of the rule show these.
+
+**Rejected.** Refusing the whole link of a node that knows an earlier recovery. So does one with an empty folder, which must hear its witnesses.

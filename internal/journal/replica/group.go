@@ -101,7 +101,7 @@ type Group struct {
 	promotable func(model.NodeID) bool
 	recoveries []*journalpb.Kept
 
-	vouchedUntil time.Duration
+	voucher voucher
 
 	couriersAbove int
 

@@ -160,6 +160,17 @@ func (l *link) meet(f wire.Frame) error {
 	return err
 }
 
+func (l *link) admit(f wire.Frame, introduction proto.Message) (err error) {
+	config := &l.peer.node.config
+	if config.Introducer != nil {
+		err = config.Introducer.Admit(l.identity.Node, introduction, f.Message)
+	}
+	if err == nil && config.Allow != nil {
+		err = config.Allow(l.identity, f.To, f.Message)
+	}
+	return err
+}
+
 func (l *link) read() error {
 	n, from := l.peer.node, l.identity.Node
 	if from == n.id {
@@ -167,6 +178,7 @@ func (l *link) read() error {
 	}
 	defer l.socket.later.run()
 	frames := wire.NewReader(l.tls, wire.MaxBody(n.id, from))
+	var introduction proto.Message
 	for {
 		f, err := frames.Next()
 		if err != nil {
@@ -179,15 +191,14 @@ func (l *link) read() error {
 			return err
 		}
 		if f.To == 0 {
+			introduction = f.Message
 			continue // No actor is there.
 		}
 		n.framesReceived.Add(1)
 		n.bytesReceived.Add(uint64(wire.HeaderSize + f.Size))
-		if allow := n.config.Allow; allow != nil {
-			if err := allow(l.identity, f.To, f.Message); err != nil {
-				l.peer.forbidden.log(n, "message refused", "peer", from.String(), "error", err)
-				continue
-			}
+		if err := l.admit(f, introduction); err != nil {
+			l.peer.forbidden.log(n, "message refused", "peer", from.String(), "error", err)
+			continue
 		}
 		n.dispatch(f.To, mail{actor.Addr{Node: from, Port: f.From}, f.Message}, f.Size+mailOverhead, &l.socket.later)
 	}

@@ -55,12 +55,14 @@ type Config struct {
 }
 
 // Introducer keeps apart the nodes of two clusters that share an authority. A node of an earlier release neither
-// introduces itself nor reads an introduction. Both methods are called concurrently.
+// introduces itself nor reads an introduction. Its methods are called concurrently.
 type Introducer interface {
 	// Introduction returns what each link begins with. Once it returns another value, that is sent ahead of all else.
 	Introduction() proto.Message
 	// Meet sees each message for port 0, where introductions go. An error ends the link before any more is read.
 	Meet(from model.NodeID, msg proto.Message) error
+	// Admit sees each other message, with the last that Meet saw on its link, or nil. An error drops the message.
+	Admit(from model.NodeID, introduction, msg proto.Message) error
 }
 
 // Stats counts a node's traffic with others.

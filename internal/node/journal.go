@@ -100,7 +100,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	credentials.Refuse(told.refuses)
 	api := gateway.Start(gateway.Config{
 		Node: mesh, Topology: journal.Topology(), Bootstrap: bootstrap, SigningKey: o.keys.signingKey, History: history.Source(),
-		Problems: health.problems, Stuck: journal.Stuck, Removed: told.removed, Recovery: o.identity.LatestRecovery, Log: o.Log,
+		Problems: health.problems, Stuck: journal.Stuck, Removed: told.removed, Recovery: o.identity.LatestRecovery, Revoked: told.revoked, Log: o.Log,
 		Memory: memory, LargestPart: budget.LargestPart(memory), ReplayRoom: replayRoom(memory), Workers: o.Cluster.Workers,
 	})
 	defer api.Close()

@@ -20,7 +20,7 @@ Each costs one small object, which a journal node reads as it starts. The same t
 **An archive that answers late.** A tester of this fix found that a node went only by what it had read in its first 2 s, so the token stayed valid until another start. It now repeats the revocations once it has read the notices.
 `TestRevocationsAreRepeatedFromAnArchiveThatAnswersLate` shows it.
 
-**Limits.** A token works for a moment after the lanes have leaders. A plan that is made without the archive cannot read its notice of removed nodes and revoked keys, and outranks it afterwards, so repeat those.
+**Limits.** A plan that is made without the archive cannot read its notice of removed nodes and revoked keys, and outranks it afterwards, so repeat those.
 
 **Still open: the removal of a journal node.** If the recovered topology lists the node, it is a member again, and must be removed again. Its lanes count on its vote and may need its log,
 and a topology cannot both list a node and refuse it. Dropping it in the plan would mean choosing other replicas there, with no check that a majority is left. That was not attempted.

@@ -49,6 +49,8 @@ type Config struct {
 	Removed func(model.NodeID) bool
 	// Recovery, if set, returns the last recovery that a peer has told of. A node that took no part hears that before it has the topology.
 	Recovery func() uint64
+	// Revoked, if set beside Recovery, returns the tokens that the node or the archive knows to be so.
+	Revoked func() []*journalpb.Token
 	// LargestPart, if set, is the most memory in bytes that the workers can give one part of a job.
 	LargestPart int64
 	// Memory is the node's budget in bytes, of which callers may hold a part. It defaults to the least, 1 GiB.
@@ -102,7 +104,7 @@ func Start(config Config) *Gateway {
 		records:        newRecordReaders(config.History, config.ReplayRoom), mux: http.NewServeMux(), stop: stop, foundingWorkers: config.Workers,
 	}
 	g.lookUps, g.door.room = g.newLookUps(), roomOf(config.Memory)
-	g.tokens = access.NewTokens(config.Bootstrap, g.tokenLoader())
+	g.tokens = access.NewTokens(config.Bootstrap, config.withLostRevocations(g.tokenLoader()))
 	g.uplink = uplink.Start(config.Node, config.Topology, g.tokens.Changed)
 	go g.tokens.Run(ctx)
 	go g.known.follow(ctx, g.uplink.Jobs)

@@ -107,8 +107,11 @@ func (b *Book) message() *journalpb.Operators {
 	if !b.informed {
 		return new(journalpb.Operators)
 	}
-	byID := func(a, b *journalpb.Token) int { return cmp.Compare(a.Id, b.Id) }
-	return &journalpb.Operators{Format: format, Tokens: slices.SortedFunc(maps.Values(b.tokens), byID)}
+	return &journalpb.Operators{Format: format, Tokens: b.sorted()}
+}
+
+func (b *Book) sorted() []*journalpb.Token {
+	return slices.SortedFunc(maps.Values(b.tokens), func(a, b *journalpb.Token) int { return cmp.Compare(a.Id, b.Id) })
 }
 
 // learn adds tokens from a source that is informed, and saves the sum.
@@ -137,9 +140,11 @@ func (b *Book) Keep(tokens []*journalpb.Token) {
 	b.flights.Forget("exchange") // One that is under way does not carry these.
 }
 
-// Revoked returns the tokens that the node knows to be so.
+// Revoked returns the tokens that the node knows to be so, also if it knows of no others.
 func (b *Book) Revoked() []*journalpb.Token {
-	return slices.DeleteFunc(b.merge(nil).Tokens, func(token *journalpb.Token) bool { return !token.Revoked })
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.DeleteFunc(b.sorted(), func(token *journalpb.Token) bool { return !token.Revoked })
 }
 
 // Revoke adds revoked tokens from a source that may know of only some, and so leaves an uninformed node as it is.

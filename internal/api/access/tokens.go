@@ -14,6 +14,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
@@ -60,8 +61,8 @@ type Tokens struct {
 	grants map[pki.TokenHash]*grant
 	// loaded is when the latest successful load began, and changed is the latest news of a change.
 	loaded, changed time.Time
-	// next is the load that has yet to begin.
-	next *refresh
+	// next is the load that has yet to begin, and running the one under way, or nil.
+	next, running *refresh
 	// memory may be nil. kept says that it has been given the grid's tokens.
 	memory Memory
 	kept   bool
@@ -168,12 +169,12 @@ func (t *Tokens) Run(ctx context.Context) {
 		}
 		t.mu.Lock()
 		current, began := t.next, time.Now()
-		t.next = &refresh{done: make(chan struct{})}
+		t.next, t.running = &refresh{done: make(chan struct{})}, current
 		t.mu.Unlock()
 
 		tokens, partial, err := t.load(ctx)
 		t.mu.Lock()
-		if current.err = err; err == nil {
+		if current.err, t.running = err, nil; err == nil {
 			t.loaded = began
 			t.adopt(tokens, partial)
 		} else if t.changed.After(t.loaded) {
@@ -249,7 +250,7 @@ func (t *Tokens) adopt(tokens []*journalpb.Token, partial bool) {
 // find returns a token's grant, or nil, and when that was last known to be so. Unless lastKnown is set, it trusts only a current table.
 func (t *Tokens) find(ctx context.Context, hash pki.TokenHash, lastKnown, forStatus bool) (*grant, time.Time, error) {
 	t.mu.Lock()
-	g, loaded, next, memory := t.grants[hash], t.loaded, t.next, t.memory
+	g, loaded, running, next, memory := t.grants[hash], t.loaded, t.running, t.next, t.memory
 	trusted := g != nil && time.Since(loaded) < trustAge && !t.changed.After(loaded)
 	if !trusted || time.Since(loaded) > refreshAge {
 		t.request()
@@ -258,10 +259,11 @@ func (t *Tokens) find(ctx context.Context, hash pki.TokenHash, lastKnown, forSta
 	if trusted {
 		return g, loaded, nil
 	}
-	select {
-	case <-next.done:
-	case <-ctx.Done():
-		return nil, loaded, ctx.Err()
+	if lastKnown {
+		running = nil // Its failure would not be a refusal.
+	}
+	if err := await(ctx, running, next); err != nil {
+		return nil, loaded, err
 	}
 	t.mu.Lock()
 	g = t.grants[hash]
@@ -281,6 +283,29 @@ func (t *Tokens) find(ctx context.Context, hash pki.TokenHash, lastKnown, forSta
 		return nil, loaded, next.err
 	}
 	return g, time.Now(), nil
+}
+
+// await waits for the next load. If the one before it fails, which may be nil, it gives up once
+// it has waited as long as any request would for a majority, and does not sit through both.
+func await(ctx context.Context, running, next *refresh) error {
+	patience := time.After(producer.Patience)
+	var ended <-chan struct{}
+	for {
+		select {
+		case <-next.done:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-patience:
+			if running != nil {
+				ended = running.done
+			}
+		case <-ended:
+			if ended = nil; running.err != nil {
+				return running.err
+			}
+		}
+	}
 }
 
 // watch keeps the table current for an open request, whose token was valid at that time, and ends the request if it cannot.

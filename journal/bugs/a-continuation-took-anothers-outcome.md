@@ -1,6 +1,4 @@
-# A process of a continuation can take another's outcome
-
-**Open.**
+# A process of a continuation can take another's outcome (open)
 
 **How it shows.** Two processes run the same command on one device. The rerun stops while the second still waits for its window. In the continuation that opens at once,
 so the second takes the outcome that the first had in the rerun, and the first's command runs on the device. No outcome is used twice, or for another command or device.

@@ -9,3 +9,5 @@
 **Fix.** The restore says so, and what to upgrade.
 
 **Test.** `TestAStoppedClustersFolder`, for the archive of each version.
+
+**Cost.** None.

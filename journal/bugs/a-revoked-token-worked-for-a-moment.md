@@ -11,4 +11,6 @@ That is long enough to create another token.
 
 **Tests.** `TestARevokedTokenWorksAtNoMomentAfterARecovery` on real nodes, `TestARevocationThatARecoveryGaveUpHoldsBeforeTheGridHasItAgain` and `TestANodeWithAnEmptyDiskKnowsTheRevocationsInTheArchive`.
 
+**Cost.** None known.
+
 **Limit.** A node that has no notice, or whose archive has not answered yet, cannot know of the revocation.

@@ -9,3 +9,5 @@
 **Fix.** It goes by the code, `data_loss`.
 
 **Test.** `TestAWaitThatAnotherRestoreEndsIsNotToBeRepeated`.
+
+**Cost.** None.

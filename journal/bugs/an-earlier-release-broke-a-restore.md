@@ -14,4 +14,4 @@ Such a worker is still fed, so it stops and says that it must be upgraded.
 
 **Test.** `TestAnEarlierReleasesNodesCannotSpeakForTheHistoryBeforeARestore`, which fails with either half of the fix taken out. The cases above pass on real processes, and so does the upgrade under load of a cluster that the last release restored.
 
-**Limit.** The old journal node cannot be told to stop. The others wait for it as for one that is down, until it has this release and an empty folder.
+**Cost and limit.** The old journal node cannot be told to stop. The others wait for it as for one that is down, until it has this release and an empty folder.

@@ -150,7 +150,7 @@ func TestRepliesOfAComparedCopyLeaveWithoutASavedReceipt(t *testing.T) {
 func TestAStampThatIsBlamedThoughACopyRemembersItIsNoticed(t *testing.T) {
 	t.Parallel()
 	m := newMisled(misledCall)
-	m.linger, m.unreadable = 14*time.Second, true
+	m.linger = 14 * time.Second
 	m.vanish()
 	m.tamper = append(m.tamper, func(_, _ actor.Addr, msg any) bool {
 		if answer, ok := msg.(*meshpb.Audited); ok && len(answer.Denied) > 0 {

@@ -55,7 +55,8 @@ type misled struct {
 func newMisled(rest string) *misled {
 	const jobs = 8
 	m := &misled{world: newWorld(1, nil), bad: model.NodeOf(model.Worker, 2), told: map[model.JobID]bool{}}
-	m.calm, m.linger = true, 2*time.Second
+	// A referee that can read would make up for whatever the copies fail to do.
+	m.calm, m.linger, m.unreadable = true, 2*time.Second, true
 	program := compiled("misled.star", []byte(misledMain+rest))()
 	m.net.After(time.Second, func() {
 		for range jobs {
@@ -273,7 +274,7 @@ func TestAWrongStampIsFoundThoughNoCopyRemembersItsEpoch(t *testing.T) {
 	t.Parallel()
 	m := newMisled("    request('calibration', m.value)\n    sleep(2)\n")
 	m.vanish()
-	m.forgetsEpochs, m.unreadable = true, true
+	m.forgetsEpochs = true
 	// So a copy answers that has started from a later checkpoint.
 	m.tamper = append(m.tamper, func(_, _ actor.Addr, msg any) bool {
 		if answer, ok := msg.(*meshpb.Audited); ok && len(answer.Denied) > 0 {

@@ -62,7 +62,6 @@ func TestAWrongStampIsFoundThoughNoCopyCanGoBackAndNoRecordIsRead(t *testing.T) 
 	t.Parallel()
 	m := newForgotten(misledCall)
 	m.hideEarlierCheckpoints()
-	m.unreadable = true
 	if accused := m.mustRun(t).accusations(); !slices.ContainsFunc(accused, (*journalpb.WrongSend).GetUnchecked) {
 		t.Errorf("accused: %v", accused)
 	}
@@ -72,6 +71,7 @@ func TestNoSoundJobIsEndedThoughNoCopyCanGoBack(t *testing.T) {
 	t.Parallel()
 	m := newForgotten(misledCall)
 	m.hideEarlierCheckpoints()
+	m.unreadable = false
 	m.mustSpareSoundJobs(t)
 }
 
@@ -79,7 +79,6 @@ func TestNoSoundJobIsEndedThoughNoCopyCanGoBackAndNoRecordIsRead(t *testing.T) {
 	knownbug.Fails(t, `was never misled, and is JOB_STATE_TERMINATED`)
 	m := newForgotten(misledCall)
 	m.hideEarlierCheckpoints()
-	m.unreadable = true
 	m.mustSpareSoundJobs(t)
 }
 
@@ -88,6 +87,7 @@ func TestAnAppealOutlivesItsLeader(t *testing.T) {
 	t.Parallel()
 	m := newForgotten(misledCall + "    sleep(14)\n")
 	m.hideEarlierCheckpoints()
+	m.unreadable = false
 	m.linger, m.refereesAt = 28*time.Second, 22*time.Second
 	m.net.After(m.refereesAt, func() { m.cutPower(m.bad) })
 	m.mustSpareSoundJobs(t)
@@ -109,6 +109,7 @@ func TestAWrongReplyIsAFaultThoughNoCopyCanGoBack(t *testing.T) {
 	t.Parallel()
 	m := newForgotten(misledReply)
 	m.hideEarlierCheckpoints()
+	m.unreadable = false
 	m.hearRelayed()
 	if len(m.mustRun(t).accusations()) == 0 {
 		t.Error("no reply was found wrong")
@@ -119,7 +120,6 @@ func TestAWrongReplyIsAFaultThoughNoRecordIsRead(t *testing.T) {
 	knownbug.Fails(t, `sent out .* but the journal gives`)
 	m := newForgotten(misledReply)
 	m.hideEarlierCheckpoints()
-	m.unreadable = true
 	m.hearRelayed()
 	m.mustRun(t)
 }

@@ -27,6 +27,9 @@ The simulator holds the real hearing on the committed entries, but in no time, a
 in the promise check's `power-3` and a run of mixed faults, referees were asked about 74,536 sound sends, and found each. With the plain build, `power-3` brought 98 appeals about 5,282 sends, which used to be given up. No wrong send was tried on real processes.
 
 An appeal costs a journal node a read of those cells' records, at worst a replay from their checkpoint. It can delay the end of a job that did send wrongly, and that shard's later audits, by 20 s.
+[Commands that have long been queued](queued-commands-were-replayed-again-and-again.md) bring appeals without any fault.
+
+The referee also made up for copies that failed to go back, so two tests of that passed without it. In the tests of misled jobs it now reads nothing, unless the test is about it.
 
 **What remains.** Sound jobs are still ended if their records cannot be had within those 20 s either, as when the caches are gone and the archive is down, or the replay is too long.
 `TestNoSoundJobIsEndedThoughNoCopyCanGoBackAndNoRecordIsRead` is expected to fail. Nothing can then say which stamps were right. These were weighed, and not built:

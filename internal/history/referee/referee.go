@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -25,6 +26,7 @@ const (
 	// A job that has sent wrongly runs on until the answer. So after patience, what could not be read is unknown.
 	patience, retryAfter = 20 * time.Second, time.Second
 	parallelCells        = 4
+	keptSends            = 1 << 16
 )
 
 // Node is the runtime of a journal node.
@@ -49,7 +51,7 @@ func (inbox) Flush() {}
 
 // Serve answers the node's lanes until ctx ends.
 func Serve(ctx context.Context, node Node, src records.Source, log *slog.Logger) {
-	appeals, logs := make(inbox, model.ShardsPerLane), records.New(src)
+	appeals, logs, seen := make(inbox, model.ShardsPerLane), records.New(src), NewSeen()
 	node.Spawn(actor.PortReferee, func(actor.Env) actor.Actor { return appeals })
 	var begun sync.Map
 	var hearings sync.WaitGroup
@@ -64,13 +66,20 @@ func Serve(ctx context.Context, node Node, src records.Source, log *slog.Logger)
 			}
 			hearings.Go(func() {
 				defer begun.Delete(appeal.ID)
-				h := NewHearing(appeal)
+				h := NewHearing(appeal, seen)
+				if len(h.unread) == 0 {
+					node.Post(appeal.From, h.Answer())
+					return
+				}
 				err := h.insist(ctx, logs)
 				if ctx.Err() != nil {
 					return // The next leader asks again.
 				}
-				answer := h.Answer()
-				log.Warn("no copy remembers some sends, so their records were asked for",
+				answer, level := h.Answer(), slog.LevelWarn
+				if len(answer.Denied)+len(answer.Unknown) == 0 {
+					level = slog.LevelInfo // Commands that have long been queued come here without any fault.
+				}
+				log.Log(ctx, level, "no copy remembers some sends, so their records were asked for",
 					"count", len(appeal.Sends), "wrong", len(answer.Denied), "unknown", len(answer.Unknown), "error", err)
 				node.Post(appeal.From, answer)
 			})
@@ -78,19 +87,32 @@ func Serve(ctx context.Context, node Node, src records.Source, log *slog.Logger)
 	}
 }
 
+// Seen has the sends that were lately read. Commands that were queued together leave a few at a time, and each
+// appeal might otherwise cost a replay. It only ever vouches: nothing is denied for being absent from it.
+type Seen = lru.Cache[lane.Send, struct{}]
+
+// NewSeen returns an empty one.
+func NewSeen() *Seen {
+	seen, _ := lru.New[lane.Send, struct{}](keptSends) // It fails only for a size below 1.
+	return seen
+}
+
 // Hearing is the work on one appeal.
 type Hearing struct {
 	appeal *lane.Appeal
+	seen   *Seen
 	// unread has the places of the sends of each cell whose records are yet to be read.
 	unread [][]uint32
 	logged []bool
 }
 
 // NewHearing begins one.
-func NewHearing(appeal *lane.Appeal) *Hearing {
-	h, byCell := &Hearing{appeal: appeal, logged: make([]bool, len(appeal.Sends))}, map[model.CellID][]uint32{}
+func NewHearing(appeal *lane.Appeal, seen *Seen) *Hearing {
+	h, byCell := &Hearing{appeal: appeal, seen: seen, logged: make([]bool, len(appeal.Sends))}, map[model.CellID][]uint32{}
 	for place, send := range appeal.Sends {
-		byCell[send.Cell] = append(byCell[send.Cell], uint32(place))
+		if h.logged[place] = seen.Contains(send); !h.logged[place] {
+			byCell[send.Cell] = append(byCell[send.Cell], uint32(place))
+		}
 	}
 	h.unread = slices.Collect(maps.Values(byCell))
 	return h
@@ -135,7 +157,9 @@ func (h *Hearing) readCell(ctx context.Context, logs *records.Service, places []
 			if packed.Kind() != record.KindSent {
 				continue
 			}
-			for _, place := range wanted[lane.Send{Cell: d.Cell, Epoch: d.Epoch, Mark: record.SendMark(d.Cell, packed)}] {
+			send := lane.Send{Cell: d.Cell, Epoch: d.Epoch, Mark: record.SendMark(d.Cell, packed)}
+			h.seen.Add(send, struct{}{})
+			for _, place := range wanted[send] {
 				h.logged[place] = true
 			}
 		}

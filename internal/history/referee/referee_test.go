@@ -5,6 +5,8 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -90,6 +92,57 @@ func TestOnlyWhatWholeRecordsLackIsDenied(t *testing.T) {
 			if took := time.Since(asked); took != patience || len(node.answers) > 0 {
 				t.Errorf("the answer took %v, and %d more came", took, len(node.answers))
 			}
+		}
+	})
+}
+
+// queue has one block, of commands that were queued together, and counts its reads.
+type queue struct {
+	patchy
+	block []byte
+	reads *atomic.Int64
+}
+
+func (q queue) CellDigests(_ context.Context, cell model.CellID, _, _ model.Epoch, yield func([]model.CellDigest) error) error {
+	return yield([]model.CellDigest{{Epoch: sentIn, Cell: cell, Digest: record.Digest(q.block)}})
+}
+
+func (q queue) Blocks(context.Context, []model.CellDigest, int) ([][]byte, error) {
+	q.reads.Add(1)
+	return [][]byte{q.block}, nil
+}
+
+func TestQueuedCommandsCostOneReadAndNoWarning(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cell, node, src := model.CellOf(1, 0, 1), &testNode{answers: make(chan any)}, queue{reads: new(atomic.Int64)}
+		for number := range uint64(100) {
+			src.block = record.AppendSent(src.block, &reprisev1.Sent{To: &reprisev1.Sent_Reservation{Reservation: 1}, Number: number + 1})
+		}
+		var said strings.Builder
+		go Serve(t.Context(), node, src, slog.New(slog.NewTextHandler(&said, nil)))
+		denies := func(send lane.Send) bool {
+			synctest.Wait()
+			node.referee.Receive(actor.Addr{}, &lane.Appeal{ID: send.Mark, Sends: []lane.Send{send}})
+			answer, _ := (<-node.answers).(*meshpb.Audited)
+			if len(answer.Unknown) > 0 {
+				t.Errorf("%v is unknown", send)
+			}
+			return len(answer.Denied) > 0
+		}
+		var mark uint64
+		for packed := range record.All(src.block) {
+			if mark = record.SendMark(cell, packed); denies(lane.Send{Cell: cell, Epoch: sentIn, Mark: mark}) {
+				t.Fatal("a sound command is denied")
+			}
+		}
+		if src.reads.Load() != 1 || strings.Count(said.String(), "level=") != 1 || strings.Contains(said.String(), "WARN") {
+			t.Errorf("%d reads, and the log says %.200q", src.reads.Load(), said.String())
+		}
+		if !denies(lane.Send{Cell: cell, Epoch: sentIn, Mark: mark + 1}) || !denies(lane.Send{Cell: cell, Epoch: sentIn + 1, Mark: mark}) {
+			t.Error("another command, or one of another epoch, is not denied")
+		}
+		if !strings.Contains(said.String(), "WARN") {
+			t.Errorf("of denials, the log says %q", said.String())
 		}
 	})
 }

@@ -32,7 +32,7 @@ func (r promptReferee) Receive(_ actor.Addr, msg any) {
 	}) {
 		return
 	}
-	p, hearing := emptyPast(r.world), referee.NewHearing(appeal)
+	p, hearing := emptyPast(r.world), referee.NewHearing(appeal, referee.NewSeen())
 	p.fromStart = true
 	if !r.world.unreadable {
 		p.readLanes()

@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func TestARecoveryKeepsTheRevocationsThatTheArchiveHasNoticeOf(t *testing.T) {
@@ -33,17 +34,7 @@ func TestARecoveryKeepsTheRevocationsThatTheArchiveHasNoticeOf(t *testing.T) {
 	must(t, cluster.AwaitHealthy(ctx))
 	c.Stop(journals[2])
 
-	var ways []way
-	for _, id := range nodes(model.Agent, 4, 5) {
-		must(t, c.Issue(pki.Identity{Node: id, Provider: id.String()}))
-		key, err := c.NodeCredentials(id)
-		must(t, err)
-		if ways = append(ways, waysOfKey(t, c, id.String(), key)...); id.Number() == 4 {
-			must(t, cluster.Remove(ctx, id, 0))
-		} else {
-			must(t, cluster.Revoke(ctx, id.String(), key.Summary().Ends.Add(time.Second), false))
-		}
-	}
+	ways := endTwoKeys(t, c)
 	// This returns once the notices are posted.
 	must(t, second(client.Call(ctx, c.Client, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: created.Info.Id})))
 	must(t, second(client.Call(ctx, c.Client, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: researcher.Info.Id})))
@@ -93,4 +84,51 @@ func TestRevocationsAreRepeatedFromAnArchiveThatAnswersLate(t *testing.T) {
 	historytest.Eventually(t, "the revocation to be lost", func() bool { return ask() == nil })
 	must(t, os.Rename(folder+"-unmounted", folder))
 	historytest.Eventually(t, "the token to be refused", func() bool { return connect.CodeOf(ask()) == connect.CodeUnauthenticated })
+}
+
+// The archive is absent only from the start that accepts the loss, and has a notice of both.
+func TestARecoveryWithoutTheArchiveKeepsRemovalsAndRevokedKeys(t *testing.T) {
+	knownbug.Fails(t, `(?s)after a recovery, agent-\d joins the mesh.*after a recovery, agent-\d joins the mesh`)
+	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2, Archive: "archive", CheckpointEvery: time.Hour})
+	journals := nodes(model.Journal, 1, 2, 3)
+	all := slices.Concat(journals, nodes(model.Worker, 1, 2))
+	c.Start(all...)
+	c.Wait(c.Submit(returnsOne, nil))
+	must(t, operator.Cluster{API: c.Client}.AwaitHealthy(t.Context()))
+	c.Stop(journals[2])
+	ways := endTwoKeys(t, c)
+	created, err := client.Call(t.Context(), c.Client, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: "olga", Operator: true})
+	must(t, err)
+	// This returns once the notices are posted.
+	must(t, second(client.Call(t.Context(), c.Client, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: created.Info.Id})))
+	wantShut(t, "before the loss", ways...)
+	c.Stop(all...)
+	for _, id := range journals[:2] {
+		must(t, os.RemoveAll(c.DataDir(id)))
+	}
+
+	c.Archive, c.AcceptLoss = "", true
+	c.Start(all...)
+	c.Wait(c.Submit(returnsOne, nil))
+	c.Stop(journals...)
+	c.Archive, c.AcceptLoss = "archive", false
+	c.Start(journals...)
+	c.Wait(c.Submit(returnsOne, nil))
+	wantShut(t, "after a recovery", ways...)
+}
+
+// endTwoKeys removes one agent and revokes the key of another, and returns their ways in.
+func endTwoKeys(t *testing.T, c *nodetest.Cluster) (ways []way) {
+	ctx, cluster := t.Context(), operator.Cluster{API: c.Client}
+	for _, id := range nodes(model.Agent, 4, 5) {
+		must(t, c.Issue(pki.Identity{Node: id, Provider: id.String()}))
+		key, err := c.NodeCredentials(id)
+		must(t, err)
+		if ways = append(ways, waysOfKey(t, c, id.String(), key)...); id.Number() == 4 {
+			must(t, cluster.Remove(ctx, id, 0))
+		} else {
+			must(t, cluster.Revoke(ctx, id.String(), key.Summary().Ends.Add(time.Second), false))
+		}
+	}
+	return ways
 }

@@ -20,7 +20,14 @@ Each costs one small object, which a journal node reads as it starts. The same t
 **An archive that answers late.** A tester of this fix found that a node went only by what it had read in its first 2 s, so the token stayed valid until another start. It now repeats the revocations once it has read the notices.
 `TestRevocationsAreRepeatedFromAnArchiveThatAnswersLate` shows it.
 
-**Limits.** A plan that is made without the archive cannot read its notice of removed nodes and revoked keys, and outranks it afterwards, so repeat those.
+**Still open: a recovery without the archive.** Its plan cannot read the notice of removed nodes and revoked keys, and outranks it afterwards. So their keys open the mesh again, even once the archive is back,
+until the operator repeats each step. `TestARecoveryWithoutTheArchiveKeepsRemovalsAndRevokedKeys` shows both, and is marked as failing.
+
+No fix is possible while the archive and all that heard of the step are gone: what is left is the same, byte for byte, as if the step had never been taken. Two things are left to try, and neither was attempted.
+
+- Once the archive is back, save its refusals again, as is done for tokens. The old notice is still there. A plain union is wrong, since a revocation can be taken back, and would return at every start.
+  So the topology must record which notices a recovery has seen, which changes its format. The keys would still be valid until the archive returns.
+- Ask workers and agents, which save the topology too. A recovery hears only journal nodes now, and a provider's machine must not be able to name nodes as removed.
 
 **Still open: the removal of a journal node.** If the recovered topology lists the node, it is a member again, and must be removed again. Its lanes count on its vote and may need its log,
 and a topology cannot both list a node and refuse it. Dropping it in the plan would mean choosing other replicas there, with no check that a majority is left. That was not attempted.

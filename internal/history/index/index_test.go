@@ -20,6 +20,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 const lastEpoch = 310
@@ -300,4 +301,19 @@ func TestWhatOnlyTheArchiveHoldsIsNoDamageToANodeWithoutIt(t *testing.T) {
 	if _, err := last.timeline(t.Context()); err != nil {
 		t.Errorf("reading one that it holds: %v", err)
 	}
+}
+
+// A node that began empty is in this state after a recovery without the archive.
+func TestAnEmptyNodeWithoutItsArchiveIndexesWhatItsLogHolds(t *testing.T) {
+	knownbug.Fails(t, `recent entries have no index: entries before \d+ are only in the archive`)
+	script := historytest.NewScript(1, 1, 0, lastEpoch, 40)
+	survivor, journal, stop := indexed(t, script, disk.NewMem(1))
+	released, _ := survivor.Summary(1)
+	stop()
+	journal.Compact(1, released.End.Index)
+	empty, _ := run(t, 1, journal, disk.NewMem(2))
+	if err := empty.Reach(t.Context(), uint64(len(script.Entries))); err != nil {
+		t.Fatalf("recent entries have no index: %v", err)
+	}
+	script.Check(t, empty, lastEpoch-10, lastEpoch, script.Cell(lastEpoch/2))
 }

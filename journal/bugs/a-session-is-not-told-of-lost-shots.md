@@ -1,15 +1,21 @@
-# A session is not told of shots that overflow its mailbox
+# A session was not told of shots that overflowed its mailbox
 
-**Open.**
-
-**How it shows.** A streamed command whose shots all meet a full mailbox can come back `ok` with its `counts` and no `shots`. One that loses only some gets others in their place, at the end.
-It then has the right number, but not the device's own sequence, which matters if shots depend on one another or differ in size. The job's log has a `mailbox_full` rejection for each. More `memory_mib` avoids it.
+**How it showed.** A streamed command whose shots all met a full mailbox could come back `ok` with its `counts` and no `shots`. One that lost only some got others in their place, at the end.
+It then had the right number, but with gaps in the device's sequence, and without its largest shots.
 
 **Found by.** The author of the fix for [analog streams](an-analog-stream-could-not-be-joined.md), on the running system, with a provider's shot of a million numbers and a session of 16 MiB.
 
-**Cause.** A cell logs a shot that it rejects, and tells no process. A device need not report single shots, so an outcome without any looks sound, unless it is an analog one with empty `samples`.
+**Cause.** A cell logged a shot that it rejected, and told no process. A device need not report single shots, so an outcome without any looked sound.
 
-**Why it is open.** The session cannot tell the two apart, and to run every such command again would charge twice on each device that reports no shots. The cell would have to remember the loss, and give
-the command's outcome `mailbox_full`. That is a new rule and new state in checkpoints, and was not tried.
+**Fix.** Under semantics 3 (`FailsAtALostShot`), a command fails at the first shot that its cell cannot take. Its later shots and the device's outcome are rejected as `late`, so the shots that came are its first,
+and checkpoints need nothing new. The error is `mailbox_full` if waiting messages fill more than half of their room. Otherwise the shot's size is to blame, and it is `limit`. An unreadable shot gives `malformed`.
 
-**Test.** `test_a_command_whose_shots_all_overflow_the_mailbox_fails`, expected to fail for an outcome of `counts`.
+A session passes on `limit`, with the advice to raise `memory_mib`. It treats `mailbox_full` as it does a window's end: it keeps the shots, takes the rest in smaller pieces, and logs a `retry`.
+To fail there too would refuse any long stream from a device that is faster than the session.
+
+**Tests.** `TestALostShotFailsItsCommand`, `test_a_shot_that_overflows_the_mailbox_fails_its_command`, `test_shots_that_come_faster_than_a_session_takes_them_go_on_in_pieces`.
+
+**Cost.** A program that let its shots overflow now gets an error in place of the device's value. The device finishes the failed command, and that time is lost.
+
+**Limits.** An oversized shot that meets a mailbox which is already over half full counts as `mailbox_full`, so a session cuts its piece there and goes on without it.
+Until semantics 3 is in force, a session notices only that an analog outcome has no shots at all.

@@ -10,6 +10,6 @@ In a batch of such commands, 2 of 62 lost all their shots, and came back `ok` wi
 **Fix.** Empty `samples` beside streamed shots need no joining, so the missing shots are taken in a further piece. An outcome with `phases`, empty `samples` and no shots counts as `mailbox_full`, which is tried three times.
 If shots are missing and something else cannot be joined, the error says how many came.
 
-**Tests.** `test_an_analog_stream_goes_on_in_the_next_window`, `test_a_shot_that_overflows_the_mailbox_is_taken_again`, `test_a_command_whose_shots_all_overflow_the_mailbox_fails`, `test_an_overflow_is_named_if_the_rest_cannot_be_joined`.
+**Tests.** `test_an_analog_stream_goes_on_in_the_next_window`, `test_an_analog_outcome_without_its_shots_fails`, `test_missing_shots_are_named_if_the_rest_cannot_be_joined`.
 
-**Cost and limit.** Lost shots take device time twice. A device that streams, and whose `samples` are empty in only some pieces, is refused by name. [Other losses](a-session-is-not-told-of-lost-shots.md) stay open.
+**Cost and limit.** Lost shots take device time twice. A device that streams, and whose `samples` are empty in only some pieces, is refused by name. [Other losses](a-session-is-not-told-of-lost-shots.md) needed a rule of the cell.

@@ -71,7 +71,7 @@ class Scripted(provider.Device):
         for length in program.get("traces", ()):
             command.shot(phases=[0.5, [0.123456789] * length])
         for n in range(command.shots if "heavy" in program else 0):
-            command.shot(phases=[1] * 1_000_000 if (n, command.shots) == (0, program["heavy"]) else [0.5])
+            command.shot(phases=[1] * 1_000_000 if [n, command.shots] == program["heavy"] else [0.5])
         if "flat" in program:
             return {"samples": [1] * program["flat"]}
         if "rows" in program:

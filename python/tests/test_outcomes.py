@@ -120,35 +120,32 @@ def test_large_shots_do_not_end_their_session(run):
     assert (len(outcome.shots), outcome.error) == (1, "limit: the result is too large; take fewer shots")
 
 
-@pytest.fixture
-def overflow(client, odd):  # noqa: F811
-    """Streams shots. In a piece that has `of` shots, the first is too heavy for the mailbox."""
-
-    def overflow(shots, of, outcome):
-        with client.session("odd/scripted", memory_mib=16) as session:
-            return session.submit([{"heavy": of, "once": outcome}], shots=shots, stream=True).result(60)[0]
-
-    return overflow
-
-
-def test_a_shot_that_overflows_the_mailbox_is_taken_again(overflow):
-    outcome = overflow(3, 3, {"phases": [0.5], "samples": []})
-    assert (outcome.error, outcome.shots, outcome.value) == (None, [[0.5]] * 3, {"phases": [0.5], "samples": []})
+@pytest.mark.parametrize("value", [{"phases": [0.5], "samples": []}, {"counts": {"1": 1}}])
+@pytest.mark.parametrize(("shots", "heavy"), [(1, 0), (3, 0), (3, 1), (3, 2)])
+def test_a_shot_that_overflows_the_mailbox_fails_its_command(client, odd, value, shots, heavy):  # noqa: F811
+    with client.session("odd/scripted", memory_mib=16) as session:
+        commands = [{"heavy": [heavy, shots], "once": value}, {"shot": {"bits": "1"}}]
+        outcome, following = session.submit(commands, shots=shots, stream=True).result(60)
+    assert "give it more memory_mib" in str(outcome.error)
+    assert outcome.shots == [[0.5]] * heavy
+    assert (following.error, following.shots) == (None, ["1"] * shots)
 
 
-def test_an_overflow_is_named_if_the_rest_cannot_be_joined(overflow):
-    assert "only 2 of 3 shots came singly" in str(overflow(3, 3, {"energy": -1}).error)
+def test_shots_that_come_faster_than_a_session_takes_them_go_on_in_pieces(client, odd):  # noqa: F811
+    phases = [1] * 10_000
+    command = {"shot": {"phases": phases}, "once": {"phases": [1], "samples": []}}
+    with client.session("odd/scripted", memory_mib=16) as session:
+        outcomes = session.submit([command] * 5, shots=200, stream=True).result(120)
+    assert [(each.error, each.shots == [phases] * 200) for each in outcomes] == [(None, True)] * 5
 
 
-@pytest.mark.parametrize(
-    "value",
-    [
-        {"phases": [0.5], "samples": []},
-        pytest.param({"counts": {"1": 1}}, marks=pytest.mark.known_bug("its shots are missing")),
-    ],
-)
-def test_a_command_whose_shots_all_overflow_the_mailbox_fails(overflow, value):
-    assert overflow(1, 1, value).error == "mailbox_full", "its shots are missing"
+def test_missing_shots_are_named_if_the_rest_cannot_be_joined(run):
+    outcome = run("scripted", {"powers": [1, 2], "once": {"energy": -1}}, 3, stream=True)
+    assert "only 2 of 3 shots came singly" in str(outcome.error)
+
+
+def test_an_analog_outcome_without_its_shots_fails(run):
+    assert run("scripted", {"once": {"phases": [0.5], "samples": []}}, 1, stream=True).error == "mailbox_full"
 
 
 def test_an_analog_stream_goes_on_in_the_next_window(grid, client):  # noqa: F811

@@ -183,8 +183,11 @@ func (c *Cell) takeResult(agent model.NodeID, item *model.Item) {
 		}
 		if item.Flags&(model.FlagLast|model.FlagError) != 0 {
 			c.takeOutcome(r, i, m, item.Payload, format)
-			return
+		} else {
+			m.handle = r.handle
+			c.takeShot(r, i, pick(r.receivers, item.Key, holder), m, item.Payload, format)
 		}
+		return
 	default:
 		c.noteBusy(r)
 	}
@@ -215,7 +218,25 @@ func (c *Cell) resultMessage(agent model.NodeID, item *model.Item) (*message, en
 	return m, format
 }
 
-func (c *Cell) takeOutcome(r *reservation, index int, m *message, content []byte, format encoding) {
+// takeShot posts a shot of an open command. One that is lost fails the command, so those that came are always its first.
+func (c *Cell) takeShot(r *reservation, index int, receiver uint64, m *message, content []byte, format encoding) {
+	refusal := c.fill(m, content, format)
+	if refusal == noReason {
+		c.post(receiver, m)
+		return
+	}
+	c.reject(receiver, m, refusal)
+	if !c.rules.FailsAtALostShot() || refusal == reprisev1.Reason_REASON_JOB_ENDED {
+		return
+	}
+	if refusal == reprisev1.Reason_REASON_MAILBOX_FULL && c.mailBytes <= c.mailRoom()/2 {
+		refusal = reprisev1.Reason_REASON_LIMIT // its size is to blame, so another shot would be no fair substitute
+	}
+	cmd := c.closeCommand(r, index)
+	c.settle(cmd, c.failure(r.id, r.handle, cmd, refusal))
+}
+
+func (c *Cell) closeCommand(r *reservation, index int) *command {
 	cmd, flying := r.commands[index], len(r.flight())
 	copy(r.commands[1:], r.commands[:index]) // it is nearly always the first
 	r.commands[0], r.commands = nil, r.commands[1:]
@@ -223,6 +244,11 @@ func (c *Cell) takeOutcome(r *reservation, index int, m *message, content []byte
 		r.busySince = 0
 	}
 	c.refillFlight(r, flying-1)
+	return cmd
+}
+
+func (c *Cell) takeOutcome(r *reservation, index int, m *message, content []byte, format encoding) {
+	cmd := c.closeCommand(r, index)
 	m.handle, m.last = r.handle, true
 	if refusal := c.fill(m, content, format); refusal != noReason {
 		m.reason = refusal

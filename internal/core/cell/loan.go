@@ -339,7 +339,7 @@ func (c *Cell) takeBorrowed() {
 	if c.processes.get(holder) == nil {
 		holder = cmd.process
 	}
-	c.arrive(pick(r.receivers, item.Key, holder), m, item.Payload, format, noReason)
+	c.takeShot(r, index, pick(r.receivers, item.Key, holder), m, item.Payload, format)
 }
 
 // walkLoan covers what is left of a loan. One with roles goes behind an empty one, which is otherwise never saved.

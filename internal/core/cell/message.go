@@ -199,8 +199,10 @@ func encodingOf(flags model.Flags) encoding {
 	return asBytes
 }
 
+// mailRoom is what messages from outside the cell may fill: half of its memory, which leaves the other half to the program.
+func (c *Cell) mailRoom() int64 { return c.memoryMiB << 20 / 2 }
+
 // fill gives a message from outside the cell its value, or says why it cannot have one.
-// Such messages may fill half of the cell's memory, which leaves the other half to the program.
 func (c *Cell) fill(m *message, content []byte, format encoding) reprisev1.Reason {
 	if err := c.m.Alloc(messageBytes); err != nil {
 		// The job's own data is over the limit. If it lived on, every later
@@ -208,7 +210,7 @@ func (c *Cell) fill(m *message, content []byte, format encoding) reprisev1.Reaso
 		c.failJob(c.mainPID(), err)
 		return reprisev1.Reason_REASON_JOB_ENDED
 	}
-	room := c.memoryMiB<<20/2 - c.mailBytes - messageBytes
+	room := c.mailRoom() - c.mailBytes - messageBytes
 	if int64(len(content)) > room {
 		return reprisev1.Reason_REASON_MAILBOX_FULL
 	}

@@ -18,3 +18,6 @@ func (s Set) SparesBystanders() bool { return s.Version() >= 3 }
 
 // RestoresMailInPlace says that a restart puts a message that a process had not woken for back in its place. Before, it went first.
 func (s Set) RestoresMailInPlace() bool { return s.Version() >= 3 }
+
+// FailsAtALostShot says that a command fails at the first of its shots that the cell cannot take. Before, only the log showed the loss.
+func (s Set) FailsAtALostShot() bool { return s.Version() >= 3 }

@@ -30,6 +30,7 @@ RECLAIM_LEAD = 0.1
 MOMENT = 0.001
 MAX_ERROR_BYTES = 10000
 TOO_LARGE = "limit: the result is too large; take fewer shots"
+TOO_HEAVY = "limit: a shot or the outcome is too large for the session; give it more memory_mib"
 
 # A reply may be nested 200 deep, and has three levels around a value.
 MAX_NESTING = 197
@@ -370,7 +371,7 @@ def take_value(request, task, value):
     return send_parts(request, task, value, always = in_pieces)
 
 def lost_all_shots(request, task, value):
-    """A job is not told of shots that overflow its mailbox. An analog outcome shows that some were streamed."""
+    """Before semantics 3, a job is not told of shots that overflow its mailbox. An analog outcome shows that some were streamed."""
     is_analog = type(value) == "dict" and value.get("phases") != None and value.get("samples") == []
     return is_analog and request.value["stream"] and task["done"] == task["before"]
 
@@ -391,6 +392,10 @@ def take_outcome(args, request, task, m, error, counts):
         task["attempts"] = 0
         return True
 
+    if error == "limit" and request.value["stream"]:
+        error = TOO_HEAVY
+    if error == "mailbox_full" and task["done"] > task["before"]:  # the device's time for the rest of such a piece is lost
+        task["most"] = max(task["done"] - task["before"], task["asked"] // PIECES)
     if task["done"] > wanted:
         error = "device_error: it gave %d of %d shots singly" % (task["done"], wanted)
     if error in TRANSIENT and task["done"] == wanted:  # only the outcome is missing, so the last shot is taken again
@@ -456,6 +461,7 @@ def run_round(state, args, request, tasks):
             break
 
     again, later, lost = [], tasks[len(running):], None
+    first = list(running)[0]
     is_remnant = args["renew"] and state["end"] - state["start"] < 0.9 * args["seconds"]
     while running:
         m = recv()
@@ -487,6 +493,9 @@ def run_round(state, args, request, tasks):
 
             # The commands behind the one that met the window's end never began, and that one is not to blame if others had its time.
             spared = (lost and error in WINDOW_LOST) or (state["used"] and error == "window_ended")
+
+            # Nor is one to blame for a mailbox that the shots of others have filled.
+            spared = spared or (error == "mailbox_full" and request.value["stream"] and m.command != first)
             if take_outcome(args, request, task, m, error, counts = not spared):
                 again.append(task)
             if error in WINDOW_LOST:

@@ -34,3 +34,15 @@ A build that logged each wait for a twin over 35 ms caught that change of leader
 So each hop waits for the slower of two feeds that are moving, and none for a twin that is gone. Claiming again as soon as the leader changes left those waits as long, and was not kept.
 
 A worker that stutters is waited for in each pause of under 150 ms, since one prompt claim clears it of being [tardy](bugs/a-wrong-reply-takes-effect-first.md). To wait less would let more take effect on one copy's word.
+
+## Refunds, relayed commands and the referee
+
+The same runs without node faults, with 20f91cfc and a6c5af91. Every run passed every check. The host was busy during the first three, so only the last pair can be compared.
+
+| | 20f91cfc | a6c5af91 |
+|---|---|---|
+| Route p99 of calm seconds, ms | 80.3, 43.3, 23.6 | 151.8, 25.6, 24.3 |
+| Cores | 14.9, 15.2, 16.2 | 13.5, 16.0, 16.7 |
+| Wait for the host's processors, s | 106, 67, 1 | 175, 14, 9 |
+
+That pair differs by 3% in both, which one pair cannot tell from noise.

@@ -97,10 +97,7 @@ func TestARecoveryWithoutTheArchiveKeepsRemovalsAndRevokedKeys(t *testing.T) {
 	must(t, operator.Cluster{API: c.Client}.AwaitHealthy(t.Context()))
 	c.Stop(journals[2])
 	ways := endTwoKeys(t, c)
-	created, err := client.Call(t.Context(), c.Client, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: "olga", Operator: true})
-	must(t, err)
-	// This returns once the notices are posted.
-	must(t, second(client.Call(t.Context(), c.Client, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: created.Info.Id})))
+	awaitNotices(t, c)
 	wantShut(t, "before the loss", ways...)
 	c.Stop(all...)
 	for _, id := range journals[:2] {
@@ -131,4 +128,39 @@ func endTwoKeys(t *testing.T, c *nodetest.Cluster) (ways []way) {
 		}
 	}
 	return ways
+}
+
+func TestARecoveryRefusesTheKeyOfARemovedJournalNodeThatItDoesWithout(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2, Archive: "archive", CheckpointEvery: time.Hour})
+	ctx, journals, cluster := t.Context(), nodes(model.Journal, 1, 2, 3), operator.Cluster{API: c.Client}
+	all, leaver := slices.Concat(journals, nodes(model.Worker, 1, 2)), model.NodeOf(model.Journal, 4)
+	c.Start(all...)
+	must(t, cluster.AwaitHealthy(ctx))
+	ways := waysOfKey(t, c, leaver.String(), addJournal(t, c, cluster, leaver))
+	historytest.Eventually(t, "the survivor to list the node", func() bool {
+		status, err := cluster.Status(ctx)
+		return err == nil && slices.ContainsFunc(status.Nodes, func(node *reprisev1.NodeStatus) bool {
+			return node.Node == journals[2].String() && node.TopologyVersion > 1
+		})
+	})
+	c.Stop(journals[2])
+	must(t, cluster.Remove(ctx, leaver, 0))
+	awaitNotices(t, c)
+	c.Stop(all...)
+	for _, id := range journals[:2] {
+		must(t, os.RemoveAll(c.DataDir(id)))
+	}
+
+	c.AcceptLoss, c.Lost = true, []model.NodeID{leaver}
+	c.Start(all...)
+	c.Wait(c.Submit(returnsOne, nil))
+	wantShut(t, "after a recovery", ways...)
+}
+
+// awaitNotices revokes an operator's token, which returns once they are all posted.
+func awaitNotices(t *testing.T, c *nodetest.Cluster) {
+	created, err := client.Call(t.Context(), c.Client, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: "olga", Operator: true})
+	must(t, err)
+	must(t, second(client.Call(t.Context(), c.Client, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: created.Info.Id})))
 }

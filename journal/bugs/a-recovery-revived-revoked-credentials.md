@@ -29,6 +29,15 @@ No fix is possible while the archive and all that heard of the step are gone: wh
   So the topology must record which notices a recovery has seen, which changes its format. The keys would still be valid until the archive returns.
 - Ask workers and agents, which save the topology too. A recovery hears only journal nodes now, and a provider's machine must not be able to name nodes as removed.
 
-**Still open: the removal of a journal node.** If the recovered topology lists the node, it is a member again, and must be removed again. Its lanes count on its vote and may need its log,
-and a topology cannot both list a node and refuse it. Dropping it in the plan would mean choosing other replicas there, with no check that a majority is left. That was not attempted.
-It does not pass unseen: the recovery waits for that node until it is started or named in `--lost`. `TestARecoveryKeepsTheRemovalOfAJournalNode` is marked as failing.
+**A removed journal node that is named in `--lost`.** If the recovered topology lists a removed node, it is a member again. Started later with its old key, such a node joined and led a lane.
+Now the plan revokes all its keys, if it does not answer and each lane has a majority without it. That takes no vote that the recovery counts on. The node stays listed and is reported as down, until
+`reprise cluster replace` or `remove` ends that. `TestARecoveryRefusesTheKeyOfARemovedJournalNodeThatItDoesWithout` shows it. It was also run on real processes, for a plan that cuts the logs and one that
+goes back to the archive, through a restart, the replacement and a failover. The cost: starting that node no longer gives its lanes their replica back.
+
+**What failed.** The first attempt dropped such a node from the topology, its lanes and their voters. On real processes both kinds of plan went through, and the node was told that it had been removed.
+But the loss had taken its successor's addition too, so each lane was left with two replicas. `reprise cluster` saw no problem in that, `add-journal` kept them at two, and the next node to fail stopped the cluster.
+That is worse than the bug. It would need the notice to hold the successor and the lanes' replicas, or the topology to hold how many replicas a lane should have.
+
+**Still open: the removal itself.** The node is listed again either way, and must be removed again. If it is started with `--accept-loss` and a folder that does not know of its removal, its key stays valid too.
+It may hold the best log, or the vote that makes a majority, and then no plan can both refuse it and go on. Where it holds neither, it may still be the planner, from which the others must fetch the plan.
+Left to try: revoke its key once the plan is fulfilled and its lanes have a majority without it. `TestARecoveryKeepsTheRemovalOfAJournalNode` is marked as failing.

@@ -98,6 +98,7 @@ func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryP
 	control := ends[model.ControlLane]
 	plan.Topology = proto.CloneOf(later(s.topology, control.Topology))
 	keepRefusing(plan.Topology, b.refusals)
+	s.revokeRemoved(plan.Topology, b.refusals)
 	if plan.Topology.Version += topologyLeap; len(plan.Topology.Lanes) != len(plan.Lanes) {
 		r.learn(control.Topology)
 		return nil, errors.New("the control lane names more lanes than any node knew of")
@@ -211,6 +212,7 @@ func (r *Recovery) planReturn(ctx context.Context, s survey, b backup, plan *his
 	}
 	wanted := proto.CloneOf(later(s.topology, b.topology))
 	keepRefusing(wanted, b.refusals)
+	s.revokeRemoved(wanted, b.refusals)
 	b.at.Topology = following(wanted, b.topology, model.Epoch(b.at.Epoch))
 	b.at.Topology.Version += topologyLeap
 	for lane, config := range b.at.Topology.Lanes {

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -35,4 +36,22 @@ func keepRefusing(topology, refusals *journalpb.Topology) {
 		}
 	}
 	topology.Drained = slices.DeleteFunc(topology.Drained, func(id uint32) bool { return slices.Contains(topology.Removed, id) })
+}
+
+// revokeRemoved refuses every key of each removed journal node that a topology still lists, if every lane has a majority without it.
+// It stays listed, so that it is reported as down until it is replaced. One that answers is spared, since the plan may rest on it.
+func (s survey) revokeRemoved(topology, refusals *journalpb.Topology) {
+	lacksMajority := func(config *journalpb.LaneConfig) bool {
+		present := slices.DeleteFunc(slices.Clone(config.Replicas), func(node uint32) bool { return !undecided(s.answers[node]) })
+		return len(present) < majority(config.Replicas)
+	}
+	if refusals.GetVersion() <= topology.Version || slices.ContainsFunc(topology.Lanes, lacksMajority) {
+		return
+	}
+	for _, node := range topology.Nodes {
+		if s.answers[node.Id] == nil && slices.Contains(refusals.Removed, node.Id) {
+			others := slices.DeleteFunc(slices.Clone(topology.Revoked), func(r *journalpb.Revocation) bool { return r.Node == node.Id })
+			topology.Revoked = append(others, &journalpb.Revocation{Node: node.Id, EndingBefore: math.MaxInt64})
+		}
+	}
 }

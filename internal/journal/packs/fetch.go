@@ -1,6 +1,7 @@
 package packs
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	piecesInFlight = 4
 	// After silentFor, the next source is asked.
 	silentFor = 750 * time.Millisecond
+	// For lastFor after that, other packs ask the silent one last.
+	lastFor = 10 * time.Second
 	// Once all have been asked, a pack rests: for firstRest, and each time twice as long, up to longestRest.
 	firstRest   = 250 * time.Millisecond
 	longestRest = time.Minute
@@ -40,6 +43,8 @@ type want struct {
 	failedRounds    int
 	// silent are the peers that did not answer in the latest round.
 	silent []model.NodeID
+	// askedLast are those that were silent before the round. Its order must not change, or one's denial could count twice.
+	askedLast []model.NodeID
 	// deniedRounds counts those in a row in which all denied having it, and unarchived says that the archive lacks it too.
 	deniedRounds int
 	unarchived   bool
@@ -69,6 +74,8 @@ type fetcher struct {
 	// queue has the wants in the order in which they came, and may have some that are gone.
 	queue     []*want
 	transfers []*transfer
+	// lastUntil says how long each silent peer is asked last.
+	lastUntil map[model.NodeID]time.Duration
 	// idle says that no want could be begun when they were last looked at.
 	idle bool
 }
@@ -107,13 +114,14 @@ func (f *fetcher) awaits(epoch uint64) bool {
 func (f *fetcher) tick() {
 	now := f.env.Uptime()
 	f.drop(func(w *want) bool { return !w.committed && now > w.holdEnds })
+	maps.DeleteFunc(f.lastUntil, func(_ model.NodeID, until time.Duration) bool { return now > until })
 	for _, t := range slices.Clone(f.transfers) {
 		if now < t.heard+silentFor {
 			continue
 		}
 		// A source that has been sending is asked again, since one lost piece is no reason to drop the rest.
 		if t.retried || t.missing == len(t.have) {
-			t.silent = append(t.silent, t.source.Node)
+			t.silent, f.lastUntil[t.source.Node] = append(t.silent, t.source.Node), now+lastFor
 			f.fail(t)
 		} else {
 			t.asked, t.flying, t.heard, t.retried = 0, 0, now, true
@@ -149,8 +157,12 @@ func (f *fetcher) leaveUploader(w *want) {
 }
 
 func (f *fetcher) sources(w *want) (sources []actor.Addr) {
-	for _, node := range f.peers() {
-		sources = append(sources, actor.Addr{Node: node, Port: actor.PacksPort(f.files.Lane)})
+	for _, last := range []bool{false, true} {
+		for _, node := range f.peers() {
+			if slices.Contains(w.askedLast, node) == last {
+				sources = append(sources, actor.Addr{Node: node, Port: actor.PacksPort(f.files.Lane)})
+			}
+		}
 	}
 	switch now := f.env.Uptime(); {
 	case w.uploader.Node == 0 || now >= w.holdEnds:
@@ -217,10 +229,10 @@ func (f *fetcher) begin(w *want) {
 	if len(f.transfers) == packsAtOnce || w.gone || now < w.restUntil || slices.ContainsFunc(f.transfers, func(t *transfer) bool { return t.want == w }) {
 		return
 	}
+	if w.tried == 0 {
+		w.silent, w.askedLast = nil, slices.Sorted(maps.Keys(f.lastUntil))
+	}
 	if sources := f.sources(w); len(sources) > 0 {
-		if w.tried == 0 {
-			w.silent = nil
-		}
 		pieces := int(w.pack.Size+PieceBytes-1) / PieceBytes
 		f.transfers = append(f.transfers, &transfer{want: w, source: sources[w.tried%len(sources)], have: make([]bool, pieces), missing: pieces, heard: now})
 	}

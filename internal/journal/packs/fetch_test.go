@@ -108,3 +108,50 @@ func TestACommittedPackIsNotAwaitedFromItsUpload(t *testing.T) {
 		t.Error("the committed pack has not been fetched")
 	}
 }
+
+// A node that replaces a dead one fetches every pack of the lane, which runs on one replica fewer until it has.
+func TestADeadPeerIsNotAskedFirstForEveryPack(t *testing.T) {
+	const shards = model.ShardsPerLane
+	dead, leader := model.NodeOf(model.Journal, 2), model.NodeOf(model.Journal, 3)
+	s, sim := newSeries(t), simnet.New(1)
+	contents := map[*journalpb.Pack][]byte{}
+	var refs []*journalpb.CheckpointRef
+	for shard := range uint32(shards) {
+		s.add(randomBytes(1<<12, byte(shard)))
+		pack := s.last.layout.Packs[len(s.last.layout.Packs)-1]
+		data, err := s.files.Read(Whole(pack))
+		if err != nil {
+			t.Fatal(err)
+		}
+		contents[pack] = data
+		refs = append(refs, &journalpb.CheckpointRef{Shard: shard, Epoch: s.epoch, Total: 1, Indexes: []uint64{1}, Layout: s.last.layout})
+	}
+	stores := map[model.NodeID]*Store{}
+	for _, id := range []model.NodeID{asker, leader} {
+		sim.Add(id, func(n *simnet.Node) {
+			log, err := wal.Open(n.Disk(), wal.Options{})
+			for pack, data := range contents {
+				if id == leader && err == nil {
+					err = Files{n.Disk(), 1}.Write(pack, data)
+				}
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			n.Spawn(actor.PacksPort(1), func(env actor.Env) actor.Actor {
+				env.Send(env.Self(), Roles{Replicas: []model.NodeID{asker, dead, leader}, Leader: leader})
+				for _, ref := range refs {
+					env.After(100*time.Millisecond, Committed{ref})
+				}
+				stores[id] = NewStore(env, 1, log, n.Disk())
+				return stores[id]
+			})
+		}).Start()
+	}
+	sim.Run(2 * silentFor)
+	for pack := range contents {
+		if !stores[asker].has(pack) {
+			t.Fatalf("of %d packs, %d are still awaited", len(contents), stores[asker].lack(false).Awaited)
+		}
+	}
+}

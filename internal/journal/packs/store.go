@@ -86,7 +86,7 @@ func NewStore(env actor.Env, lane model.LaneID, log *wal.Log, fs disk.FS) *Store
 		env: env, files: Files{fs, lane}, log: log,
 		held: map[ID]bool{}, passing: map[ID]bool{}, shards: make([]shardState, lane.Shards()),
 	}
-	s.fetcher = fetcher{Store: s, wants: map[ID]*want{}}
+	s.fetcher = fetcher{Store: s, wants: map[ID]*want{}, lastUntil: map[model.NodeID]time.Duration{}}
 	ids, err := s.files.list()
 	if err != nil {
 		env.Log().Warn("cannot list the packs of a lane's checkpoints; they will be fetched again", "lane", lane, "error", err)

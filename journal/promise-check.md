@@ -2,9 +2,144 @@
 
 An outside checker runs each node as its own process, records what clients send and get while nodes fail under load, and judges that record.
 Directed cases, which first showed the bugs in [bugs/](bugs), cover promises that it does not. Both are kept outside this repository.
-Whoever ran them wrote none of the fixes. There were four checks, and the latest comes first.
+Whoever ran them wrote none of the fixes. There were five checks, and the latest comes first.
 
 ## The latest check
+
+The standard set passed, 20 of 20, at `3b273c09` and again at `d001b448`. Of 56 other scenarios, 50 passed and **6 failed**. Of 146 directed cases, 143 were clear, two show known issues, and one needed a new flag.
+No run found anything lost, repeated or wrong, but for the known case of an old founder. Streams that end without need, which failed the fourth check, failed no run.
+
+Every run is below. They had 8 of a machine's 32 cores, and ran up to five at a time, some beside directed cases; `heavy-5-stale` ran alone. A run's load is the machine's load average
+at its start or its end, whichever was higher. The checker had [the patch](experiments/promise-checker.patch), applied to a copy with `patch -p1`, and no other change.
+
+### What failed
+
+| Failure | Wrong | Evidence and cause | State |
+|---|---|---|---|
+| A dead node was asked first | The system | In `zombies-empty` and `zombies-empty-cut`, the second `replace` of a dead node passed its 30 s, so neither run reached its zombies. The newcomer's files show four old packs a second. Each pack is first asked of the same peer, here the dead one, and holds one of four places until that peer has been silent for 750 ms. The newcomer votes only once it has the packs, so the wait grows with their number. `20f91cfc` does the same. | Open when the check ended |
+| New packs went first | The system, on a starved machine | In `checkpoints-wipes` and `mix-all-5`, an emptied or damaged node was not healthy within 40 s. Its files show that it wrote packs about as fast as new checkpoints came, and those have three places of four. It got about one old pack a second, and had them all in the end. The heavy directed cases shared the cores. At half the load, the first seed passes, with or without `f977739f`. | Open; seen only with a load over 300 |
+| Nothing to damage | The checker | `corrupt-5` expects cached records on every worker, and one had none. Only a shard's uploading copy writes them; the logs do not show where those ran. Every other check held. | Left as it is |
+| Waiting for a lost machine | The system | `avail-5-power`, and the directed case of a clean stop. Nothing was lost. | [Open](bugs/waiting-for-a-lost-machine.md) |
+
+### The standard set
+
+All passed, on fresh seeds.
+
+| Scenario | Seed at `3b273c09` | Load | Seed at `d001b448` | Load |
+|---|---|---|---|---|
+| `mix-all-3` | 61005070 | 130 | 644143117 | 134 |
+| `device-kills-stale` | 439211135 | 130 | 815981861 | 150 |
+| `late-retry` | 666197050 | 137 | 960948698 | 137 |
+| `replies` | 177651886 | 166 | 166303732 | 129 |
+| `device-cut` | 195524226 | 166 | 328466556 | 186 |
+| `device-one-clock` | 778785137 | 137 | 663230294 | 271 |
+| `corrupt-3` | 12873283 | 130 | 954612870 | 271 |
+| `archive-3` | 542149191 | 130 | 801726631 | 267 |
+| `partition-5` | 979704642 | 128 | 404256727 | 270 |
+| `reimage` | 910167175 | 117 | 871340023 | 340 |
+| `crash-3` | 635934249 | 116 | 680716509 | 271 |
+| `stale-3` | 692214801 | 112 | 572744388 | 350 |
+| `member-3` | 439018294 | 114 | 634559564 | 350 |
+| `power-3` | 2005545 | 129 | 231366304 | 334 |
+| `device-clocks-back` | 753431200 | 129 | 1009662162 | 350 |
+| `device-twin` | 402933888 | 135 | 359390176 | 350 |
+| `full-3` | 416817306 | 130 | 435131104 | 340 |
+| `selftest` | 542383939 | 129 | 1014254390 | 334 |
+| `selftest-real-loss` | 29052460 | 130 | 486213642 | 305 |
+| `heavy-5-stale` | 975168602 | 100 | 1029453941 | 224 |
+
+### Other scenarios
+
+Once each, on fresh seeds, in the order in which they ended.
+
+| Commit | Scenario | Seed | Load | Verdict |
+|---|---|---|---|---|
+| `0a074ea2` | `full-5` | 629987535 | 348 | Passed |
+| `0a074ea2` | `device-clocks` | 105215768 | 402 | Passed |
+| `0a074ea2` | `device-power` | 784930350 | 424 | Passed |
+| `0a074ea2` | `stale-5` | 304906743 | 348 | Passed |
+| `0a074ea2` | `replies-stale` | 167373894 | 402 | Passed |
+| `0a074ea2` | `power-5` | 94653858 | 348 | Passed |
+| `0a074ea2` | `device-one-clock-stale` | 329912866 | 424 | Passed |
+| `0a074ea2` | `mix-member-3` | 779495658 | 348 | Passed |
+| `0a074ea2` | `checkpoints-wipes` | 9258308 | 330 | **Failed** `recovery`: new packs went first |
+| `0a074ea2` | `device-control` | 408249985 | 342 | Passed |
+| `0a074ea2` | `mix-all-5` | 179281867 | 356 | **Failed** `recovery`: new packs went first |
+| `0a074ea2` | `member-5` | 177546471 | 277 | Passed |
+| `0a074ea2` | `archive-5` | 494489296 | 274 | Passed |
+| `0a074ea2` | `crash-5` | 368933036 | 246 | Passed |
+| `0a074ea2` | `avail-add-lane-dies` | 74027374 | 156 | Passed |
+| `0a074ea2` | `avail-mid-replace` | 1015250802 | 156 | Passed |
+| `0a074ea2` | `zombies` | 897388387 | 141 | Passed |
+| `0a074ea2` | `checkpoints-moves` | 482318478 | 152 | Passed |
+| `0a074ea2` | `checkpoints-gone-archive` | 519606313 | 136 | Passed |
+| `0a074ea2` | `device-clocks-back-stale` | 977510698 | 130 | Passed |
+| `0a074ea2` | `device-power-stale` | 40055371 | 130 | Passed |
+| `0a074ea2` | `partition-3` | 231309329 | 118 | Passed |
+| `0a074ea2` | `corrupt-5` | 34079559 | 118 | **Failed** `coverage`: nothing to damage |
+| `0a074ea2` | `mix-3` | 1012967452 | 133 | Passed |
+| `0a074ea2` | `rolling-3` | 424250160 | 133 | Passed |
+| `0a074ea2` | `mix-5` | 92860016 | 128 | Passed |
+| `0a074ea2` | `mix-spread` | 1012711201 | 128 | Passed |
+| `0a074ea2` | `mix-member-5` | 713306494 | 122 | Passed |
+| `0a074ea2` | `rolling-5` | 1001047472 | 130 | Passed |
+| `0a074ea2` | `avail-3-restart` | 967350996 | 128 | Passed |
+| `0a074ea2` | `stand-in-3` | 326809732 | 107 | Passed |
+| `0a074ea2` | `avail-5-two-gone` | 449529244 | 122 | Passed |
+| `0a074ea2` | `avail-5-restarts` | 580703843 | 128 | Passed |
+| `0a074ea2` | `stand-in-5` | 459464057 | 105 | Passed |
+| `0a074ea2` | `avail-5-power` | 1052536393 | 115 | **Failed** `available`: waiting for a lost machine |
+| `0a074ea2` | `avail-add-lane` | 974978648 | 113 | Passed |
+| `0a074ea2` | `avail-half-cut` | 320562182 | 114 | Passed |
+| `0a074ea2` | `member-abandon` | 237681480 | 120 | Passed |
+| `0a074ea2` | `zombies-empty` | 980563060 | 120 | **Failed** `recovery`: a dead node was asked first |
+| `0a074ea2` | `zombies-empty-cut` | 670247462 | 117 | **Failed** `recovery`: a dead node was asked first |
+| `0a074ea2` | `corrupt-catalog` | 149330970 | 127 | Passed |
+| `0a074ea2` | `device-control-stale` | 943601042 | 122 | Passed |
+| `0a074ea2` | `device-kills` | 573958779 | 120 | Passed |
+| `0a074ea2` | `device-cut-stale` | 872455017 | 129 | Passed |
+| `0e963629` | `device-twin-stale` | 473914106 | 131 | Passed |
+| `0e963629` | `device-clocks-stale` | 521537213 | 136 | Passed |
+| `0e963629` | `checkpoints-damage` | 371144134 | 127 | Passed |
+| `0e963629` | `checkpoints-moves-stale` | 1059600557 | 123 | Passed |
+| `0e963629` | `late-retry-stale` | 667777476 | 131 | Passed |
+| `0e963629` | `checkpoints-gone` | 246007568 | 133 | Passed |
+| `0e963629` | `device-twin-fenced` | 713089952 | 153 | Passed |
+| `0e963629` | `checkpoints-damage-stale` | 56688883 | 147 | Passed |
+| `0e963629` | `slow-3` | 209520071 | 133 | Passed |
+| `0e963629` | `reimage-later` | 448960852 | 127 | Passed |
+| `0e963629` | `checkpoints-moves-archive` | 549581117 | 121 | Passed |
+| `0e963629` | `heavy-5` | 637914332 | 94 | Passed |
+
+Three more runs repeated a failed seed to test a diagnosis. They change no verdict above.
+
+| Commit | Scenario | Seed | Load | Verdict |
+|---|---|---|---|---|
+| `0a074ea2` | `checkpoints-wipes` | 9258308 | 155 | Passed |
+| `0a074ea2` without `f977739f` | `checkpoints-wipes` | 9258308 | 155 | Passed |
+| `20f91cfc` | `zombies-empty` | 980563060 | 355 | **Failed** `recovery`: a dead node was asked first |
+
+### Directed cases
+
+A case is clear if its bug does not show. These ran at `a6e1a16e`, once each. The ids are those of the cases' own list, and some have several cases.
+
+| Subjects | Ids | Load | Verdict |
+|---|---|---|---|
+| Recovery, restores, the archive and full disks | H3 to H7, H9, H12, H13, J1 to J3, J5, J7, J9, K4, R7 to R9 | 59 to 103 | Clear |
+| Operators and access | D10, G9 to G24, K6, K7 | The same | Clear |
+| Wrong copies, replies, reruns and upgrades | G4, H1, H2, H8, H10, H11, H14, K2, R1 to R5, R10, R11 | The same | Clear |
+| Devices, the calendar and the language | C1 to C5, C7 to C10, D6, K1, K3, X1 to X3, X5 to X11 | The same | Clear |
+| Circuits, Python and floods of calls | D9, G1 to G3, U1 to U20 | The same | Clear |
+| Overload | C6, D3, D4, S1 to S5, S7 to S9, S11 to S16 | 101 to 429 | Clear |
+| A clean stop after which a machine is gone; [the old image of a founder](bugs/an-old-founder-forked-its-cluster.md) | K11, K12 | 59 to 103 | Both **show** |
+| A lost node that returns late | H15 | The same | **Cannot run**, twice: the recovery waits for the node that the case leaves out, as the manual says. A copy that adds `--lost` is clear: the node stops, and says why. That copy was not tried on a build with the bug. |
+
+### Not checked
+
+The other 35 directed cases. Among those are many programs (S6) and a lane that lacks a majority (S10), which need more disk than the check had.
+Cases that show only by chance ran once, not five times. The standard set ran at no commit after `d001b448`. Nothing here tests the rates, or 400 nodes.
+
+## The fourth check
 
 It ran at `f90a560`, which has [a fix](bugs/a-copy-that-went-back-told-of-a-loss.md) for the streams that ended without need in the third check. **That failure still showed.** Its causes were found and fixed after this check.
 Of 22 runs, 18 passed, three failed `coverage` in that way, and one has no verdict. No run found anything lost, repeated or wrong.
@@ -74,7 +209,7 @@ at its start or its end, whichever was higher. Every seed was fresh, but for the
 |---|---|---|---|
 | An old image of the founder stops the sound nodes | The system | The image ran alone for 5 s, and then the other two started. Both exited, said that a majority had lost data, and asked for empty folders, though they held the only true history. The image leads its lane alone, and a replica believes any leader that says it has diverged. Three runs of three at `4e49fa1`. | [Fixed](bugs/an-old-founder-stopped-the-sound-nodes.md). At `64345df`, both stay up and list the saved job. |
 | A watcher heard of an ended job as running | The system | In `avail-mid-replace`, a node that was being replaced gave present states under an old epoch, and its stream ended. The next node replayed the changes since that epoch. | [Fixed](bugs/a-watcher-heard-an-ended-job-run.md). The seed passes at `8d84c89`, but it showed only by chance. |
-| Streams ended without need, again | The system | In `device-one-clock` and `power-3` at `64345df`, every stream ended with word of a loss, 4 to 11 s after the last power cut. So none was owed a reply, and the runs lacked what they must cover. Nothing was lost or wrong. The likely cause is that copies now [go back for an audit](bugs/stamps-that-no-copy-remembers.md), which they did 196 and 97 times. No experiment confirmed that. | **Still showed** at `f90a560`, after [a fix](bugs/a-copy-that-went-back-told-of-a-loss.md). The seed of `power-3` passes, but that of `device-one-clock` fails, and so does a fresh seed of each. See [the latest check](#the-latest-check). |
+| Streams ended without need, again | The system | In `device-one-clock` and `power-3` at `64345df`, every stream ended with word of a loss, 4 to 11 s after the last power cut. So none was owed a reply, and the runs lacked what they must cover. Nothing was lost or wrong. The likely cause is that copies now [go back for an audit](bugs/stamps-that-no-copy-remembers.md), which they did 196 and 97 times. No experiment confirmed that. | **Still showed** at `f90a560`, after [a fix](bugs/a-copy-that-went-back-told-of-a-loss.md). The seed of `power-3` passes, but that of `device-one-clock` fails, and so does a fresh seed of each. See [the fourth check](#the-fourth-check). |
 | That image takes a job from a client as old | The system | The same runs. The job was lost. | [Open](bugs/an-old-founder-forked-its-cluster.md) |
 | Waiting for a lost machine | The system | `avail-5-power`, and the directed case of a clean stop. Nothing was lost. | [Open](bugs/waiting-for-a-lost-machine.md) |
 | Logs stood still after a restart | The system | The earlier check's script still showed 7 to 8 s at `4e49fa1`, and no wait at `d8ce2b5`. | [Fixed](bugs/logs-stood-still-after-a-restart.md) |
@@ -93,7 +228,7 @@ With both changes, the two saved records catch all 36, and both selftests pass o
 ### The standard set
 
 At `f944279`, 19 of 20 passed, and no promise was broken. The failure is the first planted bug above.
-At `64345df`, 18 of 20 passed. Both failures are the streams that ended without need. The set next ran in the latest check.
+At `64345df`, 18 of 20 passed. Both failures are the streams that ended without need. The set next ran in the fourth check.
 
 | Scenario | Seed at `f944279` | Load | Seed at `64345df` | Load |
 |---|---|---|---|---|

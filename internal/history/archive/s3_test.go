@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -20,6 +19,9 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 )
+
+// FreeAddresses is set from outside, since its package imports this one.
+var FreeAddresses func(n int) ([]string, error)
 
 // startSeaweed runs SeaweedFS on loopback, and returns the address of its S3 API.
 func startSeaweed(t *testing.T) string {
@@ -39,20 +41,15 @@ func startSeaweed(t *testing.T) string {
 		"-master.volumeSizeLimitMB=64", "-volume.max=32", "-s3.port.iceberg=0",
 		"-filer.localSocket=" + filepath.Join(dir, "filer"), "-s3.localSocket=" + filepath.Join(dir, "s3"),
 	}
-	var (
-		address   string
-		listeners []net.Listener
-	)
-	for _, flag := range strings.Fields("master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc s3.port.grpc s3.port") {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		address, listeners = listener.Addr().String(), append(listeners, listener)
-		args = append(args, "-"+flag+"="+strings.TrimPrefix(address, "127.0.0.1:"))
+	flags := strings.Fields("s3.port s3.port.grpc master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc")
+	addresses, err := FreeAddresses(len(flags))
+	if err != nil {
+		t.Fatal(err)
 	}
-	for _, listener := range listeners {
-		listener.Close()
+	var ports []string
+	for i, flag := range flags {
+		ports = append(ports, strings.TrimPrefix(addresses[i], "127.0.0.1:"))
+		args = append(args, "-"+flag+"="+ports[i])
 	}
 	var output bytes.Buffer
 	server := exec.Command(binary, args...)
@@ -63,8 +60,8 @@ func startSeaweed(t *testing.T) string {
 	t.Cleanup(func() {
 		_ = server.Process.Kill()
 		// SeaweedFS names further sockets after its ports, and has no flag to move them.
-		for _, listener := range listeners {
-			sockets, _ := filepath.Glob(fmt.Sprintf("/tmp/seaweedfs-*-grpc-%d.sock", listener.Addr().(*net.TCPAddr).Port))
+		for _, port := range ports {
+			sockets, _ := filepath.Glob(fmt.Sprintf("/tmp/seaweedfs-*-grpc-%s.sock", port))
 			for _, socket := range sockets {
 				os.Remove(socket)
 			}
@@ -73,7 +70,7 @@ func startSeaweed(t *testing.T) string {
 			t.Log(output.String())
 		}
 	})
-	return address
+	return addresses[0]
 }
 
 func bucketURL(bucket, address string) string {

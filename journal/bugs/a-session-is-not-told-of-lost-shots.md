@@ -18,4 +18,5 @@ To fail there too would refuse any long stream from a device that is faster than
 **Cost.** A program that let its shots overflow now gets an error in place of the device's value. The device finishes the failed command, and that time is lost.
 
 **Limits.** An oversized shot that meets a mailbox which is already over half full counts as `mailbox_full`, so a session cuts its piece there and goes on without it.
+`TestAnOversizedShotIsNotTakenForCongestion` is expected to fail. [A continuation](a-continuation-cuts-a-stream-elsewhere.md) may fail at another shot than its job did.
 Until semantics 3 is in force, a session notices only that an analog outcome has no shots at all.

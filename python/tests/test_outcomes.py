@@ -139,6 +139,31 @@ def test_shots_that_come_faster_than_a_session_takes_them_go_on_in_pieces(client
     assert [(each.error, each.shots == [phases] * 200) for each in outcomes] == [(None, True)] * 5
 
 
+LATE_READER = """
+def read():
+    window = book("odd/scripted", 30)
+    run(window, {"shot": {"phases": [1] * 10000}}, shots = 200, stream = True, wait = False)
+    run(window, {})  # it ends after the stream, so all shots have come by then
+    shots = 0
+    while not recv().last:
+        shots += 1
+    return shots
+
+def main(args):
+    spawn(read, domain = "analog", watch = True)
+    return recv(kind = "exit").value
+"""
+
+
+@pytest.mark.known_bug("it was cut elsewhere")
+def test_a_continuation_cuts_a_stream_where_its_job_did(client, odd):  # noqa: F811
+    job = client.submit(source=LATE_READER, memory_mib=16)
+    shots = job.result(60)
+    assert 0 < shots < 200
+    assert job.rerun(source=LATE_READER).result == shots
+    assert job.continue_with(source=LATE_READER).result(60) == shots, "it was cut elsewhere"
+
+
 def test_missing_shots_are_named_if_the_rest_cannot_be_joined(run):
     outcome = run("scripted", {"powers": [1, 2], "once": {"energy": -1}}, 3, stream=True)
     assert "only 2 of 3 shots came singly" in str(outcome.error)

@@ -2,9 +2,41 @@
 
 An outside checker runs each node as its own process, records what clients send and get while nodes fail under load, and judges that record.
 Directed cases, which first showed the bugs in [bugs/](bugs), cover promises that it does not. Both are kept outside this repository.
-Whoever ran them wrote none of the fixes. There were five checks, and the latest comes first.
+Whoever ran them wrote none of the fixes, unless said. There were five checks, and the latest comes first.
 
-## The latest check
+## The fifth check, repeated after its fix
+
+At `5dc8720f`, the standard set passed 20 of 20 with fresh seeds, and so did three seeds that had failed. The author of that [fix](bugs/a-dead-peer-was-asked-for-every-pack.md)
+started these runs, with the same checker, five or six at a time on 32 cores. `heavy-5-stale` ran last.
+
+| Scenario | Seed | Load | Result |
+|---|---|---|---|
+| `zombies-empty` | 980563060 | 61 | Passed |
+| `zombies-empty-cut` | 670247462 | 58 | Passed |
+| `checkpoints-wipes` | 9258308 | 101 | No verdict: its folder was deleted by mistake while it ran |
+| `replies` | 1060149595 | 129 | Passed |
+| `device-cut` | 756155575 | 123 | Passed |
+| `late-retry` | 117371495 | 122 | Passed |
+| `device-kills-stale` | 253470920 | 119 | Passed |
+| `mix-all-3` | 408273568 | 120 | Passed |
+| `corrupt-3` | 409474429 | 123 | Passed |
+| `device-one-clock` | 729110892 | 129 | Passed |
+| `partition-5` | 879589805 | 119 | Passed |
+| `archive-3` | 781517282 | 122 | Passed |
+| `crash-3` | 623496876 | 110 | Passed |
+| `reimage` | 84129986 | 120 | Passed |
+| `stale-3` | 855969532 | 104 | Passed |
+| `member-3` | 617298860 | 99 | Passed |
+| `power-3` | 955926078 | 92 | Passed |
+| `selftest-real-loss` | 5390162 | 74 | Passed |
+| `device-clocks-back` | 920273600 | 82 | Passed |
+| `device-twin` | 192189774 | 79 | Passed |
+| `full-3` | 561782074 | 74 | Passed |
+| `selftest` | 54707224 | 74 | Passed |
+| `checkpoints-wipes` | 9258308 | 67 | Passed |
+| `heavy-5-stale` | 70179360 | 61 | Passed |
+
+## The fifth check
 
 The standard set passed, 20 of 20, at `3b273c09` and again at `d001b448`. Of 56 other scenarios, 50 passed and **6 failed**. Of 146 directed cases, 143 were clear, two show known issues, and one needed a new flag.
 No run found anything lost, repeated or wrong, but for the known case of an old founder. Streams that end without need, which failed the fourth check, failed no run.
@@ -16,7 +48,7 @@ at its start or its end, whichever was higher. The checker had [the patch](exper
 
 | Failure | Wrong | Evidence and cause | State |
 |---|---|---|---|
-| A dead node was asked first | The system | In `zombies-empty` and `zombies-empty-cut`, the second `replace` of a dead node passed its 30 s, so neither run reached its zombies. The newcomer's files show four old packs a second. Each pack is first asked of the same peer, here the dead one, and holds one of four places until that peer has been silent for 750 ms. The newcomer votes only once it has the packs, so the wait grows with their number. `20f91cfc` does the same. | Open when the check ended |
+| A dead node was asked first | The system | In `zombies-empty` and `zombies-empty-cut`, the second `replace` of a dead node passed its 30 s, so neither run reached its zombies. The newcomer's files show four old packs a second. Each pack is first asked of the same peer, here the dead one, and holds one of four places until that peer has been silent for 750 ms. The newcomer votes only once it has the packs, so the wait grows with their number. `20f91cfc` does the same. | [Fixed](bugs/a-dead-peer-was-asked-for-every-pack.md) |
 | New packs went first | The system, on a starved machine | In `checkpoints-wipes` and `mix-all-5`, an emptied or damaged node was not healthy within 40 s. Its files show that it wrote packs about as fast as new checkpoints came, and those have three places of four. It got about one old pack a second, and had them all in the end. The heavy directed cases shared the cores. At half the load, the first seed passes, with or without `f977739f`. | Open; seen only with a load over 300 |
 | Nothing to damage | The checker | `corrupt-5` expects cached records on every worker, and one had none. Only a shard's uploading copy writes them; the logs do not show where those ran. Every other check held. | Left as it is |
 | Waiting for a lost machine | The system | `avail-5-power`, and the directed case of a clean stop. Nothing was lost. | [Open](bugs/waiting-for-a-lost-machine.md) |

@@ -126,7 +126,8 @@ func plants(ctx context.Context, r *run) []plant {
 			}
 		})},
 		{"a scope that takes in the service", check.Containment, "no rule", inRecords(func(r *reprisev1.Record) {
-			if fault := r.GetFault(); fault != nil {
+			// A lapse has its own plant. With this one, its other findings would take up all the examples.
+			if fault := r.GetFault(); fault != nil && fault.Reason != reprisev1.Reason_REASON_AGENT_SILENT {
 				fault.Affected = append(fault.Affected, &reprisev1.Affected{Job: 1, Action: reprisev1.Action_ACTION_NOTIFY})
 			}
 		})},

@@ -282,7 +282,9 @@ def take_shot(request, task, m):
         size = 3 + len(shot)
     elif is_plain and type(shot.get("phases")) == "list":
         shot = shot["phases"]
-        size = 25 * len(shot) if shot and all([type(each) == "float" for each in shot]) else json_bytes(shot, MAX_REPLY_BYTES)
+        size = 25 * len(shot)  # short numbers count for as much, since they take as much memory while they wait
+        if not (shot and all([type(each) == "float" for each in shot])):
+            size = max(size, json_bytes(shot, MAX_REPLY_BYTES))
     else:  # a provider's own kind of shot
         if shot.get("shot") == task["done"] - task["before"]:  # each piece counts from 0
             shot = dict(shot, shot = task["done"])

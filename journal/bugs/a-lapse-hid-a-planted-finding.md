@@ -7,6 +7,7 @@
 **Cause.** The test's. News had missed an agent for 313 ms, which is logged as a lapse. The plant changed that fault too, so it no longer passed for a lapse, and its findings took up all five examples.
 
 **Fix.** That plant leaves lapses alone. "A lapse that lists the service" covers them.
+"A scope that is too small" leaves them alone too: a lapse that it had emptied could pass for the fault that it wants found.
 
 **Test.** That one, with the same expected finding.
 

@@ -106,7 +106,8 @@ func plants(ctx context.Context, r *run) []plant {
 			}
 		})},
 		{"a scope that is too small", check.Containment, "leaves out", inRecords(func(r *reprisev1.Record) {
-			if fault := r.GetFault(); fault != nil {
+			// Cut down to nothing, a lapse would pass for a fault that leaves out jobs, and stand in for the others.
+			if fault := r.GetFault(); fault != nil && fault.Reason != reprisev1.Reason_REASON_AGENT_SILENT {
 				fault.Affected = fault.Affected[:len(fault.Affected)/2]
 			}
 		})},

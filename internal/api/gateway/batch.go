@@ -39,8 +39,9 @@ func (b batches) ChangeJobs(ctx context.Context, r *connect.Request[reprisev1.Ch
 	for i, call := range calls {
 		go func() {
 			job, err := b.callAs(ctx, call, r.Msg.Sources)
-			if size := resultCharge(job); size > 0 && err == nil {
-				err = account.Hold(size)
+			// The charge covers its sending too. Results that wait could otherwise take the room that the first needs to leave.
+			if charge := account.chargeFor(proto.Size(job)); charge > 0 && err == nil {
+				err = account.Hold(charge)
 			}
 			results <- resultOf(i)(job, err)
 		}()
@@ -66,7 +67,7 @@ func (b batches) ChangeJobs(ctx context.Context, r *connect.Request[reprisev1.Ch
 		if err := inBatches(ready, func(some []*reprisev1.JobCallResult, _ bool) error {
 			err := stream.Send(&reprisev1.ChangeJobsResponse{Results: some})
 			for _, result := range some {
-				account.Release(resultCharge(result.Job))
+				account.Release(account.chargeFor(proto.Size(result.Job)))
 			}
 			clear(some)
 			return err
@@ -77,12 +78,14 @@ func (b batches) ChangeJobs(ctx context.Context, r *connect.Request[reprisev1.Ch
 	return nil
 }
 
-// resultCharge returns what a result is charged while it waits its turn.
-func resultCharge(job *reprisev1.Job) int {
-	if size := proto.Size(job); size >= smallAnswer {
-		return size
+// prepaid returns how many bytes of a response were charged for as its results came.
+func prepaid(response *reprisev1.ChangeJobsResponse) (bytes int) {
+	for _, result := range response.Results {
+		if size := proto.Size(result.Job); size >= smallAnswer {
+			bytes += size
+		}
 	}
-	return 0
+	return bytes
 }
 
 func resultOf(call int) func(*reprisev1.Job, error) *reprisev1.JobCallResult {

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
@@ -108,18 +109,29 @@ func (e *exchange) awaitRoom(ctx context.Context) {
 	}
 }
 
-// holdAnswer holds room for a message and its encoding, and returns how much.
-func (e *exchange) holdAnswer(msg any) (int, error) {
-	size := proto.Size(msg.(proto.Message))
+// chargeFor returns the room that a message of that size takes with its encoding.
+func (e *exchange) chargeFor(size int) int {
 	if e == nil || size < smallAnswer {
-		return 0, nil
+		return 0
 	}
 	copies := 2
 	if strings.Contains(e.request.Header.Get("Content-Type"), "json") {
 		copies = 3
 	}
-	size = min(copies*size, largestCharge)
-	return size, e.Hold(size)
+	return min(copies*size, largestCharge)
+}
+
+// holdAnswer holds room for a message and its encoding, and returns how much.
+func (e *exchange) holdAnswer(msg any) (int, error) {
+	size := proto.Size(msg.(proto.Message))
+	if response, ok := msg.(*reprisev1.ChangeJobsResponse); ok {
+		size -= prepaid(response)
+	}
+	charge := e.chargeFor(size)
+	if charge == 0 {
+		return 0, nil
+	}
+	return charge, e.Hold(charge)
 }
 
 // unread is the interceptor that charges for each answer until it has left.

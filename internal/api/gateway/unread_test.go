@@ -200,3 +200,37 @@ func TestUnreadResultsAreChargedAndMakeWayForAReader(t *testing.T) {
 		t.Errorf("no result came: %v", stream.Err())
 	}
 }
+
+func TestAResultThatWasGivenRoomCanBeSent(t *testing.T) {
+	c := startCluster(t)
+	ada, token := c.researcher("ada")
+	job := must(ada.Wait(t.Context(), submit(t, ada, "def main(args):\n    return bytes(\"x\" * (1 << 20))\n").Id))
+	batches := reprisev1connect.NewBatchServiceClient(c.slowReader(token.Token), c.endpoints[0])
+	batch := &reprisev1.ChangeJobsRequest{Calls: []*reprisev1.JobCall{{Kind: &reprisev1.JobCall_Cancel{Cancel: &reprisev1.CancelRequest{Job: job.Id}}}}}
+	// The caller has half of the room. Only the larger half takes the result with its encoding.
+	for room, want := range map[int]connect.Code{3 << 20: connect.CodeResourceExhausted, 5 << 20: 0} {
+		d := c.gateways[0].door
+		eventually(t, "earlier answers to be released", func() bool {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			d.room = room
+			return d.total[answerBytes] == 0
+		})
+		var results []*reprisev1.JobCallResult
+		eventually(t, "the node to have a majority", func() bool {
+			stream := must(batches.ChangeJobs(t.Context(), connect.NewRequest(batch)))
+			for results = nil; stream.Receive(); {
+				results = append(results, stream.Msg().Results...)
+			}
+			if connect.CodeOf(stream.Err()) == connect.CodeUnavailable {
+				return false
+			} else if stream.Err() != nil || len(results) != 1 {
+				t.Fatalf("in a room of %d MiB, the batch ends after %d results: %v", room>>20, len(results), stream.Err())
+			}
+			return connect.Code(results[0].Code) != connect.CodeUnavailable
+		})
+		if got := results[0]; connect.Code(got.Code) != want || (got.Job != nil) != (want == 0) {
+			t.Errorf("in a room of %d MiB, the call gets code %d: %s", room>>20, got.Code, got.Error)
+		}
+	}
+}

@@ -30,6 +30,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/internal/platform/ports"
 	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
@@ -37,7 +38,7 @@ const returnsOne = "def main(args): return 1"
 
 // addJournal lists a journal node that never starts, and returns its key.
 func addJournal(t *testing.T, c *nodetest.Cluster, cluster operator.Cluster, id model.NodeID) *pki.Credentials {
-	free, err := local.FreeAddresses(2)
+	free, err := ports.Free(2)
 	must(t, err)
 	must(t, c.AddJournal(config.Journal{Name: id.String(), API: free[0], Mesh: free[1]}))
 	add := &reprisev1.AddJournal{Node: id.String(), ApiAddress: free[0], MeshAddress: free[1]}

@@ -6,12 +6,10 @@
 
 **Cause.** The test let the system pick the ports, closed them, and handed them to the server. Those are the ports that outgoing connections take, and one did.
 
-**Fix.** It takes them from `local.FreeAddresses`, as clusters do: below that range, and claimed against other tests.
+**Fix.** It takes them from `ports.Free`, as clusters do: below that range, and claimed against other tests.
 
 **Test.** That one. The race was not reproduced.
 
 **Cost.** None.
 
-**Another failure of that run is not fixed.** At a load near 200, `TestUnreadResultsAreChargedAndMakeWayForAReader` got `resource_exhausted` for its whole batch, before any result. It then passed 105 runs of 105.
-By reading, the batch's waiting results can fill the caller's room before the first is sent, since the test's room of 32 MiB is too small for look-ups to wait. The refusal says to retry, and loses nothing.
-Making them wait at half of that room was tried: 25 runs then took over 70 s, and it was dropped.
+Another failure of that run was [a batch that had no room to leave](a-batchs-results-took-the-room-to-send-them.md).

@@ -6,6 +6,6 @@
 
 **Cause.** A port is claimed, by its UDP twin, only while the process that chose it lives. That was `reprise up`, so any cluster that was founded while the node was down could choose it too.
 
-**Fix.** The Python and end-to-end tests hold those claims themselves. The latter call `ClaimPorts` after every command, since `add-journal` and `replace` choose ports too.
+**Fix.** The Python and end-to-end tests hold those claims themselves. The latter call `ports.Claim` after every command, since `add-journal` and `replace` choose ports too.
 
 **Tests.** `TestAStoppedNodeKeepsItsClaimedPorts`, `test_the_udp_twins_of_the_clusters_ports_are_held`.

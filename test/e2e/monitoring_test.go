@@ -11,7 +11,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/node/config"
-	"github.com/reprise-grid/reprise/internal/node/local"
+	"github.com/reprise-grid/reprise/internal/platform/ports"
 )
 
 // get returns the status 0 if the server cannot be reached.
@@ -48,7 +48,7 @@ func TestPrometheusScrapesEveryRoleAndRaisesAlerts(t *testing.T) {
 	u.write("alerts.yml", strings.Replace(u.read(filepath.Join(deploy, "alerts.yml")), "60 * 86400", "3660 * 86400", 1))
 	u.write("prometheus.yml", strings.NewReplacer("10s", "1s", "/var/lib/prometheus/reprise.json", "nodes.json, agents.json").
 		Replace(u.read(filepath.Join(deploy, "prometheus.yml"))))
-	free, err := local.FreeAddresses(1)
+	free, err := ports.Free(1)
 	u.must(err)
 	server := exec.CommandContext(t.Context(), prometheus, "--web.listen-address", free[0], "--log.level", "error")
 	server.Dir, server.Stderr = u.dir, t.Output()

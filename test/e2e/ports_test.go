@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/node/local"
+	"github.com/reprise-grid/reprise/internal/platform/ports"
 )
 
 // claimPorts keeps other clusters from taking the port of a node that is down. The command that chose it has ended, and its claim with it.
@@ -17,6 +18,8 @@ func (u user) claimPorts(args []string) {
 		dir = filepath.Join(u.dir, dir)
 	}
 	if cluster, err := local.Open(dir); err == nil {
-		cluster.ClaimPorts()
+		for _, journal := range cluster.Journals {
+			ports.Claim(journal.Mesh, journal.API)
+		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/cli/operator"
-	"github.com/reprise-grid/reprise/internal/node/local"
+	"github.com/reprise-grid/reprise/internal/platform/ports"
 )
 
 // mistype edits the cluster's file, and returns a function that puts it right.
@@ -103,7 +103,7 @@ func TestAddingAJournalNodeIsFinishedOrUndoneAndReplacesAnother(t *testing.T) {
 	defer api.Close()
 	// This is how far an add-journal gets before it writes to the folder.
 	interrupted := func(node string) string {
-		free, err := local.FreeAddresses(2)
+		free, err := ports.Free(2)
 		u.must(err)
 		add := &reprisev1.ChangeTopologyRequest_AddJournal{AddJournal: &reprisev1.AddJournal{Node: node, ApiAddress: free[0], MeshAddress: free[1]}}
 		u.must(operator.Cluster{API: api}.Change(t.Context(), &reprisev1.ChangeTopologyRequest{Change: add}))

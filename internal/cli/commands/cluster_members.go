@@ -22,6 +22,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/internal/platform/ports"
 )
 
 // folder is a cluster's folder, which holds its authority's key, together with the running cluster.
@@ -117,7 +118,7 @@ func (f folder) journalAt(status *reprisev1.GetClusterResponse, hosts []string) 
 		}
 	}
 	if j.Name = operator.NextName(status, f.NextName(model.Journal)).String(); len(hosts) == 0 {
-		free, err := local.FreeAddresses(2)
+		free, err := ports.Free(2)
 		if err != nil {
 			return j, err
 		}

@@ -18,10 +18,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/reprise-grid/reprise/internal/history/historytest"
+	"github.com/reprise-grid/reprise/internal/platform/ports"
 )
-
-// FreeAddresses is set from outside, since its package imports this one.
-var FreeAddresses func(n int) ([]string, error)
 
 // startSeaweed runs SeaweedFS on loopback, and returns the address of its S3 API.
 func startSeaweed(t *testing.T) string {
@@ -42,14 +40,14 @@ func startSeaweed(t *testing.T) string {
 		"-filer.localSocket=" + filepath.Join(dir, "filer"), "-s3.localSocket=" + filepath.Join(dir, "s3"),
 	}
 	flags := strings.Fields("s3.port s3.port.grpc master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc")
-	addresses, err := FreeAddresses(len(flags))
+	addresses, err := ports.Free(len(flags))
 	if err != nil {
 		t.Fatal(err)
 	}
-	var ports []string
+	var numbers []string
 	for i, flag := range flags {
-		ports = append(ports, strings.TrimPrefix(addresses[i], "127.0.0.1:"))
-		args = append(args, "-"+flag+"="+ports[i])
+		numbers = append(numbers, strings.TrimPrefix(addresses[i], "127.0.0.1:"))
+		args = append(args, "-"+flag+"="+numbers[i])
 	}
 	var output bytes.Buffer
 	server := exec.Command(binary, args...)
@@ -60,7 +58,7 @@ func startSeaweed(t *testing.T) string {
 	t.Cleanup(func() {
 		_ = server.Process.Kill()
 		// SeaweedFS names further sockets after its ports, and has no flag to move them.
-		for _, port := range ports {
+		for _, port := range numbers {
 			sockets, _ := filepath.Glob(fmt.Sprintf("/tmp/seaweedfs-*-grpc-%s.sock", port))
 			for _, socket := range sockets {
 				os.Remove(socket)

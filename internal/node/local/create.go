@@ -7,6 +7,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/internal/platform/ports"
 )
 
 // Shape sizes a new cluster. A zero field takes its default.
@@ -48,7 +49,7 @@ func (s Shape) Config(journals []config.Journal) *config.Cluster {
 // Create founds a cluster in dir, on free loopback ports. It starts nothing.
 func Create(dir string, shape Shape) (*Cluster, error) {
 	count := cmp.Or(shape.Journals, max(3, shape.Replicas))
-	addresses, err := FreeAddresses(2 * count)
+	addresses, err := ports.Free(2 * count)
 	if err != nil {
 		return nil, err
 	}

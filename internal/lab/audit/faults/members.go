@@ -15,7 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/lab/audit/load"
 	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
 	"github.com/reprise-grid/reprise/internal/node/config"
-	"github.com/reprise-grid/reprise/internal/node/local"
+	"github.com/reprise-grid/reprise/internal/platform/ports"
 )
 
 // absenceSettles is how long the replicas of a lane may take to agree that they can restart without a dead one.
@@ -127,7 +127,7 @@ func (s *Stage) drain(ctx context.Context, _ *reprisev1.GetClusterResponse, node
 
 // replace adds a node, gives it a replica of the control lane, loses it for good, and removes it.
 func (s *Stage) replace(ctx context.Context, status *reprisev1.GetClusterResponse, nodes []string) error {
-	addresses, err := local.FreeAddresses(2)
+	addresses, err := ports.Free(2)
 	if err != nil {
 		return err
 	}

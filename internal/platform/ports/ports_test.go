@@ -1,15 +1,13 @@
-package local
+package ports
 
 import (
 	"net"
 	"testing"
-
-	"github.com/reprise-grid/reprise/internal/node/config"
 )
 
 // unclaimed returns an address that this process has given up, as the command that founds a cluster does when it ends.
 func unclaimed(t *testing.T) (address string, node net.Listener) {
-	free, err := FreeAddresses(1)
+	free, err := Free(1)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -28,7 +26,7 @@ func isClaimed(address string) bool {
 }
 
 func TestAnAddressIsHandedOutOnce(t *testing.T) {
-	if free, err := FreeAddresses(1); err != nil || claimFree(free[0]) {
+	if free, err := Free(1); err != nil || claimFree(free[0]) {
 		t.Errorf("%v can be had again, or: %v", free, err)
 	}
 }
@@ -42,10 +40,9 @@ func TestAPortInUseIsPassedOverAndLeftUnclaimed(t *testing.T) {
 func TestAStoppedNodeKeepsItsClaimedPorts(t *testing.T) {
 	mesh, meshNode := unclaimed(t)
 	api, apiNode := unclaimed(t)
-	c := &Cluster{Cluster: &config.Cluster{Journals: []config.Journal{{Mesh: mesh, API: api}}}}
 	// Another process's founding may hold a twin for a moment.
 	for range 1000 {
-		if c.ClaimPorts(); isClaimed(mesh) && isClaimed(api) {
+		if Claim(mesh, api); isClaimed(mesh) && isClaimed(api) {
 			break
 		}
 	}

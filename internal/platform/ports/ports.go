@@ -1,4 +1,7 @@
-package local
+// Package ports chooses loopback ports for servers.
+//
+// A TCP port is claimed by holding its UDP twin, so that another cluster being founded on this machine passes it over while no node listens there.
+package ports
 
 import (
 	"errors"
@@ -8,8 +11,6 @@ import (
 	"strings"
 	"sync"
 )
-
-// A TCP port is claimed by holding its UDP twin, so that another cluster being founded on this machine passes it over while no node listens there.
 
 const loopback = "127.0.0.1:"
 
@@ -38,20 +39,18 @@ func claimFree(address string) bool {
 	})
 }
 
-// ClaimPorts keeps the journal nodes' loopback ports from other clusters until this process ends, also while those nodes are down.
-func (c *Cluster) ClaimPorts() {
-	for _, journal := range c.Journals {
-		for _, address := range []string{journal.Mesh, journal.API} {
-			if strings.HasPrefix(address, loopback) {
-				claim(address, func() bool { return true })
-			}
+// Claim keeps loopback addresses from other clusters until this process ends, also while nothing listens there.
+func Claim(addresses ...string) {
+	for _, address := range addresses {
+		if strings.HasPrefix(address, loopback) {
+			claim(address, func() bool { return true })
 		}
 	}
 }
 
-// FreeAddresses returns loopback addresses that nothing listens on. They lie
+// Free returns loopback addresses that nothing listens on. They lie
 // below the ports that outgoing connections take, so they are still free after a restart.
-func FreeAddresses(n int) ([]string, error) {
+func Free(n int) ([]string, error) {
 	const firstPort, ports, tries = 16384, 16000, 1000
 	var addresses []string
 	for range n + tries {

@@ -13,7 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
-// recoveryHeader, on a response, rises with each recovery. A request that has it is refused after a later one.
+// recoveryHeader, on a response, rises with each recovery. A request that has it is refused by a node that has another.
 const recoveryHeader = "Reprise-Recovery"
 
 // ErrRecovered matches the error of a session, a stream or a wait that a recovery of the cluster has ended. Its code is data_loss.
@@ -78,6 +78,17 @@ func recoveryOf(response *http.Response) recoveryNumber {
 	return recoveryNumber(cmp.Or(response.Header.Get(recoveryHeader), "0")) // Before the first, there is no header.
 }
 
+// leftBy reports whether an error is the refusal of another restore, whose number is lower. A higher one never gets that far.
+func (h *history) leftBy(err error) bool {
+	recovery, known := h.known()
+	refusal, ok := errors.AsType[*connect.Error](err)
+	if !known || !ok || refusal.Code() != connect.CodeDataLoss {
+		return false
+	}
+	said := recoveryNumber(refusal.Meta().Get(recoveryHeader))
+	return said != "" && said.before(recovery)
+}
+
 func (h *history) saw(job *reprisev1.Job) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -132,6 +143,9 @@ func (j *heldJob) do(ctx context.Context, call func(context.Context) (*reprisev1
 			return job, err
 		}
 		now := j.history.Load()
+		if now == j.in {
+			return nil, err // The client cannot follow to a lower number.
+		}
 		switch job, err := j.Job(now.bind(ctx), j.id); {
 		case err == nil && j.in.had(job):
 			j.in = now

@@ -73,3 +73,22 @@ func TestNoStreamIsResumedAfterARecovery(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreWithALowerNumberIsErrRecoveredToo(t *testing.T) {
+	for said, want := range map[string]bool{"7": true, "8": false} {
+		c, servers := serve(t, new(node))
+		servers[0].Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set(recoveryHeader, said)
+			_ = connect.NewErrorWriter().Write(w, r, failure(connect.CodeDataLoss))
+		})
+		c.history.Load().recovery.Store(new(recoveryNumber("8")))
+		_, waited := c.Wait(t.Context(), 1)
+		_, cancelled := c.Cancel(t.Context(), 1)
+		watched := c.WatchJobs(c.history.Load().bind(t.Context()), 0, nil)
+		for _, err := range []error{waited, cancelled, watched} {
+			if errors.Is(err, ErrRecovered) != want || connect.CodeOf(err) != connect.CodeDataLoss {
+				t.Errorf("a client of 8, at a node of %s: %v", said, err)
+			}
+		}
+	}
+}

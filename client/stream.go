@@ -62,8 +62,8 @@ func (s subscription[Req, Res]) run(ctx context.Context, c *Client) error {
 		brokenSince time.Time
 		wasOpen     bool
 	)
-	retries := retries{client: c}
 	ctx = inOneHistory(ctx)
+	retries := retries{client: c, in: historyOf(ctx)}
 	for {
 		apis := c.apis()
 		endpoint := s.pick() % len(apis)

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -14,12 +15,11 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // Only that number tells a client that a job's id may now be another's.
 func TestARecoveryThatIsRepeatedWithoutAnArchiveHasANumberOfItsOwn(t *testing.T) {
-	knownbug.Fails(t, `both recoveries have the number "[1-9]`)
+	t.Parallel()
 	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2})
 	journals := nodes(model.Journal, 1, 2, 3)
 	all := slices.Concat(journals, nodes(model.Worker, 1, 2))
@@ -31,7 +31,7 @@ func TestARecoveryThatIsRepeatedWithoutAnArchiveHasANumberOfItsOwn(t *testing.T)
 	must(t, os.CopyFS(disk, os.DirFS(c.DataDir(journals[0]))))
 
 	c.AcceptLoss = true
-	recoverFromDisk := func() string {
+	recoverFromDisk := func() uint64 {
 		for _, id := range journals {
 			must(t, os.RemoveAll(c.DataDir(id)))
 		}
@@ -41,9 +41,11 @@ func TestARecoveryThatIsRepeatedWithoutAnArchiveHasANumberOfItsOwn(t *testing.T)
 		c.Wait(c.Submit(returnsOne, nil))
 		status, err := c.Client.API().GetCluster(t.Context(), connect.NewRequest(new(reprisev1.GetClusterRequest)))
 		must(t, err)
-		return status.Header().Get(gateway.RecoveryHeader)
+		number, err := strconv.ParseUint(status.Header().Get(gateway.RecoveryHeader), 10, 64)
+		must(t, err)
+		return number
 	}
-	if first, second := recoverFromDisk(), recoverFromDisk(); first == second {
-		t.Errorf("both recoveries have the number %q", first)
+	if first, second := recoverFromDisk(), recoverFromDisk(); second <= first {
+		t.Errorf("the first recovery has the number %d, and the second %d", first, second)
 	}
 }

@@ -1,18 +1,23 @@
-# A recovery that is repeated without an archive has the first one's number (open)
+# A recovery that was repeated without an archive had the first one's number
 
 **How it showed.** A cluster without an archive accepted a loss from a stale disk, and a Python client started job 22. The operator then wiped the journal nodes, and accepted the loss again from a better disk, which had no part in the first recovery.
 Both had `Reprise-Recovery: 1`. The client's `cancel()` cancelled another's job 22, and only then raised `data_loss`. That showed in two runs of two.
 
 Workers and agents that ran on through the second recovery, though the steps say to stop them, did not start afresh. If the same node made both plans, they exited.
-If a node with a lower number made the second, they refused every journal node, and logged that it should be started with an empty folder. Once they were restarted, the logs and a replay were right.
+If a node with a lower number made the second, they refused every journal node.
 
 **Found by.** A tester of the fix for [a lost node that returns](a-lost-node-that-returns-first-misleads-workers.md), on the running system.
 
-**Cause.** A plan takes its era from the disks that it surveys and from the archive, and none of those knew of the first recovery. The number rose with an archive, as [an earlier fix](a-repeated-recovery-stopped-empty-nodes.md) intends, and with a disk that had been through the first.
+**Cause.** The number was the plan's era. A plan takes that from the disks that it surveys and from the archive, and none of those knew of the first recovery. The two topologies could have one version too.
 
-**What to do.** After such a recovery, open every client anew, and restart the workers and agents.
+**Fix.** A plan's topology has the planner's time in milliseconds as its version, or 10,000 more than any that it knows if that is later. That version is the recovery's number, for clients and in introductions. It needs no witness.
+A node also refuses, with `unavailable`, a request that names a later recovery than its own. So a client is safe even if the second planner's clock reads earlier than the first's did.
 
-**Test.** `TestARecoveryThatIsRepeatedWithoutAnArchiveHasANumberOfItsOwn` is expected to fail.
+**Tests.** `TestARecoveryThatIsRepeatedWithoutAnArchiveHasANumberOfItsOwn` and `TestAClientIsNotServedByANodeWithAnEarlierRecovery`. It was also run on real processes, with workers and an agent left running: without an archive,
+with one, and with a return to it, each through a restart, a failover and a replay.
 
-**What is left.** No fix was attempted, since it was found just before the release. The workers' folders know the first recovery's era, but a plan is made before the node has links to them, and they may be down or empty.
-A number with the plan's time in it, as a restore has, would need no witness. But the number is now the era, and one return to the archive leaves room for only 65,536 of those, so it needs a new field in the topology and in introductions.
+**Cost.** `Kept` has a new field. After a recovery, `reprise cluster` shows a topology of 13 digits. A node that has yet to hear of a recovery serves no client that has, so that tries the next.
+
+**Limit.** If the second planner's clock does read earlier, and nothing that it can ask knows of the first, clients must be opened anew, and workers and agents started with empty folders. Nothing else can order the two.
+
+**Rejected.** The time in the era itself: one return to the archive leaves room for only 65,536 eras. Asking the workers: a plan is made before the node has links to them, and they may be down or empty.

@@ -4,10 +4,13 @@
 
 **Found by.** A tester of the fix for [two restores of one second](python-handle-of-a-lost-job.md), on the running system.
 
-**Cause.** The advice went by `ErrRecovered`, which the Go client gives only when the cluster's number rises.
+**Cause.** The advice went by `ErrRecovered`, which the Go client gave only when the cluster's number rose.
 
 **Fix.** It goes by the code, `data_loss`.
 
 **Test.** `TestAWaitThatAnotherRestoreEndsIsNotToBeRepeated`.
+
+**The Go client itself.** It promises `ErrRecovered` after a restore, so a program could make the same mistake. It now gives that for `data_loss` from a node with a lower number too, and says to open a new client.
+`TestARestoreWithALowerNumberIsErrRecoveredToo` shows it.
 
 **Cost.** None.

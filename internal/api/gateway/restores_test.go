@@ -12,19 +12,24 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/archive"
 )
 
+func numberOf(restore, recovery int64) *big.Int {
+	number := new(big.Int).Lsh(big.NewInt(restore), restoreShift)
+	return number.Add(number, big.NewInt(recovery))
+}
+
 func TestARequestOfAnotherRestoreIsRefusedWhicheverClockReadLater(t *testing.T) {
-	const earlier, later = 1000 << restoreShift, 2000 << restoreShift
+	earlier, later := numberOf(1000, 0), numberOf(2000, 0)
 	for name, c := range map[string]struct {
-		client, node uint64
+		client, node *big.Int
 		refused      bool
 	}{
 		"a later restore":                         {earlier, later, true},
-		"a restore on an earlier clock":           {later, earlier + 1, true},
+		"a restore on an earlier clock":           {later, numberOf(1000, 1), true},
 		"the same restore":                        {later, later, false},
-		"a node that has missed a recovery":       {later + 1, later, false},
-		"a node that has yet to hear of its name": {later, 0, false},
+		"a node that has missed a recovery":       {numberOf(2000, 1), later, false},
+		"a node that has yet to hear of its name": {later, numberOf(0, 0), false},
 	} {
-		if err := sameHistory(fmt.Sprint(c.client), new(big.Int).SetUint64(c.node)); (connect.CodeOf(err) == connect.CodeDataLoss) != c.refused {
+		if err := sameHistory(fmt.Sprint(c.client), c.node); (connect.CodeOf(err) == connect.CodeDataLoss) != c.refused {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -32,11 +37,17 @@ func TestARequestOfAnotherRestoreIsRefusedWhicheverClockReadLater(t *testing.T) 
 
 // The original disks may be put back after a restore. A node that has yet to hear of its name looks the same, so the client must try others.
 func TestAClientOfARestoreIsNotServedByANodeThatKnowsOfNone(t *testing.T) {
-	if err := sameHistory(fmt.Sprint(1000<<restoreShift), big.NewInt(1)); connect.CodeOf(err) != connect.CodeUnavailable {
+	if err := sameHistory(fmt.Sprint(numberOf(1000, 0)), big.NewInt(1)); connect.CodeOf(err) != connect.CodeUnavailable {
 		t.Errorf("got %v", err)
 	}
-	if err := sameHistory("2", big.NewInt(1)); err != nil {
-		t.Errorf("a node that has only missed a recovery: %v", err)
+}
+
+// A recovery may be repeated on an earlier clock. A node that has missed one looks the same, so the client must try others.
+func TestAClientIsNotServedByANodeWithAnEarlierRecovery(t *testing.T) {
+	for node, want := range []connect.Code{connect.CodeUnavailable, connect.CodeUnavailable, 0, connect.CodeDataLoss} {
+		if err := sameHistory("2", numberOf(0, int64(node))); (err == nil) != (want == 0) || err != nil && connect.CodeOf(err) != want {
+			t.Errorf("a client of recovery 2, at a node of recovery %d: %v", node, err)
+		}
 	}
 }
 

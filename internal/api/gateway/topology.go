@@ -27,12 +27,12 @@ const EndpointsHeader = "Reprise-Endpoints"
 
 // RecoveryHeader, once the cluster has recovered from a lost majority or been restored, holds a number that rises with each of those.
 // Epochs and the numbers of replies that a client saw before then may be given out again, and so may jobs' ids.
-// A request that has it, with the number that its sender knows or 0, is refused after a later recovery, or another restore.
+// A request that has it, with the number that its sender knows or 0, is refused by a node that has another.
 const RecoveryHeader = "Reprise-Recovery"
 
 const (
 	// restoreShift is where that number has the restore's.
-	restoreShift = 32
+	restoreShift = 64
 	// recoveryDigits is more than it ever has.
 	recoveryDigits = 64
 )
@@ -87,13 +87,13 @@ func (g *Gateway) advertise(next http.Handler) http.Handler {
 	})
 }
 
-// recoveryNumber puts the number of a restore above the era of the last recovery, since a restore begins the eras anew.
+// recoveryNumber puts the number of a restore above that of the last recovery, since a restore forgets the recoveries before it.
 func (g *Gateway) recoveryNumber(topology *journalpb.Topology) *big.Int {
-	term := identity.LastRecovery(topology)
+	last := identity.LastRecovery(topology)
 	if g.recovery != nil {
-		term = max(term, g.recovery())
+		last = max(last, g.recovery())
 	}
-	number := new(big.Int).SetUint64(archive.EraOf(term))
+	number := new(big.Int).SetUint64(last)
 	if g.name != nil {
 		number.Or(number, new(big.Int).Lsh(archive.RestoreNumber(g.name()), restoreShift))
 	}
@@ -111,8 +111,11 @@ func sameHistory(header string, recovery *big.Int) error {
 		return refuse(connect.CodeDataLoss, "the cluster was recovered, and may have lost its latest inputs; a job's id may now be another's")
 	}
 	switch restore := new(big.Int).Rsh(recovery, restoreShift); {
-	case known.Rsh(known, restoreShift).Cmp(restore) == 0:
+	case known.Cmp(recovery) == 0:
 		return nil
+	case known.Rsh(known, restoreShift).Cmp(restore) == 0:
+		// This node may have missed that recovery, so another may serve. Or the cluster has given it up, and its ids with it.
+		return refuse(connect.CodeUnavailable, "this client has known a recovery of the cluster that this node does not; if the cluster has gone back to disks from before that, open a new client")
 	case restore.Sign() == 0:
 		// This node may be a stray, or have an empty folder, so another may serve.
 		return refuse(connect.CodeUnavailable, "this client has known a restore of the cluster, and this node knows of none; if the original disks are back, open a new client")

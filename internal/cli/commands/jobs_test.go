@@ -13,7 +13,6 @@ import (
 	"github.com/reprise-grid/reprise/client"
 )
 
-// Its number is lower than the one that the client knows, so the error is no client.ErrRecovered.
 func TestAWaitThatAnotherRestoreEndsIsNotToBeRepeated(t *testing.T) {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeDataLoss, errors.New("this is another restore")))

@@ -93,7 +93,7 @@ type Identity struct {
 	// Word that has shown its disk to be an old copy, and word that its operator has set aside by accepting a loss.
 	Outgrown *Growth `protobuf:"bytes,7,opt,name=outgrown,proto3" json:"outgrown,omitempty"`
 	GivenUp  *Growth `protobuf:"bytes,8,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
-	// The term of the last recovery, or 0: the latest that a journal node knows of, and the one that any
+	// The number of the last recovery, or 0: the latest that a journal node knows of, and the one that any
 	// other was told of at its first link. A start does not read it from the file.
 	Recovery      *uint64 `protobuf:"varint,20,opt,name=recovery,proto3,oneof" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -419,9 +419,11 @@ func (x *LaneConfig) GetRecoveries() []*Kept {
 
 // Says that a lane gave up every entry after index whose term is lower than term.
 type Kept struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The recovery's number, which is the version of its topology. Two that know nothing of each other may share a term, but not that.
+	Number        uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +468,13 @@ func (x *Kept) GetTerm() uint64 {
 func (x *Kept) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *Kept) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
 	}
 	return 0
 }
@@ -1614,10 +1623,11 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\rstill_leaving\x18\a \x03(\rR\fstillLeaving\x128\n" +
 	"\n" +
 	"recoveries\x18\x14 \x03(\v2\x18.reprise.journal.v1.KeptR\n" +
-	"recoveries\"0\n" +
+	"recoveries\"H\n" +
 	"\x04Kept\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd9\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\xd9\x01\n" +
 	"\aDigests\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\x12#\n" +

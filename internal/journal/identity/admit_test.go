@@ -15,7 +15,7 @@ import (
 func afterRecovery(t *testing.T) (recovered, lost *node) {
 	all, topology := journals(t, ""), founding(2, 3)
 	all[1].NoteRecoveries(topology)
-	topology.Lanes[model.ControlLane].Recoveries = []*journalpb.Kept{{Term: 1 << 32}}
+	topology.Lanes[model.ControlLane].Recoveries = []*journalpb.Kept{{Term: 1 << 32, Number: 1}}
 	all[0].NoteRecoveries(topology)
 	return all[0], all[1]
 }

@@ -12,12 +12,12 @@ import (
 
 var errRecovered = errors.New("the journal nodes have recovered from a lost majority, and may have given up the history that this node ran")
 
-// LastRecovery returns the term of the cluster's last recovery, or 0.
-func LastRecovery(topology *journalpb.Topology) (term uint64) {
+// LastRecovery returns the number of the cluster's last recovery, or 0.
+func LastRecovery(topology *journalpb.Topology) (number uint64) {
 	for _, kept := range topology.Lanes[model.ControlLane].Recoveries {
-		term = kept.Term
+		number = kept.Number
 	}
-	return term
+	return number
 }
 
 // NoteRecoveries has a journal node's introductions name the last recovery in its topology.
@@ -28,7 +28,7 @@ func (r *Record) NoteRecoveries(topology *journalpb.Topology) {
 	r.change(func(next *journalpb.Identity) { next.Recovery = &last })
 }
 
-// LatestRecovery returns the term of the last recovery that this node or a peer knows of, or 0.
+// LatestRecovery returns the number of the last recovery that this node or a peer knows of, or 0.
 func (r *Record) LatestRecovery() uint64 { return r.introduction.Load().GetRecovery() }
 
 // hearOfRecovery returns an error if one of the two has run on through a recovery that the other knows of.

@@ -19,7 +19,7 @@ func TestANodeThatRanOnThroughARecoveryIsNotHeardUntilItStartsAfresh(t *testing.
 		}
 
 		// The second has not had the recovery's topology yet.
-		topology.Lanes[model.ControlLane].Recoveries = []*journalpb.Kept{{Term: 1 << 32}}
+		topology.Lanes[model.ControlLane].Recoveries = []*journalpb.Kept{{Term: 1 << 32, Number: 1}}
 		all[0].start().NoteRecoveries(topology)
 		if meet(all[0], all[1]); meet(ranOn, all[0]) || meet(ranOn, all[1]) {
 			t.Fatalf("%s is heard after the recovery", ranOn.Self)

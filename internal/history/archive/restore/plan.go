@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -14,7 +15,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
-	"github.com/reprise-grid/reprise/internal/journal/identity"
 )
 
 // recoveryTerm is that of the entries that a return to the archive writes. It leaves room for the eras between two.
@@ -22,6 +22,12 @@ func recoveryTerm(number uint64) uint64 { return number << 48 }
 
 // topologyLeap puts a recovery's topology after any that only the lost nodes knew, which workers and agents may have saved.
 const topologyLeap = 10_000
+
+// leap gives a plan's topology its version, which is also the recovery's number. An earlier recovery may have left
+// no trace in these disks and no archive, though clients and workers remember it. Then only the time puts this one after it.
+func leap(topology, refusals *journalpb.Topology) {
+	topology.Version = max(later(topology, refusals).Version+topologyLeap, uint64(max(time.Now().UnixMilli(), 0)))
+}
 
 // refusal is why the logs that are left cannot be recovered, however long the nodes wait.
 type refusal struct{ error }
@@ -99,7 +105,7 @@ func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryP
 	plan.Topology = proto.CloneOf(later(s.topology, control.Topology))
 	keepRefusing(plan.Topology, b.refusals)
 	s.revokeRemoved(plan.Topology, b.refusals)
-	if plan.Topology.Version += topologyLeap; len(plan.Topology.Lanes) != len(plan.Lanes) {
+	if leap(plan.Topology, b.refusals); len(plan.Topology.Lanes) != len(plan.Lanes) {
 		r.learn(control.Topology)
 		return nil, errors.New("the control lane names more lanes than any node knew of")
 	}
@@ -116,8 +122,8 @@ func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryP
 // That topology may be the archive's, and name a recovery that none of the logs has been through.
 func (r *Recovery) beginEra(plan *historypb.RecoveryPlan, s survey, b backup) {
 	era := archive.EraOf(recoveryTerm(b.recoveries))
-	if last := identity.LastRecovery(plan.Topology); last > 0 {
-		era = max(era, archive.EraOf(last)+1) // that of its leaders
+	for _, kept := range plan.Topology.Lanes[model.ControlLane].Recoveries {
+		era = max(era, archive.EraOf(kept.Term)+1) // that of its leaders
 	}
 	for _, a := range s.answers {
 		era = max(era, archive.EraOf(a.Term))
@@ -130,7 +136,7 @@ func (r *Recovery) beginEra(plan *historypb.RecoveryPlan, s survey, b backup) {
 		config.Recoveries = slices.DeleteFunc(config.Recoveries, func(kept *journalpb.Kept) bool {
 			return last.GetTerm() < kept.Term && last.GetIndex() > kept.Index
 		})
-		config.Recoveries = append(config.Recoveries, &journalpb.Kept{Term: plan.Term, Index: last.GetIndex()})
+		config.Recoveries = append(config.Recoveries, &journalpb.Kept{Term: plan.Term, Index: last.GetIndex(), Number: plan.Topology.Version})
 	}
 }
 
@@ -214,9 +220,9 @@ func (r *Recovery) planReturn(ctx context.Context, s survey, b backup, plan *his
 	keepRefusing(wanted, b.refusals)
 	s.revokeRemoved(wanted, b.refusals)
 	b.at.Topology = following(wanted, b.topology, model.Epoch(b.at.Epoch))
-	b.at.Topology.Version += topologyLeap
+	leap(b.at.Topology, b.refusals)
 	for lane, config := range b.at.Topology.Lanes {
-		kept := &journalpb.Kept{Term: recoveryTerm(b.recoveries + 1)}
+		kept := &journalpb.Kept{Term: recoveryTerm(b.recoveries + 1), Number: b.at.Topology.Version}
 		if config.Recoveries = append(config.Recoveries, kept); lane < len(b.needs) {
 			kept.Index = b.needs[lane]
 		}

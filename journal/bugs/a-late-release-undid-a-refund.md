@@ -6,11 +6,21 @@
 
 **Cause.** A release that came late was taken to owe all the time from the window's start to its date. That kept time since the date from being refunded twice, but charged earlier lost time again.
 
-**Fix.** In semantics 3, a payment remembers when it was last refunded. All the time since both that and the release is refunded in full.
+**Fix.** In semantics 3, a payment remembers the stretches of its window that were refunded. A late release refunds the time since its date, less those stretches.
+An agent's report of a window that was held up now says when that time ended.
 
-**Test.** `TestALateReleaseKeepsAnEarlierRefund`. On real processes, the job then paid 7.96 s.
+A cell's late answer to a fault had the same flaw: its receipt said what was still to pay, so a lapse that was refunded meanwhile was charged again.
+A receipt now says for how long the window had run, and both requests use one sum.
 
-**Cost.** Ten bytes in a saved window or bill that has had a refund.
+**What failed.** The first fix remembered only when a payment was last refunded. With one refund before the release and another while that was held up, the job still paid 8 s for 6.
 
-**Open.** If a window had one refund before its release, and another while that was held up, it may still pay for some of the time between the release and the second, up to the amount of the first.
-An exact sum needs the time of every refund, which was not tried. `TestALateReleaseKeepsARefundFromBeforeItAndOneFromAfterIt` is expected to fail.
+**Tests.** `TestALateReleaseKeepsAnEarlierRefund`, `TestALateReleaseKeepsARefundFromBeforeItAndOneFromAfterIt`, `TestALateReleaseIsExactAfterVeryManyRefunds`, `TestALateAnswerToAFaultKeepsARefundThatCameMeanwhile`.
+With the first fix, the job above paid 7.96 s on real processes.
+
+**Cost.** 16 bytes of memory for each window and bill, and about as much for each stretch, in memory and when saved.
+
+**Bound.** A payment keeps its last 32 stretches. The sum is exact however many came before the release. If more than 32 separate losses are refunded while one request is held up, the first of those are refunded twice,
+though never beyond what was paid. No bounded state can do without such a case, since the grid learns the date only from that request.
+
+**Whether `whatif` can miss a refund.** Some refunds have no record, and `whatif` compares only records. But a refund follows from a job's windows, its requests and the agents' reports, and never from whether a fault was raised.
+So it can differ only for a job whose records differ too. `TestDeletingAFaultChangesNoOutsider` now compares what each project has used in every epoch, with and without each fault.

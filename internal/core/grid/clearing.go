@@ -30,7 +30,8 @@ func (g *Grid) disposal(forfeit bool) func(*reservation) {
 
 // giveUpSet releases or forfeits windows, and reports whether that is done.
 func (g *Grid) giveUpSet(p *part, set *journalpb.ReservationSet, forfeit bool) bool {
-	if g.refundDelay(p, set); !set.All {
+	g.refundDelay(p, set)
+	if !set.All {
 		g.giveUp(p, set.Ids, g.disposal(forfeit))
 		return true
 	}

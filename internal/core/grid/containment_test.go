@@ -436,6 +436,17 @@ func blank(lane []epoch, ordinal uint64) []epoch {
 	return lane
 }
 
+// playCharging is playLane that also returns what each project had used before each epoch. Not every refund has a record that would show it.
+func playCharging(lane []epoch, before func(*driver)) (outcomes []*grid.Outcome, used []int64) {
+	outcomes = playLane(lane, func(d *driver) {
+		before(d)
+		for _, u := range d.Query(&journalpb.Query{Kind: &journalpb.Query_Usage{}}).Usage {
+			used = append(used, u.Used)
+		}
+	})
+	return outcomes, used
+}
+
 func TestDeletingAFaultChangesNoOutsider(t *testing.T) {
 	var faults, compared, joined, heirs, moves, offers int
 	tried := slices.Concat(onceFailed, onceMislabelled, []uint64{onceForgotten})
@@ -448,18 +459,22 @@ func TestDeletingAFaultChangesNoOutsider(t *testing.T) {
 	}
 	for _, seed := range tried {
 		lane, underRules := randomLane(seed), rulesFor(seed)
-		with := playLane(lane, underRules)
+		with, charged := playCharging(lane, underRules)
 		moves += countOf(t, with, reprisev1.ReservationEvent_KIND_MOVED)
 		offers += countOf(t, with, reprisev1.ReservationEvent_KIND_OFFERED)
 		for id, f := range faultsOf(with) {
 			var without []*grid.Outcome
+			var wouldCharge []int64
 			if f.Reason == reprisev1.Reason_REASON_DEVICE_CRASH {
-				without = playLane(blank(lane, id), underRules)
+				without, wouldCharge = playCharging(blank(lane, id), underRules)
 			} else {
-				without = playLane(lane, func(d *driver) {
+				without, wouldCharge = playCharging(lane, func(d *driver) {
 					underRules(d)
 					d.Omit(id)
 				})
+			}
+			if !slices.Equal(charged, wouldCharge) {
+				t.Fatalf("seed %d: %v changed what a project has used", seed, f)
 			}
 			n, leaked := leaks(t, id, with, without)
 			if len(leaked) > 0 {

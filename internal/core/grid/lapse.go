@@ -116,7 +116,7 @@ func (g *Grid) makeGood(fault uint64, a *agent, span spans.Span, opened map[wind
 		if j == nil || overlap.Length() == 0 || lost < min(Lead, window.Length()) && !missed {
 			return
 		}
-		g.refundLapse(fault, j, name.cell, paid, min(lost, overlap.After(a.madeGood).Length()))
+		g.refundLapse(fault, j, name.cell, paid, min(lost, overlap.After(a.madeGood).Length()), overlap.End)
 		losses = append(losses, loss{name, j, d, missed})
 	}
 	for _, d := range a.devices {
@@ -134,13 +134,13 @@ func (g *Grid) makeGood(fault uint64, a *agent, span spans.Span, opened map[wind
 	return losses
 }
 
-// refundLapse refunds time out of a window's payment. Its part may have ended.
-func (g *Grid) refundLapse(fault uint64, j *job, cell model.CellID, paid *payment, lost model.Time) {
+// refundLapse refunds the time before end out of a window's payment. Its part may have ended.
+func (g *Grid) refundLapse(fault uint64, j *job, cell model.CellID, paid *payment, lost, end model.Time) {
 	if p := g.parts[cell]; p != nil {
 		g.preserve(p)
 	}
 	j.project = cmp.Or(j.info.Spec.Project, j.info.Owner) // A job that has ended is loaded without it.
-	paid.deduct(g.refundInName(fault, j, *paid, lost), g.now())
+	paid.deduct(g.refundInName(fault, j, *paid, lost), end)
 }
 
 // lapsed raises the fault of an agent that says it lacked news, if any window lost time by that.
@@ -180,8 +180,8 @@ func (g *Grid) lapsed(id uint64, a *agent, lapse *journalpb.Lapse) {
 // starved raises the fault of a window whose commands never reached its agent.
 func (g *Grid) starved(id uint64, p *part, s *journalpb.Starved) {
 	j, lost := p.job, min(max(model.Time(s.Lost), 0), MaxWindow)
-	if paid, _ := p.paymentFor(s.Id); paid != nil {
-		paid.deduct(g.refundInName(id, j, *paid, lost), g.now())
+	if paid, window := p.paymentFor(s.Id); paid != nil {
+		paid.deduct(g.refundInName(id, j, *paid, lost), window.End)
 	}
 	device := shorten(s.Device, maxName)
 	g.logLoss(id, reprisev1.Reason_REASON_AGENT_SILENT, j, device, fmt.Sprintf(
@@ -193,7 +193,7 @@ func (g *Grid) heldUp(id uint64, a *agent, h *journalpb.HeldUp) {
 	name, lost := windowName{model.CellID(h.Cell), h.Id}, min(max(model.Time(h.Lost), 0), MaxWindow)
 	j := g.job(name.cell.Job())
 	if d, paid := g.findWindow(a, name); d != nil && j != nil {
-		g.refundLapse(id, j, name.cell, paid, lost)
+		g.refundLapse(id, j, name.cell, paid, lost, min(cmp.Or(max(model.Time(h.End), 0), g.now()), g.now()))
 		g.logLoss(id, reprisev1.Reason_REASON_DEVICE_TIMEOUT, j, d.name, fmt.Sprintf(
 			"a command of an earlier window kept %s for %d ms; that time is refunded", d.name, lost/model.Time(time.Millisecond)))
 	}

@@ -215,7 +215,13 @@ func (g *Grid) loadJob(saved *journalpb.GridJob, devices []*device) error {
 			g.clearing.Set(p.cell, p)
 		}
 		for _, b := range saved.Parts[i].Bills {
-			p.addBill(b.Id, &bill{payment{b.Charged, b.ChargedSince, b.Payer, model.Time(b.RefundedAt)}, spanBetween(b.Start, b.End)})
+			paid := payment{charged: b.Charged, chargedSince: b.ChargedSince, payer: b.Payer}
+			if len(b.Refunded) > 0 {
+				if _, err := paid.loadRefunded(b.Refunded); err != nil {
+					return err
+				}
+			}
+			p.addBill(b.Id, &bill{paid, spanBetween(b.Start, b.End)})
 		}
 		if err := g.loadReservations(p, saved.Parts[i].Reservations, devices); err != nil {
 			return err
@@ -224,15 +230,36 @@ func (g *Grid) loadJob(saved *journalpb.GridJob, devices []*device) error {
 	return nil
 }
 
+// readVarints fills values from the start of packed, which it shortens. It reports whether there were enough.
+func readVarints(packed *[]byte, values []int64) bool {
+	for i := range values {
+		var n int
+		if values[i], n = binary.Varint(*packed); n <= 0 {
+			return false
+		}
+		*packed = (*packed)[n:]
+	}
+	return true
+}
+
+// loadRefunded reads what appendRefunded wrote, and returns the rest.
+func (p *payment) loadRefunded(packed []byte) ([]byte, error) {
+	var count [1]int64
+	var times [2 * maxRefunded]int64
+	if !readVarints(&packed, count[:]) || count[0] < 1 || count[0] > maxRefunded || !readVarints(&packed, times[:2*count[0]]) {
+		return nil, errors.New("a payment's refunds are malformed")
+	}
+	for i := range count[0] {
+		p.refunded = append(p.refunded, spanBetween(times[2*i], times[2*i]+times[2*i+1]))
+	}
+	return packed, nil
+}
+
 func (g *Grid) loadReservations(p *part, packed []byte, devices []*device) error {
 	for len(packed) > 0 {
 		var fields [fieldCount]int64
-		for i := range fields {
-			var n int
-			if fields[i], n = binary.Varint(packed); n <= 0 {
-				return errors.New("a reservation is cut short")
-			}
-			packed = packed[n:]
+		if !readVarints(&packed, fields[:]) {
+			return errors.New("a reservation is cut short")
 		}
 		flags, start := fields[fieldFlags], g.now()+model.Time(fields[fieldStart])
 		if uint64(fields[fieldDevice]) >= uint64(len(devices)) || uint64(flags) >= flagsEnd {
@@ -262,11 +289,10 @@ func (g *Grid) loadReservations(p *part, packed []byte, devices []*device) error
 			r.payer, packed = uint32(payer), packed[n:]
 		}
 		if flags&flagRefunded != 0 {
-			at, n := binary.Varint(packed)
-			if n <= 0 {
-				return errors.New("a reservation is cut short")
+			var err error
+			if packed, err = r.loadRefunded(packed); err != nil {
+				return err
 			}
-			r.refundedAt, packed = model.Time(at), packed[n:]
 		}
 		if r.End > g.now() {
 			if next, found := r.device.held.EndingAfter(r.Start); r.Length() == 0 || found && next.Start < r.End {

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -15,15 +16,34 @@ type payment struct {
 	charged, chargedSince int64
 	// payer is that project's place among the job's payers.
 	payer uint32
-	// refundedAt is when some of the window's past time was last refunded, or 0.
-	refundedAt model.Time
+	// refunded has the stretches of past time that were refunded last, oldest first. Copies share it, so it is never changed in place.
+	refunded []spans.Span
 }
 
-// deduct takes a refund of past time out of a payment.
-func (p *payment) deduct(amount int64, now model.Time) {
+// maxRefunded is part of the semantics. A request that is held up through more losses than that has the first of them refunded twice.
+const maxRefunded = 32
+
+// deduct takes the refund of some past time, which ended at end, out of a payment.
+func (p *payment) deduct(amount int64, end model.Time) {
 	if amount > 0 {
-		p.charged, p.refundedAt = p.charged-amount, now
+		p.charged -= amount
+		p.noteRefunded(spans.Span{Start: end - model.Time(amount), End: end})
 	}
+}
+
+func (p *payment) noteRefunded(s spans.Span) {
+	p.refunded = slices.Concat(p.refunded[max(len(p.refunded)+1-maxRefunded, 0):], []spans.Span{s})
+}
+
+// split returns how much of a span is still to be refunded, and what has been refunded before it.
+func (p *payment) split(s spans.Span) (due model.Time, before []spans.Span) {
+	due = s.Length()
+	for _, old := range p.refunded {
+		if due -= old.Within(s).Length(); old.Start < s.Start {
+			before = append(before, spans.Span{Start: old.Start, End: min(old.End, s.Start)})
+		}
+	}
+	return due, before
 }
 
 // payment returns one by the job's present project.

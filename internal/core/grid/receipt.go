@@ -10,7 +10,7 @@ import (
 )
 
 // Quotas never see a fault, so a window is refunded only at its cell's request, which a stall can delay past the window's end. The
-// notice therefore says what is owed for the time before the fault, and the cell hands that back. What is refunded follows from that
+// notice therefore says how much of it is owed, as its time before the fault, and the cell hands that back. What is refunded follows from that
 // request and from blind state. Only a window that is open can owe anything, so a notice has at most one receipt for each device.
 
 // addReceipt adds one for a window that cannot be used from some time on, if it is open and paid for.
@@ -18,7 +18,7 @@ func (g *Grid) addReceipt(receipts []*journalpb.Receipt, r *reservation, from mo
 	if r.charged == 0 || r.Start >= g.now() {
 		return receipts
 	}
-	return append(receipts, &journalpb.Receipt{Id: r.id, Owed: max(r.charged-int64(r.After(from).Length()), 0)})
+	return append(receipts, &journalpb.Receipt{Id: r.id, Owed: int64(max(from-r.Start, 0))})
 }
 
 // refundFor returns the request that a part is to hand back, given the receipts of its revoked windows. It returns nil if there is nothing to refund.
@@ -49,13 +49,13 @@ func (g *Grid) failedAt(author *agent, down *journalpb.DevicesDown) model.Time {
 
 // redeem refunds the time that windows have lost up to now. What is still to come is refunded when they are kept or given up.
 func (g *Grid) redeem(p *part, lost *journalpb.Lost) {
-	owed := make(map[uint64]int64, len(lost.Receipts))
+	owed := make(map[uint64]model.Time, len(lost.Receipts))
 	for _, receipt := range lost.Receipts {
-		owed[receipt.Id] = min(max(receipt.Owed, 0), int64(MaxWindow))
+		owed[receipt.Id] = min(max(model.Time(receipt.Owed), 0), MaxWindow)
 	}
 	for _, id := range slices.Concat(lost.Ids, p.begunOf(model.Time(lost.AllAfter))) {
 		if paid, window := p.paymentFor(id); paid != nil {
-			g.refundPast(paid, window, owed[id], func(due model.Time) int64 { return g.refundInName(lost.Fault, p.job, *paid, due) })
+			g.refundPast(paid, window.After(window.Start+owed[id]), func(due model.Time) int64 { return g.refundInName(lost.Fault, p.job, *paid, due) })
 		}
 	}
 }
@@ -72,21 +72,21 @@ func (g *Grid) refundDelay(p *part, set *journalpb.ReservationSet) {
 	}
 	for _, id := range ids {
 		if paid, window := p.paymentFor(id); paid != nil && window.End > at {
-			// An earlier refund is not owed again. One that came after the cell let go may have been for the time since.
-			owed := min(int64(at-window.Start), paid.charged-int64(window.After(max(at, paid.refundedAt)).Length()))
-			g.refundPast(paid, window, max(owed, 0), func(due model.Time) int64 { return g.refund(p.job, *paid, due) })
+			g.refundPast(paid, window.After(at), func(due model.Time) int64 { return g.refund(p.job, *paid, due) })
 		}
 	}
 }
 
-// refundPast refunds what is paid for a window's time up to now, less what it owes.
-func (g *Grid) refundPast(paid *payment, window spans.Span, owed int64, refund func(due model.Time) int64) {
-	toCome := window.After(g.now()).Length()
-	if due := paid.charged - owed - int64(toCome); due > 0 {
-		paid.deduct(refund(model.Time(due)), g.now())
+// refundPast refunds the unused end of a window up to now, as far as that is still paid for.
+func (g *Grid) refundPast(paid *payment, unused spans.Span, refund func(due model.Time) int64) {
+	past, toCome := spans.Span{Start: unused.Start, End: min(unused.End, g.now())}, unused.After(g.now()).Length()
+	due, before := paid.split(past)
+	if due = min(due, model.Time(paid.charged)-toCome); due > 0 {
+		paid.charged, paid.refunded = paid.charged-refund(due), before
+		paid.noteRefunded(past)
 	}
 	if toCome == 0 {
-		paid.charged = 0 // Otherwise a lapse would refund the same time again, out of what is owed.
+		paid.charged, paid.refunded = 0, nil // Otherwise a lapse would refund the same time again, out of what is owed.
 	}
 }
 

@@ -166,11 +166,22 @@ func (p *part) save(packer *reservationPacker) *journalpb.GridPart {
 	p.bills.Scan(func(id uint64, b *bill) bool {
 		saved.Bills = append(saved.Bills, &journalpb.GridBill{
 			Id: id, Start: int64(b.Start), End: int64(b.End), Charged: b.charged, ChargedSince: b.chargedSince, Payer: b.payer,
-			RefundedAt: int64(b.refundedAt),
+			Refunded: appendRefunded(nil, b.refunded),
 		})
 		return true
 	})
 	return saved
+}
+
+// appendRefunded writes the number of spans, and the start and length of each, or nothing for none.
+func appendRefunded(buf []byte, refunded []spans.Span) []byte {
+	if len(refunded) > 0 {
+		buf = binary.AppendVarint(buf, int64(len(refunded)))
+	}
+	for _, s := range refunded {
+		buf = binary.AppendVarint(binary.AppendVarint(buf, int64(s.Start)), int64(s.Length()))
+	}
+	return buf
 }
 
 func packSpans(l *spans.Set) (packed []int64) {
@@ -213,7 +224,7 @@ const (
 	flagUnanswered
 	// flagPayer says that one more varint follows, after that of flagAsked.
 	flagPayer
-	// flagRefunded says that one more varint follows, after that of flagPayer.
+	// flagRefunded says that what appendRefunded writes follows, after the varint of flagPayer.
 	flagRefunded
 	flagsEnd
 	statusMask = 3
@@ -250,7 +261,7 @@ func (w *reservationPacker) pack(p *part) []byte {
 		fields[fieldFlags] |= flagIf(r.borrowed, flagBorrowed) | flagIf(r.supervised, flagSupervised) | flagIf(r.movable, flagMovable) |
 			flagIf(r.spread, flagSpread) | flagIf(r.stated, flagStated) | flagIf(r.awaited, flagAwaited) | flagIf(r.kept, flagKept) |
 			flagIf(r.delayed, flagDelayed) | flagIf(r.asked != 0, flagAsked) | flagIf(r.unanswered, flagUnanswered) | flagIf(r.payer != 0, flagPayer) |
-			flagIf(r.refundedAt != 0, flagRefunded)
+			flagIf(len(r.refunded) > 0, flagRefunded)
 		for _, v := range fields {
 			buf = binary.AppendVarint(buf, v)
 		}
@@ -260,9 +271,7 @@ func (w *reservationPacker) pack(p *part) []byte {
 		if r.payer != 0 {
 			buf = binary.AppendUvarint(buf, uint64(r.payer))
 		}
-		if r.refundedAt != 0 {
-			buf = binary.AppendVarint(buf, int64(r.refundedAt))
-		}
+		buf = appendRefunded(buf, r.refunded)
 	}
 	w.buf = buf
 	return slices.Clone(buf)

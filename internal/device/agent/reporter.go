@@ -78,7 +78,7 @@ func (r reporter) batched(w *window, out *outlet) {
 func (r reporter) HeldUp(window *Window, from, to model.Time) {
 	to = min(to, window.End)
 	if r.lease.inForce && from < to && overdueAt(from, window.End) <= to {
-		held := &journalpb.HeldUp{Cell: uint64(window.Cell), Id: window.Reservation, Lost: int64(to - from)}
+		held := &journalpb.HeldUp{Cell: uint64(window.Cell), Id: window.Reservation, Lost: int64(to - from), End: int64(to)}
 		r.outbox.control(&journalpb.Control{Kind: &journalpb.Control_Heard{Heard: &journalpb.Heard{HeldUp: held}}})
 	}
 }

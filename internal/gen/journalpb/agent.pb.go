@@ -100,7 +100,9 @@ type HeldUp struct {
 	Cell  uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	Id    uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// In nanoseconds.
-	Lost          int64 `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost int64 `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	// When that time ended. 0 stands for the time of this report's seal.
+	End           int64 `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +154,13 @@ func (x *HeldUp) GetId() uint64 {
 func (x *HeldUp) GetLost() int64 {
 	if x != nil {
 		return x.Lost
+	}
+	return 0
+}
+
+func (x *HeldUp) GetEnd() int64 {
+	if x != nil {
+		return x.End
 	}
 	return 0
 }
@@ -287,11 +296,12 @@ const file_reprise_journal_v1_agent_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\x05lapse\x18\x02 \x01(\v2\x19.reprise.journal.v1.LapseR\x05lapse\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x03R\athrough\x123\n" +
-	"\aheld_up\x18\x04 \x01(\v2\x1a.reprise.journal.v1.HeldUpR\x06heldUp\"@\n" +
+	"\aheld_up\x18\x04 \x01(\v2\x1a.reprise.journal.v1.HeldUpR\x06heldUp\"R\n" +
 	"\x06HeldUp\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04lost\x18\x03 \x01(\x03R\x04lost\"\xab\x01\n" +
+	"\x04lost\x18\x03 \x01(\x03R\x04lost\x12\x10\n" +
+	"\x03end\x18\x04 \x01(\x03R\x03end\"\xab\x01\n" +
 	"\x05Lapse\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x128\n" +

@@ -456,7 +456,7 @@ func (x *Lost) GetAllAfter() int64 {
 	return 0
 }
 
-// What a window that was open at a fault's notice costs for its time before that fault.
+// For how many nanoseconds a window that was open at a fault's notice had run before that fault.
 type Receipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`

@@ -1191,8 +1191,8 @@ type GridBill struct {
 	// An index into its job's payers.
 	Payer uint32 `protobuf:"varint,5,opt,name=payer,proto3" json:"payer,omitempty"`
 	Start int64  `protobuf:"varint,6,opt,name=start,proto3" json:"start,omitempty"`
-	// When some of its time was last refunded, or 0.
-	RefundedAt    int64 `protobuf:"varint,7,opt,name=refunded_at,json=refundedAt,proto3" json:"refunded_at,omitempty"`
+	// The stretches of its time that were refunded last, as varints: their number, and the start and length of each.
+	Refunded      []byte `protobuf:"bytes,7,opt,name=refunded,proto3" json:"refunded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1269,11 +1269,11 @@ func (x *GridBill) GetStart() int64 {
 	return 0
 }
 
-func (x *GridBill) GetRefundedAt() int64 {
+func (x *GridBill) GetRefunded() []byte {
 	if x != nil {
-		return x.RefundedAt
+		return x.Refunded
 	}
-	return 0
+	return nil
 }
 
 // A part has given up all its windows, and some are left.
@@ -1777,16 +1777,15 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\aborrows\x18\x05 \x01(\bR\aborrows\x12\x14\n" +
 	"\x05plans\x18\x06 \x01(\bR\x05plans\x12<\n" +
 	"\bclearing\x18\a \x01(\v2 .reprise.journal.v1.GridClearingR\bclearing\x122\n" +
-	"\x05bills\x18\b \x03(\v2\x1c.reprise.journal.v1.GridBillR\x05bills\"\xb8\x01\n" +
+	"\x05bills\x18\b \x03(\v2\x1c.reprise.journal.v1.GridBillR\x05bills\"\xb3\x01\n" +
 	"\bGridBill\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x18\n" +
 	"\acharged\x18\x03 \x01(\x03R\acharged\x12#\n" +
 	"\rcharged_since\x18\x04 \x01(\x03R\fchargedSince\x12\x14\n" +
 	"\x05payer\x18\x05 \x01(\rR\x05payer\x12\x14\n" +
-	"\x05start\x18\x06 \x01(\x03R\x05start\x12\x1f\n" +
-	"\vrefunded_at\x18\a \x01(\x03R\n" +
-	"refundedAt\"Y\n" +
+	"\x05start\x18\x06 \x01(\x03R\x05start\x12\x1a\n" +
+	"\brefunded\x18\a \x01(\fR\brefunded\"Y\n" +
 	"\fGridClearing\x12\x18\n" +
 	"\aforfeit\x18\x01 \x01(\bR\aforfeit\x12/\n" +
 	"\x05ended\x18\x02 \x01(\v2\x19.reprise.journal.v1.EndedR\x05ended\"S\n" +

@@ -3,13 +3,24 @@ package calendar_test
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
+
+// tellWithQuota tells a story in which the lab has an hour, and requests reach the grid at once.
+func tellWithQuota(t *testing.T, play func(*story)) {
+	t.Helper()
+	tell(t, present, func(s *story) {
+		s.Lateness = 0
+		s.setQuota(3600)
+		play(s)
+	})
+}
+
+// lapse has the agent of p report that it lacked news for the last so many seconds.
+func (s *story) lapse(seconds float64) { s.ReportLapse("p", s.Now()-model.Time(seconds*1e9)) }
 
 // stall lets time go by in which no request reaches the grid.
 func (s *story) stall(seconds float64) {
@@ -23,9 +34,7 @@ func TestTimeThatAFaultTookIsRefundedHoweverLateTheCellAnswers(t *testing.T) {
 	for _, policy := range []reprisev1.OnFault{reprisev1.OnFault_ON_FAULT_RETRY, reprisev1.OnFault_ON_FAULT_ABORT} {
 		for _, stall := range []float64{10, 20, 40} {
 			t.Run(fmt.Sprint(policy, stall), func(t *testing.T) {
-				tell(t, present, func(s *story) {
-					s.Lateness = 0
-					s.setQuota(3600)
+				tellWithQuota(t, func(s *story) {
 					s.start("bob", "book('q/0', 100)"+stay, nil)
 					s.start("ada", "book('p/0', 20)"+stay, &reprisev1.JobSpec{OnFault: policy})
 					s.pass(3)
@@ -40,9 +49,7 @@ func TestTimeThatAFaultTookIsRefundedHoweverLateTheCellAnswers(t *testing.T) {
 }
 
 func TestAWindowThatWaitsForItsDeviceIsRefundedHoweverLateTheCellAnswers(t *testing.T) {
-	tell(t, present, func(s *story) {
-		s.Lateness = 0
-		s.setQuota(3600)
+	tellWithQuota(t, func(s *story) {
 		s.Fail("p/0")
 		s.pass(0.1)
 		_, err := s.Submit("ada", "def main(args):\n  book('p/0', 20)\n  sleep(100)", inLab)
@@ -56,9 +63,7 @@ func TestAWindowThatWaitsForItsDeviceIsRefundedHoweverLateTheCellAnswers(t *test
 }
 
 func TestARefundBeginsWhenTheDeviceFailed(t *testing.T) {
-	tell(t, present, func(s *story) {
-		s.Lateness = 0
-		s.setQuota(3600)
+	tellWithQuota(t, func(s *story) {
 		s.start("ada", "book('p/0', 20)"+stay, nil)
 		s.pass(3)
 		failed := s.Now()
@@ -70,9 +75,7 @@ func TestARefundBeginsWhenTheDeviceFailed(t *testing.T) {
 }
 
 func TestTimeIsRefundedOnceIfAnAgentRestartsBeforeTheCellAnswers(t *testing.T) {
-	tell(t, present, func(s *story) {
-		s.Lateness = 0
-		s.setQuota(3600)
+	tellWithQuota(t, func(s *story) {
 		s.start("bob", "book('q/0', 100)"+stay, nil)
 		s.start("ada", "book('p/0', 20)"+stay, nil)
 		s.pass(3)
@@ -87,9 +90,7 @@ func TestTimeIsRefundedOnceIfAnAgentRestartsBeforeTheCellAnswers(t *testing.T) {
 }
 
 func TestEveryWindowOfALargeNoticeIsRefundedHoweverLateTheCellAnswers(t *testing.T) {
-	tell(t, present, func(s *story) {
-		s.Lateness = 0
-		s.setQuota(3600)
+	tellWithQuota(t, func(s *story) {
 		s.start("ada", "for i in range(300): book('p/0', 0.05, at=AT(10 + i / 20), wait=False)"+stay, nil)
 		s.pass(1)
 		s.failFor(30, "p/0")
@@ -101,9 +102,7 @@ func TestEveryWindowOfALargeNoticeIsRefundedHoweverLateTheCellAnswers(t *testing
 
 // The job can use neither window once the fault has terminated it.
 func TestATerminatedJobsOtherWindowIsRefundedHoweverLateTheCellAnswers(t *testing.T) {
-	tell(t, present, func(s *story) {
-		s.Lateness = 0
-		s.setQuota(3600)
+	tellWithQuota(t, func(s *story) {
 		s.start("ada", "book('p/0', 20)\nbook('q/0', 20)"+stay, aborts)
 		s.pass(3)
 		s.Fail("p/0")
@@ -114,9 +113,7 @@ func TestATerminatedJobsOtherWindowIsRefundedHoweverLateTheCellAnswers(t *testin
 }
 
 func TestAGroupsWindowsAreRefundedHoweverLateTheCellsAnswer(t *testing.T) {
-	tell(t, present, func(s *story) {
-		s.Lateness = 0
-		s.setQuota(3600)
+	tellWithQuota(t, func(s *story) {
 		s.start("ada", "book('q/0', 5)\nbook('q/0', 50)"+stay, nil)
 		s.start("ada", "book('p/0', 20)"+stay, &reprisev1.JobSpec{OnFault: reprisev1.OnFault_ON_FAULT_ABORT_OWNER})
 		s.pass(3)
@@ -145,9 +142,7 @@ func TestAWindowIsChargedOnlyUntilItsJobLetsGoHoweverLateTheGridHears(t *testing
 	for name, then := range map[string]string{"end": "", "release": "release(w)" + stay, "failure": "fail('no')"} {
 		for _, stall := range []float64{10, 40} {
 			t.Run(fmt.Sprint(name, stall), func(t *testing.T) {
-				tell(t, present, func(s *story) {
-					s.Lateness = 0
-					s.setQuota(3600)
+				tellWithQuota(t, func(s *story) {
 					s.start("bob", "book('q/0', 100)"+stay, nil)
 					s.start("ada", "w = book('p/0', 20)\nsleep(3)\n"+then, nil)
 					s.stall(4)
@@ -165,12 +160,10 @@ func TestAWindowIsChargedOnlyUntilItsJobLetsGoHoweverLateTheGridHears(t *testing
 func TestALateReleaseKeepsAnEarlierRefund(t *testing.T) {
 	for _, stall := range []float64{10, 40} {
 		t.Run(fmt.Sprint(stall), func(t *testing.T) {
-			tell(t, present, func(s *story) {
-				s.Lateness = 0
-				s.setQuota(3600)
+			tellWithQuota(t, func(s *story) {
 				s.start("ada", "w = book('p/0', 20)\nsleep(8)\nrelease(w)"+stay, nil)
 				s.pass(5)
-				s.ReportLapse("p", s.Now()-2*model.Time(time.Second))
+				s.lapse(2)
 				s.pass(1)
 				s.wantUsed(18)
 				s.stall(stall)
@@ -181,28 +174,63 @@ func TestALateReleaseKeepsAnEarlierRefund(t *testing.T) {
 	}
 }
 
+// The first lapse refunds 2 s, and the job lets go 8 s into its window. The second ends at 14 s.
 func TestALateReleaseKeepsARefundFromBeforeItAndOneFromAfterIt(t *testing.T) {
-	knownbug.Fails(t, `has used 8\.0\d*s, want 6 s`)
-	tell(t, present, func(s *story) {
-		s.Lateness = 0
-		s.setQuota(3600)
-		s.start("ada", "w = book('p/0', 20)\nsleep(8)\nrelease(w)"+stay, nil)
-		s.pass(5)
-		s.ReportLapse("p", s.Now()-2*model.Time(time.Second))
-		s.pass(1)
-		s.Lateness = 1
-		s.pass(8)
-		s.ReportLapse("p", s.Now()-model.Time(time.Second))
+	for _, c := range []struct {
+		lapse, stall float64
+		want         int64
+	}{{1, 2, 6}, {1, 30, 6}, {7, 2, 5}, {7, 30, 5}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			tellWithQuota(t, func(s *story) {
+				s.start("ada", "w = book('p/0', 20)\nsleep(8)\nrelease(w)"+stay, nil)
+				s.pass(5)
+				s.lapse(2)
+				s.pass(1)
+				s.Lateness = 1
+				s.pass(8)
+				s.lapse(c.lapse)
+				s.stall(c.stall)
+				s.pass(1)
+				s.wantUsed(c.want)
+			})
+		})
+	}
+}
+
+// Each lapse takes half of 2 s. A payment remembers fewer than come before the release, but all that come after it.
+func TestALateReleaseIsExactAfterVeryManyRefunds(t *testing.T) {
+	tellWithQuota(t, func(s *story) {
+		s.start("ada", "w = book('p/0', 200)\nsleep(100)\nrelease(w)"+stay, nil)
+		for i := range 80 {
+			if s.pass(2); i == 45 {
+				s.Lateness = 1
+			}
+			s.lapse(1)
+		}
 		s.stall(2)
 		s.pass(1)
-		s.wantUsed(6)
+		s.wantUsed(50)
+		clear(s.Faults) // to replay without each would take a minute
+	})
+}
+
+// The agent reports a lapse that began 2 s before the failure, while the cell's answer is held up.
+func TestALateAnswerToAFaultKeepsARefundThatCameMeanwhile(t *testing.T) {
+	tellWithQuota(t, func(s *story) {
+		s.start("ada", "book('p/0', 20)"+stay, nil)
+		s.pass(5)
+		s.Fail("p/0")
+		s.Lateness = 1
+		s.pass(2)
+		s.lapse(4)
+		s.stall(2)
+		s.pass(1)
+		s.wantUsed(3)
 	})
 }
 
 func TestACancelledJobIsNotChargedForAStall(t *testing.T) {
-	tell(t, present, func(s *story) {
-		s.Lateness = 0
-		s.setQuota(3600)
+	tellWithQuota(t, func(s *story) {
 		job := s.start("ada", "book('p/0', 10)\nbook('p/0', 10)\nbook('p/0', 100)"+stay, nil)
 		s.pass(3)
 		s.Control(&journalpb.Control{Kind: &journalpb.Control_Cancel{Cancel: uint64(job)}})

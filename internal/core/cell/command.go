@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -229,11 +230,24 @@ func (c *Cell) takeShot(r *reservation, index int, receiver uint64, m *message, 
 	if !c.rules.FailsAtALostShot() || refusal == reprisev1.Reason_REASON_JOB_ENDED {
 		return
 	}
-	if refusal == reprisev1.Reason_REASON_MAILBOX_FULL && c.mailBytes <= c.mailRoom()/2 {
-		refusal = reprisev1.Reason_REASON_LIMIT // its size is to blame, so another shot would be no fair substitute
+	if refusal == reprisev1.Reason_REASON_MAILBOX_FULL {
+		refusal = c.blameOverflow(content, format)
 	}
 	cmd := c.closeCommand(r, index)
 	c.settle(cmd, c.failure(r.id, r.handle, cmd, refusal))
+}
+
+// blameOverflow says why a shot found no room. If the shot itself is to blame, another would be no fair substitute.
+func (c *Cell) blameOverflow(content []byte, format encoding) reprisev1.Reason {
+	most := c.mailRoom() - messageBytes
+	if c.mailBytes <= c.mailRoom()/2 || int64(len(content)) > most {
+		return reprisev1.Reason_REASON_LIMIT
+	}
+	_, size, refusal := c.decode(content, format)
+	if size > most {
+		return reprisev1.Reason_REASON_LIMIT
+	}
+	return cmp.Or(refusal, reprisev1.Reason_REASON_MAILBOX_FULL)
 }
 
 func (c *Cell) closeCommand(r *reservation, index int) *command {

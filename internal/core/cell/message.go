@@ -214,8 +214,24 @@ func (c *Cell) fill(m *message, content []byte, format encoding) reprisev1.Reaso
 	if int64(len(content)) > room {
 		return reprisev1.Reason_REASON_MAILBOX_FULL
 	}
+	value, size, refusal := c.decode(content, format)
+	switch {
+	case refusal != noReason:
+		return refusal
+	case size > room:
+		return reprisev1.Reason_REASON_MAILBOX_FULL
+	}
+	m.value, m.fingerprint, m.size = value, xxhash.Sum64(content), messageBytes+size
+	c.mailBytes += m.size
+	return noReason
+}
+
+// decode also returns how much of the mailboxes' room the value would take.
+func (c *Cell) decode(content []byte, format encoding) (value vm.Value, size int64, refusal reprisev1.Reason) {
+	if c.rules.WeighsMailAlone() && c.m.Alloc(0) != nil { // takes any census that is due
+		return vm.Value{}, 0, reprisev1.Reason_REASON_LIMIT
+	}
 	before := c.m.Memory()
-	var value vm.Value
 	var err error
 	switch format {
 	case asBytes:
@@ -225,18 +241,13 @@ func (c *Cell) fill(m *message, content []byte, format encoding) reprisev1.Reaso
 	case asValue:
 		value, err = c.m.DecodeValue(content)
 	}
-	size := max(c.m.Memory()-before, int64(len(content)))
 	switch {
 	case err != nil && reasonFor(err) == reprisev1.Reason_REASON_LIMIT:
-		return reprisev1.Reason_REASON_LIMIT
+		return vm.Value{}, 0, reprisev1.Reason_REASON_LIMIT
 	case err != nil:
-		return reprisev1.Reason_REASON_MALFORMED
-	case size > room:
-		return reprisev1.Reason_REASON_MAILBOX_FULL
+		return vm.Value{}, 0, reprisev1.Reason_REASON_MALFORMED
 	}
-	m.value, m.fingerprint, m.size = value, xxhash.Sum64(content), messageBytes+size
-	c.mailBytes += m.size
-	return noReason
+	return value, max(c.m.Memory()-before, int64(len(content))), noReason
 }
 
 // arrive posts a message from outside the cell, unless it is refused for a reason.

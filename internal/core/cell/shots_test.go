@@ -1,12 +1,12 @@
 package cell_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // It takes no message until the device has finished.
@@ -27,26 +27,42 @@ def main(args):
 func TestALostShotFailsItsCommand(t *testing.T) {
 	for _, c := range []struct {
 		semantics uint32
-		sizes     []int
+		shots     []model.Item
 		want      string
 	}{
-		{3, []int{1, 1}, `[0,1,"ok","ok"]`},
-		{3, []int{200_000, 200_000, 200_000, 1}, `[0,1,"mailbox_full","ok"]`},
-		{3, []int{1, 600_000, 1}, `[0,"limit","ok"]`},
-		{2, []int{1, 600_000, 1}, `[0,2,"ok","ok"]`},
+		{3, []model.Item{blank(1), blank(1)}, `[0,1,"ok","ok"]`},
+		{3, []model.Item{blank(200_000), blank(200_000), blank(200_000), blank(1)}, `[0,1,"mailbox_full","ok"]`},
+		{3, []model.Item{blank(1), blank(600_000), blank(1)}, `[0,"limit","ok"]`},
+		{2, []model.Item{blank(1), blank(600_000), blank(1)}, `[0,2,"ok","ok"]`},
 	} {
-		wantShots(t, c.semantics, c.sizes, c.want)
+		wantShots(t, c.semantics, c.shots, c.want)
 	}
 }
 
-// The last shot would not fit an empty mailbox either. A session goes on after mailbox_full, so it leaves that shot out.
+// A session goes on after mailbox_full, and so would leave out a shot that fits no mailbox. A list of numbers is far larger than its text.
 func TestAnOversizedShotIsNotTakenForCongestion(t *testing.T) {
-	knownbug.Fails(t, `got .*mailbox_full`)
-	wantShots(t, 3, []int{200_000, 200_000, 600_000}, `[0,1,"limit","ok"]`)
+	numbers := func(n int) model.Item {
+		return model.Item{Flags: model.FlagJSON, Payload: []byte("[" + strings.Repeat("1,", n) + "1]")}
+	}
+	for _, c := range []struct {
+		last model.Item
+		want string
+	}{
+		{blank(600_000), "limit"},
+		{blank(500_000), "mailbox_full"},
+		{numbers(50_000), "limit"},
+		{numbers(100_000), "limit"},
+		{numbers(10_000), "mailbox_full"},
+		{model.Item{Flags: model.FlagJSON, Payload: make([]byte, 200_000)}, "malformed"},
+	} {
+		wantShots(t, 3, []model.Item{blank(200_000), blank(200_000), c.last}, `[0,1,"`+c.want+`","ok"]`)
+	}
 }
 
-// wantShots gives slowStreamer's first command shots of these sizes, and checks what it returns.
-func wantShots(t *testing.T, semantics uint32, sizes []int, want string) {
+func blank(size int) model.Item { return model.Item{Payload: make([]byte, size)} }
+
+// wantShots gives slowStreamer's first command these shots, and checks what it returns.
+func wantShots(t *testing.T, semantics uint32, shots []model.Item, want string) {
 	t.Helper()
 	l := newLane(t)
 	l.semantics, l.checkpoint = semantics, true
@@ -54,15 +70,16 @@ func wantShots(t *testing.T, semantics uint32, sizes []int, want string) {
 	l.decide(job1, startUnder(t, semantics, slowStreamer, &reprisev1.JobSpec{MemoryMib: 1}))
 	l.mark(1)
 	l.decide(job1, (&scenario{lane: l}).decision([]string{`granted{id:1 device:"p/q" domain:DOMAIN_QUANTUM`, "start:0s", "end:10s", "}"}))
-	for key, size := range sizes {
+	for key, shot := range shots {
 		l.mark(1)
-		l.results(job1, model.Item{Reservation: 1, Command: 1, Key: uint64(key), Payload: make([]byte, size)})
+		shot.Reservation, shot.Command, shot.Key = 1, 1, uint64(key)
+		l.results(job1, shot)
 		l.restore()
 	}
 	l.mark(1)
 	l.results(job1, model.Item{Reservation: 1, Command: 1, Flags: model.FlagLast}, model.Item{Reservation: 1, Command: 2, Flags: model.FlagLast})
 	l.mark(2 * time.Second)
 	if ended, failure := l.outcome(1 << 40); ended.GetResult().GetJson() != want {
-		t.Errorf("semantics %d, shots of %v bytes: got %v with %v, want %s", semantics, sizes, ended, failure, want)
+		t.Errorf("semantics %d, a last shot of %d bytes: got %v with %v, want %s", semantics, len(shots[len(shots)-1].Payload), ended, failure, want)
 	}
 }

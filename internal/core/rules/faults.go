@@ -21,3 +21,6 @@ func (s Set) RestoresMailInPlace() bool { return s.Version() >= 3 }
 
 // FailsAtALostShot says that a command fails at the first of its shots that the cell cannot take. Before, only the log showed the loss.
 func (s Set) FailsAtALostShot() bool { return s.Version() >= 3 }
+
+// WeighsMailAlone says that a census which is due comes before a message from outside is weighed. Before, what it freed was taken off that message's size.
+func (s Set) WeighsMailAlone() bool { return s.Version() >= 3 }

@@ -5,9 +5,11 @@ from copy import deepcopy
 
 import numpy as np
 from qiskit import QuantumCircuit, qasm3
+from qiskit.circuit import CircuitError
 
 from .._wire import Json, encode_json
 from ..session import Command
+from .binding import check_bindings
 from .errors import CannotRun
 from .openqasm import dumps
 
@@ -21,8 +23,11 @@ def command_of(circuit: QuantumCircuit) -> Command:
     if circuit.num_parameters:
         names = ", ".join(parameter.name for parameter in circuit.parameters[:5])
         raise CannotRun(f"circuit {circuit.name!r} has unbound parameters ({names}); call assign_parameters")
+    check_bindings(circuit)
     try:
         text = dumps(circuit)
+    except (CircuitError, KeyError) as error:  # Qiskit's compose may leave a nested block so.
+        raise CannotRun(f"a block of circuit {circuit.name!r} does not fit its bits or variables ({error})") from error
     except (qasm3.QASM3ExporterError, TypeError) as error:  # The exporter takes an array for an angle.
         raise CannotRun(f"circuit {circuit.name!r} cannot run as it is ({error}); transpile it first") from error
     label: Json = {

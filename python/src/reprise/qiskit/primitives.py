@@ -29,6 +29,7 @@ from qiskit.quantum_info import PauliList, SparseObservable, SparsePauliOp
 from .._wire import Json
 from ..session import Command
 from .backend import RepriseBackend
+from .binding import bindable
 from .errors import CannotRun
 from .export import command_of, metadata_of, plain_metadata
 from .job import RepriseJob, checked
@@ -108,6 +109,10 @@ class _Primitive:
         return PrimitiveJob(self.backend.start(commands, stream), metadata)
 
 
+def _bound(pub: SamplerPub | EstimatorPub, point: tuple[int, ...]) -> QuantumCircuit:
+    return pub.parameter_values.bind(bindable(pub.circuit), point)
+
+
 def _command(circuit: QuantumCircuit, shots: int, **label: Any) -> Command:
     command = command_of(circuit)
     command.label.pop("metadata", None)  # the pub's plan has it
@@ -129,7 +134,7 @@ class Sampler(_Primitive, BaseSamplerV2):
 def _plan_sampling(n: int, pub: SamplerPub) -> _Planned:
     circuit = pub.circuit
     registers = [[each.name, [circuit.find_bit(bit).index for bit in each]] for each in circuit.cregs]
-    commands = [_command(bound, pub.shots, pub=n) for bound in pub.parameter_values.bind_all(circuit).flat]
+    commands = [_command(_bound(pub, point), pub.shots, pub=n) for point in np.ndindex(pub.shape)]
     return pub, {"registers": registers, "metadata": {"shots": pub.shots}}, commands
 
 
@@ -176,7 +181,7 @@ def _measurements(pub: EstimatorPub) -> Iterator[tuple[QuantumCircuit, list[Any]
             uses[point][pauli].append([place, weight])
 
     for point, paulis in uses.items():
-        bound = pub.parameter_values.bind(pub.circuit, points[point])
+        bound = _bound(pub, points[point])
         for group in PauliList(sorted(paulis)).group_commuting(qubit_wise=True):
             x, z = group.x.any(axis=0), group.z.any(axis=0)
             qubits = np.flatnonzero(x | z).tolist() or [0]

@@ -57,6 +57,7 @@ func (g *Gateway) Replies(ctx context.Context, r *connect.Request[reprisev1.Repl
 	if err := stream.Send(&reprisev1.RepliesResponse{Address: address}); err != nil {
 		return err
 	}
+	linked := map[uint64]bool{}
 	for {
 		if err := g.await(ctx, listener.Ready); err != nil {
 			return err
@@ -66,6 +67,9 @@ func (g *Gateway) Replies(ctx context.Context, r *connect.Request[reprisev1.Repl
 			return err
 		}
 		fates, err := g.fates(ctx, address, replies)
+		if err == nil && !r.Msg.TellWithheld {
+			err = g.pushLinked(ctx, address, replies, fates, linked)
+		}
 		if err != nil {
 			return err
 		}
@@ -151,18 +155,23 @@ func (g *Gateway) fateOf(ctx context.Context, reply *reprisev1.Reply, session ui
 		return pushed, nil
 	}
 	// The part that replies is most likely the one that was asked.
-	for i := range job.parts {
-		cell := model.CellOf(model.JobID(reply.Job), (int(reply.Part)+i)%job.parts, job.lanes)
-		if written, err := g.hasWritten(ctx, session, cell, job.start); err != nil {
-			return dropped, err
-		} else if written {
-			return pushed, nil
-		}
-	}
-	if job.serves {
+	switch written, err := g.hasWrittenTo(ctx, session, reply.Job, job, int(reply.Part)); {
+	case err != nil:
+		return dropped, err
+	case written:
+		return pushed, nil
+	case job.serves:
 		return withheld, nil
 	}
 	return dropped, nil
+}
+
+// hasWrittenTo tries each part of a job, from a given one on.
+func (g *Gateway) hasWrittenTo(ctx context.Context, session, id uint64, job *outline, first int) (written bool, err error) {
+	for i := 0; i < job.parts && !written && err == nil; i++ {
+		written, err = g.hasWritten(ctx, session, model.CellOf(model.JobID(id), (first+i)%job.parts, job.lanes), job.start)
+	}
+	return written, err
 }
 
 // hasWritten offers a message that is numbered as its own predecessor. A lane never saves that: it is a repeat, or it follows a gap.

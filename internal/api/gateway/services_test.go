@@ -102,7 +102,60 @@ func TestAServiceThatNoAskedJobHasCalledCannotReplyToASession(t *testing.T) {
 	if session.Close(); len(replies) > 0 {
 		t.Errorf("%v came too", <-replies)
 	}
-	if !plain.Receive() || len(plain.Msg().Withheld) > 0 || plain.Msg().Replies[0].Job != job {
-		t.Errorf("a stream that did not ask gets %v, %v", plain.Msg(), plain.Err())
+	for own := map[uint64]bool{}; len(own) < 2; {
+		if !plain.Receive() || len(plain.Msg().Withheld) > 0 || len(plain.Msg().Replies) == 0 {
+			t.Fatalf("a stream that did not ask gets %v, %v", plain.Msg(), plain.Err())
+		}
+		for _, reply := range plain.Msg().Replies {
+			if reply.Job == job {
+				own[reply.Number] = true
+			} else if reply.Job != called {
+				t.Errorf("a stream that did not ask gets %v", reply)
+			}
+		}
+	}
+}
+
+// Clients of the first two releases read such a stream, and no service's log.
+func TestAPlainStreamBringsTheRepliesOfServicesThatAnAskedJobLeadsTo(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	ada, _ := c.researcher("ada")
+	bob, _ := c.researcher("bob")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	session := must(ada.OpenSession(ctx, func(*reprisev1.Reply) {}))
+	defer session.Close()
+	plain := must(ada.API().Replies(ctx, connect.NewRequest(&reprisev1.RepliesRequest{Session: session.Name()})))
+	plain.Receive()
+	serving := map[string]uint64{}
+	serve := func(name, source string, links ...string) uint64 {
+		spec := &reprisev1.JobSpec{Serves: name, Replaces: serving[name], Allow: []string{"ada"}, SharedWith: []string{"ada"}, Links: links}
+		serving[name] = must(bob.Submit(ctx, &reprisev1.SubmitRequest{Source: source, Spec: spec})).Id
+		return serving[name]
+	}
+	submit := func(source, link string) uint64 {
+		return must(ada.Submit(ctx, &reprisev1.SubmitRequest{Source: source, Spec: &reprisev1.JobSpec{Links: []string{link}}})).Id
+	}
+	// Two intruders keep replying. One has given up a name that the asked job links to, and only another job links to the other.
+	intruder := fmt.Sprintf("def main(args):\n    while True:\n        reply(%d)\n        sleep(0.02)\n", plain.Msg().Address)
+	serve("near", intruder)
+	serve("other", intruder)
+	submit("def main(args):\n    recv()\n", "other")
+	far := serve("far", "def main(args):\n    m = recv()\n    reply(m.origin)\n    sleep(0.5)\n    reply(m.value, 1)\n    recv()\n")
+	near := serve("near", "def main(args):\n    m = recv()\n    reply(m.value, 1)\n    call('far', m.value)\n    reply(m.origin)\n    recv()\n", "far")
+	job := submit("def main(args):\n    call('near', recv().origin)\n", "near") // It ends before the far service replies.
+	if err := session.Send(ctx, client.Message{Job: job, WantReply: true}); err != nil {
+		t.Fatal(err)
+	}
+	for heard := map[uint64]bool{}; !heard[near] || !heard[far]; {
+		if !plain.Receive() {
+			t.Fatalf("of services %d and %d, only %v were heard: %v", near, far, heard, plain.Err())
+		}
+		for _, reply := range plain.Msg().Replies {
+			if heard[reply.Job] = true; reply.Job != near && reply.Job != far {
+				t.Fatalf("an intruder's reply came: %v", reply)
+			}
+		}
 	}
 }

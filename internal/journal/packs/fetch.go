@@ -63,7 +63,7 @@ type transfer struct {
 	asked, flying, missing int
 	heard                  time.Duration
 	retried                bool
-	// overdue says that it has the place which is kept for the pack that has waited longest.
+	// overdue says that it has a place which is kept for the packs that have waited longest.
 	overdue bool
 }
 
@@ -202,18 +202,27 @@ func (f *fetcher) ask() {
 }
 
 // beginOverdue keeps one transfer for the oldest committed pack. Uploads from slow workers could take every place for good.
+// A store that is being filled keeps all but one, since its replica may not vote until then. Packs that the peers have failed to send get no more.
 func (f *fetcher) beginOverdue() {
-	if slices.ContainsFunc(f.transfers, func(t *transfer) bool { return t.overdue }) {
-		return
+	now, places, taken := f.env.Uptime(), 1, 0
+	if f.fullTicks < filledTicks {
+		places = packsAtOnce - 1
 	}
-	now, before := f.env.Uptime(), len(f.transfers)
+	for _, t := range f.transfers {
+		if t.overdue {
+			taken++
+		}
+	}
 	for _, w := range f.queue {
-		if !w.isOverdue(now) {
+		before := len(f.transfers)
+		if taken >= places || before == packsAtOnce {
+			return
+		} else if !w.isOverdue(now) || taken > 0 && w.rest > 0 {
 			continue
 		}
 		if f.begin(w); len(f.transfers) > before {
 			f.transfers[before].overdue = true
-			return
+			taken++
 		}
 	}
 }

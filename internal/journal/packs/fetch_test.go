@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
 var asker, peer = model.NodeOf(model.Journal, 1), model.NodeOf(model.Journal, 2)
@@ -153,5 +154,58 @@ func TestADeadPeerIsNotAskedFirstForEveryPack(t *testing.T) {
 		if !stores[asker].has(pack) {
 			t.Fatalf("of %d packs, %d are still awaited", len(contents), stores[asker].lack(false).Awaited)
 		}
+	}
+}
+
+// A node that was emptied votes only once it has the old packs. Here new ones come faster than its disk takes them.
+func TestNewPacksDoNotStarveAStoreThatIsBeingFilled(t *testing.T) {
+	const old, seconds = 120, 40
+	s, sim := newSeries(t), simnet.New(1)
+	contents := map[ID][]byte{}
+	var refs []*journalpb.CheckpointRef
+	for i := range old + 10*seconds {
+		s.add(randomBytes(1<<10+i, byte(i)))
+		pack := s.last.layout.Packs[len(s.last.layout.Packs)-1]
+		data, err := s.files.Read(Whole(pack))
+		if err != nil {
+			t.Fatal(err)
+		}
+		contents[IDOf(pack)] = data
+		refs = append(refs, &journalpb.CheckpointRef{Epoch: s.epoch, Total: 1, Indexes: []uint64{1}, Layout: &journalpb.Layout{Packs: []*journalpb.Pack{pack}}})
+	}
+	var store *Store
+	for _, id := range []model.NodeID{asker, peer} {
+		sim.Add(id, func(n *simnet.Node) {
+			n.Disk().SetSpeed(disk.Speed{})
+			log, err := wal.Open(n.Disk(), wal.Options{})
+			for _, ref := range refs {
+				if pack := ref.Layout.Packs[0]; id == peer && err == nil {
+					err = Files{n.Disk(), 1}.Write(pack, contents[IDOf(pack)])
+				}
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			n.Spawn(actor.PacksPort(1), func(env actor.Env) actor.Actor {
+				env.Send(env.Self(), Roles{Replicas: []model.NodeID{asker, peer}, Leader: peer, Current: true})
+				if id == peer {
+					return NewStore(env, 1, log, n.Disk())
+				}
+				for i, ref := range refs {
+					env.After(time.Duration(max(1, i-old))*100*time.Millisecond, Committed{ref})
+				}
+				store = NewStore(env, 1, log, n.Disk())
+				n.Disk().SetSpeed(disk.Speed{Sync: 100 * time.Millisecond})
+				return store
+			})
+		}).Start()
+	}
+	sim.Run(seconds * time.Second)
+	had := 0
+	for _, ref := range refs[:old] {
+		had += store.holds(ref.Layout.Packs)
+	}
+	if newer := len(store.held) - had; had < old || newer < old/3 {
+		t.Errorf("it has %d of %d old packs, and %d new ones", had, old, newer)
 	}
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -48,6 +50,19 @@ func (j *Journal) Compact(lane model.LaneID, index uint64) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.gone[lane] = max(j.gone[lane], index)
+}
+
+// Snapshot returns the lane's state after the entries that are unreadable.
+func (j *Journal) Snapshot(lane model.LaneID) wal.Snapshot {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	books := ledger.New(lane)
+	for i, entry := range j.entries[lane][:j.gone[lane]] {
+		if err := books.Apply(uint64(i+1), entry); err != nil {
+			panic(err)
+		}
+	}
+	return wal.Snapshot{Index: books.Index, Data: books.Save()}
 }
 
 // EntriesRead counts the entries that have been read.

@@ -20,7 +20,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 const lastEpoch = 310
@@ -32,6 +31,9 @@ func newJournal() *historytest.Journal {
 // run starts an index, and returns it with a function that stops it.
 func run(t testing.TB, lane model.LaneID, journal history.Journal, fs disk.FS) (*Lane, func()) {
 	index := New(Config{Lane: lane, Journal: journal, FS: fs, Log: slog.New(slog.DiscardHandler)})
+	if whole, ok := journal.(*historytest.Journal); ok {
+		index.Snapshot = whole.Snapshot
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { index.Run(ctx) })
@@ -305,7 +307,6 @@ func TestWhatOnlyTheArchiveHoldsIsNoDamageToANodeWithoutIt(t *testing.T) {
 
 // A node that began empty is in this state after a recovery without the archive.
 func TestAnEmptyNodeWithoutItsArchiveIndexesWhatItsLogHolds(t *testing.T) {
-	knownbug.Fails(t, `recent entries have no index: entries before \d+ are only in the archive`)
 	script := historytest.NewScript(1, 1, 0, lastEpoch, 40)
 	survivor, journal, stop := indexed(t, script, disk.NewMem(1))
 	released, _ := survivor.Summary(1)
@@ -316,4 +317,16 @@ func TestAnEmptyNodeWithoutItsArchiveIndexesWhatItsLogHolds(t *testing.T) {
 		t.Fatalf("recent entries have no index: %v", err)
 	}
 	script.Check(t, empty, lastEpoch-10, lastEpoch, script.Cell(lastEpoch/2))
+	script.Check(t, empty, model.Epoch(released.End.Epoch)+1, lastEpoch, script.Cell(40))
+
+	// What has been let go is never taken for nothing, not even of a job that is not in the log.
+	for _, topic := range []historypb.Topic{historypb.Topic_TOPIC_LANE, historypb.Topic_TOPIC_TAPE, historypb.Topic_TOPIC_CELL_DIGESTS, historypb.Topic_TOPIC_LANE_DIGESTS} {
+		request := &historypb.ReadRequest{Topic: topic, Cell: uint64(script.Cell(1)), Sparse: true, FromEpoch: 1, ThroughEpoch: lastEpoch}
+		if err := empty.Stream(t.Context(), request, func([]byte, model.Epoch) error { return nil }); !errors.Is(err, history.ErrNoArchive) {
+			t.Errorf("%s from the start: %v", topic, err)
+		}
+	}
+	if rows, err := disk.ReadFile(empty.FS, empty.rowsName()); len(rows) > 0 || err != nil || empty.Whole() {
+		t.Errorf("%d bytes of summaries are saved, error %v; it passes for whole: %t", len(rows), err, empty.Whole())
+	}
 }

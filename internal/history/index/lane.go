@@ -19,6 +19,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
@@ -60,6 +61,8 @@ type Config struct {
 	// NewCarrier starts deriving the bodies for one cell of a lane, or with
 	// model.Grid, for all of them. It is needed only with an archive.
 	NewCarrier func(model.LaneID, model.CellID) Carrier
+	// Snapshot is the log's. Without an archive, a new index begins there.
+	Snapshot func(model.LaneID) wal.Snapshot
 }
 
 // Lane is the index of one replica. It is safe for concurrent use.
@@ -74,9 +77,11 @@ type Lane struct {
 	imported atomic.Uint64
 
 	mu sync.RWMutex
-	// rows has a summary for each segment before the open one.
+	// rows has a summary for each segment before the open one, but for those in unfiled.
 	rows disk.File
-	open *builder
+	// unfiled has the summaries from the first gap on. Their numbers are not those of the archive, so none may outlast the process.
+	unfiled []*historypb.Summary
+	open    *builder
 	// changed is closed and replaced whenever the index has moved.
 	changed chan struct{}
 	// rebuildFrom is the first segment that a reader found damaged, or none.
@@ -190,7 +195,7 @@ func (l *Lane) resume(ctx context.Context, keep uint64) error {
 	}
 	for count := min(uint64(size)/RowBytes, keep); ; count-- {
 		next, err := l.builderAfter(ctx, count)
-		if errors.Is(err, errDamaged) {
+		if _, unset := errors.AsType[unsetArchive](err); unset || errors.Is(err, errDamaged) {
 			continue
 		}
 		if err != nil {
@@ -200,7 +205,7 @@ func (l *Lane) resume(ctx context.Context, keep uint64) error {
 		l.timelines.Purge()
 		l.tables.Purge()
 		l.summaries.Purge()
-		l.update(func() { l.open = next })
+		l.update(func() { l.open, l.unfiled = next, nil })
 		return l.rows.Truncate(int64(count) * RowBytes)
 	}
 }
@@ -256,7 +261,9 @@ func (l *Lane) advance(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if first := l.Journal.First(l.Lane); next < first {
+	if first := l.Journal.First(l.Lane); next < first && l.Archive == nil {
+		return l.skipGap(first)
+	} else if next < first {
 		return l.importSegments(ctx, first)
 	}
 	entries, err := l.Journal.Entries(l.Lane, next, committed+1, readBytes)
@@ -300,11 +307,18 @@ func (l *Lane) closeSegment() error {
 	if err = errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	if _, err := l.rows.WriteAt(encoded[:RowBytes], int64(done.number)*RowBytes); err != nil {
-		return err
+	unfiled := l.unfiled
+	if unfiled == nil {
+		_, err = l.rows.WriteAt(encoded[:RowBytes], int64(done.number)*RowBytes)
+	} else {
+		var summary *historypb.Summary
+		summary, err = ReadSummary(encoded[:RowBytes], l.Lane, done.number)
+		unfiled = append(unfiled, summary)
 	}
-	l.update(func() { l.open = newBuilder(done.number+1, done.books, done.unmatched) })
-	return nil
+	if err == nil {
+		l.update(func() { l.open, l.unfiled = newBuilder(done.number+1, done.books, done.unmatched), unfiled })
+	}
+	return err
 }
 
 // unsetArchive is the error of a node that has no archive, and whose log begins at that entry.
@@ -318,9 +332,6 @@ func (unsetArchive) Unwrap() error { return history.ErrNoArchive }
 
 // importSegments copies from the archive the summaries of all that lies before the log's first entry.
 func (l *Lane) importSegments(ctx context.Context, first uint64) error {
-	if l.Archive == nil {
-		return unsetArchive(first)
-	}
 	count := l.open.number
 	for end := uint64(0); end+1 < first; count++ {
 		row, err := l.Archive.ReadIndex(ctx, l.Lane, count, 0, RowBytes)

@@ -90,6 +90,9 @@ func (l *Lane) segment(number uint64) (segment, error) {
 }
 
 func (l *Lane) readRow(number uint64) (*historypb.Summary, error) {
+	if summary := l.unfiledSummary(number); summary != nil {
+		return summary, nil
+	}
 	row := make([]byte, RowBytes)
 	if _, err := l.rows.ReadAt(row, int64(number)*RowBytes); errors.Is(err, fs.ErrClosed) {
 		return nil, fmt.Errorf("%w: it has stopped", history.ErrBehind)

@@ -58,5 +58,5 @@ func Vouched(lane model.LaneID) Measure {
 
 // Whole reports whether the index follows its lane, and has all that the log has let go.
 func (l *Lane) Whole() bool {
-	return l.Problem() == nil && l.Status().Position.GetIndex()+1 >= l.Journal.First(l.Lane)
+	return l.Problem() == nil && l.Gap() == nil && l.Status().Position.GetIndex()+1 >= l.Journal.First(l.Lane)
 }

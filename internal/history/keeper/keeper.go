@@ -60,7 +60,7 @@ type Config struct {
 	FirstToken []byte
 	// KeepLocal is how long the log keeps what is archived. 0 means archive.DefaultKeepLocal.
 	KeepLocal time.Duration
-	// Term and Snapshot are the log's. They are needed only with an archive.
+	// Term and Snapshot are the log's. They are needed only if it may let entries go.
 	Term     func(lane model.LaneID, index uint64) (uint64, error)
 	Snapshot func(model.LaneID) wal.Snapshot
 	Log      *slog.Logger
@@ -180,6 +180,9 @@ func (k *Keeper) Problems() []string {
 		if err := r.index.Problem(); err != nil {
 			problems = append(problems, fmt.Sprintf("%s: lane %d is not being indexed: %v", k.config.Self, id, err))
 		}
+		if err := r.index.Gap(); err != nil {
+			problems = append(problems, fmt.Sprintf("%s: lane %d is indexed only in part: %v", k.config.Self, id, err))
+		}
 		if r.catalog != nil {
 			if err := r.catalog.Problem(); err != nil {
 				problems = append(problems, fmt.Sprintf("%s: %v", k.config.Self, err))
@@ -247,7 +250,7 @@ func (k *Keeper) discard(r *replica) {
 
 func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 	ctx, stop := context.WithCancel(ctx)
-	config := index.Config{Lane: id, Journal: k.config.Journal, FS: k.dir, Log: k.config.Log, Packs: lanePacks{k, id}}
+	config := index.Config{Lane: id, Journal: k.config.Journal, FS: k.dir, Log: k.config.Log, Packs: lanePacks{k, id}, Snapshot: k.config.Snapshot}
 	if k.archive != nil {
 		config.Archive, config.NewCarrier = k.archive, k.carriers.For
 	}

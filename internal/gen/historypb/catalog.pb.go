@@ -29,6 +29,8 @@ type Gap struct {
 	Cause   string `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
 	// Some jobs' request ids may be lost too, since the grid had let them go by its next sound checkpoint.
 	LacksRequests bool `protobuf:"varint,3,opt,name=lacks_requests,json=lacksRequests,proto3" json:"lacks_requests,omitempty"`
+	// Some epochs were passed over only because the node had no archive.
+	Unarchived    bool `protobuf:"varint,4,opt,name=unarchived,proto3" json:"unarchived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,15 +86,25 @@ func (x *Gap) GetLacksRequests() bool {
 	return false
 }
 
+func (x *Gap) GetUnarchived() bool {
+	if x != nil {
+		return x.Unarchived
+	}
+	return false
+}
+
 var File_reprise_history_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" reprise/history/v1/catalog.proto\x12\x12reprise.history.v1\"]\n" +
+	" reprise/history/v1/catalog.proto\x12\x12reprise.history.v1\"}\n" +
 	"\x03Gap\x12\x19\n" +
 	"\blast_job\x18\x01 \x01(\x04R\alastJob\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12%\n" +
-	"\x0elacks_requests\x18\x03 \x01(\bR\rlacksRequestsB8Z6github.com/reprise-grid/reprise/internal/gen/historypbb\x06proto3"
+	"\x0elacks_requests\x18\x03 \x01(\bR\rlacksRequests\x12\x1e\n" +
+	"\n" +
+	"unarchived\x18\x04 \x01(\bR\n" +
+	"unarchivedB8Z6github.com/reprise-grid/reprise/internal/gen/historypbb\x06proto3"
 
 var (
 	file_reprise_history_v1_catalog_proto_rawDescOnce sync.Once

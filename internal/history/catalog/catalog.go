@@ -34,6 +34,9 @@ const (
 
 // Catalog is one node's catalog. It is safe for concurrent use.
 type Catalog struct {
+	// NoArchive says that the node has none. It is set before Run.
+	NoArchive bool
+
 	fs   disk.FS
 	src  history.Source
 	live *history.Changes
@@ -88,6 +91,8 @@ func (c *Catalog) follow(ctx context.Context) error {
 	s, err := openStore(c.fs)
 	if err != nil {
 		return err
+	} else if s.gap.GetUnarchived() && !c.NoArchive {
+		return errors.Join(fmt.Errorf("%w: it was made without the archive", runs.ErrDamaged), s.Close())
 	}
 	ctx, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)

@@ -29,7 +29,13 @@ func (c *Catalog) deriveAround(ctx context.Context, from, through model.Epoch, v
 			from = seal.Epoch + 1
 			return visit(seal, outcome)
 		})
-		if !cluster.Damaged(damage) {
+		if c.NoArchive && errors.Is(damage, cluster.ErrArchiveDown) {
+			var err error
+			if from, err = c.skipUnarchived(ctx, from, through); err != nil {
+				return err
+			}
+			continue
+		} else if !cluster.Damaged(damage) {
 			return damage
 		}
 		g, err := c.gridAfter(ctx, from, through)
@@ -91,7 +97,7 @@ func (s *store) noteGap(g *grid.Grid, began model.Time, cause string) error {
 		}
 	}
 	whole := before+s.noteRequests(g, before) >= lastJob || g.KnowsRequestsSince(began)
-	s.gap = &historypb.Gap{LastJob: lastJob, Cause: cause, LacksRequests: s.gap.GetLacksRequests() || !whole}
+	s.gap = &historypb.Gap{LastJob: lastJob, Cause: cause, LacksRequests: s.gap.GetLacksRequests() || !whole, Unarchived: s.gap.GetUnarchived()}
 	s.bulk[gapKey] = model.Marshal(s.gap)
 	return v.err
 }
@@ -105,7 +111,9 @@ func (s *store) isStale(job *reprisev1.Job) bool {
 // lostWith returns the error for a question about a job whose end lies in a gap.
 func (s *store) lostWith(query *journalpb.Query, answer *journalpb.Answer) error {
 	id := query.GetJob()
-	if id == 0 {
+	if s.gap.GetUnarchived() && !s.knowsUnarchived(query, answer) {
+		return errUnarchived
+	} else if id == 0 {
 		return s.lostRequest(query, answer)
 	} else if id > s.gap.GetLastJob() {
 		return nil
@@ -122,6 +130,8 @@ func (c *Catalog) Problem() error {
 	defer c.mu.RUnlock()
 	if c.store == nil || c.store.gap == nil {
 		return nil
+	} else if c.store.gap.Unarchived {
+		return errUnarchived
 	}
 	gap, also := c.store.gap, ""
 	if gap.LacksRequests {

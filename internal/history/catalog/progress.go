@@ -40,5 +40,5 @@ func (c *Catalog) Progress(goal model.Epoch) stall.Mark {
 func (c *Catalog) Whole() bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return c.store != nil && !c.deriving && c.seal.Epoch > 0
+	return c.store != nil && !c.deriving && c.seal.Epoch > 0 && !c.store.gap.GetUnarchived()
 }

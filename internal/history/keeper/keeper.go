@@ -264,6 +264,7 @@ func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 	}
 	if id == model.ControlLane {
 		r.catalog = catalog.New(k.dir, k.source, k.config.Changes, k.config.Log)
+		r.catalog.NoArchive = k.archive == nil
 		r.running.Go(func() { r.catalog.Run(ctx) })
 	} else {
 		r.running.Go(func() { r.index.MapCells(ctx) })

@@ -49,7 +49,7 @@ at its start or its end, whichever was higher. The checker had [the patch](exper
 | Failure | Wrong | Evidence and cause | State |
 |---|---|---|---|
 | A dead node was asked first | The system | In `zombies-empty` and `zombies-empty-cut`, the second `replace` of a dead node passed its 30 s, so neither run reached its zombies. The newcomer's files show four old packs a second. Each pack is first asked of the same peer, here the dead one, and holds one of four places until that peer has been silent for 750 ms. The newcomer votes only once it has the packs, so the wait grows with their number. `20f91cfc` does the same. | [Fixed](bugs/a-dead-peer-was-asked-for-every-pack.md) |
-| New packs went first | The system, on a starved machine | In `checkpoints-wipes` and `mix-all-5`, an emptied or damaged node was not healthy within 40 s. Its files show that it wrote packs about as fast as new checkpoints came, and those have three places of four. It got about one old pack a second, and had them all in the end. The heavy directed cases shared the cores. At half the load, the first seed passes, with or without `f977739f`. | Open; seen only with a load over 300 |
+| New packs went first | The system, on a starved machine | In `checkpoints-wipes` and `mix-all-5`, an emptied or damaged node was not healthy within 40 s. Its files show that it wrote packs about as fast as new checkpoints came, and those have three places of four. It got about one old pack a second, and had them all in the end. The heavy directed cases shared the cores. At half the load, the first seed passes, with or without `f977739f`. | [Old packs now go first](bugs/new-packs-went-first.md); not run again with a load over 300 |
 | Nothing to damage | The checker | `corrupt-5` expects cached records on every worker, and one had none. Only a shard's uploading copy writes them; the logs do not show where those ran. Every other check held. | Left as it is |
 | Waiting for a lost machine | The system | `avail-5-power`, and the directed case of a clean stop. Nothing was lost. | [Open](bugs/waiting-for-a-lost-machine.md) |
 

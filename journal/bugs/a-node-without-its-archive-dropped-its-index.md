@@ -12,12 +12,23 @@
 
 **Cost.** None known.
 
-**Still open: a node with no index.** A node that began empty, or gave up entries, has no index. If its lanes have let entries go, it cannot build one until it has the archive again, and `reprise cluster` says so. Jobs run meanwhile.
-`TestAnEmptyNodeWithoutItsArchiveIndexesWhatItsLogHolds` is marked as failing.
+## A node with no index
 
-The entries that were let go are only in the archive, so nothing can serve those without it. Later ones could be served. The index cannot begin with them, since each segment goes on from the ledger
-and the unmatched digests of the one before, and is found by its place among all the summaries. Two things are left to try, and neither was attempted.
+**How it showed.** A node that began empty, or gave up entries, has no index and no catalog. If its lanes had let entries go, it could build neither without the archive, and served no history, even of new jobs.
 
-- Copy the summaries and the last released segment's index file from a peer that has an index. That needs a new call between nodes. It fails if the survivor gave up entries too, or has dropped that file.
-- Have a recovery keep the index of a node that gives up entries, cut back to what it keeps, where it now deletes the folder. That helps no empty node, but one survivor is enough to answer.
-  It must be shown that nothing which was made from the lost entries stays in that folder.
+**Cause.** Each segment goes on from the ledger of the one before, and is found by its place among all the summaries. The catalog is derived from the first epoch.
+
+**Fix.** The log's snapshot has that ledger. A node without an archive begins there, with one summary that stands for all before it, and every read of that one fails and names the setting. These segments have other numbers than the archive's,
+so their summaries stay in memory. The catalog goes on from the grid's latest checkpoint. It answers only for single jobs that it has, so that no list is short and no used request id passes for new, and it is built again once the node has an archive.
+`reprise cluster` lists both as problems, and the node never counts as having the lane's history.
+
+| Other ways | Why not |
+|---|---|
+| Copy the summaries from a peer | It needs a new call between nodes, and fails if the survivor gave up entries too |
+| Have a recovery keep an index, cut back | It helps no empty node, and something made from lost entries might stay |
+
+**Tests.** `TestAnEmptyNodeWithoutItsArchiveIndexesWhatItsLogHolds`, `TestNewJobsHaveAHistoryAfterARecoveryThatLeftNoIndexAndNoArchive`.
+
+**Cost.** A field in the catalog's `Gap`. Until it has its archive, such a node indexes its whole log at each start, keeps a summary in memory for each segment, and lists only the checkpoints in its log.
+
+**What no fix can serve.** What was let go is only in the archive. Unless a node has kept its catalog, lists of jobs and faults therefore fail, and so does the search for a request id that may be old.

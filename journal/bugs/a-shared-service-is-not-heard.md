@@ -7,7 +7,7 @@ The last release prints it.
 
 **Cause.** Unless semantics 1 is in force, this release's nodes [push no reply](python-reply-from-another-part.md) of another researcher's job that the session has not written to. A Go session read the logs only while none of its streams was whole.
 
-**Fix.** A node still pushes no such reply. If the job is a service that the caller may see, and the stream has set `tell_withheld`, the node names the job and the epoch. The session then follows the calls in its asked jobs' logs,
+**Fix.** A node still pushes no such reply to a Go session. If the job is a service that the caller may see, and the stream has set `tell_withheld`, the node names the job and the epoch. The session then follows the calls in its asked jobs' logs,
 and reads the reply from the service's log only if they lead there. To be shared, or linked and never called, is not enough. Until it has read them, the session takes no stream's word for those epochs.
 
 | Option | Verdict |
@@ -22,11 +22,24 @@ and reads the reply from the service's log only if they lead there. To be shared
 **Cost.** Two new fields in the API. Such a reply waits until its epoch is verified, which takes two workers. A service that knows a session's address and was never called can make it search its asked jobs' logs, with a second's pause after each search.
 A service that is reached only through one which the caller may not see is not heard, as in Python, since nothing shows that it was called.
 
-**Earlier clients.** They do not set `tell_withheld`, and so miss such a reply. On the running system, a Go session of either release got 0 of 50 with no error, and their `reprise send --reply` and Python's `ask` timed out.
-All of them get it from a cluster of the second release. No released page passes an `origin` out of its job: there a service answers its caller, which still works. The gain is that [no stranger can reply](replies-from-a-strangers-job.md).
+## Earlier clients
+
+**How it showed.** They do not set `tell_withheld`, and so missed such a reply. On the running system, a Go session of either release got 0 of 50 with no error, and their `reprise send --reply` and Python's `ask` timed out.
+All of them get it from a cluster of the second release.
+
+**Fix.** For a stream without that field, the node follows links, which the grid knows, and not calls, which only the logs do. It pushes a shared service's replies once it finds a job that the session has written to, and from which links
+lead to that service. So [a stranger still cannot reply](replies-from-a-strangers-job.md). Both releases' Go sessions now get 50 of 50, and their commands and Python packages get the reply too.
 
 | For them | Verdict |
 |---|---|
 | End their stream with `failed_precondition` | Tried. Go sessions and `reprise send` gave that error, but the released Python packages hide a stream's errors, and still timed out. And a service that was never called ended the stream too, so whoever knows a session's address could end it. |
 | End it with `unavailable` | They open it again, and at most read the logs of the jobs that they asked. |
-| Let the node follow the calls, for them alone | Not built. It would be a second copy of the clients' search, kept only so that old programs run, and a stranger could make a node do it. |
+| Let the node follow the calls | Not built. It would be a second copy of the clients' search, and the stream would wait for logs, which one worker never verifies. |
+
+**Test.** `TestAPlainStreamBringsTheRepliesOfServicesThatAnAskedJobLeadsTo`.
+
+**Cost.** On such a stream, which today's Python package opens too, a linked service can reply although it was never called. Each stream's first reply from a service waits for a list of the user's jobs, and a commit for each job that is tried.
+With 1,200 linked jobs, a new Python connection's first answer took 0.17 to 0.22 s, and with one 0.02 to 0.2 s (three connections each, on four cores). A service that knows the address and is not linked makes the node repeat that for each batch of its replies.
+
+**Limits.** A service that is not shared with the user is still not heard, by any client, nor is one that is reached only through such a one. Its log is closed, so a reply that was not pushed could never be made up for.
+The search finds no job that the grid has forgotten, which it does 10 s to 10 minutes after the job's end. Links are matched by name, so a replaced service that still runs passes for a successor that the user may not see.

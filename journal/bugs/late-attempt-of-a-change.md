@@ -38,5 +38,8 @@ bytes at the same times. The first run must end at 90m, so the second does.
 That holds only if a node cannot make the caller say more. Over HTTP/1.1 it cannot: after its request such a caller sends nothing but its hang-up, which the link may hold too, and it acknowledges no interim response.
 Over HTTP/2 a node could read the epoch and then send a ping, whose answer comes behind the caller's hang-up. But Go's server lets no handler send one, a proxy would answer it, and it does nothing for HTTP/1.1. It was not built.
 
+Before semantics 3 the grid's rules are fixed, so a late change could only be kept out of the log, by the lane's leader. Until the upgrade ends, a node of an earlier release may be that leader, and it saves whatever it is offered.
+A gateway cannot stand in for it, since a later change may be saved between its check and its offer. Once no such node is left, `reprise cluster semantics 3` closes the case.
+
 **The fix left to try** is to refuse every change without `seen_epoch`. That breaks these calls for both earlier releases'
 clients, and for each script that follows their documents.

@@ -11,8 +11,10 @@
   A Go session that has lost both streams also reads each job that it has asked, and if that has links, its log from the first question until all have been called.
 - **What remains.** An address can also travel up, in a service's answer, or outside the cluster, in another job's arguments. That job's reply is lost if no later one is pushed, and
   `test_a_callers_reply_to_its_services_client_comes_though_it_is_not_pushed` is expected to fail. To follow answers too, a client of a service would read the logs of all its callers at each silence, and would still miss the other way.
-  Another researcher's job that the client has not written to is never pushed to it, by design: any program may name any address. A called service [is read from its log](a-shared-service-is-not-heard.md).
+  Another researcher's job that the client has not written to is not pushed to it, by design: any program may name any address. A shared service that an asked job leads to [is heard](a-shared-service-is-not-heard.md).
 - **What failed.** No record shows where an address has gone: a `sent` record has no payload unless it is a reply, and a person can copy an address anywhere. So the only whole fix reads the log of each of the owner's jobs that has run meanwhile.
   A connection that did so at each silence got a reply whose address had gone by another job's arguments, with every push dropped. But it slowed ordinary use, with nothing lost. With 1,000 idle jobs, a reply that takes 1.0 s took a median of 3.8 s
   for one connection, and 32 s for each of 20 in one process (three questions each, on four cores). It was dropped.
   On paper, to read them only after a stream has broken moves that cost, for every connection at once, to each failover, and lets an unrelated job's damaged log end a Go session.
+  To raise an error at a broken stream instead would tell the client, but would end every connection at each failover, which the released manual promises that it survives.
+  A node could search for the client only with an index of replies by address. The journal holds digests of records and not the records, so it would have to read the same logs, or the digests would need a new field.

@@ -1,13 +1,24 @@
-# Short phases filled a session
+# Waiting shots filled a session
 
 **How it showed.** `test_shots_that_come_faster_than_a_session_takes_them_go_on_in_pieces` failed once: the session of 16 MiB ran out of memory as it took a shot.
 
 **Found by.** CI.
 
-**Cause.** By reading: shots wait until their JSON fills a reply. Phases that are small whole numbers have short JSON, so many times as much memory waited, beside a mailbox that was nearly full.
+**Cause.** The mailbox may fill half of a session's memory, and nothing kept the rest within the other half. Memory is checked only now and then, so it seldom showed.
 
-**Fix.** Each phase counts for at least as much as a float does.
+- Shots waited until their JSON filled a reply of 500 kB. A byte of JSON can take 32 as a value, so those could take 16 MB.
+- A command that was to run again kept its waiting shots, and 256 commands run in one round.
+- The test for floats made a list as long as the shot, and the door kept the last commands that it had passed on.
 
-**Test.** That one, unchanged. It fails only when the shots outrun the session, so it does not always fail without the fix.
+**Fix.** A shot counts for the most memory that it can take, and a command's shots are sent when its piece ends. Both copies are gone.
+A stream thus needs half of the memory for the mailbox, 1 MB for waiting shots and their reply, and one shot with its JSON, besides the commands.
 
-**Cost.** Such shots come in more replies.
+**Tests.** `test_shots_with_short_json_do_not_fill_their_session`, `test_commands_that_are_to_run_again_keep_no_shots_in_their_session`.
+
+**Cost.** Shots come in more replies: one for about 6,000 short strings of bits, or for 16 kB of JSON if they are neither bits nor floats.
+
+**What failed.** The first fix counted 25 bytes for each phase. That missed nested phases, a provider's own shots, and the commands that run again.
+
+**Still open.** Shots that each take, with their JSON, nearly half of `memory_mib` can end the session if one follows another at once. At 16 MiB, shots of 440,000 small numbers passed, and those of 510,000 did not.
+At the default of 256 MiB, no flat list that fits a reply is that large. The session cannot see its mailbox, so it would have to refuse such shots also where they come slowly and work today. That was not tried.
+`test_shots_of_nearly_half_the_memory_do_not_end_their_session` is expected to fail.

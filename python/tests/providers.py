@@ -72,6 +72,11 @@ class Scripted(provider.Device):
             command.shot(phases=[0.5, [0.123456789] * length])
         for n in range(command.shots if "heavy" in program else 0):
             command.shot(phases=[1] * 1_000_000 if [n, command.shots] == program["heavy"] else [0.5])
+        for n in range(command.shots if "repeated" in program else 0):
+            if n == program.get("fit"):
+                raise ValueError(f"shots that fit: {n}")
+            key, element, length = program["repeated"]
+            command.shot(**{key: [element] * length})
         if "flat" in program:
             return {"samples": [1] * program["flat"]}
         if "rows" in program:

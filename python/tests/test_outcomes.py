@@ -139,6 +139,29 @@ def test_shots_that_come_faster_than_a_session_takes_them_go_on_in_pieces(client
     assert [(each.error, each.shots == [phases] * 200) for each in outcomes] == [(None, True)] * 5
 
 
+@pytest.mark.parametrize("key", ["trace", "phases"])
+def test_shots_with_short_json_do_not_fill_their_session(client, odd, key):  # noqa: F811
+    row = [{}] * 100
+    with client.session("odd/scripted", memory_mib=4) as session:
+        outcome = session.run({"repeated": [key, row, 10]}, shots=1400, stream=True, timeout=120)
+    assert [shot if key == "phases" else shot[key] for shot in outcome.shots] == [[row] * 10] * 1400
+
+
+def test_commands_that_are_to_run_again_keep_no_shots_in_their_session(client, odd):  # noqa: F811
+    command = {"repeated": ["phases", 0.5, 9000], "fit": 2, "sleep": 0.03}
+    with client.session("odd/scripted", memory_mib=4) as session:
+        outcomes = session.submit([command] * 30, shots=3, stream=True).result(120)
+    assert [(each.error, each.shots == [[0.5] * 9000] * 3) for each in outcomes] == [(None, True)] * 30
+
+
+@pytest.mark.known_bug("out of memory")
+def test_shots_of_nearly_half_the_memory_do_not_end_their_session(client, odd):  # noqa: F811
+    for _ in range(10):  # The next shot must come while the session is at one.
+        with client.session("odd/scripted", memory_mib=16) as session:
+            (outcome,) = session.submit([{"repeated": ["phases", 1, 520_000]}], shots=8, stream=True).result(120)
+        assert outcome.ok or "give it more memory_mib" in str(outcome.error)
+
+
 LATE_READER = """
 def read():
     window = book("odd/scripted", 30)

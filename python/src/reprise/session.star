@@ -25,7 +25,6 @@ IN_FLIGHT = 256
 MAX_REPLY_BYTES = 4000000
 PART_BYTES = 1000000
 STREAMED_IN_FLIGHT = 65536
-SHOTS_REPLY_BYTES = 500000
 RECLAIM_LEAD = 0.1
 MOMENT = 0.001
 MAX_ERROR_BYTES = 10000
@@ -34,6 +33,13 @@ TOO_HEAVY = "limit: a shot or the outcome is too large for the session; give it 
 
 # A reply may be nested 200 deep, and has three levels around a value.
 MAX_NESTING = 197
+
+# Shots wait for their reply until they may take this much, in JSON or in memory. The mailbox may fill half of the memory beside them.
+SHOTS_REPLY_BYTES = 500000
+
+# A waiting shot takes this much besides its content, and a byte of JSON such as [[]] can take this much as a value.
+SHOT_BYTES = 80
+BYTES_PER_JSON = 32
 
 # A queued request takes this much besides its commands.
 REQUEST_BYTES = 1024
@@ -274,32 +280,37 @@ def flush_shots(request, task):
         reply(request.origin, {"index": task["index"], "from": task["done"] - len(task["shots"]), "shots": task["shots"], "noisy": task["distrusted"]}, tag = request.tag)
         task.update(shots = [], distrusted = [], size = 0)
 
+def are_floats(values):
+    """A comprehension would take as much memory again."""
+    for each in values:
+        if type(each) != "float":
+            return False
+    return True
+
 def take_shot(request, task, m):
     shot = m.value
     has_bits, is_plain = type(shot.get("bits")) == "string", len(shot) == (2 if "shot" in shot else 1)
     if is_plain and has_bits:
         shot = shot["bits"]
-        size = 3 + len(shot)
+        size = len(shot)
     elif is_plain and type(shot.get("phases")) == "list":
         shot = shot["phases"]
-        size = 25 * len(shot)  # short numbers count for as much, since they take as much memory while they wait
-        if not (shot and all([type(each) == "float" for each in shot])):
-            size = max(size, json_bytes(shot, MAX_REPLY_BYTES))
+        size = 25 * len(shot) if are_floats(shot) else BYTES_PER_JSON * json_bytes(shot, MAX_REPLY_BYTES)
     else:  # a provider's own kind of shot
         if shot.get("shot") == task["done"] - task["before"]:  # each piece counts from 0
             shot = dict(shot, shot = task["done"])
-        size = json_bytes(shot, MAX_REPLY_BYTES)
+        size = BYTES_PER_JSON * json_bytes(shot, MAX_REPLY_BYTES)
     if size >= SHOTS_REPLY_BYTES:  # it needs a reply of its own
         flush_shots(request, task)
-        task["oversized"] = task["oversized"] or json_bytes(shot, MAX_REPLY_BYTES) > MAX_REPLY_BYTES
+        if has_bits or size >= MAX_REPLY_BYTES:  # but for escapes in bits, its JSON is no longer than its size
+            task["oversized"] = task["oversized"] or json_bytes(shot, MAX_REPLY_BYTES) > MAX_REPLY_BYTES
     if task["oversized"]:
         return
     if m.noisy:
         task["noisy"] = True
         task["distrusted"].append(task["done"])
-        size += 8
     task["shots"].append(shot)
-    task["size"] += size
+    task["size"] += SHOT_BYTES + size
     if not has_bits:
         task["bare"] = True
     if not task["done"]:
@@ -394,6 +405,7 @@ def take_outcome(args, request, task, m, error, counts):
         task["attempts"] = 0
         return True
 
+    flush_shots(request, task)  # each command that is to run again would otherwise keep some
     if error == "limit" and request.value["stream"]:
         error = TOO_HEAVY
     if error == "mailbox_full" and task["done"] > task["before"]:  # the device's time for the rest of such a piece is lost
@@ -401,7 +413,6 @@ def take_outcome(args, request, task, m, error, counts):
     if task["done"] > wanted:
         error = "device_error: it gave %d of %d shots singly" % (task["done"], wanted)
     if error in TRANSIENT and task["done"] == wanted:  # only the outcome is missing, so the last shot is taken again
-        flush_shots(request, task)
         task["done"] -= 1
         task["singly"] = task["singly"] and task["done"] > 0
     if task["done"] > task["before"]:
@@ -655,5 +666,6 @@ def main(args):
         elif m.kind == "exit":
             queues[pids.index(m.sender)]["over"] = True
             rule, left = m.value, left - 1
+        m = None  # commands would otherwise stay in memory until the next message
     log("ended", rule = rule)
     return {"rule": rule}

@@ -29,7 +29,7 @@ A rarer collection saves about a fifth of the simulator's processor time. On few
 |---|---|---|
 | `TestSendersAreRunAgainFromTheirCheckpoints` | It asked once for a checkpoint, which a starved shard may skip for a later one. Six at once on two cores failed 5 of 12 times. | It asks as `reprise checkpoint` does, within the same minute. Six at once then passed 6 of 6 times. |
 | `TestSummariesAgreeWithTheLogs` | Its client did not retry when a node that was held up said `unavailable` | The tests of views retry that |
-| `TestAJobThatQueuedOpensOnItsWork` | Its job met two faults and took 7.5 s, probably as the agent was held up | None. It has not failed at an ordinary load. |
+| `TestAJobThatQueuedOpensOnItsWork` | Its job met two faults and took 7.5 s, probably as the agent was held up | It [checks its premise](bugs/two-tests-took-a-stall-for-a-failure.md). |
 
 In a later run under such a load, `TestAMessageDoesNotWaitForAnotherJobsLookUp` hung. It sent once without a retry, and did not look at that call's error until the message had arrived.
 The error was not kept. It now repeats a call that is refused as `unavailable`.

@@ -12,5 +12,4 @@
 
 **Cost.** None.
 
-**Two others failed in that run,** in which processes stalled for 6 to 30 s. Both are unchanged, and need a machine that does not.
-`TestAJobThatQueuedOpensOnItsWork` needs a job whose life is mostly its wait, and this one took 6 s to end. In `test_a_silent_node_is_left_for_another`, the probe of the devices missed three windows of 1 s.
+[Two others](two-tests-took-a-stall-for-a-failure.md) failed in that run.

@@ -2,7 +2,7 @@
 
 **How it showed.** `test_shots_that_come_faster_than_a_session_takes_them_go_on_in_pieces` failed once: the session of 16 MiB ran out of memory as it took a shot.
 
-**Found by.** CI.
+**Found by.** CI. A tester, on the running system, then met it at 8 to 64 MiB with a provider's own shots.
 
 **Cause.** The mailbox may fill half of a session's memory, and nothing kept the rest within the other half. Memory is checked only now and then, so it seldom showed.
 

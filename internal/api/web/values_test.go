@@ -1,8 +1,10 @@
 package web_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,29 +60,50 @@ func TestTheExampleShowsItsEnergyFalling(t *testing.T) {
 	b.shoot("vqe")
 }
 
-func TestAJobThatQueuedOpensOnItsWork(t *testing.T) {
-	c := startCluster(t, "alpha")
-	submit(t, c.Client, "ahead", "def hold(): book('alpha/q0', 4); recv(kind = 'finish')\ndef main(args): spawn(hold, domain = 'quantum'); recv()")
-	for deadline := time.Now().Add(patience); ; time.Sleep(10 * time.Millisecond) {
-		booked, err := client.Call(t.Context(), c.Client, client.API.ListReservations, &reprisev1.ListReservationsRequest{})
-		if len(booked.GetReservations()) > 0 {
+// queueBehind runs a job behind a window of so many seconds, and reports whether its life was mostly one quiet wait.
+func queueBehind(t *testing.T, api *client.Client, seconds int) (*reprisev1.Job, bool) {
+	ahead := submit(t, api, "ahead", fmt.Sprintf("def hold(): book('alpha/q0', %d); recv(kind = 'finish')\ndef main(args): spawn(hold, domain = 'quantum'); recv()", seconds))
+	for deadline := time.Now().Add(time.Duration(seconds) * time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		booked, _ := client.Call(t.Context(), api, client.API.ListReservations, &reprisev1.ListReservationsRequest{})
+		if slices.ContainsFunc(booked.GetReservations(), func(r *reprisev1.Reservation) bool { return r.Job == ahead.Id }) {
 			break
-		} else if time.Now().After(deadline) {
-			t.Fatalf("the job ahead has not booked: %v", err)
 		}
 	}
-	job := finish(t, c.Client, "queued", `
+	job := finish(t, api, "queued", `
 def work():
-    run(book("alpha/q0", 30), "qubit q; bit c = measure q;")
+    window = book("alpha/q0", 30)
+    booked = now()
+    run(window, "qubit q; bit c = measure q;")
+    ran = now()
     emit("n", 1)
     sleep(0.02)
     emit("n", 2)
-    send(0, None)
+    send(0, {"booked": booked, "opened": window.start, "ran": ran})
 
 def main(args):
     spawn(work, domain = "quantum")
-    recv(kind = "message")
+    return recv(kind = "message").value
 `)
+	var at struct{ Booked, Opened, Ran float64 }
+	if err := json.Unmarshal([]byte(job.Result.GetJson()), &at); err != nil {
+		t.Fatal(job, err)
+	}
+	submitted, ended := float64(job.SubmittedAt.AsTime().UnixMicro())/1e6, float64(job.EndedAt.AsTime().UnixMicro())/1e6
+	wait := at.Opened - submitted
+	t.Logf("booked after %.2f s, opened after %.2f s, ran after %.2f s, ended after %.2f s", at.Booked-submitted, wait, at.Ran-submitted, ended-submitted)
+	return job, wait > 2 && at.Booked-submitted < wait/20 && at.Ran > at.Opened-wait/20 && ended-at.Opened < wait/2
+}
+
+func TestAJobThatQueuedOpensOnItsWork(t *testing.T) {
+	c := startCluster(t, "alpha")
+	// A stall can make a job's start or its work a large part of its life, which the page then rightly shows whole. A longer queue outweighs that.
+	job, queued := queueBehind(t, c.Client, 4)
+	for seconds := 8; !queued; seconds *= 2 {
+		if seconds > 64 {
+			t.Fatal("no job's life was mostly its wait")
+		}
+		job, queued = queueBehind(t, c.Client, seconds)
+	}
 	b := browse(t, c, fmt.Sprint("jobs/", job.Id))
 	b.sees(".tools", "after its wait for a device")
 	b.sees("figcaption", "n2 values")

@@ -2,14 +2,20 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/api/gateway"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/journal/reshape"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
-const inheritRetry = 250 * time.Millisecond
+const (
+	inheritRetry = 250 * time.Millisecond
+	refuseEvery  = time.Second
+)
 
 // inheritTokens has a restored cluster's grid hold the first operator's token of the old one. It tries again
 // after any error, since the archiver and the lanes report theirs.
@@ -42,6 +48,21 @@ func (o *Options) repeatRevocations(ctx context.Context, api *gateway.Gateway, t
 		}
 		if repeated = api.RevokeAgain(ctx, told.revoked()) == nil; repeated && complete {
 			return
+		}
+	}
+}
+
+// repeatRefusals has the cluster remove the nodes, and revoke the keys, that a recovery has let in again.
+// It returns early if this node is one of them and has lost its keys, since it could then only mislead clients.
+func (o *Options) repeatRefusals(ctx context.Context, api *gateway.Gateway, told *notices, credentials *pki.Credentials) {
+	for ; ctx.Err() == nil; history.Sleep(ctx, refuseEvery) {
+		known := told.members.Topology()
+		if slices.Contains(known.Unwanted, uint32(o.ID)) && told.members.Revoked(o.ID, credentials.Summary().Ends) {
+			o.Log.Warn("this node was removed before the recovery, and the cluster can now do without it; finish that with `reprise cluster replace`")
+			return
+		}
+		if len(known.Unwanted) > 0 || reshape.CloseGaps(known, told.allRefusals()) != nil {
+			api.RefuseAgain(ctx, told.allRefusals())
 		}
 	}
 }

@@ -129,6 +129,10 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	beside.Go(func() { referee.Serve(replay.WithRoom(ctx, replayRoom(memory)), mesh, history.Source(), o.Log) })
 	beside.Go(func() { o.inheritTokens(ctx, api) })
 	beside.Go(func() { o.repeatRevocations(ctx, api, told) })
+	beside.Go(func() {
+		o.repeatRefusals(ctx, api, told, credentials)
+		stop(nil)
+	})
 	if alone {
 		awaitClosed(ctx.Done(), callersHeard)
 	}

@@ -3,6 +3,7 @@ package node_test
 import (
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,7 +17,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func TestARecoveryKeepsTheRevocationsThatTheArchiveHasNoticeOf(t *testing.T) {
@@ -88,7 +88,7 @@ func TestRevocationsAreRepeatedFromAnArchiveThatAnswersLate(t *testing.T) {
 
 // The archive is absent only from the start that accepts the loss, and has a notice of both.
 func TestARecoveryWithoutTheArchiveKeepsRemovalsAndRevokedKeys(t *testing.T) {
-	knownbug.Fails(t, `(?s)after a recovery, agent-\d joins the mesh.*after a recovery, agent-\d joins the mesh`)
+	t.Parallel()
 	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2, Archive: "archive", CheckpointEvery: time.Hour})
 	journals := nodes(model.Journal, 1, 2, 3)
 	all := slices.Concat(journals, nodes(model.Worker, 1, 2))
@@ -112,6 +112,7 @@ func TestARecoveryWithoutTheArchiveKeepsRemovalsAndRevokedKeys(t *testing.T) {
 	c.Start(journals...)
 	c.Wait(c.Submit(returnsOne, nil))
 	wantShut(t, "after a recovery", ways...)
+	historytest.Eventually(t, "the removal to be saved", func() bool { return isRemoved(t, c, model.NodeOf(model.Agent, 4)) })
 }
 
 // endTwoKeys removes one agent and revokes the key of another, and returns their ways in.
@@ -156,6 +157,42 @@ func TestARecoveryRefusesTheKeyOfARemovedJournalNodeThatItDoesWithout(t *testing
 	c.Start(all...)
 	c.Wait(c.Submit(returnsOne, nil))
 	wantShut(t, "after a recovery", ways...)
+}
+
+// Its old disk is the only one left, so the recovery cannot do without it.
+func TestARecoveryKeepsTheRemovalOfAJournalNode(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2, Archive: "archive", CheckpointEvery: time.Hour})
+	ctx, journals, cluster := t.Context(), nodes(model.Journal, 1, 2, 3, 4), operator.Cluster{API: c.Client}
+	workers, leaver := nodes(model.Worker, 1, 2), journals[2]
+	c.Start(slices.Concat(journals[:3], workers)...)
+	must(t, cluster.AwaitHealthy(ctx))
+	addJournal(t, c, cluster, journals[3])
+	c.Start(journals[3])
+	historytest.Eventually(t, "every node to list the successor", func() bool {
+		status, err := cluster.Status(ctx)
+		return err == nil && len(status.Problems) == 0 && !slices.ContainsFunc(status.Nodes, func(node *reprisev1.NodeStatus) bool { return node.TopologyVersion < 2 })
+	})
+	kept := c.Wait(c.Submit(returnsOne, nil))
+	c.Stop(leaver)
+	must(t, cluster.Remove(ctx, leaver, 0))
+	awaitNotices(t, c)
+	others := slices.Concat(nodes(model.Journal, 1, 2, 4), workers)
+	c.Stop(others...)
+	for _, id := range others[:3] {
+		must(t, os.RemoveAll(c.DataDir(id)))
+	}
+
+	c.AcceptLoss = true
+	c.Start(append(others, leaver)...)
+	historytest.Eventually(t, "the node to be removed again", func() bool { return isRemoved(t, c, leaver) })
+	c.Wait(kept)
+}
+
+// isRemoved tries to resume the node, which must not hold up its removal.
+func isRemoved(t *testing.T, c *nodetest.Cluster, id model.NodeID) bool {
+	_, err := client.Call(t.Context(), c.Client, client.API.ChangeTopology, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Resume{Resume: id.String()}})
+	return err != nil && strings.Contains(err.Error(), "has been removed")
 }
 
 // awaitNotices revokes an operator's token, which returns once they are all posted.

@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/journal/identity"
 	"github.com/reprise-grid/reprise/internal/journal/operators"
+	"github.com/reprise-grid/reprise/internal/journal/reshape"
 )
 
 const (
@@ -29,6 +30,8 @@ type notices struct {
 	record  *identity.Record
 	// refusals holds the latest in the archive.
 	refusals atomic.Pointer[access.Members]
+	// all holds every notice of refusals, once they have all been read.
+	all atomic.Pointer[[]*journalpb.Topology]
 	// rounds takes channels, each to be closed after the next round. It is nil without an archive.
 	rounds chan chan struct{}
 	// read says that the archive's notices have been taken.
@@ -52,12 +55,22 @@ func (n *notices) Post(token *journalpb.Token) {
 	n.awaitRound()
 }
 
-// later returns the archive's refusals if they are later than the node's own, and otherwise those.
+// later returns the archive's refusals if they are later than the node's own, and otherwise those, with any that a recovery has passed over.
 func (n *notices) later() *access.Members {
 	if archived := n.refusals.Load(); archived != nil && archived.Topology().Version > n.members.Topology().Version {
 		return archived
 	}
+	if next := reshape.CloseGaps(n.members.Topology(), n.allRefusals()); next != nil {
+		return access.NewMembers(next)
+	}
 	return n.members
+}
+
+func (n *notices) allRefusals() []*journalpb.Topology {
+	if all := n.all.Load(); all != nil {
+		return *all
+	}
+	return nil
 }
 
 func (n *notices) removed(node model.NodeID) bool { return n.later().Removed(node) }
@@ -138,6 +151,7 @@ func (n *notices) follow(ctx context.Context, board *archive.Board, epoch func()
 			posted, err := board.Read(ctx)
 			read = err == nil
 			if n.take(posted); read {
+				n.all.Store(&posted.AllRefusals)
 				n.read.Store(true)
 			}
 		}
@@ -147,11 +161,7 @@ func (n *notices) follow(ctx context.Context, board *archive.Board, epoch func()
 }
 
 func (n *notices) own() archive.Notices {
-	topology := n.members.Topology()
-	return archive.Notices{
-		Refusals: &journalpb.Topology{Version: topology.Version, Removed: topology.Removed, Revoked: topology.Revoked},
-		Growth:   n.record.Growth(), Tokens: n.revoked(),
-	}
+	return archive.Notices{Refusals: archive.RefusalsOf(n.members.Topology()), Growth: n.record.Growth(), Tokens: n.revoked()}
 }
 
 func (n *notices) take(posted archive.Notices) {

@@ -74,6 +74,7 @@ func (g *Gateway) survey(ctx context.Context, withNodes bool) (*reprisev1.GetClu
 	status.Problems = append(status.Problems, sealed.GetProblems()...)
 	if withNodes {
 		addNodes(status, topology, nodes)
+		status.Problems = append(status.Problems, reshape.UnwantedProblems(topology)...)
 		for _, node := range status.Nodes {
 			status.Problems = append(status.Problems, reshape.NodeProblems(node)...)
 		}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/big"
@@ -65,6 +66,22 @@ func (g *Gateway) ChangeTopology(ctx context.Context, req *connect.Request[repri
 		g.log.Info("changed the topology", "version", saved.Version, "request", req.Msg.String())
 	}
 	return respond(&reprisev1.ChangeTopologyResponse{TopologyVersion: saved.Version, Pending: "the change is being saved"}, nil)
+}
+
+// RefuseAgain takes the next step, if one is due, towards the removals and revocations that a recovery gave up. It is to be called until none is left.
+func (g *Gateway) RefuseAgain(ctx context.Context, notices []*journalpb.Topology) {
+	status, current := g.survey(ctx, true)
+	if current == nil {
+		return
+	}
+	wanted := cmp.Or(reshape.CloseGaps(current, notices), reshape.Dismiss(current, status))
+	if wanted == nil {
+		return
+	}
+	saved, err := uplink.AskLeader[*journalpb.Topology](ctx, g.uplink, model.ControlLane, &meshpb.SetTopology{Topology: wanted})
+	if err == nil && !proto.Equal(saved, current) {
+		g.log.Warn("repeating removals and revocations that a recovery gave up", "version", saved.Version)
+	}
 }
 
 // advertise tells clients where the journal nodes are, since those in their configuration may be replaced.

@@ -16,6 +16,8 @@ import (
 type Notices struct {
 	// Refusals is a topology with only its version, and the nodes and keys that it refuses. It may be nil.
 	Refusals *journalpb.Topology
+	// AllRefusals has the earlier ones too, as read. A recovery without the archive may have outranked one that it never saw.
+	AllRefusals []*journalpb.Topology
 	// Growth is the latest word of it, or nil.
 	Growth *journalpb.Growth
 	// Tokens are revoked ones.
@@ -76,8 +78,15 @@ func (b *Board) Post(ctx context.Context, own Notices) error {
 	return nil
 }
 
+// RefusalsOf returns a topology's notice.
+func RefusalsOf(t *journalpb.Topology) *journalpb.Topology {
+	return &journalpb.Topology{Version: t.GetVersion(), Removed: t.GetRemoved(), Unwanted: t.GetUnwanted(), Revoked: t.GetRevoked()}
+}
+
 func sameRefusals(a, b *journalpb.Topology) bool {
-	return proto.Equal(&journalpb.Topology{Removed: a.GetRemoved(), Revoked: a.GetRevoked()}, &journalpb.Topology{Removed: b.GetRemoved(), Revoked: b.GetRevoked()})
+	a, b = RefusalsOf(a), RefusalsOf(b)
+	a.Version = b.Version
+	return proto.Equal(a, b)
 }
 
 // Read returns all that has been posted. An archive that does not bear the cluster's name has nothing.
@@ -105,6 +114,7 @@ func (b *Board) take(name string, notice proto.Message) {
 	b.held[name] = true
 	switch notice := notice.(type) {
 	case *journalpb.Topology:
+		b.known.AllRefusals = append(b.known.AllRefusals, notice)
 		if notice.Version > b.known.Refusals.GetVersion() {
 			b.known.Refusals = notice
 		}

@@ -186,6 +186,9 @@ func (p *plan) awaitLeaders() {
 
 func (p *plan) resume(text string) error {
 	id, err := p.member(text)
+	if slices.Contains(p.next.Unwanted, uint32(id)) {
+		return fmt.Errorf("%s was removed before the recovery, and is being removed again", id)
+	}
 	p.next.Drained = without(p.next.Drained, uint32(id))
 	return err
 }
@@ -210,6 +213,7 @@ func (p *plan) remove(text string) error {
 	}
 	p.next.Nodes = slices.DeleteFunc(p.next.Nodes, func(n *journalpb.JournalNode) bool { return n.Id == uint32(id) })
 	p.next.Drained, p.next.Removed = without(p.next.Drained, uint32(id)), append(p.next.Removed, uint32(id))
+	p.next.Unwanted = without(p.next.Unwanted, uint32(id))
 	return nil
 }
 

@@ -25,8 +25,12 @@ const topologyLeap = 10_000
 
 // leap gives a plan's topology its version, which is also the recovery's number. An earlier recovery may have left
 // no trace in these disks and no archive, though clients and workers remember it. Then only the time puts this one after it.
-func leap(topology, refusals *journalpb.Topology) {
+func (r *Recovery) leap(topology, refusals *journalpb.Topology) {
+	known := topology.Version
 	topology.Version = max(later(topology, refusals).Version+topologyLeap, uint64(max(time.Now().UnixMilli(), 0)))
+	if r.Archive == "" {
+		topology.Gaps = append(topology.Gaps, &journalpb.Gap{After: known, Before: topology.Version})
+	}
 }
 
 // refusal is why the logs that are left cannot be recovered, however long the nodes wait.
@@ -105,7 +109,7 @@ func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryP
 	plan.Topology = proto.CloneOf(later(s.topology, control.Topology))
 	keepRefusing(plan.Topology, b.refusals)
 	s.revokeRemoved(plan.Topology, b.refusals)
-	if leap(plan.Topology, b.refusals); len(plan.Topology.Lanes) != len(plan.Lanes) {
+	if r.leap(plan.Topology, b.refusals); len(plan.Topology.Lanes) != len(plan.Lanes) {
 		r.learn(control.Topology)
 		return nil, errors.New("the control lane names more lanes than any node knew of")
 	}
@@ -220,7 +224,7 @@ func (r *Recovery) planReturn(ctx context.Context, s survey, b backup, plan *his
 	keepRefusing(wanted, b.refusals)
 	s.revokeRemoved(wanted, b.refusals)
 	b.at.Topology = following(wanted, b.topology, model.Epoch(b.at.Epoch))
-	leap(b.at.Topology, b.refusals)
+	r.leap(b.at.Topology, b.refusals)
 	for lane, config := range b.at.Topology.Lanes {
 		kept := &journalpb.Kept{Term: recoveryTerm(b.recoveries + 1), Number: b.at.Topology.Version}
 		if config.Recoveries = append(config.Recoveries, kept); lane < len(b.needs) {

@@ -2,11 +2,13 @@ package restore
 
 import (
 	"context"
-	"math"
+	"fmt"
 	"slices"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/journal/reshape"
 )
 
 // readRefusals returns the archive's notice of removed nodes and revoked keys, which may be later than any log and segment.
@@ -23,19 +25,13 @@ func (r *Recovery) readRefusals(ctx context.Context) (*journalpb.Topology, error
 	return posted.Refusals, err
 }
 
-// keepRefusing has a topology refuse what a later one did. A journal node that it still lists stays, since lanes count on its vote.
+// keepRefusing has a topology refuse what a later one did.
 func keepRefusing(topology, refusals *journalpb.Topology) {
 	if refusals.GetVersion() <= topology.Version {
 		return
 	}
 	topology.Revoked = refusals.Revoked
-	for _, id := range refusals.Removed {
-		listed := slices.ContainsFunc(topology.Nodes, func(node *journalpb.JournalNode) bool { return node.Id == id })
-		if !listed && !slices.Contains(topology.Removed, id) {
-			topology.Removed = append(topology.Removed, id)
-		}
-	}
-	topology.Drained = slices.DeleteFunc(topology.Drained, func(id uint32) bool { return slices.Contains(topology.Removed, id) })
+	reshape.KeepRemoved(topology, refusals)
 }
 
 // revokeRemoved refuses every key of each removed journal node that a topology still lists, if every lane has a majority without it.
@@ -49,9 +45,20 @@ func (s survey) revokeRemoved(topology, refusals *journalpb.Topology) {
 		return
 	}
 	for _, node := range topology.Nodes {
-		if s.answers[node.Id] == nil && slices.Contains(refusals.Removed, node.Id) {
-			others := slices.DeleteFunc(slices.Clone(topology.Revoked), func(r *journalpb.Revocation) bool { return r.Node == node.Id })
-			topology.Revoked = append(others, &journalpb.Revocation{Node: node.Id, EndingBefore: math.MaxInt64})
+		if s.answers[node.Id] == nil && slices.Contains(slices.Concat(refusals.Removed, refusals.Unwanted), node.Id) {
+			reshape.RevokeAll(topology, node.Id)
 		}
 	}
+}
+
+// inheritRefusals has a restored topology refuse what the archived one did. An unwanted node counts as removed, since its keys may be revoked.
+func inheritRefusals(topology, previous *journalpb.Topology) error {
+	topology.Removed, topology.Revoked = slices.Concat(previous.Removed, previous.Unwanted), previous.Revoked
+	for _, node := range topology.Nodes {
+		if slices.Contains(topology.Removed, node.Id) {
+			return fmt.Errorf("%s was removed from the archived cluster, and these credentials may be the same; "+
+				"name the new journal nodes otherwise, or make new credentials with `reprise init`", model.NodeID(node.Id))
+		}
+	}
+	return nil
 }

@@ -1,23 +1,12 @@
 package restore
 
 import (
-	"slices"
+	"strings"
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
-
-func TestARecoveryKeepsTheRemovalOfAJournalNode(t *testing.T) {
-	knownbug.Fails(t, "the removed node is a member again")
-	topology, _ := topologyOf(shapes[0])
-	removed := topology.Nodes[0].Id
-	keepRefusing(topology, &journalpb.Topology{Version: topology.Version + 1, Removed: []uint32{removed}})
-	if !slices.Contains(topology.Removed, removed) {
-		t.Error("the removed node is a member again")
-	}
-}
 
 func TestARecoveryRevokesNoNodeThatItMayNeed(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -41,5 +30,15 @@ func TestARecoveryRevokesNoNodeThatItMayNeed(t *testing.T) {
 		if s.revokeRemoved(topology, refusals); (len(topology.Revoked) == 1) != c.wants {
 			t.Errorf("%s: revoked %v", name, topology.Revoked)
 		}
+	}
+}
+
+// Otherwise the restore would succeed, and the others would refuse that node's key with no word of why.
+func TestARestoreUnderTheSameAuthorityNamesANodeWhoseKeysARecoveryRevoked(t *testing.T) {
+	recovered, _ := topologyOf(shapes[0])
+	restored, _ := topologyOf(shapes[0])
+	keepRefusing(recovered, &journalpb.Topology{Version: recovered.Version + 1, Removed: []uint32{recovered.Nodes[0].Id}})
+	if err := inheritRefusals(restored, recovered); err == nil || !strings.Contains(err.Error(), "was removed from the archived cluster") {
+		t.Errorf("the restore gives %v", err)
 	}
 }

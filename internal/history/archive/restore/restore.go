@@ -184,12 +184,8 @@ func (r *restorer) plan(ctx context.Context, own *archive.Archive, begun *histor
 	}
 	r.topology = following(r.Topology, previous, end)
 	if r.AuthoritySince.Before(endTime) {
-		r.topology.Removed, r.topology.Revoked = previous.Removed, previous.Revoked
-	}
-	for _, node := range r.topology.Nodes {
-		if slices.Contains(r.topology.Removed, node.Id) {
-			return fmt.Errorf("%s was removed from the archived cluster, and these credentials may be the same; "+
-				"name the new journal nodes otherwise, or make new credentials with `reprise init`", model.NodeID(node.Id))
+		if err := inheritRefusals(r.topology, previous); err != nil {
+			return err
 		}
 	}
 	r.topology.Nodes = append(r.topology.Nodes, r.added(begun)...)

@@ -1,0 +1,108 @@
+package reshape
+
+import (
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// A recovery may give up the removal of a node, or the revocation of a key. The archive's notices show those, and the cluster repeats them.
+
+// KeepRemoved has a topology do without the nodes that a notice does. A journal node that it lists is only marked, since lanes count on its vote.
+func KeepRemoved(topology, notice *journalpb.Topology) {
+	p := plan{next: topology}
+	for _, id := range slices.Concat(notice.Removed, notice.Unwanted) {
+		switch {
+		case slices.Contains(topology.Removed, id) || slices.Contains(topology.Unwanted, id):
+		case p.journal(id) != nil:
+			topology.Unwanted = append(topology.Unwanted, id)
+		default:
+			topology.Drained, topology.Removed = without(topology.Drained, id), append(topology.Removed, id)
+		}
+	}
+}
+
+// RevokeAll refuses every key of a node.
+func RevokeAll(topology *journalpb.Topology, node uint32) {
+	revokeAtLeast(topology, &journalpb.Revocation{Node: node, EndingBefore: math.MaxInt64})
+}
+
+func revokeAtLeast(topology *journalpb.Topology, wanted *journalpb.Revocation) {
+	if at := slices.IndexFunc(topology.Revoked, func(r *journalpb.Revocation) bool { return r.Node == wanted.Node }); at < 0 {
+		topology.Revoked = append(topology.Revoked, wanted)
+	} else if topology.Revoked[at].EndingBefore < wanted.EndingBefore {
+		topology.Revoked[at] = wanted
+	}
+}
+
+// CloseGaps returns the next topology, which also refuses what the last notice in each gap did, or nil if no gap has one.
+// Such a gap is dropped, so that a revocation can still be taken back.
+func CloseGaps(current *journalpb.Topology, notices []*journalpb.Topology) (next *journalpb.Topology) {
+	for _, gap := range current.Gaps {
+		var last *journalpb.Topology
+		for _, notice := range notices {
+			if notice.Version > max(gap.After, last.GetVersion()) && notice.Version < gap.Before {
+				last = notice
+			}
+		}
+		if last == nil {
+			continue
+		}
+		if next == nil {
+			next = proto.CloneOf(current)
+			next.Version++
+		}
+		next.Gaps = slices.DeleteFunc(next.Gaps, func(other *journalpb.Gap) bool { return proto.Equal(other, gap) })
+		KeepRemoved(next, last)
+		for _, revocation := range last.Revoked {
+			revokeAtLeast(next, revocation)
+		}
+	}
+	return next
+}
+
+// Dismiss returns the topology that comes next in removing the unwanted journal nodes, or nil if there is none for now. status must list the nodes.
+//
+// Each is drained as usual, so that no lane is left with fewer replicas. Until there is a node to take them, it loses its keys as soon as the lanes can spare it.
+func Dismiss(current *journalpb.Topology, status *reprisev1.GetClusterResponse) *journalpb.Topology {
+	for _, id := range current.Unwanted {
+		p := &plan{next: proto.CloneOf(current), status: status}
+		var err error
+		if slices.Contains(current.Drained, id) {
+			err = p.remove(name(id))
+		} else {
+			err = p.drain(&reprisev1.DrainNode{Node: name(id)})
+		}
+		if err != nil {
+			if p.next = proto.CloneOf(current); wantedMajorities(current, id) && len(MayStop(status, model.NodeID(id))) == 0 {
+				RevokeAll(p.next, id)
+			}
+		}
+		if !proto.Equal(p.next, current) {
+			p.next.Version++
+			return p.next
+		}
+	}
+	return nil
+}
+
+// wantedMajorities reports whether each of a node's lanes has a majority with no unwanted node in it. One that has just lost its keys still looks well.
+func wantedMajorities(topology *journalpb.Topology, node uint32) bool {
+	return !slices.ContainsFunc(topology.Lanes, func(lane *journalpb.LaneConfig) bool {
+		unwanted := count(func(id uint32) bool { return slices.Contains(topology.Unwanted, id) }, lane.Replicas...)
+		return slices.Contains(lane.Replicas, node) && 2*unwanted >= len(lane.Replicas)
+	})
+}
+
+// UnwantedProblems names the journal nodes that are yet to be removed again.
+func UnwantedProblems(topology *journalpb.Topology) (problems []string) {
+	for _, id := range topology.Unwanted {
+		problems = append(problems, name(id)+" was removed before the recovery, which gave that up; if no other journal node can take its lanes, use `reprise cluster replace`")
+	}
+	return problems
+}

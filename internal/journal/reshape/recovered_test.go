@@ -1,0 +1,66 @@
+package reshape
+
+import (
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane"
+)
+
+func TestOnlyTheLastNoticeOfAGapIsRepeatedAndOnlyOnce(t *testing.T) {
+	worker := func(n int) uint32 { return uint32(model.NodeOf(model.Worker, n)) }
+	revoked := func(ends ...int64) (all []*journalpb.Revocation) {
+		for i, end := range ends {
+			all = append(all, &journalpb.Revocation{Node: worker(i + 1), EndingBefore: end})
+		}
+		return all
+	}
+	current := newGrid(t, 3, 1).topology
+	current.Version, current.Revoked, current.Gaps = 101, revoked(50, 5), []*journalpb.Gap{{After: 3, Before: 100}}
+	outside := []*journalpb.Topology{{Version: 3, Revoked: revoked(99)}, {Version: 100, Revoked: revoked(99)}}
+	if next := CloseGaps(current, outside); next != nil {
+		t.Errorf("notices from outside the gap give %v", next)
+	}
+	notices := append(outside,
+		&journalpb.Topology{Version: 6, Revoked: revoked(7, 7, 7), Removed: []uint32{worker(4), journal(3)}},
+		&journalpb.Topology{Version: 5, Revoked: revoked(99, 99)})
+	want := proto.CloneOf(current)
+	want.Version, want.Gaps, want.Revoked, want.Removed, want.Unwanted = 102, nil, revoked(50, 7, 7), []uint32{worker(4)}, []uint32{journal(3)}
+	if next := CloseGaps(current, notices); !proto.Equal(next, want) {
+		t.Errorf("got %v\nwant %v", next, want)
+	}
+}
+
+func TestAnUnwantedNodeIsDismissedWithoutStoppingALane(t *testing.T) {
+	for name, c := range map[string]struct {
+		journals         int
+		unwanted, down   []uint32
+		removed, revoked int
+	}{
+		"another can take its lanes":  {journals: 4, unwanted: []uint32{journal(3)}, removed: 1},
+		"none can":                    {journals: 3, unwanted: []uint32{journal(3)}, revoked: 1},
+		"its vote is needed":          {journals: 3, unwanted: []uint32{journal(3)}, down: []uint32{journal(1)}},
+		"a lane's majority is so too": {journals: 3, unwanted: []uint32{journal(2), journal(3)}},
+	} {
+		g := newGrid(t, c.journals, 2)
+		g.topology.Unwanted, g.down = c.unwanted, c.down
+		for range 20 {
+			if wanted := Dismiss(g.topology, g.status()); wanted != nil {
+				var err error
+				if g.topology, err = lane.NextTopology(g.topology, wanted, 1); err != nil {
+					t.Fatal(err)
+				}
+				g.settle()
+			}
+		}
+		got := g.topology
+		short := slices.ContainsFunc(got.Lanes, func(l *journalpb.LaneConfig) bool { return len(l.Replicas) != 3 })
+		if short || len(got.Removed) != c.removed || len(got.Revoked) != c.revoked || len(UnwantedProblems(got)) != len(c.unwanted)-c.removed {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+}

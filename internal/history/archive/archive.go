@@ -20,6 +20,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -62,6 +63,8 @@ type Archive struct {
 	// If pinned is set, each lane has only as many forks as pins says.
 	pinned bool
 	pins   []uint32
+	// named has the locations that origins have named on the way to this archive.
+	named []string
 
 	mu sync.Mutex
 	// bucket is nil until the archive has been reached.
@@ -132,7 +135,7 @@ func (a *Archive) connect(ctx context.Context) error {
 	origin := new(historypb.Origin)
 	err := readMessage(ctx, a.bucket, originKey, origin)
 	if err == nil {
-		parent, err = openParent(origin)
+		parent, err = openParent(origin, a.named)
 	} else if errors.Is(err, ErrMissing) {
 		origin, err = nil, nil
 	}
@@ -184,9 +187,13 @@ func (a *Archive) lineage() (*historypb.Origin, *Archive) {
 }
 
 // openParent opens the archive that a cluster was restored from, as it was then.
-func openParent(origin *historypb.Origin) (*Archive, error) {
+func openParent(origin *historypb.Origin, named []string) (*Archive, error) {
+	if slices.Contains(named, origin.Archive) {
+		return nil, fmt.Errorf("a restored cluster's archive has taken the place of the one that it goes on from; move it elsewhere, and put the old one back at %s", origin.Archive)
+	}
 	parent, err := Open(origin.Archive)
 	if err == nil {
+		parent.named = append(slices.Clip(named), origin.Archive)
 		parent.Pin(origin.Forks)
 	}
 	return parent, err
@@ -257,7 +264,7 @@ func (a *Archive) SetOrigin(ctx context.Context, origin *historypb.Origin) error
 		if err := a.createMessage(ctx, originKey, origin, stored); err != nil {
 			return err
 		}
-		parent, err := openParent(stored)
+		parent, err := openParent(stored, a.named)
 		if err != nil {
 			return err
 		}

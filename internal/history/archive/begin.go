@@ -47,7 +47,7 @@ func lastInherited(ctx context.Context, origin *historypb.Origin, lane model.Lan
 	if int(lane) >= len(origin.GetSegments()) || origin.Segments[lane] == 0 {
 		return 0, nil
 	}
-	parent, err := openParent(origin)
+	parent, err := openParent(origin, nil)
 	if err != nil {
 		return 0, err
 	}

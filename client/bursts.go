@@ -98,10 +98,13 @@ func (b *batching) send(ctx context.Context, calls []*jobCall) {
 		return
 	}
 	request.Header().Set("Authorization", sent[0].Question.Authorization)
-	var earliest recoveryNumber
+	var shared recoveryNumber
 	for _, call := range sent {
-		if recovery, known := call.Question.history.known(); known && (earliest == "" || recovery.before(earliest)) {
-			ctx, earliest = call.Question.history.bind(ctx), recovery
+		switch recovery, known := call.Question.history.known(); {
+		case known && shared == "":
+			ctx, shared = call.Question.history.bind(ctx), recovery
+		case known && recovery != shared:
+			return // A node serves only one of them.
 		}
 	}
 	stream, err := b.batches.ChangeJobs(ctx, request)

@@ -125,6 +125,16 @@ func (c *cluster) roundTripInHistory(next http.RoundTripper, r *http.Request) (*
 	return response, nil
 }
 
+// inLatestHistory makes a call in the history that the client knows, or a later one. An id that any other gave would be taken for one of that.
+func inLatestHistory[Res any](ctx context.Context, c *Client, call func(context.Context) (Res, error)) (Res, error) {
+	for {
+		in := c.history.Load()
+		if response, err := call(in.bind(ctx)); !errors.Is(err, ErrRecovered) || c.history.Load() == in {
+			return response, err
+		}
+	}
+}
+
 // heldJob is a job's id, with the history in which it was given.
 type heldJob struct {
 	*Client

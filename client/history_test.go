@@ -92,3 +92,27 @@ func TestARestoreWithALowerNumberIsErrRecoveredToo(t *testing.T) {
 		}
 	}
 }
+
+// The original disks may be put back after a restore, and then the restored ones again.
+func TestAJobIsSubmittedOnlyToTheHistoryThatTheClientKnowsOrALaterOne(t *testing.T) {
+	for own, want := range map[string]int32{"7": 0, "8": 1, "9": 1} {
+		var submitted atomic.Int32
+		c, servers := serve(t, &node{submit: func(context.Context, *connect.Request[reprisev1.SubmitRequest]) error {
+			submitted.Add(1)
+			return nil
+		}})
+		api := servers[0].Config.Handler
+		servers[0].Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set(recoveryHeader, own)
+			if named := r.Header.Get(recoveryHeader); named != "" && named != own {
+				_ = connect.NewErrorWriter().Write(w, r, failure(connect.CodeDataLoss))
+				return
+			}
+			api.ServeHTTP(w, r)
+		})
+		c.history.Load().recovery.Store(new(recoveryNumber("8")))
+		if _, err := c.Submit(t.Context(), &reprisev1.SubmitRequest{RequestId: "mine"}); submitted.Load() != want || (err == nil) != (want == 1) {
+			t.Errorf("a node of %s took %d jobs from a client of 8: %v", own, submitted.Load(), err)
+		}
+	}
+}

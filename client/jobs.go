@@ -35,7 +35,9 @@ func (c *Client) Submit(ctx context.Context, req *reprisev1.SubmitRequest) (*rep
 		c, fresh.newSince = &fresh, now.time
 	}
 	response, err := awaitRoom(ctx, c, func() (*reprisev1.SubmitResponse, error) {
-		return callControl(ctx, c, minHedge+compileTime*time.Duration(len(req.Source)/compileBytes), API.Submit, req)
+		return inLatestHistory(ctx, c, func(ctx context.Context) (*reprisev1.SubmitResponse, error) {
+			return callControl(ctx, c, minHedge+compileTime*time.Duration(len(req.Source)/compileBytes), API.Submit, req)
+		})
 	})
 	if err != nil {
 		return nil, err

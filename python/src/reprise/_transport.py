@@ -195,17 +195,22 @@ class Transport(PerProcess, Portable):
         url = f"{attempts.endpoint.rstrip('/')}/reprise.v1.RepriseService/{method}"
         if self._growth:
             headers = {**headers, "Reprise-Growth": self._growth}
-        if recovery is not None:  # A node that knows of a later one then does nothing.
-            headers = {**headers, "Reprise-Recovery": str(recovery)}
+        # A node of another history then does nothing. A job's id from an earlier one would pass for one of the latest.
+        named = self.recovery if recovery is None else recovery
+        if named or recovery is not None:
+            headers = {**headers, "Reprise-Recovery": str(named)}
         with self._http.stream("POST", url, content=body, headers=headers, timeout=attempts.timeout) as response:
             self.reached = True
             epoch, _, now = response.headers.get("Reprise-Now", "0").partition(" ")
             self._now, self._heard_at = (max(int(epoch) - _EPOCH_SLACK, 0), now), time.time()
-            self.recovery = max(self.recovery, int(response.headers.get("Reprise-Recovery", 0)))
+            said = int(response.headers.get("Reprise-Recovery", 0))
+            self.recovery = max(self.recovery, said)
             self._learn(response.headers.get("Reprise-Endpoints", "0"))
             self._growth = response.headers.get("Reprise-Growth", self._growth)
             if recovery is not None:
                 self.check_history(recovery, "the job's records, read anew, show what it has")
+            elif 0 < named < said:
+                raise Transient("the cluster was recovered")
             if response.status_code != httpx.codes.OK:
                 transient = NoRoom if "Reprise-No-Room" in response.headers else Transient
                 raise _refusal(_error_of(response), response.headers.get("Retry-After-Ms"), transient)

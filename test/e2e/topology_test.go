@@ -181,3 +181,12 @@ func TestHistoryFollowsALaneThatIsPartlyArchived(t *testing.T) {
 	})
 	l.verify()
 }
+
+// A recovery may list a node again that was removed from this folder.
+func TestReplaceGoesByTheClusterForAJournalNodeThatItsFolderTakesForRemoved(t *testing.T) {
+	t.Parallel()
+	u := newOperator(t)
+	u.must(os.WriteFile(filepath.Join(u.dir, ".reprise", "credentials", "journal-1.removed"), nil, 0o600))
+	u.contains(u.change("replace", "journal-1"), "journal-4 has replaced journal-1")
+	u.fails("is not a node of the cluster", "cluster", "replace", "journal-1")
+}

@@ -309,6 +309,13 @@ func newMemberCommands() []*cobra.Command {
 
 func replaceNode(ctx context.Context, f folder, args []string) (string, error) {
 	old, err := f.member(args[0])
+	if err != nil && old.Role() == model.Journal {
+		// A recovery may have given up a removal that this folder remembers.
+		status, failure := f.live.Status(ctx)
+		if failure != nil || slices.ContainsFunc(status.Nodes, func(node *reprisev1.NodeStatus) bool { return node.Node == old.String() }) {
+			err = failure
+		}
+	}
 	var added model.NodeID
 	switch {
 	case err != nil:

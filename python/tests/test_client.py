@@ -4,6 +4,7 @@ import dataclasses
 import gc
 import json
 import math
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -32,6 +33,15 @@ def test_submit_wait_reattach_and_replay(cluster, client, user):
         replay = again.replay()
     assert replay.identical
     assert len(replay.hash) == 64
+
+
+def test_a_seed_of_zero_repeats_like_any_other(cluster, client, tmp_path):
+    program = tmp_path / "draw.star"
+    program.write_text("def main(args): return random.random()")
+    first, second = (client.submit(program, seed=0).result(60) for _ in range(2))
+    command = [cluster.binary, "submit", program, "--config", cluster.config_path, "--seed", "0", "--wait", "--json"]
+    assert first == second == json.loads(subprocess.check_output(command))["result"]
+    assert len({first, client.submit(program).result(60), client.submit(program).result(60)}) == 3
 
 
 def test_a_failed_job_raises_with_its_traceback(client):

@@ -118,6 +118,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newVersionCommand())
 	root.SetFlagErrorFunc(withUsage)
 	explainArguments(root)
+	readDecimals(root)
 	return root
 }
 

@@ -1,6 +1,7 @@
 package commands
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,6 +18,9 @@ import (
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/cli/format"
 )
+
+// zeroSeed stands for --seed 0, since the API takes 0 for the job's number. The Python client sends the same.
+const zeroSeed = 1 << 53
 
 type submitOptions struct {
 	spec      reprisev1.JobSpec
@@ -112,6 +116,9 @@ func (o *submitOptions) request(command *cobra.Command, path string) (*reprisev1
 	if !command.Flags().Changed("name") {
 		o.spec.Name = strings.TrimSuffix(filename, filepath.Ext(filename))
 	}
+	if command.Flags().Changed("seed") && o.spec.Seed == 0 {
+		o.spec.Seed = zeroSeed
+	}
 	return &reprisev1.SubmitRequest{RequestId: o.requestID, Filename: filename, Source: source, Spec: &o.spec}, nil
 }
 
@@ -132,21 +139,48 @@ func (o *submitOptions) arguments(command *cobra.Command) (text string, err erro
 	if len(o.args) == 0 {
 		return text, nil
 	}
-	values := map[string]json.RawMessage{}
-	if text != "" {
-		if err := json.Unmarshal([]byte(text), &values); err != nil || values == nil {
-			return "", fmt.Errorf(`--args is not a JSON object, such as '{"rounds": 20}'`)
-		}
+	given, isObject := members(cmp.Or(text, "{}"))
+	if !isObject {
+		return "", errors.New(`--args is not a JSON object, such as '{"rounds": 20}'`)
 	}
 	for _, arg := range o.args {
 		name, value, err := assignment(arg)
 		if err != nil {
 			return "", fmt.Errorf("--arg %w", err)
 		}
-		if values[name] = json.RawMessage(value); !json.Valid(values[name]) {
-			values[name], _ = format.Marshal(value) // A string always encodes.
+		field := format.Field{Key: name, Value: value}
+		if json.Valid([]byte(value)) {
+			field.Value = json.RawMessage(value)
+		}
+		given = append(given, field)
+	}
+	// As in a dict, a name keeps its first place and takes its last value.
+	var values format.Object
+	places := map[string]int{}
+	for _, field := range given {
+		if place, seen := places[field.Key]; seen {
+			values[place] = field
+		} else {
+			places[field.Key], values = len(values), append(values, field)
 		}
 	}
 	joined, err := format.Marshal(values)
 	return string(joined), err
+}
+
+// members lists those of a JSON object in their order, which a program can see.
+func members(text string) (fields []format.Field, isObject bool) {
+	tokens := json.NewDecoder(strings.NewReader(text))
+	if first, _ := tokens.Token(); first != json.Delim('{') || !json.Valid([]byte(text)) {
+		return nil, false
+	}
+	for tokens.More() {
+		var value json.RawMessage
+		name, err := tokens.Token()
+		if err != nil || tokens.Decode(&value) != nil {
+			return nil, false
+		}
+		fields = append(fields, format.Field{Key: fmt.Sprint(name), Value: value})
+	}
+	return fields, true
 }

@@ -31,6 +31,8 @@ _SESSION_PROGRAM = "session.star"
 # The language of semantics 1 lacks this. No window moves or ends early there, until the cluster is switched.
 _REFRESH = "\ndef refresh(window):\n    return window\n"
 _DEFAULT_MEMORY_MIB = 256
+# Stands for seed=0, since the API takes 0 for the job's number. The reprise command sends the same.
+_ZERO_SEED = 1 << 53
 # Of a session's memory, queued commands may take this much. The rest is for results.
 _QUEUE_SHARE = 3 / 8
 _PAGE = 1000
@@ -114,6 +116,8 @@ class Client(Portable):
             raise TypeError(f"{min(unknown)} is not an option; use {', '.join(JobOptions.__annotations__)}")
         spec: Json = {"name": Path(filename).stem, **options, "args_json": encode_json(dict(args))}
         spec["on_fault"] = "ON_FAULT_" + options.get("on_fault", "retry").upper()
+        if options.get("seed") == 0:
+            spec["seed"] = _ZERO_SEED
         headers = {} if request_id else {"Reprise-New-Since": self._transport.recently()[1]}
         request = {"requestId": request_id or secrets.token_hex(16), "filename": filename, "source": source}
         status = Status._parse(self._transport.call("Submit", request | {"spec": spec}, headers=headers)["job"])

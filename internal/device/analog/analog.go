@@ -103,10 +103,16 @@ func (p *Problem) Validate(shots int) error {
 		return fmt.Errorf("shots is %d: it must be at least 1", shots)
 	}
 	numbers := slices.Concat(p.Omega, p.Initial, []float64{p.Sigma, p.Duration})
+	joined := make(map[[2]int]bool, len(p.Couplings))
 	for _, c := range p.Couplings {
 		if min(c.I, c.J) < 0 || max(c.I, c.J) >= n || c.I == c.J {
 			return fmt.Errorf("coupling (%d, %d) must join two different oscillators from 0 to %d", c.I, c.J, n-1)
 		}
+		pair := [2]int{min(c.I, c.J), max(c.I, c.J)}
+		if joined[pair] {
+			return fmt.Errorf("coupling (%d, %d) is listed twice: one entry joins a pair both ways, so list it once, with its whole strength", c.I, c.J)
+		}
+		joined[pair] = true
 		numbers = append(numbers, c.Strength)
 	}
 	for _, schedule := range []Schedule{p.K, p.Ks} {

@@ -288,7 +288,7 @@ func (c *compiler) assign(line int, target symbol, source *expr) error {
 	if source.kind == exprMeasure {
 		return c.measure(line, source.args[0], &target)
 	}
-	f, err := c.formulaFor(cmp.Or(target.typeName, "bit"), source) // A piece of any variable is bits.
+	f, err := c.formulaFor(cmp.Or(target.typeName, "bit"), len(target.cells), source) // A piece of any variable is bits.
 	if err != nil {
 		return err
 	}

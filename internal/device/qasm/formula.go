@@ -10,9 +10,19 @@ type formula struct {
 	constant *value                      // if it is known before the run
 	compute  func(Memory) (value, error) // otherwise
 	cost     int
+	// bits is how many, from the lowest, can be set if it is a string of bits. An integer has 0, since it may wrap.
+	bits int
 }
 
 func constantFormula(v value) formula { return formula{constant: &v} }
+
+// asBits marks a formula as a string of so many bits. A constant's leading zeros do not count.
+func (f formula) asBits(length int) formula {
+	if f.bits = length; f.constant != nil && !f.constant.isFloat() {
+		f.bits = min(length, f.constant.integer.BitLen())
+	}
+	return f
+}
 
 func (f formula) evaluate(memory Memory) (value, error) {
 	if f.constant != nil {
@@ -58,7 +68,7 @@ func (c *compiler) formula(e *expr, realMaths bool) (formula, error) {
 	}
 	switch e.kind {
 	case exprLiteral:
-		return formula{constant: e.literal}, nil
+		return formula{constant: e.literal}.asBits(e.literal.width), nil
 	case exprName:
 		return c.read(e)
 	case exprIndex:
@@ -103,13 +113,16 @@ func (c *compiler) formula(e *expr, realMaths bool) (formula, error) {
 	return formula{}, errorAt(e.line, "expected a number")
 }
 
-// formulaFor compiles an expression whose value is given to something of a type.
-func (c *compiler) formulaFor(typeName string, e *expr) (formula, error) {
-	if typeName != "bit" && typeName != "angle" {
-		return c.formula(e, false)
+// formulaFor compiles an expression whose value is given to something of a type and width.
+func (c *compiler) formulaFor(typeName string, width int, e *expr) (formula, error) {
+	f, err := c.formula(e, false)
+	switch {
+	case err != nil || typeName != "bit" && typeName != "angle":
+		return f, err
+	case typeName == "bit" && f.bits > width:
+		return formula{}, errorAt(e.line, "%d bits do not fit in %d: take a slice, or cast to bit[%[2]d]", f.bits, width)
 	}
-	checked := &expr{kind: exprCast, line: e.line, args: []*expr{e}}
-	return c.transform(checked, false, func(v value) (value, error) { return v, typeSpec{name: typeName}.checkAngle(v) })
+	return c.derive(e.line, f, func(v value) (value, error) { return v, typeSpec{name: typeName}.checkAngle(v) })
 }
 
 // checkAngle refuses a conversion that would need an angle's bits, which are a fraction of a turn. An angle is a float here.
@@ -126,10 +139,14 @@ func (c *compiler) read(e *expr) (formula, error) {
 	switch {
 	case err != nil:
 		return formula{}, err
+	case s.constant != nil && s.typeName == "bit":
+		return formula{constant: s.constant}.asBits(s.constant.width), nil
 	case s.constant != nil:
 		return formula{constant: s.constant}, nil
 	case s.kind == typeQubit:
 		return formula{}, errorAt(e.line, "a qubit has no value: measure it first")
+	case s.typeName == "bit" || s.typeName == "": // A piece of any variable is bits.
+		return loadFormula(s).asBits(len(s.cells)), nil
 	}
 	return loadFormula(s), nil
 }
@@ -154,7 +171,16 @@ func (c *compiler) transform(e *expr, realMaths bool, operation func(value) (val
 	if err != nil {
 		return formula{}, err
 	}
-	return c.fold(e.line, arg.constant != nil, formula{cost: arg.cost + 1, compute: func(memory Memory) (value, error) {
+	f, err := c.derive(e.line, arg, operation)
+	if e.kind == exprUnary && e.text == "~" {
+		f = f.asBits(arg.bits)
+	}
+	return f, err
+}
+
+// derive is an operation on one formula.
+func (c *compiler) derive(line int, arg formula, operation func(value) (value, error)) (formula, error) {
+	return c.fold(line, arg.constant != nil, formula{cost: arg.cost + 1, compute: func(memory Memory) (value, error) {
 		v, err := arg.evaluate(memory)
 		if err != nil {
 			return value{}, err
@@ -193,7 +219,14 @@ func (c *compiler) operate(e *expr, realMaths bool, operation func(a, b value) (
 		return formula{}, errorAt(e.line, "a subroutine call after another in one expression, or after && or ||, is not supported: assign its result first")
 	}
 	known := left.constant != nil && right.constant != nil
-	return c.fold(e.line, known, formula{cost: left.cost + right.cost + 1, compute: func(memory Memory) (value, error) {
+	bits := 0
+	switch e.text {
+	case "&":
+		bits = min(left.bits, right.bits)
+	case "|", "^":
+		bits = max(left.bits, right.bits)
+	}
+	f, err := c.fold(e.line, known, formula{cost: left.cost + right.cost + 1, compute: func(memory Memory) (value, error) {
 		a, err := left.evaluate(memory)
 		if err != nil {
 			return value{}, err
@@ -207,6 +240,7 @@ func (c *compiler) operate(e *expr, realMaths bool, operation func(a, b value) (
 		}
 		return operation(a, b)
 	}})
+	return f.asBits(bits), err
 }
 
 // fold evaluates a formula now if its arguments are known.

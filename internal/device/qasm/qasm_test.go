@@ -71,6 +71,40 @@ func TestMistakesAreRefusedWithTheirLine(t *testing.T) {
 	checkRefused(t, "\ufeffOPENQASM 2.0;\r\n/* a\r\nb */\r\nfrob;\r\n", 4, "not defined")
 }
 
+func TestASliceDoesNotGoRoundItsRegister(t *testing.T) {
+	for _, statement := range []string{
+		"x q[-5:1];", "x q[0:-4];", "x q[2:-1:-4];", "x q[-4:];", "x q[7:];", "x q[0:-1:7];", "c[-4:0] = 0;", "if (c[0:-4] == 0) x q;", "let a = q[:-9];",
+	} {
+		checkRefused(t, prelude+statement+"\n", 3, "outside a register of size 3")
+	}
+	for statement, want := range map[string]int{
+		"x q[-3:-1];": 3, "x q[:];": 3, "x q[-1:-1:-3];": 3, "x q[0:2:3];": 2, "x q[3:2];": 0, "for int i in [-6:-5] x q[i + 6];": 2,
+	} {
+		if circuit, err := qasm.Compile(prelude+statement, nil); err != nil || circuit.Qubits != want {
+			t.Errorf("%s gives %+v, %v; want gates on %d qubits", statement, circuit, err, want)
+		}
+	}
+}
+
+func TestBitsThatDoNotFitAreRefused(t *testing.T) {
+	for _, statement := range []string{
+		`bit[2] d = "101";`, `const bit[2] d = "101";`, `c = "1000";`, `c[0:1] = "101";`, `c[0] = "10";`, `c |= "1000";`,
+		"bit[2] d = c;", "bit[2] d = ~c;", "bit d = c[0:1];", "let a = c[0:1]; bit d = a;", `const bit[3] s = "101"; bit[2] d = s;`,
+		`def f(bit[2] b) { } f("101");`, `def f() -> bit[2] { return "101"; } f();`, `def f() -> bit[3] { return "101"; } bit[2] d = f();`,
+		"def f(qubit[3] a) -> bit[3] { return measure a; } bit[2] d = f(q);",
+	} {
+		checkRefused(t, prelude+statement+"\n", 3, "do not fit in")
+	}
+	for _, statement := range []string{
+		`c = "101";`, `c = "1";`, `c = "0101";`, "bit[2] d = bit[2](c);", `bit d = c & "001";`, "bit d = c[2];", `bit d = c == "101";`,
+		"c = 9;", "uint[8] k = 9; k += 1; c = k;", "uint[2] k = c;", "const uint k = 1; bit d = k;", "def f() -> uint { return 9; } c = f();",
+	} {
+		if _, err := qasm.Compile(prelude+statement, nil); err != nil {
+			t.Errorf("%s: %v", statement, err)
+		}
+	}
+}
+
 func TestUnsupportedFeaturesAreNamed(t *testing.T) {
 	const flip = "def f(qubit a) -> bit { h a; return measure a; } "
 	for statement, want := range map[string]string{

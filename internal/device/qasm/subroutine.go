@@ -42,13 +42,17 @@ func (c *compiler) callForValue(e *expr, s *subroutine) (formula, error) {
 		return formula{}, errorAt(e.line, "subroutine %q returns no value", s.name)
 	}
 	f, err := c.call(e.line, s, e.args)
-	switch {
-	case err != nil:
+	if err != nil {
 		return formula{}, err
-	case f.constant != nil:
-		return constantFormula(*f.constant), nil
 	}
-	return loadFormula(f.result), nil
+	result := loadFormula(f.result)
+	if f.constant != nil {
+		result = constantFormula(*f.constant)
+	}
+	if s.returns.name == "bit" {
+		result = result.asBits(len(f.result.cells))
+	}
+	return result, nil
 }
 
 // call emits a subroutine's body.
@@ -104,7 +108,7 @@ func (c *compiler) pass(line int, param declaration, arg *expr, caller *scope) e
 	local := c.scope
 	c.scope = caller
 	if kind != typeQubit {
-		initial, err := c.formulaFor(param.typ.name, arg)
+		initial, err := c.formulaFor(param.typ.name, width, arg)
 		if c.scope = local; err != nil {
 			return err
 		}
@@ -136,7 +140,7 @@ func (c *compiler) leaveSubroutine(line int, result *expr) error {
 			return err
 		}
 	default:
-		returned, err := c.formulaFor(f.definition.returns.name, result)
+		returned, err := c.formulaFor(f.definition.returns.name, len(f.result.cells), result)
 		if err != nil {
 			return err
 		}

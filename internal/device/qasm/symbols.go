@@ -12,7 +12,7 @@ type symbol struct {
 	kind     typeKind
 	cells    []int // lowest bit first; never modified
 	constant *value
-	// typeName is that of a whole variable's declaration, or else empty.
+	// typeName is that of a whole variable's or constant's declaration, or else empty.
 	typeName string
 }
 
@@ -125,7 +125,9 @@ func (c *compiler) declareValue(line int, d declaration, kind typeKind, width in
 		if err != nil {
 			return relocate(err, line)
 		}
-		return c.define(line, d.name, constantSymbol(v))
+		constant := constantSymbol(v)
+		constant.typeName = d.typ.name
+		return c.define(line, d.name, constant)
 	case d.qualifier == "const":
 		return errorAt(line, "constant %q needs a value that is known before the circuit runs", d.name)
 	}
@@ -160,7 +162,7 @@ func (c *compiler) initialValue(line int, d declaration, kind typeKind, width in
 	if d.initial == nil || d.initial.kind == exprMeasure {
 		return nil, nil
 	}
-	f, err := c.formulaFor(d.typ.name, d.initial)
+	f, err := c.formulaFor(d.typ.name, width, d.initial)
 	return &f, err
 }
 
@@ -270,7 +272,7 @@ func (c *compiler) selectCells(cells []int, selection *expr) ([]int, error) {
 	}
 	for i, index := range indices {
 		if index < -len(cells) || index >= len(cells) {
-			return nil, errorAt(selection.line, "index %d is outside a register of size %d", index, len(cells))
+			return nil, errOutside(selection.line, index, len(cells))
 		}
 		indices[i] = cells[(index+len(cells))%len(cells)]
 	}
@@ -317,6 +319,9 @@ func (c *compiler) span(e *expr, size int) ([]int, error) {
 	if step < 0 && e.args[2] == nil {
 		end = 0
 	}
+	if before := min(start, end); size > 0 && before < -size {
+		return nil, errOutside(e.line, before, size)
+	}
 	if start < 0 {
 		start += size
 	}
@@ -330,5 +335,13 @@ func (c *compiler) span(e *expr, size int) ([]int, error) {
 		}
 		indices = append(indices, i)
 	}
+	// selectCells checks what is selected. An empty tail may start just past the back.
+	if past := max(start, end); size > 0 && past > size && len(indices) == 0 {
+		return nil, errOutside(e.line, past, size)
+	}
 	return indices, c.spend(e.line, len(indices))
+}
+
+func errOutside(line, index, size int) error {
+	return errorAt(line, "index %d is outside a register of size %d", index, size)
 }

@@ -5,7 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
+	"strings"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/device/analog"
@@ -120,6 +123,9 @@ func decodeProblem(data []byte) (*analog.Problem, error) {
 	if err := runner.DecodeStrictly(data, &program); err != nil {
 		return nil, fmt.Errorf("an analog device's program is a dict with omega, couplings, k, ks, sigma, duration and initial: %w", err)
 	}
+	if err := checkKeysDiffer(data); err != nil {
+		return nil, err
+	}
 	problem := &analog.Problem{
 		Omega: program.Omega, K: analog.Schedule(program.K), Ks: analog.Schedule(program.Ks),
 		Sigma: program.Sigma, Duration: program.Duration, Initial: program.Initial,
@@ -132,6 +138,23 @@ func decodeProblem(data []byte) (*analog.Problem, error) {
 		problem.Couplings = append(problem.Couplings, analog.Coupling{I: int(c[0]), J: int(c[1]), Strength: c[2]})
 	}
 	return problem, nil
+}
+
+// checkKeysDiffer refuses two spellings of one key. Decoding ignores case, so one value would hide the other.
+func checkKeysDiffer(data []byte) error {
+	var values map[string]json.RawMessage
+	if err := json.Unmarshal(data, &values); err != nil {
+		return err
+	}
+	keys := slices.Sorted(maps.Keys(values))
+	for i, key := range keys {
+		for _, other := range keys[i+1:] {
+			if strings.EqualFold(key, other) {
+				return fmt.Errorf("%q and %q are one key of an analog program: give it once", key, other)
+			}
+		}
+	}
+	return nil
 }
 
 // numbers is a list in which None does not pass for 0.

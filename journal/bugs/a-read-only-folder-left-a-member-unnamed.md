@@ -8,6 +8,9 @@
 
 **Fix.** The error says that the node is a member, and how to finish or undo that. Both worked already.
 
-**Test.** `TestAnAddedJournalNodeThatTheFolderCannotTakeIsNamed`.
+**Found later.** A tester of this fix saw `cluster remove` on such a folder remove the node, and exit 1 with only the file's error. It and `cluster replace` now say that the node has been removed,
+and how to finish. They still exit 1, since the folder still lists the node.
+
+**Tests.** `TestAnAddedJournalNodeThatTheFolderCannotTakeIsNamed` and `TestARemovalThatTheFolderCannotNoteIsNamed`.
 
 **Cost.** None.

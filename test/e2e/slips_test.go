@@ -95,6 +95,20 @@ func TestAnAddedJournalNodeThatTheFolderCannotTakeIsNamed(t *testing.T) {
 	u.contains(u.change("add-journal"), "Added journal-4")
 }
 
+func TestARemovalThatTheFolderCannotNoteIsNamed(t *testing.T) {
+	t.Parallel()
+	u := newOperator(t)
+	for node, command := range map[string]string{"worker-1": "remove", "worker-2": "replace"} {
+		// Unlike a folder's mode, this stops any user.
+		obstacle := filepath.Join(u.dir, ".reprise/credentials", node+".key")
+		u.must(os.Remove(obstacle))
+		u.must(os.MkdirAll(filepath.Join(obstacle, "full"), 0o700))
+		u.fails(node+" has been removed from the cluster", "cluster", command, node)
+		u.must(os.RemoveAll(obstacle))
+		u.contains(u.change("remove", node), "Removed "+node)
+	}
+}
+
 func TestAddingAJournalNodeIsFinishedOrUndoneAndReplacesAnother(t *testing.T) {
 	t.Parallel()
 	u := newOperator(t)

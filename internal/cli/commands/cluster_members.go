@@ -189,7 +189,11 @@ func (f folder) remove(ctx context.Context, id, successor model.NodeID) error {
 	if err := f.live.Remove(ctx, id, successor); err != nil {
 		return err
 	}
-	return errors.Join(f.StopNode(id), f.Retire(id))
+	if err := errors.Join(f.StopNode(id), f.Retire(id)); err != nil {
+		return fmt.Errorf("%s has been removed from the cluster, but this folder could not be brought up to date: %w; "+
+			"once it can be written, finish with `reprise cluster remove %[1]s`", id, err)
+	}
+	return nil
 }
 
 func newAddWorkerCommand() *cobra.Command {

@@ -134,3 +134,23 @@ def test_a_register_stored_in_a_bit_says_whether_it_is_zero(counts_of):
     circuit.measure([0, 1], syndrome)
     circuit.store(flag[0], syndrome)
     assert counts_of(circuit) == {"1 10": 200}
+
+
+@pytest.mark.parametrize("kind", ["loop", "variable"])
+def test_a_blocks_variable_hides_no_register(counts_of, kind):
+    def with_variable(name):
+        measured = ClassicalRegister(1, "m")
+        circuit = QuantumCircuit(QuantumRegister(2), measured, ClassicalRegister(1, "out"))
+        circuit.x(0)
+        circuit.measure(0, 0)
+        with circuit.for_loop([0], Parameter(name if kind == "loop" else "i")):
+            if kind == "variable":
+                circuit.add_var(name, False)
+            with circuit.if_test((measured, 1)):
+                circuit.x(1)
+        circuit.measure(1, 1)
+        return circuit
+
+    assert counts_of(with_variable("n")) == {"1 1": 200}
+    with pytest.raises(CannotRun, match="variable 'm' has the name"):
+        counts_of(with_variable("m"))

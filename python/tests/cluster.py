@@ -20,6 +20,7 @@ import reprise
 ROOT = Path(__file__).parents[2]
 NODES = [f"{role}-{n}" for role, count in [("journal", 3), ("worker", 3), ("agent", 2)] for n in range(1, count + 1)]
 PATIENCE_S = 60
+LOST_TO_A_STALL = ("window_ended", "window_missed", "revoked", "device_timeout")
 
 T = TypeVar("T")
 
@@ -86,8 +87,19 @@ class Cluster:
     def await_health(self) -> None:
         eventually(self._healthy)
         for provider in ("alpha", "beta"):
-            with self.operator.session(f"{provider}/a0", 1) as session:
-                session.run({"omega": [0], "duration": 0.1}, shots=1, timeout=PATIENCE_S)
+            self._await_command(f"{provider}/a0")
+
+    def _await_command(self, device: str) -> None:
+        """A session tries three windows, and a machine that stalls can miss them all."""
+        deadline = time.monotonic() + PATIENCE_S
+        with self.operator.session(device, 1) as session:
+            while True:
+                try:
+                    session.run({"omega": [0], "duration": 0.1}, shots=1, timeout=max(deadline - time.monotonic(), 0))
+                    return
+                except reprise.DeviceError as failure:
+                    if failure.error not in LOST_TO_A_STALL or time.monotonic() > deadline:
+                        raise
 
     def _healthy(self) -> bool:
         with suppress(reprise.Unavailable):

@@ -20,5 +20,5 @@ The weighing had a flaw of its own: if a message's first bytes brought on a cens
 
 **Cost.** A program that let its shots overflow now gets an error in place of the device's value. The device finishes the failed command, and that time is lost. The cell pays for decoding the shot that it loses.
 
-**Limits.** [A continuation](a-continuation-cuts-a-stream-elsewhere.md) may fail at another shot than its job did.
+**Limits.** A larger shot is likelier to be the one at which a piece is cut, and the session then takes another in its place.
 Until semantics 3 is in force, a session notices only that an analog outcome has no shots at all.

@@ -28,6 +28,8 @@ type DealingSink interface {
 	// Reloaded says that Unshelve has changed a Booking.Call.
 	Reloaded(id model.CellID, was, is any)
 	Issued(id model.CellID, command, process uint64)
+	// Shot tells of each shot of a command that has found room.
+	Shot(id model.CellID, command uint64)
 	// Settled tells of an outcome as it comes. Its record waits until the process takes it, which may be never.
 	Settled(id model.CellID, command uint64, failure reprisev1.Reason)
 }
@@ -52,6 +54,12 @@ func (c *Cell) noteDraw(p *process) {
 func (c *Cell) noteIssue(cmd *command) {
 	if sink, listens := c.env.Sink.(DealingSink); listens {
 		sink.Issued(c.id, cmd.id, cmd.process)
+	}
+}
+
+func (c *Cell) noteShot(command uint64) {
+	if sink, listens := c.env.Sink.(DealingSink); listens {
+		sink.Shot(c.id, command)
 	}
 }
 

@@ -206,23 +206,33 @@ func (c *Cell) resultMessage(agent model.NodeID, item *model.Item) (*message, en
 	m := c.newMessage(message{
 		kind: kindResult, sender: item.Reservation, tag: item.Tag, key: int64(item.Key), noisy: item.Flags&model.FlagNoisy != 0,
 	})
-	format := encodingOf(item.Flags)
 	switch {
 	case item.Flags&model.FlagTimeout != 0:
-		m.kind, m.reason, format = kindTimeout, reprisev1.Reason_REASON_DEVICE_TIMEOUT, asNothing
+		m.kind, m.reason = kindTimeout, reprisev1.Reason_REASON_DEVICE_TIMEOUT
 	case item.Flags&model.FlagError != 0:
-		m.reason, format = reprisev1.Reason_REASON_DEVICE_ERROR, asBytes
+		m.reason = reprisev1.Reason_REASON_DEVICE_ERROR
 	}
 	if item.Flags&model.FlagWantReply != 0 {
 		m.origin = int64(model.AgentAddress(agent))
 	}
-	return m, format
+	return m, resultEncoding(item.Flags)
+}
+
+func resultEncoding(flags model.Flags) encoding {
+	switch {
+	case flags&model.FlagTimeout != 0:
+		return asNothing
+	case flags&model.FlagError != 0:
+		return asBytes
+	}
+	return encodingOf(flags)
 }
 
 // takeShot posts a shot of an open command. One that is lost fails the command, so those that came are always its first.
 func (c *Cell) takeShot(r *reservation, index int, receiver uint64, m *message, content []byte, format encoding) {
 	refusal := c.fill(m, content, format)
 	if refusal == noReason {
+		c.noteShot(m.command)
 		c.post(receiver, m)
 		return
 	}

@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"fmt"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/vm"
@@ -105,6 +107,8 @@ func (m *message) view() MessageView {
 	view := MessageView{Kind: kindNames[m.kind], Sender: m.sender, Tag: m.tag, Value: "None"}
 	if !m.value.IsAbsent() {
 		view.Value = m.value.String()
+	} else if m.unread != nil {
+		view.Value = fmt.Sprintf("<%d bytes of borrowed results>", m.unread.Len())
 	}
 	return view
 }

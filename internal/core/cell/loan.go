@@ -329,8 +329,12 @@ func (c *Cell) takeBorrowed() {
 	} else if err != nil {
 		item = model.Item{Flags: model.FlagError, Payload: []byte("the borrowed outcome is malformed")}
 	}
-	due.items, item.Reservation, item.Tag = due.items[size:], r.id, int64(cmd.id)
+	item.Reservation, item.Tag = r.id, int64(cmd.id)
 	m, format := c.resultMessage(lender, &item)
+	if c.loan.roles && err == nil {
+		m.unread = bytes.NewBuffer(slices.Clone(due.items[:size]))
+	}
+	due.items = due.items[size:]
 	if m.command, m.handle, m.origin = cmd.id, r.handle, 0; item.Flags&(model.FlagLast|model.FlagError) != 0 {
 		c.takeOutcome(r, index, m, item.Payload, format)
 		return

@@ -1,7 +1,9 @@
 package cell
 
 import (
+	"bytes"
 	"cmp"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -29,6 +31,8 @@ type message struct {
 	next  *message
 	value vm.Value
 	cause *Cause
+	// unread, if set, has packed borrowed results in place of value.
+	unread *bytes.Buffer
 
 	kind   reprisev1.MessageKind
 	reason reprisev1.Reason // the error that it reports
@@ -45,8 +49,16 @@ type message struct {
 	size int64
 }
 
+// bytes is what a message takes besides its value.
+func (m *message) bytes() int64 {
+	if m.unread == nil {
+		return messageBytes
+	}
+	return messageBytes + int64(m.unread.Len())
+}
+
 func (m *message) count(census *vm.Census) {
-	census.Bytes(messageBytes)
+	census.Bytes(m.bytes())
 	census.Value(m.value)
 }
 
@@ -73,7 +85,7 @@ func (c *Cell) newMessage(fields message) *message {
 func (c *Cell) recycle(m *message) {
 	c.mailBytes -= m.size
 	if len(c.env.messages) < pooledMessages {
-		m.value, m.cause = vm.Value{}, nil
+		m.value, m.cause, m.unread = vm.Value{}, nil, nil
 		c.env.messages = append(c.env.messages, m)
 	}
 }
@@ -121,6 +133,9 @@ func (c *Cell) findMail(p *process) *message {
 	var before *message
 	for m := p.mailbox.head; m != nil; before, m = m, m.next {
 		if p.wants(m) {
+			if first := c.splitUnread(m); first != nil {
+				return first
+			}
 			return p.mailbox.take(before)
 		}
 		c.spend(fuelVisit)
@@ -142,6 +157,9 @@ func (c *Cell) post(pid uint64, m *message) {
 	switch p := c.processes.get(pid); {
 	case p == nil:
 		c.reject(pid, m, reprisev1.Reason_REASON_NO_SUCH_PROCESS)
+	case m.continues(p.mailbox.tail):
+		p.mailbox.tail.unread.Write(m.unread.Bytes())
+		c.recycle(m)
 	case p.state != stateWaiting || p.wait != waitMessage:
 		p.mailbox.push(m)
 	case p.wants(m):
@@ -174,6 +192,9 @@ func (c *Cell) resolve(pid uint64, wait waitKind, awaited uint64, m *message) {
 
 // reject logs that a message will never be delivered. A caller is told.
 func (c *Cell) reject(pid uint64, m *message, reason reprisev1.Reason) {
+	for first := c.splitUnread(m); first != nil; first = c.splitUnread(m) {
+		c.reject(pid, first, reason)
+	}
 	c.noteValue(m)
 	c.logRejection(&reprisev1.Rejection{Process: pid, Kind: m.kind, Sender: m.sender, Tag: m.tag, Reason: reason, Command: m.settles()})
 	if m.kind == kindCall {
@@ -204,11 +225,14 @@ func (c *Cell) mailRoom() int64 { return c.memoryMiB << 20 / 2 }
 
 // fill gives a message from outside the cell its value, or says why it cannot have one.
 func (c *Cell) fill(m *message, content []byte, format encoding) reprisev1.Reason {
-	if err := c.m.Alloc(messageBytes); err != nil {
+	if err := c.m.Alloc(m.bytes()); err != nil {
 		// The job's own data is over the limit. If it lived on, every later
 		// input would count all of that data again.
 		c.failJob(c.mainPID(), err)
 		return reprisev1.Reason_REASON_JOB_ENDED
+	}
+	if m.unread != nil {
+		return noReason
 	}
 	room := c.mailRoom() - c.mailBytes - messageBytes
 	if int64(len(content)) > room {

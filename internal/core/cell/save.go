@@ -308,7 +308,7 @@ func (c *Cell) walkProcess(k *codec, p *process) {
 }
 
 func (m *message) walk(k *codec) {
-	bounded(k, &m.kind, kindMessage, kindExit)
+	m.walkKind(k)
 	numbers(k, &m.reason)
 	numbers(k, &m.sender, &m.handle, &m.command, &m.fingerprint)
 	numbers(k, &m.tag, &m.key, &m.origin, &m.size)

@@ -98,6 +98,9 @@ func (c *Cell) wake(p *process) {
 	c.spend(fuelWake)
 	c.cause = p.cause
 	if m := p.handed; m != nil {
+		if m.unread != nil {
+			c.read(m)
+		}
 		c.logDelivery(p, m)
 		if m.kind == kindCall {
 			c.noteTaker(m.origin, p)

@@ -1,7 +1,7 @@
 package rules
 
 // KeepsLentDevices says that a borrowed outcome answers only a command in a window of its own device, and that a loan
-// says which process got what. Before, any device that the booking allowed would do, and any process.
+// says which process got what. Its results wait unread, outside the mailboxes' room. Before, any device that the booking allowed would do, and any process.
 func (s Set) KeepsLentDevices() bool { return s.Version() >= 3 }
 
 // BooksQueuedStandIns says that a process's first command without an outcome also books its later stand-ins, and that those of

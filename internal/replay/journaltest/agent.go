@@ -26,6 +26,8 @@ type agent struct {
 	windows []*journalpb.Window
 	// commands wait for their windows, which the agent may not have heard of yet.
 	commands map[windowName][]*meshpb.Output
+	// shotsGiven counts the slow shots of each command.
+	shotsGiven map[*meshpb.Output]int
 }
 
 type windowName struct{ cell, id uint64 }
@@ -35,7 +37,7 @@ type windowName struct{ cell, id uint64 }
 func (j *Journal) StartAgent(provider string, domain reprisev1.Domain, devices int) {
 	a := j.agentOf(provider)
 	if a == nil {
-		a = &agent{journal: j, node: model.NodeOf(model.Agent, len(j.agents)+1), commands: map[windowName][]*meshpb.Output{}}
+		a = &agent{journal: j, node: model.NodeOf(model.Agent, len(j.agents)+1), commands: map[windowName][]*meshpb.Output{}, shotsGiven: map[*meshpb.Output]int{}}
 		j.agents = append(j.agents, a)
 	}
 	a.source, a.seqs = model.SourceOf(a.node, j.random.Uint32()), map[model.LaneID]uint64{}
@@ -120,8 +122,18 @@ func (a *agent) produce() {
 				sample := j.random.Uint64()
 				add(model.Item{Key: sample >> 32, Payload: binary.LittleEndian.AppendUint64(nil, sample)})
 			}
-			for _, c := range commands {
-				if strings.Contains(c.Payload.GetJson(), `"stream":true`) {
+			for i, c := range commands {
+				streams := strings.Contains(c.Payload.GetJson(), `"stream":true`)
+				if streams && a.shotsGiven[c] < j.SlowShots {
+					a.shotsGiven[c]++
+					a.commands[windowName{w.Cell, w.Id}] = commands[i:]
+					add(model.Item{
+						Flags: model.FlagJSON, Command: c.Number, Tag: c.Tag, Key: uint64(a.shotsGiven[c]),
+						Payload: fmt.Appendf(nil, `{"sample": %*d}`, j.ShotBytes, j.random.IntN(1000)),
+					})
+					break
+				}
+				if streams {
 					add(model.Item{Flags: model.FlagJSON, Command: c.Number, Tag: c.Tag, Payload: fmt.Appendf(nil, `{"sample": %d}`, j.random.IntN(1000))})
 				}
 				add(model.Item{

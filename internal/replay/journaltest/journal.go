@@ -43,6 +43,8 @@ type Journal struct {
 	ResultsPerEpoch int
 	// SampleBytes of spaces pad each outcome of a command.
 	SampleBytes int
+	// SlowShots are further shots that each streamed command gives first, one in each epoch. Each is padded with ShotBytes of spaces.
+	SlowShots, ShotBytes int
 	// ClosesWithAnOutcome has agents close a window in the same input as an outcome of its last 50 ms.
 	ClosesWithAnOutcome bool
 	// Rules are those of the next seal, and of the programs that are compiled from now on.

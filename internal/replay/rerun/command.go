@@ -53,6 +53,19 @@ func (c *command) take(item *model.Item, packed []byte, now model.Time) {
 	}
 }
 
+// cutAfter returns a copy with only so many shots. A device goes on with a command that its cell has failed.
+func (c *command) cutAfter(shots int) *command {
+	cut, size := *c, 0
+	for _, packed := range packedItems(c.streamed) {
+		if shots--; shots < 0 {
+			break
+		}
+		size += len(packed)
+	}
+	cut.streamed = c.streamed[:size]
+	return &cut
+}
+
 // packedItems yields each item of a body with its bytes.
 func packedItems(body []byte) iter.Seq2[*model.Item, []byte] {
 	return func(yield func(*model.Item, []byte) bool) {

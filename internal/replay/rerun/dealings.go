@@ -20,6 +20,8 @@ type dealing struct {
 	// outcome is nil unless the command was answered from the record.
 	outcome *command
 	failure reprisev1.Reason
+	// shots counts those that the command got.
+	shots int
 
 	// stream, if set, makes it no dealing, but the random stream that the process drew from.
 	stream uint64
@@ -68,6 +70,11 @@ func (w *world) Drew(id model.CellID, pid uint64) {
 func (w *world) Issued(id model.CellID, command, process uint64) {
 	d := &w.parts[id.Part()].dealt
 	d.commands[command] = &dealing{pid: process, process: d.lineage.Name(process), order: command}
+}
+
+// Shot implements cell.DealingSink.
+func (w *world) Shot(id model.CellID, command uint64) {
+	w.parts[id.Part()].dealt.commands[command].shots++
 }
 
 // Settled implements cell.DealingSink.
@@ -124,6 +131,8 @@ func (d *dealings) lendable(done bool) []*dealing {
 		}
 		if !c.measured && (c.failure == 0 || c.failure == reprisev1.Reason_REASON_JOB_ENDED) {
 			c.outcome, c.failure = nil, cell.NotLent
+		} else if !c.measured && c.outcome != nil {
+			c.outcome = c.outcome.cutAfter(c.shots)
 		}
 	}
 	commands = throughLast(commands, func(c *dealing) bool {

@@ -20,8 +20,12 @@ func (l lab) submitContinuation(job *reprisev1.Job, source string) (model.JobID,
 	program, hash, err := cell.CompileUnder(l.Rules, "new.star", []byte(source))
 	l.must(err)
 	loan := l.rerun(job, source).Loan()
+	spec := &reprisev1.JobSpec{Seed: cmp.Or(job.Spec.GetSeed(), job.Id), Parts: job.Spec.GetParts(), ArgsJson: job.Spec.GetArgsJson(), MemoryMib: job.Spec.GetMemoryMib()}
+	if spec.MemoryMib != 0 && loan.PartBytes > 0 { // as a gateway does
+		spec.MemoryMib += uint32(loan.PartBytes>>20 + 1)
+	}
 	l.Control(&journalpb.Control{Kind: &journalpb.Control_Submit{Submit: &journalpb.Submit{
-		Owner: "ana", Spec: &reprisev1.JobSpec{Seed: cmp.Or(job.Spec.GetSeed(), job.Id), Parts: job.Spec.GetParts(), ArgsJson: job.Spec.GetArgsJson()}, ProgramHash: hash, Program: program, Loan: loan.Submitted,
+		Owner: "ana", Spec: spec, ProgramHash: hash, Program: program, Loan: loan.Submitted,
 	}}})
 	return model.JobID(len(l.Jobs) + 1), loan
 }
@@ -51,6 +55,20 @@ func (l lab) wantBorrowed(job, from *reprisev1.Job, borrowed, total int) {
 	}
 }
 
+// wantReplays replays from each checkpoint in a job's life.
+func (l lab) wantReplays(job *reprisev1.Job) {
+	l.t.Helper()
+	checkpoints, err := l.Checkpoints(l.t.Context())
+	l.must(err)
+	for _, from := range checkpoints {
+		if uint64(from) >= job.StartEpoch && uint64(from) < job.EndEpoch {
+			if report, err := replay.Grid(l.t.Context(), l, replay.Options{From: from, WithoutCarried: true}); err != nil || report.Divergence != nil {
+				l.t.Fatalf("from epoch %d: %v, %v", from, report, err)
+			}
+		}
+	}
+}
+
 func TestAContinuationBorrowsAndThenBooks(t *testing.T) {
 	for seed := range uint64(4) {
 		l := newLab(t, seed, rules.Latest())
@@ -60,16 +78,7 @@ func TestAContinuationBorrowsAndThenBooks(t *testing.T) {
 		next := l.wait(l.continued(job, longer))
 		l.wantBorrowed(next, job, 4, 6)
 		l.wantSame(next, longer)
-
-		checkpoints, err := l.Checkpoints(t.Context())
-		l.must(err)
-		for _, from := range checkpoints {
-			if uint64(from) >= next.StartEpoch && uint64(from) < next.EndEpoch {
-				if report, err := replay.Grid(t.Context(), l, replay.Options{From: from, WithoutCarried: true}); err != nil || report.Divergence != nil {
-					t.Fatalf("from epoch %d: %v, %v", from, report, err)
-				}
-			}
-		}
+		l.wantReplays(next)
 	}
 }
 

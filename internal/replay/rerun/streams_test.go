@@ -1,0 +1,87 @@
+package rerun_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/rules"
+)
+
+// lateReader returns how many shots it got, a hash of them, and the stream's error.
+const lateReader = `
+def read(args):
+    w = book("p/0", 20)
+    run(w, "stream", stream = True, wait = False)
+    if args["waits"]:
+        run(w, "behind it")
+    sleep(0.04)
+    shots, total = 0, 0
+    while shots != args.get("most"):
+        m = recv(kind = "result")
+        if m.last:
+            run(w, "after it")
+            return [shots, total, m.error]
+        shots, total = shots + 1, (total * 3 + m.key + m.value["sample"]) % 1000003
+    return [shots, total, None]
+
+def main(args):
+    spawn(read, args, domain = "quantum", watch = True)
+    return recv(kind = "exit").value
+`
+
+// wantSameContinuations continues a job with its own program, and then that continuation.
+func (l lab) wantSameContinuations(job *reprisev1.Job, source string) {
+	l.t.Helper()
+	for range 2 {
+		next := l.wait(l.continued(job, source))
+		if next.Result.GetJson() != job.Result.GetJson() {
+			l.t.Fatalf("job %d gave %s (%s), want %s", next.Id, next.Result.GetJson(), next.Error, job.Result.GetJson())
+		}
+		l.wantSame(next, source)
+		l.wantReplays(next)
+		job = next
+	}
+}
+
+// The stream is four times what the job's mailbox holds.
+func TestAContinuationGetsTheShotsThatItsJobGot(t *testing.T) {
+	for _, c := range []struct{ name, args, ending string }{
+		{"it waits for the end", `{"waits": true}`, `"mailbox_full"]`},
+		{"it pauses", `{"waits": false}`, `null]`},
+		{"it leaves some", `{"waits": true, "most": 5}`, `null]`},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			l := newLab(t, 1, rules.Latest())
+			l.SlowShots, l.ShotBytes = 50, 40_000
+			job := l.wait(l.submit(lateReader, &reprisev1.JobSpec{MemoryMib: 1, ArgsJson: c.args}))
+			if !strings.HasSuffix(job.Result.GetJson(), c.ending) {
+				t.Fatalf("the job gave %s (%s)", job.Result.GetJson(), job.Error)
+			}
+			l.wantSameContinuations(job, lateReader)
+		})
+	}
+}
+
+// The job's outcomes come one by one behind slow streams, and the continuation's all during its pause.
+func TestAContinuationsOutcomesDoNotOverflowItsMailbox(t *testing.T) {
+	const source = `
+def read():
+    w = book("p/0", 20)
+    for i in range(20):
+        run(w, "circuit", inputs = {"i": i}, stream = True, wait = False)
+    sleep(0.02)
+    return [m.error or m.value["sample"] for m in [recv(kind = "result") for _ in range(80)] if m.last]
+
+def main(args):
+    spawn(read, domain = "quantum", watch = True)
+    return recv(kind = "exit").value
+`
+	l := newLab(t, 1, rules.Latest())
+	l.SlowShots, l.SampleBytes = 2, 100_000
+	job := l.wait(l.submit(source, &reprisev1.JobSpec{MemoryMib: 1}))
+	if got := job.Result.GetJson(); got == "" || strings.Contains(got, "mailbox_full") {
+		t.Fatalf("the job gave %s (%s)", got, job.Error)
+	}
+	l.wantSameContinuations(job, source)
+}

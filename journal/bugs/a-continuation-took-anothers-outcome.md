@@ -1,16 +1,26 @@
-# A process of a continuation can take another's outcome (open)
+# A process of a continuation could take another's outcome (partly open)
 
-**How it shows.** Two processes run the same command on one device. The rerun stops while the second still waits for its window. In the continuation that opens at once,
+**How it showed.** Two processes run the same command on one device. The rerun stops while the second still waits for its window. In the continuation that opens at once,
 so the second takes the outcome that the first had in the rerun, and the first's command runs on the device. No outcome is used twice, or for another command or device.
 
 **Found by.** A review of the code, in one of 2,500 generated continuations.
 
-**Cause.** A command that its process's next entry does not answer takes the first outcome that matches, whoever had it.
+**Cause.** A command that its process's next entry did not answer took the first outcome that matched, whoever had it.
 
 **What failed.** A process with no entry left was made to borrow nothing. That fixed this case, but an unchanged program that hands tasks to a pool of workers then ran three of its four
 recorded commands again, on real time, and gave another result. Stand-ins open at once, so such tasks change hands in plain use. `TestAContinuationBorrowsForTasksThatChangeHands` holds that case.
 
-When the command comes, the two cases look the same: a process without entries asks for the next outcome of a live one. They differ in whether the owner asks for it later.
-A fix would have to hold the command until the owner has asked, done something else or ended, and the owner may be waiting for that command. That was not tried.
+**Fix.** A task changes hands by a message. So in semantics 3 the rerun and the continuation both keep a sum of the messages that each process has taken, and a loan has the rerun's sums. A process with no entry left:
 
-**Test.** `TestAContinuationGivesNoOutcomeToAProcessThatTheRerunNeverReached`, expected to fail.
+- passes over an outcome whose owner has taken just the messages that it had when it sent that command, since the owner will ask for it;
+- borrows nothing, if it had an unused window when the rerun ended, and has taken just the messages that it had then.
+
+**Tests.** `TestAContinuationGivesNoOutcomeToAProcessThatTheRerunNeverReached`. Of 400 generated pools of workers, each unchanged program still borrowed all of its loan.
+
+**Cost.** With three more tasks, three of those pools ran two to four more commands on the device than before: their tasks were alike, and a worker that had waited with one in the rerun now ran it.
+Nine bytes in each entry of a loan, and one entry for each such waiting process.
+
+**Open.** If the owner still awaits a message, and the other has had one that it never had in the rerun, the other takes the outcome. Up to that command, this is exactly a pool whose task has gone to another worker:
+the two differ only in what the owner is sent later. So any rule that decides at once gets one of them wrong.
+To hold the command was not built. In a pool the owner may never ask, and whoever hands out the tasks may be waiting for that command, so the hold needs a timeout, which stalls a sound program or trips its own timeouts.
+`TestAContinuationKeepsAnOutcomeForAProcessThatAwaitsAMessage` is expected to fail.

@@ -2,6 +2,7 @@ package rerun_test
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -132,45 +133,37 @@ func TestTheFirstRulesKnowNoLoan(t *testing.T) {
 	}
 }
 
-// The windows would each have had their turn, so none may pass as a stand-in while an earlier one is in use.
-func TestAContinuationGetsTheWindowsThatItHasQueued(t *testing.T) {
-	const source = `
-def sample(n):
-    windows = [book("p/0", 0.3, wait = False) for _ in range(6)]
-    for i in range(n):
+// wantLongerQueue runs a process that queues six windows and uses some, and continues it with all six.
+func wantLongerQueue(t *testing.T, option, afterEach string, used int) {
+	t.Helper()
+	sourceFor := func(n int) string {
+		return fmt.Sprintf(`
+def sample():
+    windows = [book("p/0", 0.3, %s) for _ in range(6)]
+    for i in range(%d):
         run(windows[i], "circuit", inputs = {"i": i})
+        %s
 
 def main(args):
-    spawn(sample, 2, domain = "quantum", watch = True)
+    spawn(sample, domain = "quantum", watch = True)
     return recv(kind = "exit").value
-`
+`, option, n, afterEach)
+	}
 	l := newLab(t, 1, rules.Latest())
-	job := l.wait(l.submit(source, nil))
-	longer := l.changed(source, "sample, 2", "sample, 6")
-	next := l.wait(l.continued(job, longer))
-	l.wantBorrowed(next, job, 2, 6)
-	l.wantSame(next, longer)
+	job := l.wait(l.submit(sourceFor(used), nil))
+	next := l.wait(l.continued(job, sourceFor(6)))
+	l.wantBorrowed(next, job, used, 6)
+	l.wantSame(next, sourceFor(6))
+}
+
+// The windows would each have had their turn, so none may pass as a stand-in while an earlier one is in use.
+func TestAContinuationGetsTheWindowsThatItHasQueued(t *testing.T) {
+	wantLongerQueue(t, "wait = False", "pass", 2)
 }
 
 // The program is slower than one window, though far quicker than its queue of them.
 func TestAContinuationsQueuedStandInsLastUntilTheirTurn(t *testing.T) {
-	const source = `
-def sample(n):
-    windows = [book("p/0", 0.3, movable = False) for _ in range(6)]
-    for i in range(n):
-        run(windows[i], "circuit", inputs = {"i": i})
-        sleep(0.1)
-
-def main(args):
-    spawn(sample, 4, domain = "quantum", watch = True)
-    return recv(kind = "exit").value
-`
-	l := newLab(t, 1, rules.Latest())
-	job := l.wait(l.submit(source, nil))
-	longer := l.changed(source, "sample, 4", "sample, 6")
-	next := l.wait(l.continued(job, longer))
-	l.wantBorrowed(next, job, 4, 6)
-	l.wantSame(next, longer)
+	wantLongerQueue(t, "movable = False", "sleep(0.1)", 4)
 }
 
 // Whoever holds the device takes all the tasks. In the continuation both hold it at once, so the tasks change hands.
@@ -195,32 +188,73 @@ def main(args):
 	l.wantBorrowed(l.wait(l.continued(job, source)), job, 4, 4)
 }
 
-// The rerun stops while the second process still waits for its window. In the continuation that opens at once.
-func TestAContinuationGivesNoOutcomeToAProcessThatTheRerunNeverReached(t *testing.T) {
-	knownbug.Fails(t, "took the outcome of another")
-	const source = `
-def sample(pause):
+// wantNoOutcomeTaken continues two processes that run the same command, each after some lines. The rerun stops while the second
+// still waits for its window. In the continuation that opens at once, and the first is slower. Main answers each message after the time that it names.
+func wantNoOutcomeTaken(t *testing.T, first, second string) {
+	t.Helper()
+	source := fmt.Sprintf(`
+def ask(pause):
+    send(0, pause)
+    recv(kind = "message")
+
+def first(): %s
+def second(): %s
+
+def sample(prepare):
     window = book("p/0", 1.0)
-    sleep(max(window.start - now(), 0.0) + pause)
+    sleep(max(window.start - now(), 0.0))
+    prepare()
     run(window, "circuit")
     if False:
         run(window, "another circuit")
 
+def answer(m):
+    sleep(m.value)
+    send(m.sender, "go")
+
 def main(args):
-    for pause in (0.2, 0.0):
-        spawn(sample, pause, domain = "quantum", watch = True)
-    for _ in range(2):
-        recv(kind = "exit")
-`
+    for prepare in (first, second):
+        spawn(sample, prepare, domain = "quantum", watch = True)
+    exits = 0
+    while exits < 2:
+        m = recv()
+        if m.kind == "exit":
+            exits += 1
+        else:
+            spawn(answer, m)
+`, first, second)
 	l := newLab(t, 1, rules.Latest())
 	job := l.wait(l.submit(source, nil))
-	first, further := l.commands(job)[0], l.changed(source, "False", "True")
+	owner, further := l.commands(job)[0].Process, l.changed(source, "False", "True")
 	if lent := l.rerun(job, further).Loan().Outcomes; lent != 1 {
 		t.Fatalf("the rerun took %d outcomes, want only the first process's", lent)
 	}
-	for _, c := range l.commands(l.wait(l.continued(job, further))) {
-		if c.BorrowedJob != 0 && c.Process != first.Process {
-			t.Errorf("process %d took the outcome of another, %d", c.Process, first.Process)
+	next := l.wait(l.continued(job, further))
+	commands, borrowed := l.commands(next), 0
+	for _, c := range commands {
+		if c.BorrowedJob == 0 {
+			continue
+		}
+		if borrowed++; c.Process != owner {
+			t.Errorf("process %d took the outcome of another, %d", c.Process, owner)
 		}
 	}
+	if len(commands) != 4 || borrowed != 1 {
+		t.Errorf("it borrowed for %d of %d commands, want 1 of 4", borrowed, len(commands))
+	}
+	l.wantReplays(next)
+}
+
+func TestAContinuationGivesNoOutcomeToAProcessThatTheRerunNeverReached(t *testing.T) {
+	for _, first := range []string{"sleep(0.2)", "ask(0); sleep(0.2)"} {
+		for _, second := range []string{"sleep(0.05)", "pass", "ask(0.05)"} {
+			t.Run(first+" and "+second, func(t *testing.T) { wantNoOutcomeTaken(t, first, second) })
+		}
+	}
+}
+
+// So far, this is what a pool looks like whose task has gone to another worker.
+func TestAContinuationKeepsAnOutcomeForAProcessThatAwaitsAMessage(t *testing.T) {
+	knownbug.Fails(t, "took the outcome of another")
+	wantNoOutcomeTaken(t, "ask(0.2)", "ask(0)")
 }

@@ -35,9 +35,7 @@ func (l lab) wantSameContinuations(job *reprisev1.Job, source string) {
 	l.t.Helper()
 	for range 2 {
 		next := l.wait(l.continued(job, source))
-		if next.Result.GetJson() != job.Result.GetJson() {
-			l.t.Fatalf("job %d gave %s (%s), want %s", next.Id, next.Result.GetJson(), next.Error, job.Result.GetJson())
-		}
+		l.wantSameResult(next, job)
 		l.wantSame(next, source)
 		l.wantReplays(next)
 		job = next

@@ -178,7 +178,6 @@ def main(args):
 """
 
 
-@pytest.mark.known_bug("it was cut elsewhere")
 def test_a_continuation_cuts_a_stream_where_its_job_did(client, odd):  # noqa: F811
     job = client.submit(source=LATE_READER, memory_mib=16)
     shots = job.result(60)

@@ -156,10 +156,11 @@ def test_commands_that_are_to_run_again_keep_no_shots_in_their_session(client, o
 
 @pytest.mark.known_bug("out of memory")
 def test_shots_of_nearly_half_the_memory_do_not_end_their_session(client, odd):  # noqa: F811
-    for _ in range(10):  # The next shot must come while the session is at one.
-        with client.session("odd/scripted", memory_mib=16) as session:
-            (outcome,) = session.submit([{"repeated": ["phases", 1, 520_000]}], shots=8, stream=True).result(120)
-        assert outcome.ok or "give it more memory_mib" in str(outcome.error)
+    # With little fuel, the session is still at one shot when the next comes. Two do not fit beside this command.
+    command = {"repeated": ["phases", 1, 130_000], "note": "x" * 100_000}
+    with client.session("odd/scripted", memory_mib=4, millicores=10) as session:
+        (outcome,) = session.submit([command], shots=12, stream=True).result(120)
+    assert outcome.ok or "give it more memory_mib" in str(outcome.error)
 
 
 LATE_READER = """

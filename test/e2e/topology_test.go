@@ -186,7 +186,8 @@ func TestHistoryFollowsALaneThatIsPartlyArchived(t *testing.T) {
 func TestReplaceGoesByTheClusterForAJournalNodeThatItsFolderTakesForRemoved(t *testing.T) {
 	t.Parallel()
 	u := newOperator(t)
-	u.must(os.WriteFile(filepath.Join(u.dir, ".reprise", "credentials", "journal-1.removed"), nil, 0o600))
+	u.must(u.cluster().Kill(config.ID("journal-1")))
+	u.must(u.cluster().Retire(config.ID("journal-1")))
 	u.contains(u.change("replace", "journal-1"), "journal-4 has replaced journal-1")
 	u.fails("is not a node of the cluster", "cluster", "replace", "journal-1")
 }

@@ -18,6 +18,9 @@ with one, and with a return to it, each through a restart, a failover and a repl
 
 **Cost.** `Kept` has a new field. After a recovery, `reprise cluster` shows a topology of 13 digits. A node that has yet to hear of a recovery serves no client that has, so that tries the next.
 
-**Limit.** If the second planner's clock does read earlier, and nothing that it can ask knows of the first, clients must be opened anew, and workers and agents started with empty folders. Nothing else can order the two.
+**A journal node of the first recovery.** By reading, the two may still share their terms, and Raft could then take that node's log for the start of the second's. In four runs the terms happened to differ, or its log was the longer, and it stopped.
+Now a node with entries stops as soon as it hears of a later topology that has no record of its own last recovery. `TestANodeOfARecoveryThatWasRepeatedWithoutItStops` shows it.
+
+**Limit.** If the second planner's clock does read earlier, and nothing that it can ask knows of the first, clients must be opened anew, and workers and agents started with empty folders. No journal node of the first may return then, since its topology would pass for the later. Nothing else can order the two.
 
 **Rejected.** The time in the era itself: one return to the archive leaves room for only 65,536 eras. Asking the workers: a plan is made before the node has links to them, and they may be down or empty.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -84,6 +85,11 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 		s.env.Send(from, s.Topology())
 	case *journalpb.Topology:
 		if from.Node.Role() == model.Journal && m.Version > s.Topology().Version {
+			// The topology is not saved then, so that the next start finds the same.
+			if err := s.checkLastRecovery(m); err != nil {
+				s.env.Fail(err)
+				return
+			}
 			if s.adopt(m); from.Node == s.cfg.ID {
 				s.spread(m)
 			}
@@ -160,6 +166,19 @@ func (s *supervisor) checkGivenUp(topology *journalpb.Topology) error {
 		if term, _ := s.log.Term(id, s.log.Last(id)); term > 0 && term < first {
 			return fmt.Errorf("the cluster has recovered without lane %d as this node holds it; keep a copy of this node's data folder, then start the node with an empty one", id)
 		}
+	}
+	return nil
+}
+
+// checkLastRecovery refuses to go on from a recovery that a later topology has no record of. The one that took its place
+// may have used the same terms, and then Raft would take the two logs for one.
+func (s *supervisor) checkLastRecovery(later *journalpb.Topology) error {
+	own := s.Topology().Lanes[model.ControlLane].Recoveries
+	if len(own) == 0 || !slices.ContainsFunc(s.log.Lanes(), func(id model.LaneID) bool { return s.log.Last(id) > 0 }) {
+		return nil
+	}
+	if !slices.ContainsFunc(later.Lanes[model.ControlLane].Recoveries, func(kept *journalpb.Kept) bool { return kept.Number == own[len(own)-1].Number }) {
+		return errors.New("the cluster has recovered again, from disks that had no part in this node's recovery; keep a copy of this node's data folder, then start the node with an empty one")
 	}
 	return nil
 }

@@ -63,3 +63,42 @@ func TestANodeThatMissedARecoveryStopsIfItHoldsALaneThatWasGivenUp(t *testing.T)
 		})
 	}
 }
+
+func TestANodeOfARecoveryThatWasRepeatedWithoutItStops(t *testing.T) {
+	self, peer := model.NodeOf(model.Journal, 1), model.NodeOf(model.Journal, 2)
+	first, second := &journalpb.Kept{Term: 1<<32 | 1, Index: 1, Number: 100}, &journalpb.Kept{Term: 1<<32 | 1, Index: 1, Number: 200}
+	for name, test := range map[string]struct {
+		recoveries   []*journalpb.Kept
+		holds, stops bool
+	}{
+		"the second knows of the first": {[]*journalpb.Kept{first, second}, true, false},
+		"it does not":                   {[]*journalpb.Kept{second}, true, true},
+		"the node holds no entry":       {[]*journalpb.Kept{second}, false, false},
+	} {
+		before := lane.FirstTopology([]*journalpb.JournalNode{{Id: uint32(self)}, {Id: uint32(peer)}}, 1, 2, rules.Latest())
+		after := proto.CloneOf(before)
+		before.Version, before.Lanes[model.ControlLane].Recoveries = first.Number, []*journalpb.Kept{first}
+		after.Version, after.Lanes[model.ControlLane].Recoveries = second.Number, test.recoveries
+		w := simnet.New(1)
+		w.Add(self, func(n *simnet.Node) {
+			node, err := Open(Config{ID: self, Topology: before, Disk: n.Disk()})
+			if err == nil && test.holds {
+				err = node.Log().Seed(&wal.Write{Lane: 1, Entries: []wal.Entry{{Index: 1, Term: first.Term}}, State: &wal.State{Term: first.Term}})
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			n.Spawn(actor.PortMain, node.Start)
+		})
+		w.Add(peer, func(n *simnet.Node) {
+			n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
+				return simnet.Func(func(actor.Addr, any) { env.Send(actor.Addr{Node: self, Port: actor.PortMain}, after) })
+			})
+		})
+		w.Run(20 * tickEvery)
+		saved, _ := LoadTopology(w.Node(self).Disk())
+		if err := w.Node(self).Err(); test.stops != (err != nil) || test.stops == (saved.GetVersion() == after.Version) {
+			t.Errorf("%s: it has saved topology %d, and its error is %v", name, saved.GetVersion(), err)
+		}
+	}
+}

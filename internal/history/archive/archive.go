@@ -60,6 +60,8 @@ type Archive struct {
 	folder   string
 	receipts *lru.Cache[string, *historypb.Receipt]
 	frames   *lru.Cache[frameID, [][]byte]
+	// reader, if set, is the cluster that must own it.
+	reader Cluster
 	// If pinned is set, each lane has only as many forks as pins says.
 	pinned bool
 	pins   []uint32
@@ -141,6 +143,8 @@ func (a *Archive) connect(ctx context.Context) error {
 	}
 	if err != nil {
 		return a.unreadable(err)
+	} else if err := a.Foreign(ctx); err != nil {
+		return err
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -46,6 +46,9 @@ func (a *Archive) forksOf(ctx context.Context, lane model.LaneID, fresh bool) ([
 		} else if err != nil {
 			return nil, a.unreadable(err)
 		}
+		if err := a.Foreign(ctx); err != nil {
+			return nil, err
+		}
 		forks = append(slices.Clip(forks), next)
 	}
 	a.mu.Lock()

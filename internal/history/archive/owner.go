@@ -77,9 +77,33 @@ func (a *Archive) Belongs(ctx context.Context, cluster Cluster) (Standing, error
 		return Standing{}, err
 	}
 	if !cluster.Owns(owner.Name) {
-		return Standing{}, fmt.Errorf("archive %s %w; give each cluster, and each restore, its own archive", a.location, errForeign)
+		return Standing{}, a.anothers()
 	}
 	return Standing{Named: true}, nil
+}
+
+func (a *Archive) anothers() error {
+	return fmt.Errorf("archive %s %w; give each cluster, and each restore, its own archive", a.location, errForeign)
+}
+
+// ReadFor makes reads fail, as in an outage, while the archive bears another cluster's name. It comes before any read.
+func (a *Archive) ReadFor(cluster Cluster) { a.reader = cluster }
+
+// Foreign implements index.Archive. It follows each read whose result is remembered, or that finds damage.
+func (a *Archive) Foreign(ctx context.Context) error {
+	if a.reader == nil {
+		return nil
+	}
+	owner := new(journalpb.ArchiveOwner)
+	switch err := readMessage(ctx, a.bucket, ownerKey, owner); {
+	case errors.Is(err, ErrMissing), errors.Is(err, errDamaged):
+		return nil
+	case err != nil:
+		return a.unreadable(err)
+	case owner.Format <= ownerFormat && !a.reader.Owns(owner.Name):
+		return readError{a.anothers()}
+	}
+	return nil
 }
 
 // Begun reports whether the archive holds any history, or continues another.

@@ -49,7 +49,12 @@ func (a *Archive) ReadPack(ctx context.Context, lane model.LaneID, p *journalpb.
 		return data, nil
 	}
 	if _, parent := a.lineage(); parent != nil {
-		return parent.ReadPack(ctx, lane, p)
+		if data, err := parent.ReadPack(ctx, lane, p); !errors.Is(err, packs.ErrLost) {
+			return data, err
+		}
+	}
+	if err := a.Foreign(ctx); err != nil {
+		return nil, err
 	}
 	return nil, fmt.Errorf("archive %s, object %s: %w", a.location, packKey(lane, p), packs.ErrLost)
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,7 +45,13 @@ func (a *Archive) receipt(ctx context.Context, id segmentID) (*historypb.Receipt
 	receipt, cached := holder.receipts.Get(stem)
 	if !cached {
 		receipt = new(historypb.Receipt)
-		if err := readMessage(ctx, holder.bucket, stem+receiptSuffix, receipt); err != nil {
+		err := readMessage(ctx, holder.bucket, stem+receiptSuffix, receipt)
+		if err == nil || errors.Is(err, ErrMissing) {
+			if foreign := holder.Foreign(ctx); foreign != nil {
+				return nil, nil, foreign
+			}
+		}
+		if err != nil {
 			return nil, nil, holder.unreadable(err)
 		}
 		holder.receipts.Add(stem, receipt)
@@ -71,14 +78,14 @@ func (a *Archive) readRange(ctx context.Context, key string, offset, size uint64
 	// S3 refuses a range that begins past the end of an object that was cut short.
 	var refusal smithy.APIError
 	if gcerrors.Code(err) == gcerrors.NotFound || errors.As(err, &refusal) && refusal.ErrorCode() == "InvalidRange" {
-		return nil, a.noteDamage(key)
+		return nil, a.noteDamage(ctx, key)
 	}
 	if err != nil {
 		return nil, a.unreadable(err)
 	}
 	defer reader.Close()
 	if uint64(reader.Size()) < offset+size {
-		return nil, a.noteDamage(key)
+		return nil, a.noteDamage(ctx, key)
 	}
 	data := make([]byte, size)
 	if _, err := io.ReadFull(reader, data); err != nil {
@@ -90,15 +97,15 @@ func (a *Archive) readRange(ctx context.Context, key string, offset, size uint64
 func (a *Archive) readSection(ctx context.Context, key string, section *historypb.Section) ([]byte, error) {
 	data, err := a.readRange(ctx, key, section.GetOffset(), section.GetSize())
 	if err == nil && index.Checksum(data) != section.GetChecksum() {
-		return nil, a.noteDamage(key)
+		return nil, a.noteDamage(ctx, key)
 	}
 	return data, err
 }
 
 // noteDamage makes the next read look for a receipt that names a mended object.
-func (a *Archive) noteDamage(key string) error {
+func (a *Archive) noteDamage(ctx context.Context, key string) error {
 	a.receipts.Purge()
-	return damaged(key)
+	return cmp.Or(a.Foreign(ctx), damaged(key))
 }
 
 // ReadIndex implements index.Archive.

@@ -36,6 +36,10 @@ const (
 
 // Archive holds the segments that logs have let go.
 type Archive interface {
+	// Foreign returns an error if another cluster's archive is in its place, or it cannot say.
+	Foreign(ctx context.Context) error
+	// Summary describes a segment, perhaps as it was when last read.
+	Summary(ctx context.Context, lane model.LaneID, segment uint64) (*historypb.Summary, error)
 	// ReadIndex returns a range of a segment's index file.
 	ReadIndex(ctx context.Context, lane model.LaneID, segment, offset, size uint64) ([]byte, error)
 	// ReadEntries returns one or more of a segment's entries, from lo up to but not
@@ -61,7 +65,7 @@ type Config struct {
 	// NewCarrier starts deriving the bodies for one cell of a lane, or with
 	// model.Grid, for all of them. It is needed only with an archive.
 	NewCarrier func(model.LaneID, model.CellID) Carrier
-	// Snapshot is the log's. Without an archive, a new index begins there.
+	// Snapshot is the log's. What comes from the archive must lead there, and without one, a new index begins there.
 	Snapshot func(model.LaneID) wal.Snapshot
 }
 
@@ -75,6 +79,8 @@ type Lane struct {
 	lost      losses
 	// imported counts the summaries taken from the archive, which move the index only once it has them all.
 	imported atomic.Uint64
+	// fetched belongs to Run.
+	fetched fetched
 
 	mu sync.RWMutex
 	// rows has a summary for each segment before the open one, but for those in unfiled.
@@ -195,6 +201,10 @@ func (l *Lane) resume(ctx context.Context, keep uint64) error {
 	}
 	for count := min(uint64(size)/RowBytes, keep); ; count-- {
 		next, err := l.builderAfter(ctx, count)
+		if errors.Is(err, errOtherHistory) {
+			count = 0
+			next, err = l.builderAfter(ctx, count)
+		}
 		if _, unset := errors.AsType[unsetArchive](err); unset || errors.Is(err, errDamaged) {
 			continue
 		}
@@ -240,7 +250,7 @@ func (l *Lane) matchLog(ctx context.Context, s *historypb.Summary) error {
 		return err
 	}
 	if s.Start.Index+1 < l.Journal.First(l.Lane) {
-		return nil
+		return l.matchLogStart(s)
 	}
 	var t historypb.Timeline
 	if err := l.readMessage(ctx, s, s.Timeline, &t); err != nil {
@@ -329,31 +339,6 @@ func (first unsetArchive) Error() string {
 }
 
 func (unsetArchive) Unwrap() error { return history.ErrNoArchive }
-
-// importSegments copies from the archive the summaries of all that lies before the log's first entry.
-func (l *Lane) importSegments(ctx context.Context, first uint64) error {
-	count := l.open.number
-	for end := uint64(0); end+1 < first; count++ {
-		row, err := l.Archive.ReadIndex(ctx, l.Lane, count, 0, RowBytes)
-		if err != nil {
-			return err
-		}
-		summary, err := ReadSummary(row, l.Lane, count)
-		if err != nil {
-			return fmt.Errorf("archived segment %d: %w", count, err)
-		}
-		if _, err := l.rows.WriteAt(row, int64(count)*RowBytes); err != nil {
-			return err
-		}
-		end = summary.End.Index
-		l.imported.Add(1)
-	}
-	// A restart goes on from the last one's file, and the archive may then be down.
-	if err := l.fetchFile(ctx, l.FS, count-1); err != nil {
-		return err
-	}
-	return l.resume(ctx, none)
-}
 
 func (l *Lane) update(change func()) {
 	l.mu.Lock()

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -156,10 +157,13 @@ func (l *Lane) readSection(ctx context.Context, s *historypb.Summary, section *h
 		return nil, errDamaged
 	} else if l.Archive == nil {
 		return nil, unsetArchive(first) // Building the index again would only lose the rest of it.
+	} else if err := l.matchArchive(ctx, s); err != nil {
+		return nil, err
 	}
 	data, err := l.Archive.ReadIndex(ctx, l.Lane, s.Number, section.GetOffset(), section.GetSize())
 	if err == nil && Checksum(data) != section.GetChecksum() {
-		err = fmt.Errorf("the archive's index of lane %d, segment %d %w; restore that object from a backup", l.Lane, s.Number, history.ErrDamaged)
+		err = cmp.Or(l.Archive.Foreign(ctx),
+			fmt.Errorf("the archive's index of lane %d, segment %d %w; restore that object from a backup", l.Lane, s.Number, history.ErrDamaged))
 	}
 	return data, err
 }
@@ -286,6 +290,9 @@ func (l *Lane) readEntries(ctx context.Context, lo, hi uint64) ([][]byte, error)
 		return entries, err
 	}
 	s, err := l.holding(ctx, (*historypb.Position).GetIndex, lo)
+	if err == nil {
+		err = l.matchArchive(ctx, s.Summary)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -27,6 +27,9 @@ func StreamOf(in *model.Input) uint64 {
 func (s segment) eachPart(ctx context.Context, stream uint64, wanted []uint64, visit func(index uint64, part []byte) error) error {
 	l := s.lane
 	if len(wanted) > 0 && l.Archive != nil && s.builder == nil && s.End.Index < l.Journal.First(l.Lane) {
+		if err := l.matchArchive(ctx, s.Summary); err != nil {
+			return err
+		}
 		return l.Archive.ReadParts(ctx, l.Lane, s.Number, stream, wanted, visit)
 	}
 	for len(wanted) > 0 {

@@ -120,7 +120,7 @@ func start(config Config, at *historypb.Origin) (*Keeper, error) {
 		if err := archive.CheckLocation(config.Archive); err != nil {
 			config.Log.Warn("using the archive's location as earlier releases did", "problem", err)
 		}
-		if at != nil {
+		if kept.ReadFor(config.Cluster); at != nil {
 			kept.Pin(at.Forks)
 		}
 	}

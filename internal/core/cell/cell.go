@@ -313,4 +313,7 @@ func (c *Cell) countMemory(census *vm.Census) {
 		census.Bytes(s.bytes())
 	}
 	census.Bytes(int64(c.calls.len()+c.outgoingCalls()+c.shared.Len())*entryBytes + 8*int64(len(c.listeners)))
+	if c.rules.KeepsMailApart() {
+		census.Excuse(c.mailBytes + c.openCallBytes())
+	}
 }

@@ -154,6 +154,9 @@ func (c *Cell) callOf(origin int64) (uint64, *incomingCall) {
 	return id, c.calls.get(id)
 }
 
+// openCallBytes is what the calls take that the job has yet to answer. They may fill as much as its memory limit, on top of that.
+func (c *Cell) openCallBytes() int64 { return int64(c.calls.len()) * entryBytes }
+
 func (c *Cell) takeCall(from model.CellID, e *envelope) {
 	m := c.newMessage(message{kind: kindCall, sender: uint64(from.Job()), tag: e.tag, key: e.key})
 	if c.live { // otherwise the grid tells the caller that the link is down
@@ -161,7 +164,11 @@ func (c *Cell) takeCall(from model.CellID, e *envelope) {
 		c.calls.add(c.lastCall, &incomingCall{caller: from, number: e.to, tag: e.tag, deadline: c.now + callLifetime})
 		m.origin = c.originOf(c.lastCall)
 	}
-	c.arrive(c.receiverOf(uint64(e.key)), m, e.content, asValue, c.refusal())
+	refusal := c.refusal()
+	if refusal == noReason && c.rules.KeepsMailApart() && c.openCallBytes() > c.memoryMiB<<20 {
+		refusal = reprisev1.Reason_REASON_MAILBOX_FULL
+	}
+	c.arrive(c.receiverOf(uint64(e.key)), m, e.content, asValue, refusal)
 }
 
 func (c *Cell) noteTaker(origin int64, p *process) {

@@ -6,6 +6,9 @@ package vm
 // operations, when nothing is reachable from Go variables alone; one operation
 // can allocate at most the limit on top of the threshold.
 
+// maxExcusedLimits bounds what Census.Excuse can add to the limit, as a multiple of it.
+const maxExcusedLimits = 2
+
 // Memory returns the live bytes at the last census plus all allocated since.
 func (m *Machine) Memory() int64 { return m.used }
 
@@ -82,8 +85,8 @@ func (m *Machine) takeCensus() {
 	m.used, m.garbage = c.bytes, 0
 	m.fuel += c.fuel
 	m.opStart += c.fuel // the operation that happened to trigger it is not to blame
-	if m.used > m.limit {
-		m.threshold = m.limit
+	if most := m.limit + min(c.excused, maxExcusedLimits*m.limit); m.used > most {
+		m.threshold = most
 		panic(m.errMemory())
 	}
 	// Leaving room for half the limit keeps the cost per allocated byte bounded.
@@ -166,6 +169,7 @@ func (t *Thread) bytes() int64 {
 type Census struct {
 	walk
 	bytes, fuel int64
+	excused     int64
 	yieldAt     int64
 	pending     []Value
 }
@@ -175,6 +179,9 @@ func (c *Census) Bytes(n int64) {
 	c.bytes += n
 	c.fuel += fuelVisit
 }
+
+// Excuse says that so much of what is counted is not the program's doing, and is not to be held against the limit.
+func (c *Census) Excuse(bytes int64) { c.excused += bytes }
 
 // Value counts v and all that it reaches.
 func (c *Census) Value(v Value) {

@@ -33,7 +33,7 @@ func NewDecoder(program *Program, config Config, data []byte) (*Decoder, error) 
 		return nil, fmt.Errorf("the saved machine belongs to another program than %s", program.filename)
 	}
 	m.frozen, m.fuel, m.used, m.threshold = d.Bool(), d.Int(), d.Int(), d.Int()
-	if m.fuel < 0 || m.fuel > 1<<62 || m.used < 0 || m.used > 1<<62 || m.threshold < m.limit || m.threshold > 2*m.limit {
+	if m.fuel < 0 || m.fuel > 1<<62 || m.used < 0 || m.used > 1<<62 || m.threshold < m.limit || m.threshold > (2+maxExcusedLimits)*m.limit {
 		d.fail(errors.New("its accounts do not fit the memory limit"))
 	}
 	for i := range m.globals {

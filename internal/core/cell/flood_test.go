@@ -1,0 +1,155 @@
+package cell_test
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/test/knownbug"
+)
+
+// It holds some KiB, and makes enough garbage for a census in each round. It takes messages from a given round on, and answers none.
+const floodedService = `
+def main(args):
+    table = [floats(128) for _ in range(%d)]
+    taken = 0
+    for round in range(12):
+        for _ in range(20):
+            work = floats(8192)
+        work = None
+        until = now() + 1
+        if round < %d:
+            sleep(1)
+        while now() < until:
+            m = recv(timeout = 1)
+            if m:
+                taken += 1
+                work = floats(8)
+    return taken
+`
+
+// flooded gives a service of 1 MiB ten rounds of input, with a restore after each. It returns how many messages it took, or -1 if it failed.
+func flooded(t *testing.T, semantics uint32, ownKiB, firstRound int, round func(*lane)) (taken, refused int) {
+	t.Helper()
+	l := newLane(t)
+	l.semantics, l.checkpoint = semantics, true
+	l.mark(0)
+	l.decide(job1, startUnder(t, semantics, fmt.Sprintf(floodedService, ownKiB, firstRound), &reprisev1.JobSpec{MemoryMib: 1}))
+	for range 10 {
+		round(l)
+		l.restore()
+		l.mark(time.Second)
+	}
+	for range 6 {
+		l.run()
+		l.mark(time.Second)
+	}
+	l.end()
+	for _, b := range l.blocks {
+		for _, r := range decode(t, b) {
+			if b.Cell == job1 && r.GetRejection().GetReason() == reprisev1.Reason_REASON_MAILBOX_FULL {
+				refused++
+			}
+		}
+	}
+	for _, in := range l.crossings {
+		if in.Cell != model.Grid || model.CellID(in.Source) != job1 {
+			continue
+		}
+		for _, request := range requestsOf(t, in) {
+			if ended := request.GetEnded(); ended.GetState() == reprisev1.JobState_JOB_STATE_SUCCEEDED {
+				taken, err := strconv.Atoi(ended.Result.GetJson())
+				must(t, err)
+				return taken, refused
+			} else if strings.Contains(request.GetEscalate().GetError(), "out of memory") {
+				return -1, refused
+			}
+		}
+	}
+	t.Fatal("the service neither succeeded nor met a limit")
+	return 0, 0
+}
+
+// calls has a new job make so many calls with the value of an expression.
+func calls(n int, value string) func(*lane) {
+	return func(l *lane) {
+		caller := cellOf(int(l.epoch)+1, 0)
+		source := fmt.Sprintf("def main(args):\n    for _ in range(%d):\n        request('s', %s)\n    sleep(100)", n, value)
+		l.decide(caller, startUnder(l.t, l.semantics, source, nil, &journalpb.Link{Name: "s", Job: 1, Parts: 1, Lanes: 1}))
+		l.run()
+		for _, in := range l.crossings {
+			if in.Cell == job1 && model.CellID(in.Source) == caller {
+				l.push(in)
+			}
+		}
+	}
+}
+
+func clientMessages(l *lane) {
+	for range 10 {
+		l.client(job1, model.Item{Payload: make([]byte, 10_000)})
+	}
+}
+
+func TestOutsidersCannotEndAService(t *testing.T) {
+	for name, c := range map[string]struct {
+		ownKiB, firstRound, sent int
+		round                    func(*lane)
+	}{
+		"tiny calls wait":        {200, 11, 10_000, calls(1000, "0")},
+		"large calls wait":       {800, 11, 100, calls(10, "'x' * 10000")},
+		"calls of structs wait":  {800, 11, 1000, calls(100, "[struct(a = {'b': [1.5]}, c = set(['de']))] * 5")},
+		"client messages wait":   {800, 11, 100, clientMessages},
+		"calls stay unanswered":  {800, 0, 20_000, calls(2000, "0")},
+		"more wait behind those": {800, 0, 20_100, func(l *lane) { calls(2000, "0")(l); clientMessages(l) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if taken, _ := flooded(t, 2, c.ownKiB, c.firstRound, c.round); taken != -1 {
+				t.Errorf("under semantics 2 it took %d, and must fail as it did", taken)
+			}
+			if taken, refused := flooded(t, 3, c.ownKiB, c.firstRound, c.round); taken <= 0 || refused == 0 || taken+refused != c.sent {
+				t.Errorf("it took %d and refused %d of %d", taken, refused, c.sent)
+			}
+		})
+	}
+}
+
+func TestAServiceThatLivedMeetsNoNewRefusal(t *testing.T) {
+	for name, c := range map[string]struct {
+		firstRound int
+		round      func(*lane)
+	}{
+		"calls all but fill the mailbox":     {11, calls(450, "0")},
+		"open calls all but fill the memory": {0, calls(950, "0")},
+	} {
+		for _, semantics := range []uint32{2, 3} {
+			if taken, refused := flooded(t, semantics, 0, c.firstRound, c.round); taken <= 0 || refused > 0 {
+				t.Errorf("%s: under semantics %d it took %d and refused %d", name, semantics, taken, refused)
+			}
+		}
+	}
+}
+
+func TestAFloodDoesNotExcuseAProgramsOwnData(t *testing.T) {
+	l := started(t, "def main(args):\n    sleep(1)\n    table = [floats(128) for _ in range(1000)]\n    for _ in range(20):\n        floats(8192)\n    return len(table)", &reprisev1.JobSpec{MemoryMib: 1})
+	calls(10_000, "0")(l)
+	l.mark(time.Second)
+	l.end()
+	if l.set.Inspect(job1) != nil || l.count(record.KindEscalation) == 0 {
+		t.Error("it did not fail")
+	}
+}
+
+// A message that a process has taken is the program's own data, whoever chose its size.
+func TestOneLargeCallCannotEndAService(t *testing.T) {
+	knownbug.Fails(t, "it ran out of memory")
+	if taken, _ := flooded(t, 3, 800, 0, calls(1, "[None] * 25000")); taken < 0 {
+		t.Error("it ran out of memory")
+	}
+}

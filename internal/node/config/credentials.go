@@ -41,10 +41,10 @@ func (c *Cluster) readPair(name string) (pair pki.Pair, err error) {
 
 func (c *Cluster) writePair(name string, pair pki.Pair) error {
 	// The certificate comes last, so that a new one always has its key.
-	if err := disk.WritePath(c.credential(name+".key"), pair.Key, 0o600); err != nil {
-		return err
-	}
-	return disk.WritePath(c.credential(name+".crt"), pair.Cert, 0o644)
+	return disk.ReplacePaths(
+		disk.Replacement{Name: c.credential(name + ".key"), Data: pair.Key, Mode: 0o600},
+		disk.Replacement{Name: c.credential(name + ".crt"), Data: pair.Cert, Mode: 0o644},
+	)
 }
 
 // Authority loads the cluster's certificate authority. Only whoever adds nodes needs its key.

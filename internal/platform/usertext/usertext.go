@@ -61,7 +61,22 @@ func Append(path, text string) error {
 		text, err = unicode.UTF16(order, unicode.IgnoreBOM).NewEncoder().String(text)
 	}
 	if err == nil {
-		_, err = file.WriteString(text)
+		err = appendWhole(file, text)
 	}
-	return errors.Join(err, file.Sync(), file.Close())
+	return errors.Join(err, file.Close())
+}
+
+// appendWhole takes back the part that a full disk had room for.
+func appendWhole(file *os.File, text string) error {
+	before, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteString(text); err == nil {
+		err = file.Sync()
+	}
+	if err != nil {
+		return errors.Join(err, file.Truncate(before.Size()), file.Sync())
+	}
+	return nil
 }

@@ -44,7 +44,8 @@ func (a *Archive) confirm(ctx context.Context, segment *historypb.Summary) error
 		return err
 	}
 	if !proto.Equal(archived, segment) {
-		return fmt.Errorf("archive %s %w (segment %d of lane %d differs); give each cluster its own archive",
+		return fmt.Errorf("archive %s %w (segment %d of lane %d differs); "+
+			`if the data folders were put back from a copy, follow "Going back" in docs/operations.md; otherwise give each cluster its own archive`,
 			a.location, errForeign, id.number, id.lane)
 	}
 	receipt, holder, err := a.receipt(ctx, id)

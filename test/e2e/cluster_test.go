@@ -93,6 +93,10 @@ func conversation(u user) {
 	u.fails("takes no messages", "send", job, "1")
 	u.contains(u.ok("logs", job), "delivery kind=client", "telemetry total=15.5", "state=succeeded")
 
+	echo := u.json("submit", u.write("echo.star", "def main(args):\n    m = recv()\n    reply(m.origin, repr(m.value))\n")).text("job")
+	u.json("send", echo, "--reply").is("reply", "None")
+	u.ok("status", echo, "--wait")
+
 	endless := u.json("submit", u.write("endless.star", "def main(args):\n    while True:\n        sleep(0)\n")).text("job")
 	u.fails("no reply came", "send", endless, "--reply", "--timeout", "50ms")
 	u.json("jobs", "--live").is("jobs.#", 1, "jobs.0.spec.name", "endless")

@@ -51,7 +51,8 @@ func newSendCommand() *cobra.Command {
 }
 
 func (o *sendOptions) run(ctx context.Context, r remote, id uint64, values []string) (err error) {
-	o.message.Job = id
+	// A job would receive a missing payload as empty bytes.
+	o.message.Job, o.message.Payload = id, &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: "null"}}
 	if len(values) > 0 {
 		if o.message.Payload, err = o.payload(r.command, values[0]); err != nil {
 			return err

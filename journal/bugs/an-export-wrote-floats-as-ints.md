@@ -10,4 +10,4 @@
 
 **Test.** `TestJSONLinesHasOneLineForEachValue`, which had expected `0` for a float.
 
-**Cost.** None. The output of `--json` is as it was.
+**Cost.** None.

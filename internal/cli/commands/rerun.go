@@ -120,7 +120,7 @@ func (p *printer) showRerun(r *reprisev1.Rerun) error {
 	values := newTable("PROCESS", "NAME", "VALUE")
 	emitted := make([]format.Object, len(r.Telemetry))
 	for i, e := range r.Telemetry {
-		value := format.Float(e.GetFloat())
+		value := format.EmittedFloat(e.GetFloat())
 		if e.GetValue() != nil {
 			value = format.Payload(e.GetValue())
 		}

@@ -200,6 +200,15 @@ func Float(f float64) any {
 	return f
 }
 
+// EmittedFloat is Float, but gives a whole number a fraction. Readers would take it for an int, and some refuse one from 2⁶⁴.
+func EmittedFloat(f float64) any {
+	// JSON has an exponent from 1e21.
+	if f == math.Trunc(f) && math.Abs(f) < 1e21 {
+		return json.Number(strconv.FormatFloat(f, 'f', 1, 64))
+	}
+	return Float(f)
+}
+
 // Time writes a moment in the local zone, with its offset.
 func Time(t time.Time) string { return t.Local().Format("2006-01-02T15:04:05.000000-07:00") }
 

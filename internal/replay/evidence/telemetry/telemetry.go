@@ -4,10 +4,7 @@ package telemetry
 
 import (
 	"bufio"
-	"encoding/json"
 	"io"
-	"math"
-	"strconv"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
@@ -113,20 +110,11 @@ func (r *Row) value() any {
 	case r.Int != nil:
 		return *r.Int
 	case r.Float != nil:
-		return float(*r.Float)
+		return format.EmittedFloat(*r.Float)
 	case r.JSON != nil:
 		return format.Payload(&reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: *r.JSON}})
 	case r.Bytes != nil:
 		return format.Payload(&reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: *r.Bytes}})
 	}
 	return nil
-}
-
-// float gives a whole number a fraction. Readers would take it for an int, and some refuse one from 2⁶⁴.
-func float(f float64) any {
-	// JSON has an exponent from 1e21.
-	if f == math.Trunc(f) && math.Abs(f) < 1e21 {
-		return json.Number(strconv.FormatFloat(f, 'f', 1, 64))
-	}
-	return format.Float(f)
 }

@@ -22,8 +22,7 @@ const (
 	// RetryHeader, on an error, says how many milliseconds to wait before a retry.
 	RetryHeader = "Retry-After-Ms"
 
-	defaultRetryFor  = 20 * time.Second
-	maxResponseBytes = 256 << 20
+	defaultRetryFor = 20 * time.Second
 	// idleConnections to each node are kept for sessions' messages.
 	idleConnections = 256
 )

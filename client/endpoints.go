@@ -26,7 +26,8 @@ type endpoints struct {
 }
 
 func (c *cluster) newEndpoints(version uint64, urls []string) *endpoints {
-	options := connect.WithClientOptions(connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	// Responses have no limit on size, since one may hold a command with all that it streamed.
+	options := connect.WithAcceptCompression("gzip", nil, nil)
 	over := func(transport http.RoundTripper) *http.Client {
 		return &http.Client{Transport: authorizer{c, transport, nil}}
 	}

@@ -1,5 +1,6 @@
 """A session runs all that it takes, and says at once what it does not take."""
 
+import json
 import threading
 from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
@@ -131,6 +132,31 @@ def test_an_interrupted_submit_leaves_no_part_of_a_batch_to_run(client, monkeypa
         booking.submit([LARGE] * 20)
     (part,) = eventually(booking.batches)
     assert {outcome.error for outcome in eventually(part.so_far).values()} == {"cancelled"}
+
+
+@pytest.mark.parametrize("use", [lambda s: s.submit([BELL]), reprise.Session.hold, reprise.Session.close])
+def test_a_submit_that_loses_the_cluster_names_its_part_and_the_next_call_cancels_that(client, monkeypatch, use):
+    booking = far_booking(client)
+    call, sends = booking._transport.call, []
+
+    def down_after_one_send(method, request, *arguments, **options):
+        if method == "Send":
+            sends.append(sum(len(json.loads(each["payload"]["json"])["commands"]) for each in request["messages"]))
+            if len(sends) > 1:
+                raise reprise.Unavailable("unavailable", "no node answers")
+        return call(method, request, *arguments, **options)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(booking._transport, "call", down_after_one_send)
+        with pytest.raises(reprise.Unavailable, match="no node answers") as raised:
+            booking.submit([LARGE] * 20)
+    use(booking)
+    (part,) = eventually(booking.batches)
+    assert f"batch {part.id} " in str(raised.value)
+    # The second request was in doubt, and has been repeated.
+    eventually(lambda: len(part.so_far()) == sum(sends) < 20)
+    assert {outcome.error for outcome in part.so_far().values()} == {"cancelled"}
+    booking.cancel()
 
 
 def test_a_session_that_has_ended_takes_nothing(client):

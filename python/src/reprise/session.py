@@ -183,7 +183,7 @@ class Batch:
         self._answers = answers
         self._tag = tag
         self.session = session
-        self.id = f"{session.id}-{tag:x}"
+        self.id = _batch_id(session.id, tag)
 
     def __repr__(self) -> str:
         return f"<Batch {self.id}>"
@@ -226,6 +226,10 @@ class Batch:
         return dict(sorted(self._answers.outcomes.copy().items()))
 
 
+def _batch_id(session: int, tag: int) -> str:
+    return f"{session}-{tag:x}"
+
+
 def _found_batch(reader: "Session", tag: int, total: int | None = None) -> Batch:
     answers = reader._answers(tag)
     answers.total = answers.total or total
@@ -259,6 +263,8 @@ class Session(Portable):
         self._twin: Session | None = None
         self._open: dict[int, _Answers] = {}
         self._receipts: _Receipts = {}
+        self._partial: set[int] = set()
+        """The tags of batches whose submission failed midway, and that are still to be cancelled."""
         peek, only_own = partial(_note_receipt, self._receipts), partial(_only_own, self._open, reattached)
         recovery = job._line.recovery if recovery is None else recovery
         self._channel = Channel(
@@ -314,6 +320,7 @@ class Session(Portable):
     def hold(self, timeout: Seconds | None = None) -> Window:
         """Returns the session's window, booking one if it has none. The window may not have opened yet."""
         deadline, key, tag = Deadline(timeout), self._key(), _new_tag()
+        self._cancel_partial()
         answers = self._open[tag] = _Answers()
         answers.posted = self._channel.send([{"hold": True}], key, tag)
         if not self._await(answers, deadline):
@@ -364,6 +371,7 @@ class Session(Portable):
         most_free, patience = -1, Deadline(None)
         while True:
             key, tag = self._key(), _new_tag()
+            self._cancel_partial()
             answers = self._open[tag] = _Answers(len(encoded))
             try:
                 free = self._offer(messages, key, tag, deadline)
@@ -405,11 +413,21 @@ class Session(Portable):
                 if refused := refusal(messages[start : start + _MAX_UNTAKEN_MESSAGES]):
                     raise self._full(refused["free"])
         except (ApiError, KeyboardInterrupt) as error:
-            if len(messages) > 1 and not isinstance(error, Unavailable):
+            if len(messages) > 1:
+                self._partial.add(tag)
+                if isinstance(error, Unavailable):
+                    part = f"part of batch {_batch_id(self.id, tag)} may have been taken"
+                    advice = "it runs until the next submit, run, hold or close of this session cancels it"
+                    raise Unavailable(error.code, f"{error}; {part}, and {advice}") from error
                 with suppress(RepriseError):  # The first error is the one to show.
-                    self._tell({"cancel": True}, tag)
+                    self._cancel_partial()
             raise
         return None
+
+    def _cancel_partial(self) -> None:
+        for tag in self._partial.copy():
+            self._tell({"cancel": True}, tag)
+            self._partial.discard(tag)
 
     def batches(self) -> list[Batch]:
         """Reads from the job's log every batch that has an outcome so far, oldest first."""
@@ -427,6 +445,7 @@ class Session(Portable):
     def close(self) -> None:
         """Ends the session once its queued commands have run, without waiting. Their outcomes stay readable."""
         if not self._closed:
+            self._cancel_partial()
             self._tell({"close": True})
             self._closed = True
             self._hang_up_if_done()

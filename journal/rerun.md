@@ -52,3 +52,9 @@ agent need not know which rules are in force. They are sent once for each window
 
 On a local cluster, with the machine's 32 cores at a load of about 45, a job of 20,000 commands took 28.5 s. Three reruns took 0.49, 0.34 and
 0.33 s, and three listings as 12 MB of JSON 1.2, 1.1 and 1.1 s. A continuation that borrowed them all and ran 500 more took 1.3 s, once.
+
+## Stops on another device
+
+Of 180 reruns with other pauses, under device failures, 26 stopped at a command "for" one device whose recorded one ran on another. The program kept a window until it lost it, and then booked
+the device that its current step named, so timing chose the device. In the case that was traced, the job lost a window during a pause, and the rerun, without that pause, still had it. Such a stop is right.
+The same 60 jobs, unchanged, all gave their results with every command matched. With each step held to its own device, all 180 retimed reruns gave the recorded result.

@@ -18,6 +18,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/records"
 	"github.com/reprise-grid/reprise/internal/replay"
 	"github.com/reprise-grid/reprise/internal/replay/debugger"
+	"github.com/reprise-grid/reprise/internal/replay/rerun"
 )
 
 // progressEvery paces the responses of a replay.
@@ -147,7 +148,7 @@ func replayError(err error) error {
 		return connect.NewError(connect.CodeUnavailable, err)
 	case errors.Is(err, debugger.ErrBadRequest), errors.Is(err, records.ErrBadQuery):
 		return firstInvalid(err)
-	case lacksRoom(err), errors.Is(err, cluster.ErrArchiveDown): // a code that clients do not retry, at this node or the next
+	case lacksRoom(err), errors.Is(err, cluster.ErrArchiveDown), errors.Is(err, rerun.ErrUntrusted): // a code that clients do not retry, at this node or the next
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	case errors.Is(err, debugger.ErrNotFound):
 		return connect.NewError(connect.CodeNotFound, err)

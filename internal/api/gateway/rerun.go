@@ -20,7 +20,11 @@ import (
 	"github.com/reprise-grid/reprise/internal/replay/rerun"
 )
 
-const commandPageBytes = 1 << 20
+const (
+	commandPageBytes = 1 << 20
+	// maxCommandBytes leaves room for the rest of a message, whose length has 32 bits.
+	maxCommandBytes int64 = 4000 << 20
+)
 
 // recorder fills a recording of one job, and says how far it has come.
 type recorder struct {
@@ -82,17 +86,39 @@ func (g *Gateway) ListCommands(ctx context.Context, r *connect.Request[reprisev1
 		return err
 	}
 	defer g.door.release(caller, openReplays, 1)
+	return recorder.list(stream.Send)
+}
+
+func (r *recorder) list(send func(*reprisev1.ListCommandsResponse) error) error {
 	page, size := new(reprisev1.ListCommandsResponse), 0
-	for command := range recorder.Commands {
+	for command := range r.Commands {
+		bytes, err := sendable(command)
+		if err != nil {
+			return errors.Join(send(page), replayError(err))
+		}
 		page.Commands = append(page.Commands, command)
-		if size += proto.Size(command); size >= commandPageBytes {
-			if err := stream.Send(page); err != nil {
+		if size += bytes; size >= commandPageBytes {
+			if err := send(page); err != nil {
 				return err
 			}
 			page.Commands, size = nil, 0
 		}
 	}
-	return stream.Send(page)
+	if err := send(page); err != nil {
+		return err
+	} else if err := r.CheckTrust(); err != nil {
+		return replayError(err)
+	}
+	return nil
+}
+
+// sendable returns the size of a command, or an error if no message can hold it.
+func sendable(c *reprisev1.Command) (bytes int, err error) {
+	if bytes = proto.Size(c); int64(bytes) > maxCommandBytes {
+		err = badRequest{fmt.Errorf("command %d of part %d has %d MiB of results, and one answer holds %d; "+
+			"use `reprise export`, and give that file in place of the job", c.Id, c.Part, bytes>>20, maxCommandBytes>>20)}
+	}
+	return bytes, err
 }
 
 // KeepPartsIn sets the Files of each rerun.Recording. Call it before Serve.
@@ -107,6 +133,9 @@ func (g *Gateway) Rerun(ctx context.Context, r *connect.Request[reprisev1.RerunR
 	progress := func() *reprisev1.RerunResponse { return &reprisev1.RerunResponse{Progress: recorder.progress.Load()} }
 	return runReplay(ctx, g, g.records.replays, stream, progress, func(ctx context.Context) (*reprisev1.RerunResponse, error) {
 		result, err := recorder.rerun(ctx, program)
+		if err == nil {
+			_, err = sendable(result.GetRecorded())
+		}
 		return &reprisev1.RerunResponse{Rerun: result.Rerun}, err
 	})
 }

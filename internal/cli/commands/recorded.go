@@ -77,7 +77,7 @@ func newCommandsCommand() *cobra.Command {
 					return err
 				}
 			}
-			return nil
+			return recording.CheckTrust()
 		})
 	})
 	file.addFlags(command, "write them to this `FILE`")

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -44,6 +45,15 @@ func TestStatusAndVerifySayThatAFaultyWorkerTouchedAJob(t *testing.T) {
 		touched, status := mismatch != nil, describeJob(job).String()
 		if (err != nil) != touched || strings.Contains(stdout.String(), `"verified":true`) == touched || touched && !strings.Contains(err.Error(), "fault 9") {
 			t.Errorf("with mismatch %v, verify gives %v and %s", mismatch, err, &stdout)
+		}
+		for command, flags := range map[*cobra.Command][]string{newCommandsCommand(): nil, newRerunCommand(): {"--program", "-"}} {
+			command.SetIn(strings.NewReader("def main(args):\n    return 7\n"))
+			command.SetOut(new(bytes.Buffer))
+			command.SetErr(new(bytes.Buffer))
+			command.SetArgs(append(flags, path, "--key", verify.Flag("key").Value.String()))
+			if err := command.ExecuteContext(t.Context()); (err != nil) != touched || touched && !strings.Contains(err.Error(), "is untrusted: by fault 9") {
+				t.Errorf("with mismatch %v, %s gives %v", mismatch, command.Name(), err)
+			}
 		}
 		if strings.Contains(status, "fault 9, a divergence") != touched {
 			t.Errorf("with mismatch %v, status gives:\n%s", mismatch, status)

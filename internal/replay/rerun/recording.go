@@ -26,6 +26,9 @@ const MaxRecordingBytes int64 = 16 << 30
 // ErrTooLarge marks a job whose Recording would be over MaxRecordingBytes.
 var ErrTooLarge = fmt.Errorf("its inputs and commands take more than %d GiB", MaxRecordingBytes>>30)
 
+// ErrUntrusted marks a job that a faulty worker has touched.
+var ErrUntrusted = errors.New("is untrusted")
+
 // Recording is what a job asked of the world outside it, and what it got.
 type Recording struct {
 	// CommandsOnly leaves out what only Run needs.
@@ -67,6 +70,15 @@ func (r *Recording) Check(job *reprisev1.Job, report *replay.Report) error {
 		return errors.New("its history has no start")
 	}
 	return nil
+}
+
+// CheckTrust returns an ErrUntrusted if the outcomes may not be those of the commands. Whoever lists them ends with that.
+func (r *Recording) CheckTrust() error {
+	if r.job.GetMismatch() == nil {
+		return nil
+	}
+	return fmt.Errorf("job %d %w: by fault %d, a faulty worker sent something wrong from or to it, so what it got may be wrong; run it again",
+		r.job.Id, ErrUntrusted, r.job.Mismatch.Fault)
 }
 
 // keeps reports whether there is room for one more thing, with a content of that size.

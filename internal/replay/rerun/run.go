@@ -87,6 +87,10 @@ type world struct {
 // Run runs a program against the recording. It keeps the job's id, seed and limits. A program
 // that does not compile gives a *vm.CompileError; one that fails or is stopped gives a Result.
 func (r *Recording) Run(ctx context.Context, program Program) (Result, error) {
+	// Neither a rerun's result nor a job that borrows from it would bear the mark.
+	if err := r.CheckTrust(); err != nil {
+		return Result{}, err
+	}
 	epochs := r.epochs()
 	code, hash, later, err := r.compile(program)
 	if err != nil {

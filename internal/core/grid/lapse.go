@@ -30,8 +30,11 @@ type pastWindow struct {
 	windowName
 	spans.Span
 	// bill is shared with its part, while that keeps it. It is nil if nothing was paid.
-	bill    *bill
+	bill *bill
+	// expired is when the grid let go of it. That is before its end if it was given up.
 	expired model.Time
+	// unharmed is overlay. It says that the window was given up with no command out, or when it was void already, so no later fault lists its job.
+	unharmed bool
 }
 
 func (w *pastWindow) payment() *payment {
@@ -65,22 +68,25 @@ func (g *Grid) remember(r *reservation) {
 		return
 	}
 	d := r.device
-	// An agent that had lacked news for longer at the seal before would have been taken for silent.
-	span := r.After(d.agent.idleSince(min(g.announced, g.now()) - model.Lease - Silence))
-	d.addPast(pastWindow{windowName{r.part.cell, r.id}, span, g.keepBill(r), g.now()})
+	d.addPast(pastWindow{windowName{r.part.cell, r.id}, g.losable(r), g.keepBill(r), g.now(), false})
 	if r.status == granted && r.Start >= max(g.announced, d.agent.toldUntil) {
 		g.tellMissed(r.part, r.id)
 	}
 }
 
-// rememberUnanswered keeps what is paid for the time so far of a window that is given up with a command out, which may have been held up.
-// It has no span, so no lapse concerns it.
-func (g *Grid) rememberUnanswered(r *reservation) {
-	if r.unanswered && r.Start < g.now() {
-		paid := r.payment
-		paid.charged = max(paid.charged-int64(r.After(g.now()).Length()), 0)
-		r.device.addPast(pastWindow{windowName: windowName{r.part.cell, r.id}, bill: &bill{payment: paid}, expired: g.now()})
+// rememberGivenUp keeps a window that has begun, with what is paid for its time so far. Its agent may yet say that some of that was lost.
+func (g *Grid) rememberGivenUp(r *reservation) {
+	if r.Start >= g.now() || !g.Rules().LeasesWindows() {
+		return
 	}
+	paid := r.payment
+	paid.charged = max(paid.charged-int64(r.After(g.now()).Length()), 0)
+	r.device.addPast(pastWindow{windowName{r.part.cell, r.id}, g.losable(r), &bill{payment: paid}, g.now(), !r.unanswered || r.status != granted})
+}
+
+// losable returns the part of a window for which its agent may yet answer. One that had lacked news for longer at the seal before would have been taken for silent.
+func (g *Grid) losable(r *reservation) spans.Span {
+	return r.After(r.device.agent.idleSince(min(g.announced, g.now()) - model.Lease - Silence))
 }
 
 func (d *device) addPast(w pastWindow) {
@@ -106,28 +112,33 @@ type loss struct {
 // makeGood refunds the time that an agent's windows lost in a span, in the name of a fault. The windows
 // that it had open lost what it says, and any other all of its time in that span. Those that are still held count only after heldFrom.
 func (g *Grid) makeGood(fault uint64, a *agent, span spans.Span, opened map[windowName]model.Time, heldFrom model.Time) (losses []loss) {
-	visit := func(d *device, name windowName, window spans.Span, paid *payment) {
+	visit := func(d *device, name windowName, window spans.Span, paid *payment, heldUntil model.Time, unharmed bool) {
 		j, overlap := g.job(name.cell.Job()), window.Within(span)
 		lost, wasOpen := opened[name]
 		if !wasOpen {
 			lost = overlap.Length()
 		}
-		missed := !wasOpen && window.End <= span.End
+		missed := !wasOpen && window.End <= min(span.End, heldUntil)
+		if heldUntil < overlap.End {
+			lost, overlap.End = lost-overlap.After(heldUntil).Length(), heldUntil
+		}
 		if j == nil || overlap.Length() == 0 || lost < min(Lead, window.Length()) && !missed {
 			return
 		}
 		g.refundLapse(fault, j, name.cell, paid, min(lost, overlap.After(a.madeGood).Length()), overlap.End)
-		losses = append(losses, loss{name, j, d, missed})
+		if !unharmed {
+			losses = append(losses, loss{name, j, d, missed})
+		}
 	}
 	for _, d := range a.devices {
 		for i := range d.past {
 			// Old ones leave the list only as other jobs' windows enter it, which must not decide who is refunded.
 			if w := &d.past[i]; w.expired+pastRetention > g.now() {
-				visit(d, w.windowName, w.Span, w.payment())
+				visit(d, w.windowName, w.Span, w.payment(), w.expired, w.unharmed)
 			}
 		}
 		for _, r := range d.appendStarting(nil, 0, span.End) {
-			visit(d, windowName{r.part.cell, r.id}, r.After(heldFrom), &r.payment)
+			visit(d, windowName{r.part.cell, r.id}, r.After(heldFrom), &r.payment, never, false)
 		}
 	}
 	a.madeGood = max(a.madeGood, span.End)
@@ -140,7 +151,11 @@ func (g *Grid) refundLapse(fault uint64, j *job, cell model.CellID, paid *paymen
 		g.preserve(p)
 	}
 	j.project = cmp.Or(j.info.Spec.Project, j.info.Owner) // A job that has ended is loaded without it.
-	paid.deduct(g.refundInName(fault, j, *paid, lost), end)
+	g.refundLoss(fault, j, paid, spans.Span{Start: end - lost, End: end})
+}
+
+func (g *Grid) refundLoss(fault uint64, j *job, paid *payment, lost spans.Span) {
+	paid.refundOnce(lost, paid.charged, func(due model.Time) int64 { return g.refundInName(fault, j, *paid, due) })
 }
 
 // lapsed raises the fault of an agent that says it lacked news, if any window lost time by that.
@@ -181,7 +196,7 @@ func (g *Grid) lapsed(id uint64, a *agent, lapse *journalpb.Lapse) {
 func (g *Grid) starved(id uint64, p *part, s *journalpb.Starved) {
 	j, lost := p.job, min(max(model.Time(s.Lost), 0), MaxWindow)
 	if paid, window := p.paymentFor(s.Id); paid != nil {
-		paid.deduct(g.refundInName(id, j, *paid, lost), window.End)
+		g.refundLoss(id, j, paid, spans.Span{Start: window.End - lost, End: window.End})
 	}
 	device := shorten(s.Device, maxName)
 	g.logLoss(id, reprisev1.Reason_REASON_AGENT_SILENT, j, device, fmt.Sprintf(

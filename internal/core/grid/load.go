@@ -138,7 +138,10 @@ func (g *Grid) loadDevices(state *journalpb.GridState) error {
 		d.doubt = doubt{spanBetween(saved.Doubt.GetStart(), saved.Doubt.GetEnd()), model.Epoch(saved.Doubt.GetEpoch()), model.JobID(saved.Doubt.GetJob())}
 		for _, w := range saved.Past {
 			paid := &bill{payment: payment{charged: w.Charged, chargedSince: w.ChargedSince, payer: w.Payer}}
-			d.past = append(d.past, pastWindow{windowName{model.CellID(w.Cell), w.Id}, spanBetween(w.Start, w.End), paid, model.Time(w.Expired)})
+			if _, err := paid.loadRefunded(w.Refunded); err != nil {
+				return err
+			}
+			d.past = append(d.past, pastWindow{windowName{model.CellID(w.Cell), w.Id}, spanBetween(w.Start, w.End), paid, model.Time(w.Expired), w.Unharmed})
 		}
 		for _, o := range saved.Outages {
 			g.addOutage(d, &outage{
@@ -216,10 +219,8 @@ func (g *Grid) loadJob(saved *journalpb.GridJob, devices []*device) error {
 		}
 		for _, b := range saved.Parts[i].Bills {
 			paid := payment{charged: b.Charged, chargedSince: b.ChargedSince, payer: b.Payer}
-			if len(b.Refunded) > 0 {
-				if _, err := paid.loadRefunded(b.Refunded); err != nil {
-					return err
-				}
+			if _, err := paid.loadRefunded(b.Refunded); err != nil {
+				return err
 			}
 			p.addBill(b.Id, &bill{paid, spanBetween(b.Start, b.End)})
 		}
@@ -244,6 +245,9 @@ func readVarints(packed *[]byte, values []int64) bool {
 
 // loadRefunded reads what appendRefunded wrote, and returns the rest.
 func (p *payment) loadRefunded(packed []byte) ([]byte, error) {
+	if len(packed) == 0 {
+		return nil, nil
+	}
 	var count [1]int64
 	var times [2 * maxRefunded]int64
 	if !readVarints(&packed, count[:]) || count[0] < 1 || count[0] > maxRefunded || !readVarints(&packed, times[:2*count[0]]) {

@@ -16,34 +16,28 @@ type payment struct {
 	charged, chargedSince int64
 	// payer is that project's place among the job's payers.
 	payer uint32
-	// refunded has the stretches of past time that were refunded last, oldest first. Copies share it, so it is never changed in place.
+	// refunded has the disjoint stretches of past time that were refunded last, in that order. Copies share it, so it is never changed in place.
 	refunded []spans.Span
 }
 
 // maxRefunded is part of the semantics. A request that is held up through more losses than that has the first of them refunded twice.
 const maxRefunded = 32
 
-// deduct takes the refund of some past time, which ended at end, out of a payment.
-func (p *payment) deduct(amount int64, end model.Time) {
-	if amount > 0 {
-		p.charged -= amount
-		p.noteRefunded(spans.Span{Start: end - model.Time(amount), End: end})
-	}
-}
-
-func (p *payment) noteRefunded(s spans.Span) {
-	p.refunded = slices.Concat(p.refunded[max(len(p.refunded)+1-maxRefunded, 0):], []spans.Span{s})
-}
-
-// split returns how much of a span is still to be refunded, and what has been refunded before it.
-func (p *payment) split(s spans.Span) (due model.Time, before []spans.Span) {
-	due = s.Length()
+// refundOnce takes some past time out of a payment, up to an amount, but not what it has refunded of that before. refund returns how much it gave back.
+func (p *payment) refundOnce(lost spans.Span, most int64, refund func(due model.Time) int64) {
+	due, joined := lost.Length(), lost
+	var others []spans.Span
 	for _, old := range p.refunded {
-		if due -= old.Within(s).Length(); old.Start < s.Start {
-			before = append(before, spans.Span{Start: old.Start, End: min(old.End, s.Start)})
+		if old.Overlaps(lost) {
+			due, joined = due-old.Within(lost).Length(), spans.Span{Start: min(joined.Start, old.Start), End: max(joined.End, old.End)}
+		} else {
+			others = append(others, old)
 		}
 	}
-	return due, before
+	if due = min(due, model.Time(most)); due > 0 {
+		p.charged -= refund(due)
+		p.refunded = append(others[max(len(others)+1-maxRefunded, 0):], joined)
+	}
 }
 
 // payment returns one by the job's present project.

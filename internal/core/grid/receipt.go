@@ -79,15 +79,8 @@ func (g *Grid) refundDelay(p *part, set *journalpb.ReservationSet) {
 
 // refundPast refunds the unused end of a window up to now, as far as that is still paid for.
 func (g *Grid) refundPast(paid *payment, unused spans.Span, refund func(due model.Time) int64) {
-	past, toCome := spans.Span{Start: unused.Start, End: min(unused.End, g.now())}, unused.After(g.now()).Length()
-	due, before := paid.split(past)
-	if due = min(due, model.Time(paid.charged)-toCome); due > 0 {
-		paid.charged, paid.refunded = paid.charged-refund(due), before
-		paid.noteRefunded(past)
-	}
-	if toCome == 0 {
-		paid.charged, paid.refunded = 0, nil // Otherwise a lapse would refund the same time again, out of what is owed.
-	}
+	past := spans.Span{Start: unused.Start, End: min(unused.End, g.now())}
+	paid.refundOnce(past, paid.charged-int64(unused.After(g.now()).Length()), refund)
 }
 
 // begunOf returns, of the windows that end after some time, at least those that have begun. The time 0 stands for none.

@@ -136,10 +136,10 @@ func (g *Grid) takeBack(r *reservation) {
 func (g *Grid) giveUp(p *part, ids []uint64, dispose func(*reservation)) {
 	for _, id := range ids {
 		if r, held := p.held.Get(id); held {
+			g.rememberGivenUp(r)
 			g.unshare(r, false)
 			g.takeBack(r)
 			g.castDoubt(r)
-			g.rememberUnanswered(r)
 			g.vacate(r)
 			r.unhold()
 			r.device.lookAt = 0

@@ -128,8 +128,8 @@ func (d *device) save(set rules.Set) *journalpb.GridDevice {
 	for _, w := range d.past {
 		paid := w.payment()
 		saved.Past = append(saved.Past, &journalpb.GridPastWindow{
-			Cell: uint64(w.cell), Id: w.id, Start: int64(w.Start), End: int64(w.End), Expired: int64(w.expired),
-			Charged: paid.charged, ChargedSince: paid.chargedSince, Payer: paid.payer,
+			Cell: uint64(w.cell), Id: w.id, Start: int64(w.Start), End: int64(w.End), Expired: int64(w.expired), Unharmed: w.unharmed,
+			Charged: paid.charged, ChargedSince: paid.chargedSince, Payer: paid.payer, Refunded: appendRefunded(nil, paid.refunded),
 		})
 	}
 	for _, o := range d.outages {

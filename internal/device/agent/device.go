@@ -263,6 +263,8 @@ func (a *Agent) offerResults(d *device, through model.Time) {
 		a.outbox.results(w)
 		if !early {
 			a.lease.lastEnd = max(a.lease.lastEnd, w.End)
+		} else if w.removed {
+			a.lease.lastEnd = max(a.lease.lastEnd, a.gridTime)
 		}
 		w.outlets, w.running = nil, nil
 		w.cutShort(w.Start) // it takes nothing more, even if the clock steps back

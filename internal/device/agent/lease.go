@@ -38,7 +38,7 @@ type lease struct {
 	recoveredAt model.Time
 	// awaiting is the first movable window whose command waits for news, or nil.
 	awaiting *window
-	// lastEnd is the end of the latest window that has run its time, and accounted how far the grid has been told of those.
+	// lastEnd is the end of the latest window that has run its time or was taken back, and accounted how far the grid has been told of those.
 	lastEnd, accounted model.Time
 	// holdsUntil is the uptime at which it lets go of its devices, unless news comes. No step of logical time changes that.
 	holdsUntil time.Duration

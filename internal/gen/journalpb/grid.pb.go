@@ -741,7 +741,11 @@ type GridPastWindow struct {
 	// When the grid let go of it.
 	Expired int64 `protobuf:"varint,7,opt,name=expired,proto3" json:"expired,omitempty"`
 	// An index into its job's payers.
-	Payer         uint32 `protobuf:"varint,8,opt,name=payer,proto3" json:"payer,omitempty"`
+	Payer uint32 `protobuf:"varint,8,opt,name=payer,proto3" json:"payer,omitempty"`
+	// As in a GridBill.
+	Refunded []byte `protobuf:"bytes,9,opt,name=refunded,proto3" json:"refunded,omitempty"`
+	// It was given up with no command out, or when it was void already.
+	Unharmed      bool `protobuf:"varint,10,opt,name=unharmed,proto3" json:"unharmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -830,6 +834,20 @@ func (x *GridPastWindow) GetPayer() uint32 {
 		return x.Payer
 	}
 	return 0
+}
+
+func (x *GridPastWindow) GetRefunded() []byte {
+	if x != nil {
+		return x.Refunded
+	}
+	return nil
+}
+
+func (x *GridPastWindow) GetUnharmed() bool {
+	if x != nil {
+		return x.Unharmed
+	}
+	return false
 }
 
 // How far a fault has come through one device's calendar.
@@ -1734,7 +1752,7 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x10\n" +
-	"\x03job\x18\x04 \x01(\x04R\x03job\"\xcb\x01\n" +
+	"\x03job\x18\x04 \x01(\x04R\x03job\"\x83\x02\n" +
 	"\x0eGridPastWindow\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -1743,7 +1761,10 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\acharged\x18\x05 \x01(\x03R\acharged\x12#\n" +
 	"\rcharged_since\x18\x06 \x01(\x03R\fchargedSince\x12\x18\n" +
 	"\aexpired\x18\a \x01(\x03R\aexpired\x12\x14\n" +
-	"\x05payer\x18\b \x01(\rR\x05payer\"\x9a\x01\n" +
+	"\x05payer\x18\b \x01(\rR\x05payer\x12\x1a\n" +
+	"\brefunded\x18\t \x01(\fR\brefunded\x12\x1a\n" +
+	"\bunharmed\x18\n" +
+	" \x01(\bR\bunharmed\"\x9a\x01\n" +
 	"\n" +
 	"GridOutage\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12\x14\n" +

@@ -239,3 +239,61 @@ func TestACancelledJobIsNotChargedForAStall(t *testing.T) {
 		s.wantUsed(3)
 	})
 }
+
+// The job lets go after 4 s with a command out, and its agent is heard from only a second later.
+func TestAWindowThatWasGivenUpIsRefundedForALapse(t *testing.T) {
+	for name, c := range map[string]struct {
+		then   func(*story)
+		want   int64
+		listed bool
+	}{
+		"lapse":       {func(s *story) { s.lapse(4) }, 1, true},
+		"later lapse": {func(s *story) { s.lapse(0.5) }, 4, false},
+		"restart":     {func(s *story) { s.StartAgent("p", reprisev1.Domain_DOMAIN_QUANTUM, 2) }, 0, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellWithQuota(t, func(s *story) {
+				s.SlowShots = 10_000
+				job := s.start("ada", "w = book('p/0', 20)\nrun(w, 'c', stream=True, wait=False)\nsleep(4)\nrelease(w)"+stay, nil)
+				s.pass(5)
+				c.then(s)
+				s.pass(1)
+				if s.wantUsed(c.want); (len(s.Jobs[job].Faults) > 0) != c.listed {
+					s.t.Errorf("the job has the faults %v", s.Jobs[job].Faults)
+				}
+			})
+		})
+	}
+}
+
+// The job lets go after 4 s, and the grid hears after 7 s. The lapse covers the last 6 of 8 s. The shorter window is over by then.
+func TestALapseAfterALateReleaseIsRefundedOnce(t *testing.T) {
+	for _, length := range []int{20, 6} {
+		t.Run(fmt.Sprint(length), func(t *testing.T) {
+			tellWithQuota(t, func(s *story) {
+				s.start("ada", fmt.Sprintf("w = book('p/0', %d)\nsleep(4)\nrelease(w)", length)+stay, nil)
+				s.stall(7)
+				s.pass(1)
+				s.lapse(6)
+				s.pass(1)
+				s.wantUsed(2)
+			})
+		})
+	}
+}
+
+// The job gives up its window some time after the first fault, and so has lost nothing by the second.
+func TestARevokedWindowIsNotLostAgain(t *testing.T) {
+	tellWithQuota(t, func(s *story) {
+		job := s.start("ada", "book('p/0', 20)"+stay, aborts)
+		s.pass(3)
+		s.StartAgent("p", reprisev1.Domain_DOMAIN_QUANTUM, 2)
+		s.stall(2)
+		s.pass(1)
+		s.StartAgent("p", reprisev1.Domain_DOMAIN_QUANTUM, 2)
+		s.pass(1)
+		if s.wantUsed(0); len(s.Jobs[job].Faults) != 1 {
+			s.t.Errorf("the job has the faults %v", s.Jobs[job].Faults)
+		}
+	})
+}

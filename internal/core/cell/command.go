@@ -230,7 +230,12 @@ func resultEncoding(flags model.Flags) encoding {
 
 // takeShot posts a shot of an open command. One that is lost fails the command, so those that came are always its first.
 func (c *Cell) takeShot(r *reservation, index int, receiver uint64, m *message, content []byte, format encoding) {
-	refusal := c.fill(m, content, format)
+	var refusal reprisev1.Reason
+	if c.rules.FailsAtALostShot() && c.processes.get(receiver) == nil && c.processes.get(r.commands[index].process) != nil {
+		refusal = reprisev1.Reason_REASON_NO_SUCH_PROCESS // if its sender has ended too, nobody is misled, and the outcome stays on record
+	} else {
+		refusal = c.fill(m, content, format)
+	}
 	if refusal == noReason {
 		c.noteShot(m.command)
 		c.post(receiver, m)

@@ -64,10 +64,15 @@ func blank(size int) model.Item { return model.Item{Payload: make([]byte, size)}
 // wantShots gives slowStreamer's first command these shots, and checks what it returns.
 func wantShots(t *testing.T, semantics uint32, shots []model.Item, want string) {
 	t.Helper()
+	wantShotsOf(t, slowStreamer, semantics, shots, want)
+}
+
+func wantShotsOf(t *testing.T, source string, semantics uint32, shots []model.Item, want string) {
+	t.Helper()
 	l := newLane(t)
 	l.semantics, l.checkpoint = semantics, true
 	l.mark(0)
-	l.decide(job1, startUnder(t, semantics, slowStreamer, &reprisev1.JobSpec{MemoryMib: 1}))
+	l.decide(job1, startUnder(t, semantics, source, &reprisev1.JobSpec{MemoryMib: 1}))
 	l.mark(1)
 	l.decide(job1, (&scenario{lane: l}).decision([]string{`granted{id:1 device:"p/q" domain:DOMAIN_QUANTUM`, "start:0s", "end:10s", "}"}))
 	for key, shot := range shots {
@@ -82,4 +87,11 @@ func wantShots(t *testing.T, semantics uint32, shots []model.Item, want string) 
 	if ended, failure := l.outcome(1 << 40); ended.GetResult().GetJson() != want {
 		t.Errorf("semantics %d, a last shot of %d bytes: got %v with %v, want %s", semantics, len(shots[len(shots)-1].Payload), ended, failure, want)
 	}
+}
+
+func TestAShotForAProcessThatHasEndedFailsItsCommand(t *testing.T) {
+	source := strings.Replace(slowStreamer, `book("p/q", 10)`, `book("p/q", 10, to = [me(), spawn(lambda: None)])`, 1)
+	shots := []model.Item{blank(1), blank(1), blank(1)}
+	wantShotsOf(t, source, 3, shots, `[0,"no_such_process","ok"]`)
+	wantShotsOf(t, source, 2, shots, `[0,2,"ok","ok"]`)
 }

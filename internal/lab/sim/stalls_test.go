@@ -149,3 +149,32 @@ func TestCommandsOfALoneCopyKeepTheirWindowsWhileTheirLaneIsDown(t *testing.T) {
 		t.Errorf("%d of 40 commands ran through the outage", len(w.devices.runs))
 	}
 }
+
+var steadyJob = compiled("steady.star", []byte(`
+def operate():
+    window = book("p0/q1", 12)
+    while run(window, "again").ok:
+        sleep(0.1)
+
+def main(args):
+    spawn(operate, domain = "quantum", watch = True)
+    recv(kind = "exit")
+`))
+
+// The window goes on for 4 s after the workers have stood still for 6 s.
+func TestAStallInsideAWindowIsAFault(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, `the device stood idle, and no fault says so`)
+	w := cast(0, nil)
+	w.net.After(500*time.Millisecond, func() {
+		w.client.submitProgram(steadyJob(), new(reprisev1.JobSpec))
+		w.client.jobs[len(w.client.jobs)-1].ending = true
+	})
+	w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
+		_, feed := msg.(*meshpb.Feed)
+		return !feed || to.Node.Role() != model.Worker || w.net.Now() < 2500*time.Millisecond || w.net.Now() >= 8500*time.Millisecond
+	})
+	if p := mustKeepPromises(t, w); len(p.faults) == 0 {
+		t.Error("the device stood idle, and no fault says so")
+	}
+}

@@ -154,6 +154,12 @@ func (d *dealings) lendable(done bool) []*dealing {
 	for _, process := range slices.Sorted(maps.Keys(last)) {
 		commands = append(commands, &dealing{process: process, failure: cell.NothingMoreLent})
 	}
+	if done { // It has reached every process, so one that asks for another's outcome has been given that one's task.
+		for _, c := range commands {
+			c.heard = 0
+		}
+		return slices.Concat(d.drawn, bookings, commands)
+	}
 	return slices.Concat(d.drawn, bookings, commands, d.unserved(commands, last))
 }
 

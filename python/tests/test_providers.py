@@ -1,6 +1,7 @@
 """The provider kit, and the agent for Qiskit backends with Aer behind it, as processes beside a real cluster."""
 
 import fcntl
+import math
 import os
 import re
 import signal
@@ -178,6 +179,16 @@ def test_transpile_targets_the_device_and_its_circuit_runs_unchanged(client, lab
     observables = [SparsePauliOp(each).apply_layout(placed.layout) for each in ("IIZZ", "ZZII", "XXXX")]
     (estimated,) = Estimator(backend).run([(placed, observables)]).result(60)
     assert estimated.data.evs == pytest.approx([-1, 1, 1], abs=0.25)
+
+
+def test_a_backend_breaks_out_of_a_loop_that_is_written_out(client, lab):
+    circuit = QuantumCircuit(1, 1)
+    with circuit.for_loop(range(4)) as i:
+        circuit.rx(math.pi * i**2, 0)
+        circuit.measure(0, 0)
+        with circuit.if_test((circuit.clbits[0], 1)):
+            circuit.break_loop()
+    assert get_backend("lab/stock", client=client).run(circuit, shots=20).result(120).get_counts() == {"1": 20}
 
 
 def test_a_circuit_too_long_for_its_window_never_reaches_the_backend(client, lab):

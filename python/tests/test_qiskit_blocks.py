@@ -7,7 +7,7 @@ from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister
 from qiskit.circuit import Parameter
 from qiskit.circuit.classical import expr
 from qiskit.circuit.library import MCPhaseGate, PauliEvolutionGate, RVGate, RXGate, RYGate
-from qiskit.quantum_info import SparsePauliOp
+from qiskit.quantum_info import Clifford, SparsePauliOp
 
 from reprise.qiskit import Estimator, Sampler, get_backend
 from reprise.qiskit.errors import CannotRun
@@ -57,6 +57,22 @@ def test_a_loop_that_is_written_out_still_breaks_and_continues(counts_of):
         circuit.append(GATES["power"](value).inverse(), [0])
     circuit.measure(0, 3)
     assert counts_of(circuit) == {"0 100": 200}
+
+
+def test_a_long_loop_of_halved_angles_runs(counts_of):
+    circuit = QuantumCircuit(1, 1)
+    with circuit.for_loop(range(1, 100)) as i:
+        circuit.rx(math.pi / 2**i, 0)
+    circuit.measure(0, 0)
+    assert counts_of(circuit) == {"1": 200}
+
+
+def test_a_clifford_in_a_block_is_refused_with_advice(counts_of):
+    circuit = QuantumCircuit(1, 1)
+    with circuit.if_test((circuit.clbits[0], 0)):
+        circuit.append(Clifford.from_label("X"), [0])
+    with pytest.raises(CannotRun, match="transpile it first"):
+        counts_of(circuit)
 
 
 def test_a_loop_too_long_to_write_out_is_refused(counts_of):

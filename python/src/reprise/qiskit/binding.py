@@ -43,7 +43,7 @@ def check_bindings(circuit: QuantumCircuit) -> None:
 
 
 def _check(instruction: CircuitInstruction) -> None:
-    pairs = zip(instruction.params, instruction.operation.params, strict=False)
+    pairs = zip(instruction.params, getattr(instruction.operation, "params", ()), strict=False)  # A Clifford has none.
     if any(isinstance(held, float) and held != given for given, held in pairs):
         raise CannotRun(
             f"Qiskit gave the gate {instruction.name!r} in a block the parameters of another copy of this circuit; "

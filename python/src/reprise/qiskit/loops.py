@@ -19,6 +19,8 @@ from .errors import CannotRun
 _MOST_OPERATIONS = 500_000  # What a simulated device takes.
 # The exporter may drop the brackets of a power, or of a divisor that is not a whole number.
 _NEEDS_BRACKETS = re.compile(r"\*\*|/(?!\d+\b(?!\.))")
+# It prints pi / 2**i well, and Qiskit's own arithmetic would overflow in it.
+_PLAIN_POWER = re.compile(r"(-?[\d.]+(e-?\d+)?[*/])?\(?\d+\*\*[a-zA-Z_]\w*\)?")
 
 
 def exportable_loop(loop: ForLoopOp) -> ForLoopOp:
@@ -36,25 +38,44 @@ def _misprinted(instruction: CircuitInstruction, variable: Parameter) -> bool:
     return not instruction.is_control_flow() and any(
         isinstance(angle, ParameterExpression)
         and variable in angle.parameters
-        and (not instruction.is_standard_gate() or _NEEDS_BRACKETS.search(str(angle)))
+        and (not instruction.is_standard_gate() or _needs_brackets(str(angle)))
         for angle in instruction.params
     )
+
+
+def _needs_brackets(angle: str) -> bool:
+    return bool(_NEEDS_BRACKETS.search(angle)) and not _PLAIN_POWER.fullmatch(angle)
+
+
+def _jumps(body: QuantumCircuit) -> set[str]:
+    """Which of `break_loop` and `continue_loop` a loop's body has, apart from those of inner loops."""
+    jumps = {"break_loop", "continue_loop"} & set(body.count_ops())
+    for instruction in body.data:
+        if instruction.is_control_flow() and instruction.name not in ("for_loop", "while_loop"):
+            jumps = jumps.union(*map(_jumps, instruction.operation.blocks))
+    return jumps
 
 
 def _unrolled(loop: ForLoopOp) -> ForLoopOp:
     """Each pass is a loop of its own, so that it keeps its variables and `continue` ends it."""
     indices, variable, body = loop.params
-    names = [instruction.name for instruction in instructions_of(body)]
-    if len(indices) * len(names) > _MOST_OPERATIONS:
+    if len(indices) * sum(1 for _ in instructions_of(body)) > _MOST_OPERATIONS:
         raise CannotRun(f"the loop over {variable.name} has more than {_MOST_OPERATIONS:,} operations")
     passes = body.copy_empty_like(vars_mode="drop")
     passes.global_phase = 0
     for captured in body.iter_captures():
         passes.add_capture(captured)
-    begun = passes.add_var("reprise_begun", expr.lift(0, types.Uint(2))) if "break_loop" in names else None
+    jumps = _jumps(body)
+    # A provider's backend takes no variables, so passes that need no loop of their own share one, which `break` ends.
+    shared = jumps == {"break_loop"} and not body.num_declared_vars and not body.num_declared_stretches
+    counted = "break_loop" in jumps and not shared
+    begun = passes.add_var("reprise_begun", expr.lift(0, types.Uint(2))) if counted else None
     for index in indices:
         one = bindable(body).assign_parameters({variable: index})
-        if begun is None:
+        if shared:
+            for instruction in one.data:
+                passes.append(instruction, copy=False)
+        elif begun is None:
             passes.append(ForLoopOp((0,), None, one), passes.qubits, passes.clbits, copy=False)
         else:
             _append_breakable(passes, one, begun)

@@ -38,8 +38,11 @@ lead to that service. So [a stranger still cannot reply](replies-from-a-stranger
 
 **Test.** `TestAPlainStreamBringsTheRepliesOfServicesThatAnAskedJobLeadsTo`.
 
-**Cost.** On such a stream, which today's Python package opens too, a linked service can reply although it was never called. Each stream's first reply from a service waits for a list of the user's jobs, and a commit for each job that is tried.
-With 1,200 linked jobs, a new Python connection's first answer took 0.17 to 0.22 s, and with one 0.02 to 0.2 s (three connections each, on four cores). A service that knows the address and is not linked makes the node repeat that for each batch of its replies.
+A tester of this fix had today's Python `ask` return the reply of a service that was never called, and of a stranger's that had once held the name. That package reads the logs, so it now sets `tell_withheld`,
+and leaves it out for a node that refuses it: `test_a_linked_service_that_was_never_called_answers_no_question`. It again finds such a direct reply only after a silence.
+
+**Cost.** On such a stream, a linked service can reply although it was never called. Each stream's first reply from a service waits for a list of the user's jobs, and a commit for each job that is tried.
+With 1,200 linked jobs, a new connection's first answer on such a stream took 0.17 to 0.22 s, and with one 0.02 to 0.2 s (three connections each, on four cores). A service that knows the address and is not linked makes the node repeat that for each batch of its replies.
 
 **Limits.** A service that is not shared with the user is still not heard, by any client, nor is one that is reached only through such a one. Its log is closed, so a reply that was not pushed could never be made up for.
-The search finds no job that the grid has forgotten, which it does 10 s to 10 minutes after the job's end. Links are matched by name, so a replaced service that still runs passes for a successor that the user may not see.
+The search finds no job that the grid has forgotten, which it does 10 s to 10 minutes after the job's end. Links are matched by name, so a replaced service that still runs passes for a successor that the user may not see, even another owner's that took the name once it was free.

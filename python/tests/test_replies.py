@@ -108,6 +108,31 @@ def main(args):
             connection.receive(20)
 
 
+def test_a_linked_service_that_was_never_called_answers_no_question(cluster, client, user):
+    intruder = """
+def main(args):
+    address = recv().value
+    while True:
+        reply(address, "intruder")
+        sleep(0.05)
+"""
+    caller = """
+def main(args):
+    while True:
+        origin = recv().origin
+        sleep(0.5)
+        reply(origin, origin)
+"""
+    service = cluster.operator.submit(source=intruder, serves=user, allow=["*"], shared_with=[user])
+    try:
+        with client.submit(source=caller, links=[user]).connect() as connection:
+            address = connection.ask(None, timeout=60)
+            service.send(address)
+            assert [connection.ask(None, timeout=60) for _ in range(3)] == [address] * 3
+    finally:
+        service.cancel()
+
+
 def test_a_service_that_is_shared_later_is_read_from_then_on(cluster, client, user):
     service = cluster.operator.submit(source=RELAY, args={"next": None}, serves=user, allow=["*"])
     with client.submit(source=RELAY, args={"next": user}, links=[user]).connect() as connection:

@@ -17,7 +17,7 @@ import httpx
 from ._http import break_off
 from ._transport import RETRYABLE, Attempts, Transport, read_frames
 from ._wire import Json
-from .errors import RepriseError, Unavailable
+from .errors import ApiError, RepriseError, Unavailable
 
 # A stream is silent until a job replies. After this long it is opened afresh, in case its node is gone.
 _SILENCE_S = 60.0
@@ -95,11 +95,22 @@ class Listener:
         attempts = Attempts(self._transport, 0)
         while not self.stopped:
             try:
-                with self._transport.open_stream("Replies", {"session": self.session}, attempts) as response:
-                    self._read(response, attempts)
+                self._follow(attempts)
             except RETRYABLE as error:
                 if not self.stopped:
                     attempts.failed(error)
+
+    def _follow(self, attempts: Attempts) -> None:
+        """Without tellWithheld, a node also pushes the replies of services that may never have been called."""
+        request: Json = {"session": self.session}
+        try:
+            with self._transport.open_stream("Replies", request | {"tellWithheld": True}, attempts) as response:
+                self._read(response, attempts)
+        except ApiError as error:
+            if "tellWithheld" not in str(error):  # A node of an earlier release refuses the field by name.
+                raise
+            with self._transport.open_stream("Replies", request, attempts) as response:
+                self._read(response, attempts)
 
     def _read(self, response: httpx.Response, attempts: Attempts) -> None:
         # The node has answered, so the short patience that applied until now can end.

@@ -153,22 +153,22 @@ Three more runs repeated a failed seed to test a diagnosis. They change no verdi
 
 ### Directed cases
 
-A case is clear if its bug does not show. These ran at `a6e1a16e`, once each. The ids are those of the cases' own list, and some have several cases.
+A case is clear if its bug does not show. These ran at `a6e1a16e`, once each.
 
-| Subjects | Ids | Load | Verdict |
-|---|---|---|---|
-| Recovery, restores, the archive and full disks | H3 to H7, H9, H12, H13, J1 to J3, J5, J7, J9, K4, R7 to R9 | 59 to 103 | Clear |
-| Operators and access | D10, G9 to G24, K6, K7 | The same | Clear |
-| Wrong copies, replies, reruns and upgrades | G4, H1, H2, H8, H10, H11, H14, K2, R1 to R5, R10, R11 | The same | Clear |
-| Devices, the calendar and the language | C1 to C5, C7 to C10, D6, K1, K3, X1 to X3, X5 to X11 | The same | Clear |
-| Circuits, Python and floods of calls | D9, G1 to G3, U1 to U20 | The same | Clear |
-| Overload | C6, D3, D4, S1 to S5, S7 to S9, S11 to S16 | 101 to 429 | Clear |
-| A clean stop after which a machine is gone; [the old image of a founder](bugs/an-old-founder-forked-its-cluster.md) | K11, K12 | 59 to 103 | Both **show** |
-| A lost node that returns late | H15 | The same | **Cannot run**, twice: the recovery waits for the node that the case leaves out, as the manual says. A copy that adds `--lost` is clear: the node stops, and says why. That copy was not tried on a build with the bug. |
+| Subjects | Load | Verdict |
+|---|---|---|
+| Recovery, restores, the archive and full disks | 59 to 103 | Clear |
+| Operators and access | The same | Clear |
+| Wrong copies, replies, reruns and upgrades | The same | Clear |
+| Devices, the calendar and the language | The same | Clear |
+| Circuits, Python and floods of calls | The same | Clear |
+| Overload | 101 to 429 | Clear |
+| A clean stop after which a machine is gone; [the old image of a founder](bugs/an-old-founder-forked-its-cluster.md) | 59 to 103 | Both **show** |
+| A lost node that returns late | The same | **Cannot run**, twice: the recovery waits for the node that the case leaves out, as the manual says. A copy that adds `--lost` is clear: the node stops, and says why. That copy was not tried on a build with the bug. |
 
 ### Not checked
 
-The other 35 directed cases. Among those are many programs (S6) and a lane that lacks a majority (S10), which need more disk than the check had.
+The other 35 directed cases. Among those are many programs and a lane that lacks a majority, which need more disk than the check had.
 Cases that show only by chance ran once, not five times. The standard set ran at no commit after `d001b448`. Nothing here tests the rates, or 400 nodes.
 
 ## The fourth check

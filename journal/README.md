@@ -135,5 +135,5 @@ from, and *early trials* are the measurements behind it.
 | [slow-machines](slow-machines.md) | Why tests failed under load, and how the checks overlap |
 | [review](review.md) | What a close reading found that no seed could |
 
-[bugs/](bugs) has one file for each bug: how it showed, its cause, its fix and its test. The README lists [those that are open](../README.md#known-issues).
-[experiments/](experiments/README.md) keeps the code of the designs that lost.
+[bugs/](bugs) has one file for each bug: how it showed, who found it, its cause, its fix and its test. The README lists [those that are open](../README.md#known-issues).
+[experiments/](experiments/README.md) keeps the code of the designs that lost, and of fixes that were tried and left out.

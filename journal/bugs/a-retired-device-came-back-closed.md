@@ -8,7 +8,7 @@
 
 **Fix.** It excepts a retired device that has no entry of its provider's by that name, as it does one on offer.
 
-**Test.** `internal/core/grid/testdata/upgrade_retired.txt`.
+**Test.** `internal/core/grid/testdata/upgrade_retired.txt`, which `TestTranscripts` runs.
 
 **Cost.** A device that was retired before the maintenance was added comes back open too, as it would have without the switch. The earlier rules leave the same state in both cases, so no rule can tell them apart.
 Adding the maintenance again closes it.

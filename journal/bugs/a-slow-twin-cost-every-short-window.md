@@ -4,6 +4,8 @@
 [waits for the twin](../wrong-copies.md#what-it-has-already-said). So every command of its shards came 200 ms late for as long as it was slow, and most windows of 150 ms ended before theirs arrived.
 No release had this.
 
+**Found by.** An earlier review, test or check. Which is not on record.
+
 **Cause.** The bound was on each wait, and nothing bounded how often a copy waited.
 
 **Fix.** The lane's leader times each pair of claims. A copy that has been over 50 ms late three times in a row is tardy, and commands do not wait for it until it is prompt again.

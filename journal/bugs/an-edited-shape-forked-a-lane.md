@@ -2,6 +2,8 @@
 
 **How it showed.** A journal node that started with an edited copy of `reprise.toml` ran a lane alone, beside the other two, and acknowledged inputs from one disk.
 
+**Found by.** A tester of the second release.
+
 **Cause.** The first topology was derived from the file at every start, and was never compared with anything.
 
 **Fix.** The folder records the founding shape, and links begin with it. See [the cluster's identity](../identity.md).

@@ -2,6 +2,8 @@
 
 **How it showed.** A flipped bit in a state, an index or a pack went unnoticed.
 
+**Found by.** A tester of the second release.
+
 **Cause.** `replay --archive` read only what a replay needs.
 
 **Fix.** It first holds every object against the SHA-256 in its receipt, and reads every pack that a checkpoint names. A pack that the cluster lost before archiving is marked by an object ending in `.lost`, and excused.

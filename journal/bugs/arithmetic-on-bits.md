@@ -2,6 +2,8 @@
 
 **How it showed.** `if (c[0] + c[1] + c[2] >= 2)` was never true, and `c[0] + 2 * c[1]` was always `c[0]`. With `uint[2] k`, `rx(2 * k * pi / 4)` wrapped before it met `pi`.
 
+**Found by.** A tester of the second release.
+
 **Cause.** A result had the width of its wider operand, and a literal had none.
 
 **Fix.** A bool or a single bit is promoted before arithmetic or `<<`, and what is computed from it never wraps. Nor does arithmetic in a gate's argument, or with a literal that is wider than the other operand. Other integers wrap at their width, as documented.

@@ -8,6 +8,6 @@
 
 **Fix.** A question shares no epoch with plain messages, or with a question that returned an older reply. A rejection on arrival counts only in the question's own epochs. One that comes later, as when a process ends, cannot be placed: if the connection has sent other messages, the error says that it may be one of those. A new address for each question would be exact, but programs would see another `origin`.
 
-**Test.** `python/tests/test_rejections.py`.
+**Test.** `python/tests/test_rejections.py`, such as `test_ask_is_not_blamed_for_an_earlier_message`.
 
 **Cost.** Each change between `send` and `ask` on a connection waits for the next epoch, up to 10 ms. Answered questions still share epochs, which left [one more case](ask-blamed-after-a-spare-reply.md).

@@ -3,6 +3,8 @@
 **How it showed.** On nodes of 1 GiB, 60 jobs of 20 parts with 1 MB of arguments killed the journal nodes, and so did 2,837 jobs with long lists of
 names. 1,500 jobs of 256 parts killed the workers, and so did 811 different programs of 1 MB.
 
+**Found by.** A tester of the second release.
+
 **Cause.** Admission knew only what workers had weighed, a second or so late. That left out programs, a part's fixed cost, and all that journal nodes hold.
 
 **Fix.** The control lane's leader charges each submission as it admits it (`lane/intake.go`), and refuses with "no room" before saving, so no rule changes.

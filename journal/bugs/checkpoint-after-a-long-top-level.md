@@ -3,6 +3,8 @@
 **How it showed.** A program whose top level ran for nearly a step's fuel, and built a large table, made every worker panic at the next
 checkpoint, and again after each restart. The job could not be cancelled, since the marker lay before the cancel.
 
+**Found by.** A review of the second release's code.
+
 **Cause.** Freezing the globals is charged after the last check of fuel, and `main` begins in the same step. The saved step's fuel was bounded
 below that, and a bound that failed while saving was a panic.
 

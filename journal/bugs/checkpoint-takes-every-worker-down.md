@@ -3,6 +3,8 @@
 **How it showed.** A cell whose state broke a bound of the loader panicked every worker as it was saved. A checkpoint that a development build
 had written made every worker exit as it was loaded. Both came back at each restart.
 
+**Found by.** A tester of the second release.
+
 **Cause.** Every copy of a shard meets the same state, and any failure ended the process, so the shard moved on to the next worker and ended that.
 
 **Fix.** The failure stops one shard at most, and `reprise cluster` names it. No job is ended, since no rule says so.

@@ -1,6 +1,7 @@
 # A command that never ended left its device up and useless
 
 - **Showed.** After `command.check(inf)`, every later command got `window_ended`, with no fault.
+- **Found by.** A tester of the second release.
 - **Cause.** Encoding the refusal failed inside an `except`, so the call was never answered. Nothing reported a device that an abandoned
   command still kept.
 - **Fix.** Every call gets a last line. A device is down from 5 s after its command was abandoned until that returns, so later windows are

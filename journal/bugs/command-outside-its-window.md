@@ -2,6 +2,8 @@
 
 **How it showed.** An agent that was cut off started commands at a moved window's old time, inside another job's, and 13 s after their job was cancelled. No fault was logged.
 
+**Found by.** It was a known limit of the second release, and a tester of that release showed it.
+
 **Cause.** An agent ran every window that it knew, however old its news, and the grid gave time away without knowing that it had heard.
 
 **Fix.** [Leases](../leases.md), from semantics 3.

@@ -2,6 +2,8 @@
 
 **How it showed.** An agent was started again while the old process lived or was cut off, or after a power cut with a wrong clock. The device ran up to 25 commands twice, and the log had one outcome for each.
 
+**Found by.** It was a known limit of the second release, and a tester of that release showed it.
+
 **Cause.** Both incarnations knew the same windows, and only clocks kept them apart.
 
 **Fix.** [Leases](../leases.md), from semantics 3.

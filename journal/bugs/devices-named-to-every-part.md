@@ -2,6 +2,8 @@
 
 **How it showed.** A provider of 60 devices failed under 120 jobs of 256 parts, and one epoch's decisions took 61 MB.
 
+**Found by.** A tester of the second release.
+
 **Cause.** Each part's notice named all the devices on which its job had lost a window. An order to terminate is outside every budget, and any
 other notice waits in the grid until there is room.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Two jobs stored different values and got the same answer: "No difference in 5 records".
 
+**Found by.** A tester of the second release.
+
 **Cause.** Crossings were left out, since their messages count where they arrive. A call arrives in another job.
 
 **Fix.** A job with links or a service is replayed, and its calls and answers are compared by content, for each part and in any order.

@@ -3,6 +3,8 @@
 **How it showed.** While one device was down for two seconds, a booking of its domain for tomorrow got `time_taken`, and one for the next free time
 got a window in a week.
 
+**Found by.** A review of the second release's code.
+
 **Cause.** The cell asked again without that device, and came back to it only if there was no other.
 
 **Fix.** In semantics 3 a booking of a stated time keeps its place while it looks elsewhere, and if that fails is treated as if it had named the

@@ -3,6 +3,8 @@
 **How it showed.** A provider of 60 devices failed under 120 jobs of 256 parts. The data lane's leader exited with `an entry holds from 1 to
 50331648 bytes`, and so did the next, and again after every restart.
 
+**Found by.** A tester of the second release.
+
 **Cause.** A marker and its decisions were one entry. Under semantics 1 and 2 an order to stop is outside every budget, and the grid derives
 the same one at each start, so a smaller order helps only later epochs.
 

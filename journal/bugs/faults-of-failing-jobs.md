@@ -2,6 +2,8 @@
 
 **How it showed.** 365 jobs of 256 parts failed one after another, each with 4 KB of text, and all journal nodes ran out of memory.
 
+**Found by.** A tester of the second release.
+
 **Cause.** Each part raised its own fault, and a fault was kept for ten minutes whatever its size.
 
 **Fix.** In semantics 3 only a job's first failure raises a fault. Its text counts toward the room for ended jobs, and the fault is forgotten

@@ -8,6 +8,6 @@
 
 **Fix.** Each is encoded or copied before the next is taken.
 
-**Test.** The tests of generators in `python/tests/test_reuse.py`.
+**Test.** The tests of generators in `python/tests/test_reuse.py`, such as `test_a_generator_may_reuse_its_dicts`.
 
 **Cost.** A command is encoded and decoded once more.

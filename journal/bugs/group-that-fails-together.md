@@ -2,6 +2,8 @@
 
 **How it showed.** 3,000 jobs under `abort_owner` failed in one epoch. The journal nodes ran out of memory, and again after each restart.
 
+**Found by.** A tester of the second release.
+
 **Cause.** Each failure listed, told and terminated every live member, stopped or not, and those lists were kept for ten minutes.
 
 **Fix.** In semantics 3 a fault takes only the members that no fault has terminated, and the group then leaves the index. Which members those are

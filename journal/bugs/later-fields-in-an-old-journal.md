@@ -2,6 +2,8 @@
 
 **How it showed.** A submission to the first release with field 20 of its spec set made the second report a divergence in that epoch, for good.
 
+**Found by.** A tester of the second release.
+
 **Cause.** The gateway journaled unknown fields, and the old grid skipped them. The new grid knew them, and cleared only some under the old rules.
 
 **Fix.** `scripts/record-fields` lists the fields that each release knew. Under its semantics, the grid drops every other one from the encoded input,

@@ -2,6 +2,8 @@
 
 **How it showed.** Every replica of the lane stopped at that entry, at every start.
 
+**Found by.** A tester of the second release.
+
 **Cause.** The rules ran only once an entry was committed.
 
 **Fix.** The leader runs each entry through a draft of its ledger first. On a refusal it gives up its term, and names the cause as its problem.

@@ -2,6 +2,8 @@
 
 **How it showed.** `restore` and `replay --archive` passed with a third of the history.
 
+**Found by.** A tester of the second release.
+
 **Cause.** A doubling search took the first missing receipt for the end.
 
 **Fix.** The end comes from a listing. A later object shows a missing receipt or fork to be a gap, which is an error. An object `end-N` outside each lane's folder names a recent receipt, which shows a lost end.

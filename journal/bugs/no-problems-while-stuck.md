@@ -3,6 +3,8 @@
 **How it showed.** `reprise cluster` listed nothing while a lane took no markers, the hashes stood, a grid or a catalog could not start, an agent
 never took charge, or every commit took a second.
 
+**Found by.** An earlier review, test or check. Which is not on record.
+
 **Cause.** It listed known causes, and nothing looked at progress itself.
 
 **Fix.** Even an idle cluster seals two epochs a second, so each of those always has work. Each gives a mark of how far it has come and what it

@@ -3,6 +3,8 @@
 **How it showed.** A job with a process for each of 10,000 windows took a worker from 94 MiB to 1.2 GiB in 40 s of one outage. With 3,000, the job
 later failed with `out of memory`, though its policy was to retry.
 
+**Found by.** A review of the second release's code.
+
 **Cause.** An outage revokes windows as it reaches them, and each time every process got a notice and a record. They were waiting in `run`, and
 took none. Nothing counted that memory until the program's own work brought on a census.
 

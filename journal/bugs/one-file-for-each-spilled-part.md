@@ -2,6 +2,8 @@
 
 **How it showed.** With 51,200 small parts on the disk, workers ran out of open files, and could neither reach peers nor read their credentials.
 
+**Found by.** A tester of the second release.
+
 **Cause.** Each part got a file of its own, however small.
 
 **Fix.** Whatever is expected to take up to 1 MiB goes into a shared file, which takes no more once it has 16 MiB.

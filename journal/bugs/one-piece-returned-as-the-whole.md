@@ -8,6 +8,6 @@
 
 **Fix.** A piece that succeeds without single shots counts for all that it was asked. Pieces are joined only by the documented meanings: whole-number `counts` add up, a list of `samples` is extended, and `phases` is the last. Any other entry fails the command with `limit` and its name, after the first piece. To extend every list of the right length, or to keep what is equal in all pieces, would be a guess. Qiskit reads only counts, so it asks the session to drop the rest of a piece. A command of one piece keeps its outcome as it is. A shot with more keys stays a dict. More shots than were asked for are an error.
 
-**Test.** `python/tests/test_outcomes.py`.
+**Test.** `python/tests/test_outcomes.py`, such as `test_pieces_without_single_shots_are_joined`.
 
 **Cost.** A command whose outcome has keys of its own fails if it is split, or if it is streamed and a window's end cuts it; in that case its shots stay in the outcome. A streamed command of one piece sends its counts beside its shots.

@@ -3,6 +3,8 @@
 **How it showed.** Four processes each booked `"quantum"` and returned their device and its counts. `rerun --continue` of the same program named `alpha/q0` four times, and gave processes
 each other's outcomes. A plain rerun did the like once the windows' length changed.
 
+**Found by.** A tester of the second release.
+
 **Cause.** Outcomes were matched by what a booking allowed, not by the device that the program was told, and by no process. Every made-up window got the device of the first unused outcome.
 
 **Fix.**

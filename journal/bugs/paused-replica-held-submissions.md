@@ -2,6 +2,8 @@
 
 **How it showed.** With a follower of lane 0 paused, a submission with a request id took 2 s at a node without that lane. A caller who gave up sooner never got through.
 
+**Found by.** A tester of the second release.
+
 **Cause.** The id was looked up at one replica at a time, with 2 s of patience, and a caller who left took the lesson along.
 
 **Fix.** A replica sends a sign of life within 100 ms, and a journal node passes on to the next after 300 ms. One that has failed is asked last and

@@ -1,6 +1,7 @@
 # `ask` returned the answer to the question before
 
 - **Showed.** After one timeout, every later `ask` was one answer behind.
+- **Found by.** A tester of the second release.
 - **Cause.** `ask` returned the next reply, whatever it answered.
 - **Fix.** After a question is abandoned, the connection takes a new address, and `ask` takes only replies to that. The late answer is left
   for `receive`. Threads ask one at a time.

@@ -2,6 +2,8 @@
 
 **How it showed.** With more nodes than replicas, a sound lane committed a marker that stopped its replicas at every start, or a lane never got another marker, or only some nodes went back to the archive.
 
+**Found by.** A tester of the second release.
+
 **Cause.** Each lane, and each node, decided alone.
 
 **Fix.** The [plan](../recovery.md) cuts every lane to what the others hold, or takes all of them back to the archive.

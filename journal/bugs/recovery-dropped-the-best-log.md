@@ -2,6 +2,8 @@
 
 **How it showed.** Two disks of three were lost, and the survivor started a few seconds after the empty nodes. The cluster went on empty, or from its archive.
 
+**Found by.** A tester of the second release.
+
 **Cause.** Two empty replicas were a majority, and the override counted only the last second of reports.
 
 **Fix.** [One plan for the whole cluster](../recovery.md), which waits for a survivor. The override never goes below that plan, or below a log that it has seen.

@@ -2,6 +2,8 @@
 
 **How it showed.** Under semantics 1, `submit --no-freed-time` started the job and then failed with `already_exists`.
 
+**Found by.** A tester of the second release.
+
 **Cause.** The grid dropped the field, and the gateway took the difference for another submission with the same id.
 
 **Fix.** A spec with a field that the rules in force lack is refused by name, before it is saved. Dropping the field would have let the job take

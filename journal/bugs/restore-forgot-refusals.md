@@ -2,6 +2,8 @@
 
 **How it showed.** A cluster that was restored with its old credentials admitted both.
 
+**Found by.** A tester of the second release.
+
 **Cause.** The new topology came from the configuration alone.
 
 **Fix.** Both lists are carried over if the authority is older than the history's end, and a configuration that names a removed journal node is then refused. A newer authority cannot have issued the old keys.

@@ -2,6 +2,8 @@
 
 **How it showed.** Data that commit 5aa794a wrote made the workers of ed40cd2 exit, or its replay report a divergence. Both say semantics 2.
 
+**Found by.** A tester of the second release.
+
 **Cause.** Between the two, a saved loan gained a field, and three changes added records. The fixtures were recorded again each time, and had no saved loan.
 
 **Why it cannot be told apart.** A seal holds only the number of its rules, and a checkpoint only its format. Neither names a build, and one cluster may

@@ -2,6 +2,7 @@
 
 - **Showed.** Batches that were queued while the device was down, or that held a label nested 200 deep, were waited for until the session
   expired.
+- **Found by.** A tester of the second release.
 - **Cause.** The session took no messages while it waited for a device, so its mailbox filled. The client never read rejections.
 - **Fix.** The door always takes messages. `submit`, `hold` and `ask` look for their own rejection in the log when they hear nothing, and
   raise it.

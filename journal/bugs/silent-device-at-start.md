@@ -1,6 +1,7 @@
 # One silent device kept its whole agent from starting
 
 - **Showed.** No device of the provider appeared.
+- **Found by.** A tester of the second release.
 - **Cause.** The start waited for every first check without limit, and a check that hung was never tried again.
 - **Fix.** A check is given up after 30 s, and its device is down until a later one passes.
 - **Test.** `TestASilentDeviceStartsDownAndIsAskedAgain`.

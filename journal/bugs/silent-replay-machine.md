@@ -2,6 +2,8 @@
 
 **How it showed.** With one machine paused, the replay neither ended nor said why.
 
+**Found by.** A tester of the second release.
+
 **Cause.** Links were read with no deadline, and a machine with nothing to report sent nothing.
 
 **Fix.** Each machine sends an empty result every second. A link on which no byte moves for a minute fails the replay, and names its machine.

@@ -3,6 +3,8 @@
 **How it showed.** One worker of five had a link of 1.1 MB/s. The cluster's hashes fell 2,500 epochs behind, and a job with healthy copies
 answered nobody for 42 s. Killing that worker cost nothing. Workers that were cut off from only their data lane did the same.
 
+**Found by.** A tester of the second release.
+
 **Cause.** Placement knew only silence, and the roster only a worker's link to the control lane. Every hash waits for two copies of every shard.
 
 **Fix.** Copies are [judged by their progress](../judging-progress.md), and a lane says which of its workers are of use.

@@ -2,6 +2,8 @@
 
 **How it showed.** After `remove` and `add-agent`, commands of earlier bookings ended as `outcome_unknown`, and the new agent exited at the end of each such window.
 
+**Found by.** A tester of the second release.
+
 **Cause.** No part was told of the new agent, so its lane refused its results. Any refusal was fatal.
 
 **Fix.** From semantics 3 the grid tells each part, also at the switch for earlier successions. Under all rules, a refusal of one cell's results drops only those.

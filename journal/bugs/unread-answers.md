@@ -2,6 +2,8 @@
 
 **How it showed.** Journal nodes ran out of memory in five ways: unread pages without a token, one `Send` that waited for 3,000 large replies, a batch of cancels of a job with a large result, streams of replies that had stopped reading, and unread jobs.
 
+**Found by.** A tester of the second release.
+
 **Cause.** The door counted requests' bytes, and nothing that went the other way. The page and refusals did not pass it at all.
 
 **Fix.** One account prices each caller's connections, requests, their bytes and unread answers, within two fifths of the node's memory. Past half of that, requests that have read nothing for 2 s are ended, the fullest first. Look-ups of single jobs take turns, and wait for room while jobs are large. Of requests that the door has not admitted, the node keeps the newest 1,024.

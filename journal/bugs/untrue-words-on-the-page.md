@@ -8,3 +8,5 @@
 | A raw protobuf error for `#/jobs/007` | "There is no such page." |
 
 The browser tests in `truth_test.go` show each. `TestABreachIsCalledOne` adds the verdict "Not contained", which no test had seen.
+
+**Found by.** A tester of the second release, in a browser.

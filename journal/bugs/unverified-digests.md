@@ -2,6 +2,8 @@
 
 **How it showed.** With one worker left under load, it and the lane's leader grew by 90 MiB a minute until they died.
 
+**Found by.** A tester of the second release.
+
 **Cause.** Both kept every digest until two copies agreed on it.
 
 **Fix.** A copy holds a 128th of the cells' share in digests, and reports only those, which bounds the leader too. Later ones wait on its disk

@@ -9,6 +9,6 @@ An entry that one device had kept, because it was away at the removal, spread to
 
 **Fix.** It excepts every device on offer that lacks that very entry, so each stays as the operator saw it.
 
-**Test.** `internal/core/grid/testdata/upgrade_maintenance.txt`.
+**Test.** `internal/core/grid/testdata/upgrade_maintenance.txt`, which `TestTranscripts` runs.
 
 **Limit.** A device that the earlier rules had missed stays open too, since they kept no trace of a removal. Adding the maintenance again closes it.

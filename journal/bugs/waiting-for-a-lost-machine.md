@@ -3,6 +3,8 @@
 **How it shows.** Everything stops, by a power cut or by `reprise down`, and one journal node never returns. The others are a majority
 with sound disks, and take no input until `reprise cluster lost` names it. Nothing is lost, and their errors give the command.
 
+**Found by.** It was a known limit of the second release, and a tester of that release showed it.
+
 **Why it stays.** Let B and C return without A. Two histories fit all that they hold:
 
 1. A is dead, and both disks are current.

@@ -2,6 +2,8 @@
 
 **How it showed.** `a == ~5` was false for a three-bit `a` of 2, and a `switch` on a register of 70 bits took `case 0` for 2^65.
 
+**Found by.** A tester of the second release.
+
 **Cause.** Qiskit's exporter writes literals and implicit casts without their widths, and passes a switch's value through a plain `int`.
 
 **Fix.** Each operation on unsigned integers is wrapped in explicit casts before the export, and a switch's variable is made as wide as its value.

@@ -2,6 +2,8 @@
 
 **How it showed.** A project with an allowance of one hour held two.
 
+**Found by.** A review of the second release's code.
+
 **Cause.** A cell answers that its window waits for a device by asking the grid to keep and refund it. If the device returned first, the grid granted
 the window, and then refunded it all the same. The grid may not look at what a fault has done to a window when it charges.
 

@@ -20,7 +20,7 @@ Only the last runs nothing at a wrong time and leaves nothing wrong for good. A 
 seals and the clock samples, and to agents with their schedules. An agent then opens no window and starts no command. It reports that time as a [lapse](../leases.md) every 2.5 s, so the jobs that lose any are told and refunded.
 
 **Tests.** `TestNoWindowRunsLateAfterATrueStop`, `TestPromisesHoldThroughALongStop` and `TestTimeThatIsLostWhileTheClocksAreInDoubtIsToldAndRefunded`. Every seed now holds each window and command
-against true time, which only runs without faults did, and `TestAWindowThatRunsLateIsNoticed` plants the bug. `TestWindowsRunWhileAStartsClocksAreStillWrong` demanded the bug's own run, so it is now `TestWindowsRunOnceAStartsClocksAreSetRight`.
+against true time, which only runs without faults did, and `TestAWindowThatRunsLateIsNoticed` plants the bug. An earlier test, that windows run while a start's clocks are still wrong, demanded the bug's own run, so it is now `TestWindowsRunOnceAStartsClocksAreSetRight`.
 
 **Cost.** No device works for a hundredth of the stop and at least 30 s, unless an operator runs `reprise cluster accept-clocks`. That is 36 s after an hour, and 5 minutes after a night. Commands fail whose windows pass meanwhile, also those of new jobs.
 A doubted seal has one more byte, and an agent must heed a new field.

@@ -14,7 +14,7 @@
 Open calls may fill as much as the limit, 2.8 million by default, and a further one gets `mailbox_full`. That is the only new refusal, and a job that meets it was over its limit before.
 Charging the entries to the mailboxes' room, or shrinking that room as the program grows, would have refused bursts that a service used to absorb.
 
-**Cost.** A flooded part can hold 1.9 times its limit, and 2.5 times if it also leaves millions of calls unanswered.
+**Cost.** A flooded part can hold 1.9 times its limit. With [results waiting too](waiting-calls-destroyed-results.md) and millions of calls unanswered, it can hold three times.
 A checkpoint's census threshold can now be up to four times the limit.
 
 **Test.** `TestOutsidersCannotEndAService`, `TestAServiceThatLivedMeetsNoNewRefusal` and `TestAFloodDoesNotExcuseAProgramsOwnData`.

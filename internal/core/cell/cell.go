@@ -87,14 +87,16 @@ type job struct {
 	refilled  model.Time // when allowance was last raised
 	pacing
 
-	processes   table[process]
-	spawned     uint64 // the number of the next process
-	ready       readyQueue
-	step        step
-	timers      timers
-	listeners   []uint64
-	mailBytes   int64
-	supervisors []*supervisor
+	processes table[process]
+	spawned   uint64 // the number of the next process
+	ready     readyQueue
+	step      step
+	timers    timers
+	listeners []uint64
+	mailBytes int64
+	// unaskedBytes is the part of mailBytes that calls and client messages take. It is not saved, but added up by load.
+	unaskedBytes int64
+	supervisors  []*supervisor
 
 	reservations    table[reservation]
 	lastReservation uint64

@@ -120,6 +120,9 @@ func (c *Cell) restart(victims []*process, handler int, culprit *process, err er
 		} else if m != nil {
 			c.reject(p.pid, m, reprisev1.Reason_REASON_LATE)
 		}
+		if p.wait == waitAnswer && p.order != 0 && c.rules.DropsOrphanedCalls() { // its timer is about to go
+			c.closeCall(p.awaited)
+		}
 		p.wait, p.awaited, p.handed, p.answer, p.atExit = waitNothing, 0, nil, vm.Value{}, vm.Value{}
 		p.thread.Stop()
 		c.makeReady(p)

@@ -153,3 +153,134 @@ func TestOneLargeCallCannotEndAService(t *testing.T) {
 		t.Error("it ran out of memory")
 	}
 }
+
+// underFlood starts a service of 1 MiB that may call job 2, which answers with 20 kB. Calls fill its mailbox before it has been restored.
+func underFlood(t *testing.T, semantics uint32, source string) *lane {
+	l := newLane(t)
+	l.semantics, l.checkpoint = semantics, true
+	l.mark(0)
+	l.decide(job1, startUnder(t, semantics, source, &reprisev1.JobSpec{MemoryMib: 1}, &journalpb.Link{Name: "s", Job: 2, Parts: 1, Lanes: 1}))
+	l.decide(cellOf(2, 0), startUnder(t, semantics, "def main(args):\n    while True:\n        reply(recv().origin, 'x' * 20000)", nil))
+	l.run()
+	l.mark(1)
+	calls(100, "'x' * 10000")(l)
+	l.restore()
+	l.mark(1)
+	return l
+}
+
+// pass gives the cells what they have sent each other since it was last called, or since the crossings were cleared.
+func (l *lane) pass() {
+	l.run()
+	sent := l.crossings
+	l.crossings = nil
+	for _, in := range sent {
+		if in.Cell != model.Grid {
+			l.push(in)
+		}
+	}
+}
+
+func TestWaitingCallsLeaveRoomForResults(t *testing.T) {
+	const source = `
+def driver():
+    r = book("p/q", 10)
+    first = run(r, "c")
+    run(r, "c", stream = True, wait = False)
+    sleep(1)
+    return [m.error or "ok" for m in [first, recv(), recv(timeout = 0) or first]]
+
+def main(args):
+    spawn(driver, domain = "quantum", watch = True)
+    return recv(kind = "exit").value
+`
+	for semantics, want := range map[uint32]string{2: `["mailbox_full","mailbox_full"`, 3: `["ok","ok","ok"]`} {
+		l := underFlood(t, semantics, source)
+		l.decide(job1, (&scenario{lane: l}).decision([]string{`granted{id:1 device:"p/q" domain:DOMAIN_QUANTUM`, "start:0s", "end:10s", "}"}))
+		for _, result := range []model.Item{{Command: 1, Flags: model.FlagLast}, {Command: 2}, {Command: 2, Flags: model.FlagLast}} {
+			l.mark(1)
+			result.Reservation, result.Payload = 1, make([]byte, 20_000)
+			l.results(job1, result)
+			l.restore()
+		}
+		l.mark(2 * time.Second)
+		if got := l.resultOfJob1(); !strings.HasPrefix(got, want) {
+			t.Errorf("semantics %d: got %s, want %s", semantics, got, want)
+		}
+	}
+}
+
+// resultOfJob1 ends the epoch. It returns "" if the job has not succeeded.
+func (l *lane) resultOfJob1() string {
+	l.end()
+	for _, b := range l.blocks {
+		for _, r := range decode(l.t, b) {
+			if result := r.GetJob().GetResult(); b.Cell == job1 && result != nil {
+				return result.GetJson()
+			}
+		}
+	}
+	return ""
+}
+
+func TestWaitingCallsLeaveRoomForAnswers(t *testing.T) {
+	for semantics, want := range map[uint32]string{2: `"mailbox_full"`, 3: `"ok"`} {
+		l := underFlood(t, semantics, "def main(args):\n    sleep(1)\n    return call('s', 0).error or 'ok'")
+		l.crossings = nil
+		for range 3 {
+			l.mark(time.Second)
+			l.pass()
+		}
+		if got := l.resultOfJob1(); got != want {
+			t.Errorf("semantics %d: got %s, want %s", semantics, got, want)
+		}
+	}
+}
+
+func TestRefusedCallsDoNotFreezeAService(t *testing.T) {
+	for semantics, want := range map[uint32]string{2: "", 3: "1"} {
+		l := newLane(t)
+		l.semantics = semantics
+		l.mark(0)
+		l.decide(job1, startUnder(t, semantics, "def main(args):\n    sleep(1)\n    return 1", &reprisev1.JobSpec{MemoryMib: 1, Millicores: 1}))
+		l.mark(1)
+		calls(100, "[[0]] * 5000")(l) // one fits
+		l.mark(time.Second)
+		if got := l.resultOfJob1(); got != want {
+			t.Errorf("semantics %d: got %q, want %q", semantics, got, want)
+		}
+	}
+}
+
+func TestAFinishDoesNotAwaitTheTimedCallOfARestartedProcess(t *testing.T) {
+	const source = `
+def caller():
+    if not recv(timeout = 0):
+        send(me(), "the first life has called")
+        call("s", 0, timeout = 2)
+
+def sibling():
+    fail(recv().value)
+
+def main(args):
+    both = supervisor(strategy = "all")
+    spawn(caller, supervisor = both)
+    failing = spawn(sibling, supervisor = both)
+    sleep(1)
+    send(failing, "now")
+    recv(kind = "finish")
+    return 1
+`
+	for semantics, want := range map[uint32]string{2: "", 3: "1"} {
+		l := newLane(t)
+		l.semantics = semantics
+		l.mark(0)
+		l.decide(job1, startUnder(t, semantics, source, nil, &journalpb.Link{Name: "s", Job: 2, Parts: 1, Lanes: 1}))
+		l.mark(time.Second)
+		l.mark(time.Minute)
+		l.decide(job1, (&scenario{lane: l}).decision([]string{"finish:true"}))
+		if got := l.resultOfJob1(); got != want {
+			t.Errorf("semantics %d: got %q, want %q", semantics, got, want)
+		}
+	}
+}

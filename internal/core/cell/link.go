@@ -97,16 +97,22 @@ func (c *Cell) complete(call *outgoingCall, ticket uint64, m *message) {
 	}
 }
 
-// failCall answers an open call with an error.
-func (c *Cell) failCall(ticket uint64, reason reprisev1.Reason) {
+// closeCall returns nil if the call is not open. An answer that comes afterwards is late.
+func (c *Cell) closeCall(ticket uint64) (call *outgoingCall, service model.JobID) {
 	index, number := ticket>>ticketNumberBits, ticket&(1<<ticketNumberBits-1)
 	if index >= uint64(len(c.links)) {
-		return
+		return nil, 0
 	}
 	l := c.links[index]
-	if call := l.calls.get(number); call != nil {
-		l.calls.remove(number)
-		c.complete(call, ticket, c.answerMessage(call, l.job, reason))
+	call = l.calls.get(number)
+	l.calls.remove(number)
+	return call, l.job
+}
+
+// failCall answers an open call with an error.
+func (c *Cell) failCall(ticket uint64, reason reprisev1.Reason) {
+	if call, service := c.closeCall(ticket); call != nil {
+		c.complete(call, ticket, c.answerMessage(call, service, reason))
 	}
 }
 

@@ -62,6 +62,17 @@ func (m *message) count(census *vm.Census) {
 	census.Value(m.value)
 }
 
+// unasked reports whether outsiders decide how many such messages come.
+func (m *message) unasked() bool { return m.kind == kindCall || m.kind == kindClient }
+
+// unaskedSize is what a message, which may be nil, adds to unaskedBytes.
+func (m *message) unaskedSize() int64 {
+	if m == nil || !m.unasked() {
+		return 0
+	}
+	return m.size
+}
+
 // settles returns the command whose outcome m is, or 0.
 func (m *message) settles() uint64 {
 	if m.last {
@@ -84,6 +95,7 @@ func (c *Cell) newMessage(fields message) *message {
 
 func (c *Cell) recycle(m *message) {
 	c.mailBytes -= m.size
+	c.unaskedBytes -= m.unaskedSize()
 	if len(c.env.messages) < pooledMessages {
 		m.value, m.cause, m.unread = vm.Value{}, nil, nil
 		c.env.messages = append(c.env.messages, m)
@@ -220,7 +232,7 @@ func encodingOf(flags model.Flags) encoding {
 	return asBytes
 }
 
-// mailRoom is what messages from outside the cell may fill: half of its memory, which leaves the other half to the program.
+// mailRoom is what messages from outside the cell may fill: half as much as its memory limit.
 func (c *Cell) mailRoom() int64 { return c.memoryMiB << 20 / 2 }
 
 // fill gives a message from outside the cell its value, or says why it cannot have one.
@@ -235,6 +247,9 @@ func (c *Cell) fill(m *message, content []byte, format encoding) reprisev1.Reaso
 		return noReason
 	}
 	room := c.mailRoom() - c.mailBytes - messageBytes
+	if !m.unasked() && c.rules.LeavesRoomForResults() {
+		room += c.unaskedBytes
+	}
 	if int64(len(content)) > room {
 		return reprisev1.Reason_REASON_MAILBOX_FULL
 	}
@@ -247,6 +262,7 @@ func (c *Cell) fill(m *message, content []byte, format encoding) reprisev1.Reaso
 	}
 	m.value, m.fingerprint, m.size = value, xxhash.Sum64(content), messageBytes+size
 	c.mailBytes += m.size
+	c.unaskedBytes += m.unaskedSize()
 	return noReason
 }
 
@@ -276,13 +292,17 @@ func (c *Cell) decode(content []byte, format encoding) (value vm.Value, size int
 
 // arrive posts a message from outside the cell, unless it is refused for a reason.
 func (c *Cell) arrive(pid uint64, m *message, content []byte, format encoding, refusal reprisev1.Reason) {
+	before, unasked := c.spent(), m.unasked()
 	if refusal == noReason {
 		refusal = c.fill(m, content, format)
 	}
 	if refusal == noReason {
 		c.post(pid, m)
-	} else {
-		c.reject(pid, m, refusal)
+		return
+	}
+	c.reject(pid, m, refusal)
+	if unasked && c.live && c.rules.RefundsRefusals() {
+		c.refundFuel(c.spent() - before)
 	}
 }
 

@@ -60,6 +60,13 @@ func (c *Cell) fuelLimit() int64 {
 	return min(c.allowance, c.paceLimit)
 }
 
+// refundFuel lets processes run as if that much had not been spent.
+func (c *Cell) refundFuel(fuel int64) {
+	if c.allowance += fuel; c.paceLimit != 0 {
+		c.paceLimit += fuel
+	}
+}
+
 // refillPace must come before the allowance is refilled.
 func (c *Cell) refillPace() {
 	if !c.rules.PacesCells() {

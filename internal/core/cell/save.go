@@ -100,6 +100,10 @@ func (c *Cell) load(program *Program, state []byte) error {
 	rows(k, &c.processes, c.mainPID()+c.spawned, func(pid uint64, p *process) {
 		c.walkProcess(k, p)
 		k.require(p.pid == pid)
+		c.unaskedBytes += p.handed.unaskedSize()
+		for m := p.mailbox.head; m != nil; m = m.next {
+			c.unaskedBytes += m.unaskedSize()
+		}
 	})
 	c.walkSchedule(k)
 	if k.invalid {

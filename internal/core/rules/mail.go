@@ -3,3 +3,14 @@ package rules
 // KeepsMailApart says that waiting messages from outside a cell, and the calls that it has yet to answer, are not held against
 // its program's memory limit, and that those calls have a bound of their own. Before, a caller could end a service with either.
 func (s Set) KeepsMailApart() bool { return s.Version() >= 3 }
+
+// LeavesRoomForResults says that waiting calls and client messages take none of the room for a job's results, answers and
+// messages between its parts. Before, all had one room, so a caller that kept it full destroyed those.
+func (s Set) LeavesRoomForResults() bool { return s.Version() >= 3 }
+
+// RefundsRefusals says that a cell gets back the fuel that a refused call or client message cost it. Before, enough of them stopped its processes.
+func (s Set) RefundsRefusals() bool { return s.Version() >= 3 }
+
+// DropsOrphanedCalls says that a restart closes the call with a timeout in which a process waited.
+// Before, it stayed open without its timeout, and could hold up a finish for an hour.
+func (s Set) DropsOrphanedCalls() bool { return s.Version() >= 3 }

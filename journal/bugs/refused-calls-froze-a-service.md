@@ -1,0 +1,14 @@
+# Refused calls froze a service
+
+**How it showed.** Under a flood of large calls, a service took no step for over a minute, and stayed still long after the caller had ended.
+
+**Found by.** A tester, on the running system.
+
+**Cause.** A call is decoded, at the service's cost, before its size is known. A cell takes inputs even when it has no fuel, so its debt grew with each refusal. No process ran, so the mailbox stayed full.
+
+**Fix.** In semantics 3 a cell gets back the fuel that a refused call or client message cost it (`RefundsRefusals`).
+Refusing without decoding while in debt would have turned away calls that fit.
+
+**Cost.** A worker does that decoding as before, and now runs the service's processes as well. Only the callers' own fuel and pace bound it.
+
+**Test.** `TestRefusedCallsDoNotFreezeAService`.

@@ -192,9 +192,11 @@ func (c *Cluster) ready(ctx context.Context, api *client.Client) error {
 	if err != nil {
 		return err
 	}
-	want := 0
+	want, nodes := 0, c.Nodes()
 	for _, a := range c.Agents {
-		want += a.Quantum + a.Analog
+		if slices.Contains(nodes, config.ID(a.Name)) { // a removed agent keeps its entry
+			want += a.Quantum + a.Analog
+		}
 	}
 	if len(devices.Devices) < want {
 		return fmt.Errorf("%d of %d devices are registered", len(devices.Devices), want)

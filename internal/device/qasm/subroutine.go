@@ -2,6 +2,7 @@ package qasm
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 )
 
@@ -93,9 +94,29 @@ func (c *compiler) call(line int, s *subroutine, args []*expr) (*frame, error) {
 		c.ops = c.ops[:before]
 	} else if err != nil {
 		return nil, err
+	} else if err := c.refuseEnd(line, f); err != nil {
+		return nil, err
 	}
 	c.land(f.exits...)
 	return f, nil
+}
+
+// refuseEnd follows the body of a subroutine, and keeps one that owes a value from ending without it.
+// If the run decides whether it returns, the run fails.
+func (c *compiler) refuseEnd(line int, f *frame) error {
+	s := f.definition
+	if s.returns == nil {
+		return nil
+	}
+	const problem = "subroutine %q reaches its end without return, but must return a value"
+	if len(f.exits) == 0 {
+		return errorAt(line, problem, s.name)
+	}
+	if _, returns := s.body[len(s.body)-1].node.(subroutineExit); returns {
+		return nil
+	}
+	fail := func(Memory) (bool, error) { return false, fmt.Errorf(problem, s.name) }
+	return c.emit(Op{Kind: OpClassical, Line: line, Jump: None, effect: fail})
 }
 
 // pass declares a parameter in the present scope, with an argument from the caller's.

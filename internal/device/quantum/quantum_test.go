@@ -132,6 +132,7 @@ func TestRunsEnd(t *testing.T) {
 		{t.Context(), "qubit[20] q; bit c; c = 1;\nif (c) for int i in [1:4000] x q;", "line 2: the run is over the limit of 65536"},
 		{soon, "qubit[24] q; bit c; int n = 0; while (n < 900) { h q; c = measure q[0]; n += 1; }", "over the limit of 4096"},
 		{t.Context(), "bit c;\nint n = 1 / c;", "line 2: division by zero"},
+		{t.Context(), "def f(bit b) -> int { if (b) return 1; } qubit q; bit c = measure q;\nint n = f(c);", `line 2: subroutine "f" reaches its end without return`},
 		{cancelled, "qubit q; while (true) h q;", "context canceled"},
 	} {
 		circuit := compile(t, c.source, nil)

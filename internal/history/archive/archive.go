@@ -56,8 +56,9 @@ var errDamaged = history.ErrDamaged
 // Archive is an open archive. It is safe for concurrent use.
 type Archive struct {
 	location string
-	// folder is set if the archive is one.
+	// folder and watchdog are set if the archive is a folder.
 	folder   string
+	watchdog *watchdog
 	receipts *lru.Cache[string, *historypb.Receipt]
 	frames   *lru.Cache[frameID, [][]byte]
 	// reader, if set, is the cluster that must own it.
@@ -70,7 +71,7 @@ type Archive struct {
 
 	mu sync.Mutex
 	// bucket is nil until the archive has been reached.
-	bucket *blob.Bucket
+	bucket *store
 	// found says that it has been seen to hold something, so that origin and parent are known.
 	found  bool
 	origin *historypb.Origin
@@ -91,7 +92,7 @@ func Open(location string) (*Archive, error) {
 		if a.folder, err = filepath.Abs(location); err != nil {
 			return nil, err
 		}
-		a.location = a.folder
+		a.location, a.watchdog = a.folder, &watchdog{folder: a.folder}
 	}
 	// The only error is for a size that is not positive.
 	a.receipts, _ = lru.New[string, *historypb.Receipt](cachedReceipts)
@@ -156,7 +157,7 @@ func (a *Archive) connect(ctx context.Context) error {
 }
 
 func (a *Archive) open(ctx context.Context) error {
-	bucket, err := a.openBucket(ctx)
+	bucket, err := ask(ctx, a.watchdog, func() (*blob.Bucket, error) { return a.openBucket(ctx) })
 	if err != nil {
 		return err
 	}
@@ -165,7 +166,7 @@ func (a *Archive) open(ctx context.Context) error {
 	if a.bucket != nil {
 		return bucket.Close()
 	}
-	a.bucket = bucket
+	a.bucket = &store{bucket, a.watchdog}
 	return nil
 }
 
@@ -204,15 +205,15 @@ func openParent(origin *historypb.Origin, named []string) (*Archive, error) {
 }
 
 // create makes the archive's folder if it is missing. Readers never do.
-func (a *Archive) create() error {
+func (a *Archive) create(ctx context.Context) error {
 	if a.folder == "" {
 		return nil
 	}
-	return os.MkdirAll(a.folder, 0o700)
+	return a.watchdog.do(ctx, func() error { return os.MkdirAll(a.folder, 0o700) })
 }
 
-func (a *Archive) folderIsMissing() bool {
-	_, err := os.Stat(a.folder)
+func (a *Archive) folderIsMissing(ctx context.Context) bool {
+	_, err := ask(ctx, a.watchdog, func() (fs.FileInfo, error) { return os.Stat(a.folder) })
 	return a.folder != "" && errors.Is(err, fs.ErrNotExist)
 }
 
@@ -245,7 +246,7 @@ func (a *Archive) place(ctx context.Context, id segmentID) (holder *Archive, ste
 
 // Origin says what the archive's cluster was restored from, or is nil. It makes the archive's folder if need be.
 func (a *Archive) Origin(ctx context.Context) (*historypb.Origin, error) {
-	if err := a.create(); err != nil {
+	if err := a.create(ctx); err != nil {
 		return nil, err
 	}
 	if err := a.connect(ctx); err != nil {
@@ -292,7 +293,7 @@ var reading = &blob.ReaderOptions{BeforeRead: func(as func(any) bool) error {
 }}
 
 // readMessage reads a small object, which is a message and its checksum.
-func readMessage(ctx context.Context, bucket *blob.Bucket, key string, into proto.Message) error {
+func readMessage(ctx context.Context, bucket *store, key string, into proto.Message) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var object bytes.Buffer
@@ -336,7 +337,7 @@ func (a *Archive) putMessage(ctx context.Context, key string, msg, stored proto.
 	if err := a.createWhole(ctx, key, data, replace); err != nil && gcerrors.Code(err) != gcerrors.FailedPrecondition && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	if err := a.sync(key); err != nil {
+	if err := a.sync(ctx, key); err != nil {
 		return err
 	}
 	return readMessage(ctx, a.bucket, key, stored)
@@ -345,6 +346,10 @@ func (a *Archive) putMessage(ctx context.Context, key string, msg, stored proto.
 // createWhole syncs an object in a folder before it gets its name. Fileblob only renames, so a
 // power cut could leave an empty object, which would count as damaged.
 func (a *Archive) createWhole(ctx context.Context, key string, data []byte, replace bool) error {
+	return a.watchdog.do(ctx, func() error { return a.writeWhole(ctx, key, data, replace) })
+}
+
+func (a *Archive) writeWhole(ctx context.Context, key string, data []byte, replace bool) error {
 	ctx, discard := context.WithCancel(ctx)
 	defer discard()
 	var temporary *os.File
@@ -380,16 +385,19 @@ const contentType = "application/octet-stream"
 
 // sync makes an object in a folder durable, which fileblob does not. An S3 store
 // has done so before it answers.
-func (a *Archive) sync(key string) error {
+func (a *Archive) sync(ctx context.Context, key string) error {
 	if a.folder == "" {
 		return nil
 	}
 	for _, name := range []string{key, path.Dir(key), ".", ".."} {
-		file, err := os.Open(filepath.Join(a.folder, name))
+		err := a.watchdog.do(ctx, func() error {
+			file, err := os.Open(filepath.Join(a.folder, name))
+			if err != nil {
+				return err
+			}
+			return errors.Join(file.Sync(), file.Close())
+		})
 		if err != nil {
-			return err
-		}
-		if err := errors.Join(file.Sync(), file.Close()); err != nil {
 			return err
 		}
 	}

@@ -30,7 +30,7 @@ func (a *Archive) list(ctx context.Context, prefix string) (names []string, _ er
 	// Fileblob's listing fails if a writer's temporary file goes meanwhile.
 	if a.folder != "" {
 		folder, start := path.Split(prefix)
-		files, err := os.ReadDir(filepath.Join(a.folder, folder))
+		files, err := ask(ctx, a.watchdog, func() ([]fs.DirEntry, error) { return os.ReadDir(filepath.Join(a.folder, folder)) })
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, a.unreadable(err)
 		}

@@ -55,7 +55,7 @@ type Standing struct {
 // Belongs reads whose the archive is. It returns an error if it is another cluster's, or one that matches ErrUnclaimed if it is nobody's.
 func (a *Archive) Belongs(ctx context.Context, cluster Cluster) (Standing, error) {
 	unclaimed := fmt.Errorf("archive %s %w; check that it is mounted, and that its location is right", a.location, ErrUnclaimed)
-	if a.folderIsMissing() {
+	if a.folderIsMissing(ctx) {
 		return Standing{}, unclaimed
 	}
 	if err := a.connect(ctx); err != nil {
@@ -136,7 +136,7 @@ func (a *Archive) holdsAny(ctx context.Context, prefix string) (bool, error) {
 
 // name gives the archive a name unless it has one, and returns the one that it has then.
 func (a *Archive) name(ctx context.Context, name *journalpb.ClusterName, replace bool) (*journalpb.ClusterName, error) {
-	if err := a.create(); err != nil {
+	if err := a.create(ctx); err != nil {
 		return nil, err
 	}
 	if err := a.connect(ctx); err != nil {

@@ -66,7 +66,7 @@ func (a *Archive) writePack(ctx context.Context, lane model.LaneID, p *journalpb
 	if err := a.createWhole(request, key, packEncoder().EncodeAll(data, nil), true); err != nil {
 		return err
 	}
-	if err := a.sync(key); err != nil {
+	if err := a.sync(ctx, key); err != nil {
 		return err
 	}
 	_, err := a.ReadPack(ctx, lane, p)

@@ -74,6 +74,14 @@ func (a *Archive) refresh(ctx context.Context, id segmentID) error {
 func (a *Archive) readRange(ctx context.Context, key string, offset, size uint64) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	data, err := ask(ctx, a.watchdog, func() ([]byte, error) { return a.fetchRange(ctx, key, offset, size) })
+	if errors.Is(err, errHung) {
+		return nil, a.unreadable(err)
+	}
+	return data, err
+}
+
+func (a *Archive) fetchRange(ctx context.Context, key string, offset, size uint64) ([]byte, error) {
 	reader, err := a.bucket.NewRangeReader(ctx, key, int64(offset), int64(size), reading)
 	// S3 refuses a range that begins past the end of an object that was cut short.
 	var refusal smithy.APIError

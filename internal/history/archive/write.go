@@ -60,7 +60,7 @@ func (a *Archive) confirm(ctx context.Context, segment *historypb.Summary) error
 	if err != nil {
 		return err
 	}
-	return a.sync(stem + receiptSuffix)
+	return a.sync(ctx, stem+receiptSuffix)
 }
 
 // upload archives a closed segment, given the lane's ledger before it. Each node names its objects after itself, so
@@ -89,7 +89,7 @@ func (a *Archive) upload(ctx context.Context, node model.NodeID, lane *index.Lan
 	if mending {
 		receipt.Object += fmt.Sprint("-", time.Now().UnixNano())
 	}
-	object, err := a.bucket.NewWriter(ctx, receipt.Object, &blob.WriterOptions{ContentType: contentType, MaxConcurrency: 2})
+	object, err := a.bucket.newUpload(ctx, receipt.Object, &blob.WriterOptions{ContentType: contentType, MaxConcurrency: 2})
 	if err != nil {
 		return err
 	}
@@ -156,7 +156,7 @@ func (a *Archive) ledgerBefore(ctx context.Context, id segmentID) (*ledger.Ledge
 
 // verify makes an object durable and reads all of it back.
 func (a *Archive) verify(ctx context.Context, receipt *historypb.Receipt) error {
-	if err := a.sync(receipt.Object); err != nil {
+	if err := a.sync(ctx, receipt.Object); err != nil {
 		return err
 	}
 	sum := sha256.New()

@@ -69,7 +69,13 @@ func revokedWithoutFirst(t *testing.T) (c *nodetest.Cluster, ended, valid []way)
 	awaitArchive(t, cluster)
 	c.Stop(model.NodeOf(model.Journal, 1))
 	must(t, cluster.Revoke(ctx, leaver.String(), key.Summary().Ends.Add(time.Second), false))
-	must(t, second(client.Call(ctx, c.Client, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: pki.HashToken(c.Client.Config().Token).ID()})))
+	// A token that revokes itself is refused, as revoked, if the call has to be repeated.
+	olgas := c.Client.Config()
+	olgas.Token = olga.Token
+	successor, err := client.New(olgas)
+	must(t, err)
+	defer successor.Close()
+	must(t, second(client.Call(ctx, successor.RetryingFor(time.Minute), client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: pki.HashToken(c.Client.Config().Token).ID()})))
 	c.Stop(c.Nodes()...)
 	return c, ended, []way{declareLost("a valid operator", atFirst(t, c, olga.Token))}
 }

@@ -9,3 +9,5 @@
 **Fix.** The Go client waits for the attempts that are under way before it believes that refusal.
 
 **Test.** `TestARevocationOfTheCallersOwnTokenIsHeardToWork`.
+
+**Limits.** If the attempt that took effect fails, its repeat is refused with "the token has been revoked", which is true. By that message, a test's set-up met this once at a load of 250. It now revokes the first token with its successor, and checks the same things.

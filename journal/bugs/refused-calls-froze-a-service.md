@@ -12,3 +12,6 @@ Refusing without decoding while in debt would have turned away calls that fit.
 **Cost.** A worker does that decoding as before, and now runs the service's processes as well. Only the callers' own fuel and pace bound it.
 
 **Test.** `TestRefusedCallsDoNotFreezeAService`.
+
+**Still open.** With a whole cluster on four cores, the flood that first showed this left the workers 8 s behind, and the longest pause fell from 68 s to 12 s, not to nothing.
+What remains has not been traced, and has no test.

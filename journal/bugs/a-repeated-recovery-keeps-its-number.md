@@ -21,6 +21,11 @@ with one, and with a return to it, each through a restart, a failover and a repl
 **A journal node of the first recovery.** By reading, the two may still share their terms, and Raft could then take that node's log for the start of the second's. In four runs the terms happened to differ, or its log was the longer, and it stopped.
 Now a node with entries stops as soon as it hears of a later topology that has no record of its own last recovery. `TestANodeOfARecoveryThatWasRepeatedWithoutItStops` shows it.
 
-**Limit.** If the second planner's clock does read earlier, and nothing that it can ask knows of the first, clients must be opened anew, and workers and agents started with empty folders. No journal node of the first may return then, since its topology would pass for the later. Nothing else can order the two.
+**A return to the archive.** A tester of this fix found that a plan did not read the version of the last return, which no segment may hold yet. If that planner's clock was ahead, the next recovery had a lower number
+even with the archive, so clients were refused and workers ran on. The era had ordered those two. A plan now leaps that version too. `TestARecoveryComesAfterTheLastReturnToTheArchiveWhateverTheClocks` shows it.
+It was seen, and the fix tried, on real processes, with the first planner built to add an hour, since `--skew-clock-by` does not reach a plan.
+
+**Limit.** If the second planner's clock does read earlier, and nothing that it can ask knows of the first, clients must be opened anew, and workers and agents started with empty folders. No journal node of the first may return then, since its topology would pass for the later, and the sound nodes would stop. So their error leaves it to the operator which side to empty; they run again once that node is stopped and emptied. Nothing else can order the two.
+The two may still share an era, which [ends the archive](a-repeated-recovery-ends-the-archive.md).
 
 **Rejected.** The time in the era itself: one return to the archive leaves room for only 65,536 eras. Asking the workers: a plan is made before the node has links to them, and they may be down or empty.

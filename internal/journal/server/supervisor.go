@@ -178,7 +178,8 @@ func (s *supervisor) checkLastRecovery(later *journalpb.Topology) error {
 		return nil
 	}
 	if !slices.ContainsFunc(later.Lanes[model.ControlLane].Recoveries, func(kept *journalpb.Kept) bool { return kept.Number == own[len(own)-1].Number }) {
-		return errors.New("the cluster has recovered again, from disks that had no part in this node's recovery; keep a copy of this node's data folder, then start the node with an empty one")
+		return errors.New("other journal nodes have been through another recovery than this one, and a later one by their clocks; " +
+			"stop the nodes of the recovery that you gave up, keep a copy of their data folders, then start them with empty ones")
 	}
 	return nil
 }

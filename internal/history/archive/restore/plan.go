@@ -25,9 +25,9 @@ const topologyLeap = 10_000
 
 // leap gives a plan's topology its version, which is also the recovery's number. An earlier recovery may have left
 // no trace in these disks and no archive, though clients and workers remember it. Then only the time puts this one after it.
-func (r *Recovery) leap(topology, refusals *journalpb.Topology) {
+func (r *Recovery) leap(topology *journalpb.Topology, b backup) {
 	known := topology.Version
-	topology.Version = max(later(topology, refusals).Version+topologyLeap, uint64(max(time.Now().UnixMilli(), 0)))
+	topology.Version = max(later(later(topology, b.refusals), b.returned).Version+topologyLeap, uint64(max(time.Now().UnixMilli(), 0)))
 	if r.Archive == "" {
 		topology.Gaps = append(topology.Gaps, &journalpb.Gap{After: known, Before: topology.Version})
 	}
@@ -43,8 +43,9 @@ type backup struct {
 	topology *journalpb.Topology
 	// needs has the entry that each lane must keep, so as to give up nothing through the cut.
 	needs []uint64
-	// recoveries counts the returns to it so far.
+	// recoveries counts the returns to it so far. returned is the topology of the last, which no segment may hold yet.
 	recoveries uint64
+	returned   *journalpb.Topology
 	// refusals is the latest notice of removed nodes and revoked keys, or nil.
 	refusals *journalpb.Topology
 }
@@ -70,7 +71,8 @@ func readBackup(ctx context.Context, location string) (b backup, _ error) {
 			return b, err
 		}
 	}
-	b.recoveries, _, err = kept.Recovery(ctx)
+	recoveries, last, err := kept.Recovery(ctx)
+	b.recoveries, b.returned = recoveries, last.GetTopology()
 	return b, err
 }
 
@@ -109,7 +111,7 @@ func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryP
 	plan.Topology = proto.CloneOf(later(s.topology, control.Topology))
 	keepRefusing(plan.Topology, b.refusals)
 	s.revokeRemoved(plan.Topology, b.refusals)
-	if r.leap(plan.Topology, b.refusals); len(plan.Topology.Lanes) != len(plan.Lanes) {
+	if r.leap(plan.Topology, b); len(plan.Topology.Lanes) != len(plan.Lanes) {
 		r.learn(control.Topology)
 		return nil, errors.New("the control lane names more lanes than any node knew of")
 	}
@@ -224,7 +226,7 @@ func (r *Recovery) planReturn(ctx context.Context, s survey, b backup, plan *his
 	keepRefusing(wanted, b.refusals)
 	s.revokeRemoved(wanted, b.refusals)
 	b.at.Topology = following(wanted, b.topology, model.Epoch(b.at.Epoch))
-	r.leap(b.at.Topology, b.refusals)
+	r.leap(b.at.Topology, b)
 	for lane, config := range b.at.Topology.Lanes {
 		kept := &journalpb.Kept{Term: recoveryTerm(b.recoveries + 1), Number: b.at.Topology.Version}
 		if config.Recoveries = append(config.Recoveries, kept); lane < len(b.needs) {

@@ -46,3 +46,6 @@ With 1,200 linked jobs, a new connection's first answer on such a stream took 0.
 
 **Limits.** A service that is not shared with the user is still not heard, by any client, nor is one that is reached only through such a one. Its log is closed, so a reply that was not pushed could never be made up for.
 The search finds no job that the grid has forgotten, which it does 10 s to 10 minutes after the job's end. Links are matched by name, so a replaced service that still runs passes for a successor that the user may not see, even another owner's that took the name once it was free.
+
+**Still open.** So on a stream without `tell_withheld`, a service that was never called can reply. Only the logs show calls, and the table above says why a node does not read them.
+`TestAPlainStreamBringsNoReplyOfAServiceThatWasNeverCalled` is expected to fail.

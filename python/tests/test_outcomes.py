@@ -156,10 +156,10 @@ def test_commands_that_are_to_run_again_keep_no_shots_in_their_session(client, o
 
 @pytest.mark.known_bug("out of memory")
 def test_shots_of_nearly_half_the_memory_do_not_end_their_session(client, odd):  # noqa: F811
-    # With little fuel, the session is still at one shot when the next comes. Two do not fit beside this command.
-    command = {"repeated": ["phases", 1, 130_000], "note": "x" * 100_000}
-    with client.session("odd/scripted", memory_mib=4, millicores=10) as session:
-        (outcome,) = session.submit([command], shots=12, stream=True).result(120)
+    # The shot fits the mailbox, but not beside this command and its own JSON.
+    command = {"repeated": ["phases", 1, 130_000], "note": "x" * 1_000_000}
+    with client.session("odd/scripted", memory_mib=4) as session:
+        (outcome,) = session.submit([command], shots=1, stream=True).result(120)
     assert outcome.ok or "give it more memory_mib" in str(outcome.error)
 
 

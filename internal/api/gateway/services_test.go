@@ -10,6 +10,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func TestASharedServicesDirectReplyReachesASession(t *testing.T) {
@@ -156,6 +157,41 @@ func TestAPlainStreamBringsTheRepliesOfServicesThatAnAskedJobLeadsTo(t *testing.
 			if heard[reply.Job] = true; reply.Job != near && reply.Job != far {
 				t.Fatalf("an intruder's reply came: %v", reply)
 			}
+		}
+	}
+}
+
+func TestAPlainStreamBringsNoReplyOfAServiceThatWasNeverCalled(t *testing.T) {
+	knownbug.Fails(t, `an intruder's reply came`)
+	c := startCluster(t)
+	ada, bob := c.operator.As("ada"), c.operator.As("bob")
+	session := must(ada.OpenSession(t.Context(), func(*reprisev1.Reply) {}))
+	defer session.Close()
+	intruder := must(bob.Submit(t.Context(), &reprisev1.SubmitRequest{
+		Source: "def main(args):\n    address = recv().value\n    while True:\n        reply(address)\n        sleep(0.1)\n",
+		Spec:   &reprisev1.JobSpec{Serves: "linked", Allow: []string{"ada"}, SharedWith: []string{"ada"}},
+	})).Id
+	job := must(ada.Submit(t.Context(), &reprisev1.SubmitRequest{
+		Source: "def main(args):\n    while True:\n        recv()\n", Spec: &reprisev1.JobSpec{Links: []string{"linked"}},
+	})).Id
+	if err := session.Send(t.Context(), client.Message{Job: job, WantReply: true}); err != nil {
+		t.Fatal(err)
+	}
+	bobs := must(bob.OpenSession(t.Context(), func(*reprisev1.Reply) {}))
+	defer bobs.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) { // A stall may end a stream.
+		plain, err := ada.API().Replies(ctx, connect.NewRequest(&reprisev1.RepliesRequest{Session: session.Name()}))
+		if err != nil || !plain.Receive() {
+			continue
+		}
+		address := &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: fmt.Sprint(plain.Msg().Address)}}
+		if err := bobs.Send(t.Context(), client.Message{Job: intruder, Payload: address}); err != nil {
+			t.Fatal(err)
+		}
+		if plain.Receive() {
+			t.Fatalf("an intruder's reply came: %v", plain.Msg())
 		}
 	}
 }

@@ -23,8 +23,6 @@ type DealingSink interface {
 	// Spawned also gives the number of the process's random stream, and Drew follows each run in which it has used that.
 	Spawned(id model.CellID, pid, parent, stream uint64)
 	Drew(id model.CellID, pid uint64)
-	// Heard tells what a message adds to its process's sum in a Lineage.
-	Heard(id model.CellID, pid, print uint64)
 	// Booked is called whenever a booking has a record.
 	Booked(model.CellID, Booking)
 	// Reloaded says that Unshelve has changed a Booking.Call.
@@ -50,22 +48,6 @@ func (c *Cell) noteSpawn(p *process) {
 func (c *Cell) noteDraw(p *process) {
 	if sink, listens := c.env.Sink.(DealingSink); listens {
 		sink.Drew(c.id, p.pid)
-	}
-}
-
-// noteHeard counts the messages that can bring a process a task. News of devices and windows differs in a continuation.
-func (c *Cell) noteHeard(p *process, m *message) {
-	switch m.kind {
-	case kindMessage, kindClient, kindCall, kindAnswer, kindExit:
-	default:
-		return
-	}
-	print := m.fingerprint + uint64(m.tag)
-	if c.loan.lendsByRole() {
-		c.loan.lineage.Hear(p.pid, print)
-	}
-	if sink, listens := c.env.Sink.(DealingSink); listens {
-		sink.Heard(c.id, p.pid, print)
 	}
 }
 

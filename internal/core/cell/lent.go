@@ -25,9 +25,9 @@ type lentOutcome struct {
 
 // lentRole is as in a journalpb.Loan_Outcome. It is zero in a loan from before semantics 3.
 type lentRole struct {
-	process, rank, heard uint64
-	failure              reprisev1.Reason
-	booking              bool
+	process, rank uint64
+	failure       reprisev1.Reason
+	booking       bool
 }
 
 // measured reports whether it is a device's own outcome.
@@ -89,30 +89,16 @@ func (l *lentOutcomes) extend(items []byte) {
 	}
 }
 
-// mostPassedOver is part of the semantics. A search that meets so many outcomes which are kept for others finds none.
-const mostPassedOver = 256
-
-// head returns the first outcome of a queue that is left, or -1. It passes over those for which kept holds, if that is set.
-func (l *lentOutcomes) head(key lentKey, kept func(*lentOutcome) bool) int {
-	queue, found, next := l.queues[key], -1, 0
-	var passed []int
-	for ; next < len(queue) && len(passed) < mostPassedOver; next++ {
-		if o := &l.all[queue[next]]; o.taken {
-			continue
-		} else if kept == nil || !kept(o) {
-			found = queue[next]
-			break
-		}
-		passed = append(passed, queue[next])
-	}
-	// No later search is to meet those that are taken.
-	queue = queue[next-len(passed):]
-	if copy(queue, passed); len(queue) == 0 {
+// head returns the first outcome of a queue that is left, or -1.
+func (l *lentOutcomes) head(key lentKey) int {
+	queue := l.queues[key]
+	at := slices.IndexFunc(queue, func(i int) bool { return !l.all[i].taken })
+	if at < 0 {
 		delete(l.queues, key)
-	} else {
-		l.queues[key] = queue
+		return -1
 	}
-	return found
+	l.queues[key] = queue[at:]
+	return queue[at]
 }
 
 func (w *wish) allows(device string, domain reprisev1.Domain) bool {
@@ -120,13 +106,13 @@ func (w *wish) allows(device string, domain reprisev1.Domain) bool {
 }
 
 // find returns the first outcome that a device gave which a booking allows, and that answers a request unless that is zero. It returns -1 for none.
-func (l *lentOutcomes) find(w *wish, request [sha256.Size]byte, kept func(*lentOutcome) bool) int {
+func (l *lentOutcomes) find(w *wish, request [sha256.Size]byte) int {
 	found := -1
 	for i, d := range l.devices {
 		if !w.allows(d.name, d.domain) {
 			continue
 		}
-		if at := l.head(lentKey{device: i + 1, request: request}, kept); at >= 0 && (found < 0 || at < found) {
+		if at := l.head(lentKey{device: i + 1, request: request}); at >= 0 && (found < 0 || at < found) {
 			found = at
 		}
 	}
@@ -151,7 +137,7 @@ func (l *lentOutcomes) walk(k *codec, settings int, roles bool) {
 		k.bytes(&o.request)
 		k.bytes(&o.items)
 		if bounded(k, &o.settings, 0, settings); roles {
-			numbers(k, &o.process, &o.rank, &o.heard)
+			numbers(k, &o.process, &o.rank)
 			numbers(k, &o.failure)
 			k.flags(&o.booking)
 		}

@@ -17,14 +17,12 @@ import (
 // command in it that has no recorded outcome turns it into a request for real time, under the same id.
 //
 // A loan also says what each process got when the program was rerun: the device of each booking, and each command's
-// outcome or failure. A process that does the same again gets the same. Any other can have what is left,
-// unless the messages that it or the owner has taken show that the owner's task has not come to it.
+// outcome or failure. A process that does the same again gets the same. Any other can have what is left.
 
 // lender is the agent of a stand-in. No node has that id.
 var lender = model.NodeOf(model.Agent, 0)
 
 // NothingMoreLent is the failure of an outcome that is never taken. It says that its process's further commands are to run on a device.
-// With a sum of messages, it says so only for as long as the process has that sum.
 const NothingMoreLent = reprisev1.Reason_REASON_JOB_ENDED
 
 // NotLent is the failure of an outcome that says that its process's next command is to run on a device, since it had no end in the rerun.
@@ -72,7 +70,7 @@ func (c *Cell) addToLoan(l *journalpb.Loan) {
 	for _, o := range l.GetOutcomes() {
 		var role lentRole
 		if c.loan.roles {
-			role = lentRole{process: o.Process, rank: o.Rank, heard: o.Heard, failure: o.Failure, booking: o.Booking}
+			role = lentRole{process: o.Process, rank: o.Rank, failure: o.Failure, booking: o.Booking}
 		}
 		switch {
 		case int(o.Part) != c.id.Part() || int(o.Settings) > len(c.loan.settings):
@@ -89,12 +87,12 @@ func (c *Cell) addToLoan(l *journalpb.Loan) {
 	}
 }
 
-func (c *Cell) findLent(w *wish, request [sha256.Size]byte, kept func(*lentOutcome) bool) int {
+func (c *Cell) findLent(w *wish, request [sha256.Size]byte) int {
 	if c.loan.outcomes.left == 0 {
 		return -1
 	}
 	c.spend(fuelVisit)
-	return c.loan.outcomes.find(w, request, kept)
+	return c.loan.outcomes.find(w, request)
 }
 
 // nextLent returns what a process is to get next, for a booking or for a command, and its index. It returns nil for nothing.
@@ -102,7 +100,7 @@ func (c *Cell) nextLent(process uint64, booking bool) (*lentOutcome, int) {
 	if !c.loan.roles {
 		return nil, -1
 	}
-	at := c.loan.outcomes.head(lentKey{process: c.loan.lineage.Name(process), bookings: booking}, nil)
+	at := c.loan.outcomes.head(lentKey{process: c.loan.lineage.Name(process), bookings: booking})
 	if at < 0 {
 		return nil, -1
 	}
@@ -137,7 +135,7 @@ func (w *wish) pin(device string) { w.device, w.domain, w.avoid = device, 0, nil
 func (c *Cell) standIn(r *reservation) bool {
 	o := c.lentBooking(r)
 	if o == nil {
-		i := c.findLent(&r.want, [sha256.Size]byte{}, nil)
+		i := c.findLent(&r.want, [sha256.Size]byte{})
 		if i < 0 || c.lendsNoMore(r.holder) {
 			return false
 		}
@@ -225,27 +223,12 @@ func (c *Cell) requestOf(cmd *command) [sha256.Size]byte {
 func (c *Cell) lentFor(r *reservation, cmd *command) int {
 	request := c.requestOf(cmd)
 	if !c.rules.KeepsLentDevices() {
-		return c.findLent(&r.want, request, nil)
+		return c.findLent(&r.want, request)
 	}
 	if at := c.ownLent(cmd, r.window.device, request); at >= 0 || c.lendsNoMore(cmd.process) || c.loan.outcomes.passed.Contains(cmd.id) {
 		return at
 	}
-	next, _ := c.nextLent(cmd.process, false)
-	switch here := (&wish{device: r.window.device}); {
-	case next != nil && next.failure != NothingMoreLent: // its tasks have changed hands, so it will not ask for all of its own
-		c.loan.lineage.heard.Delete(next.process)
-		return c.findLent(here, request, nil)
-	case next != nil && c.isAsInRerun(next): // nobody has handed it another's task
-		return -1
-	default:
-		return c.findLent(here, request, c.isAsInRerun)
-	}
-}
-
-// isAsInRerun reports whether an entry's process has taken just the messages that it had then. It will ask for such an outcome by itself.
-func (c *Cell) isAsInRerun(o *lentOutcome) bool {
-	c.spend(fuelVisit)
-	return o.heard != 0 && o.heard == c.loan.lineage.Heard(o.process)
+	return c.findLent(&wish{device: r.window.device}, request)
 }
 
 // ownLent returns the index of the next outcome of a command's process, if that answers it on the device, or else -1.
@@ -269,7 +252,7 @@ func (c *Cell) ownLent(cmd *command, device string, request [sha256.Size]byte) i
 // lendsNoMore reports whether a process has ended or has had all that the loan has for it, and is to leave the rest to others.
 func (c *Cell) lendsNoMore(process uint64) bool {
 	o, _ := c.nextLent(process, false)
-	return o != nil && o.failure == NothingMoreLent && o.heard == 0 || c.loan.roles && c.loan.lineage.Name(process) == 0
+	return o != nil && o.failure == NothingMoreLent || c.loan.roles && c.loan.lineage.Name(process) == 0
 }
 
 func windowIsOver(refusal reprisev1.Reason) bool {

@@ -153,7 +153,7 @@ func (c *Cell) exit(p *process, result vm.Message) {
 // remove takes a process out of the cell, and rejects the messages that it has not taken.
 func (c *Cell) remove(p *process, reason reprisev1.Reason) {
 	c.processes.remove(p.pid)
-	c.loan.lineage.remove(p.pid)
+	c.loan.lineage.of.Delete(p.pid)
 	c.timers.cancel(&p.timer)
 	if p.handed != nil {
 		c.reject(p.pid, p.handed, reason)

@@ -102,7 +102,6 @@ func (c *Cell) wake(p *process) {
 			c.read(m)
 		}
 		c.logDelivery(p, m)
-		c.noteHeard(p, m)
 		if m.kind == kindCall {
 			c.noteTaker(m.origin, p)
 		}

@@ -1662,9 +1662,7 @@ type Loan_Outcome struct {
 	// This is no outcome, but the process's next booking, and the device that it got, if any. Since semantics 3.
 	Booking bool `protobuf:"varint,12,opt,name=booking,proto3" json:"booking,omitempty"`
 	// If set, this is no outcome, but the number of the random stream that the process drew from. Since semantics 3.
-	Stream uint64 `protobuf:"varint,13,opt,name=stream,proto3" json:"stream,omitempty"`
-	// If set, the sum of the messages that the process had taken: when it sent the command, or with the failure JOB_ENDED, when the rerun ended. Since semantics 3.
-	Heard         uint64 `protobuf:"fixed64,14,opt,name=heard,proto3" json:"heard,omitempty"`
+	Stream        uint64 `protobuf:"varint,13,opt,name=stream,proto3" json:"stream,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1790,13 +1788,6 @@ func (x *Loan_Outcome) GetStream() uint64 {
 	return 0
 }
 
-func (x *Loan_Outcome) GetHeard() uint64 {
-	if x != nil {
-		return x.Heard
-	}
-	return 0
-}
-
 var File_reprise_journal_v1_control_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_control_proto_rawDesc = "" +
@@ -1862,12 +1853,12 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\aprogram\x18\x05 \x01(\v2\x1b.reprise.journal.v1.ProgramR\aprogram\x12\x1b\n" +
 	"\tnew_since\x18\x06 \x01(\x03R\bnewSince\x12,\n" +
 	"\x04loan\x18\a \x01(\v2\x18.reprise.journal.v1.LoanR\x04loan\x12\x12\n" +
-	"\x04loss\x18< \x01(\x04R\x04loss\"\x98\x04\n" +
+	"\x04loss\x18< \x01(\x04R\x04loss\"\x82\x04\n" +
 	"\x04Loan\x12<\n" +
 	"\boutcomes\x18\x01 \x03(\v2 .reprise.journal.v1.Loan.OutcomeR\boutcomes\x12\x1a\n" +
 	"\bsettings\x18\x02 \x03(\tR\bsettings\x12 \n" +
 	"\vinstalments\x18\x03 \x03(\rR\vinstalments\x12\x14\n" +
-	"\x05print\x18\x04 \x01(\x12R\x05print\x1a\xfd\x02\n" +
+	"\x05print\x18\x04 \x01(\x12R\x05print\x1a\xe7\x02\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x18\n" +
@@ -1882,8 +1873,7 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	" \x01(\x04R\x04rank\x12,\n" +
 	"\afailure\x18\v \x01(\x0e2\x12.reprise.v1.ReasonR\afailure\x12\x18\n" +
 	"\abooking\x18\f \x01(\bR\abooking\x12\x16\n" +
-	"\x06stream\x18\r \x01(\x04R\x06stream\x12\x14\n" +
-	"\x05heard\x18\x0e \x01(\x06R\x05heard\"-\n" +
+	"\x06stream\x18\r \x01(\x04R\x06stream\"-\n" +
 	"\x05Share\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04with\x18\x02 \x03(\tR\x04with\"V\n" +

@@ -15,8 +15,6 @@ type dealing struct {
 	cell model.CellID
 	// process is the name of pid in a cell.Lineage.
 	pid, process, rank uint64
-	// heard is the process's sum of messages, as in a journalpb.Loan_Outcome.
-	heard uint64
 	// order is higher for a later one of the process.
 	order uint64
 	// outcome is nil unless the command was answered from the record.
@@ -68,16 +66,10 @@ func (w *world) Drew(id model.CellID, pid uint64) {
 	}
 }
 
-// Heard implements cell.DealingSink.
-func (w *world) Heard(id model.CellID, pid, print uint64) {
-	w.parts[id.Part()].dealt.lineage.Hear(pid, print)
-}
-
 // Issued implements cell.DealingSink.
 func (w *world) Issued(id model.CellID, command, process uint64) {
 	d := &w.parts[id.Part()].dealt
-	name := d.lineage.Name(process)
-	d.commands[command] = &dealing{pid: process, process: name, heard: d.lineage.Heard(name), order: command}
+	d.commands[command] = &dealing{pid: process, process: d.lineage.Name(process), order: command}
 }
 
 // Shot implements cell.DealingSink.
@@ -154,33 +146,7 @@ func (d *dealings) lendable(done bool) []*dealing {
 	for _, process := range slices.Sorted(maps.Keys(last)) {
 		commands = append(commands, &dealing{process: process, failure: cell.NothingMoreLent})
 	}
-	if done { // It has reached every process, so one that asks for another's outcome has been given that one's task.
-		for _, c := range commands {
-			c.heard = 0
-		}
-		return slices.Concat(d.drawn, bookings, commands)
-	}
-	return slices.Concat(d.drawn, bookings, commands, d.unserved(commands, last))
-}
-
-// unserved returns an entry for each process that has yet to use a window, and could take another's outcome when that opens at once.
-// It leaves out the barred ones, which may take none anyway.
-func (d *dealings) unserved(commands []*dealing, barred map[uint64]*dealing) (entries []*dealing) {
-	owners, waiting := map[uint64]bool{}, map[uint64]bool{}
-	for _, c := range commands {
-		if c.measured {
-			owners[c.process] = true
-		}
-	}
-	for _, b := range d.bookings {
-		if others := len(owners) > 1 || len(owners) == 1 && !owners[b.process]; others && !b.measured && barred[b.process] == nil {
-			waiting[b.process] = true
-		}
-	}
-	for _, process := range slices.Sorted(maps.Keys(waiting)) {
-		entries = append(entries, &dealing{process: process, heard: d.lineage.Heard(process), failure: cell.NothingMoreLent})
-	}
-	return entries
+	return slices.Concat(d.drawn, bookings, commands)
 }
 
 // throughLast drops the dealings of each process that follow its last one that counts.

@@ -19,7 +19,7 @@ const (
 	// instalmentBytes is little enough that an input behind one in its lane barely waits.
 	instalmentBytes = 512 << 10
 	// An outcome takes about that much besides its items: when it is sent, and in a cell.
-	sentOutcomeBytes, heldOutcomeBytes = 90, 384
+	sentOutcomeBytes, heldOutcomeBytes = 80, 384
 )
 
 // Loan is the outcomes that a rerun took, for a job that is to continue from them.
@@ -115,7 +115,7 @@ func pieces(taken []*dealing, size int) iter.Seq[*journalpb.Loan] {
 		for _, d := range taken {
 			o := &journalpb.Loan_Outcome{
 				Part: uint32(d.cell.Part()), Job: uint64(d.cell.Job()), Device: d.device.name, Domain: d.device.domain,
-				Process: d.process, Rank: d.rank, Failure: d.failure, Booking: d.booking, Stream: d.stream, Heard: d.heard,
+				Process: d.process, Rank: d.rank, Failure: d.failure, Booking: d.booking, Stream: d.stream,
 			}
 			c := cmp.Or(d.outcome, new(command))
 			if c.request != "" {

@@ -10,4 +10,10 @@
 
 **Test.** `TestAShotForAProcessThatHasEndedFailsItsCommand`.
 
+**What the fix broke.** A tester of the fix found that it also struck borrowed shots. A receiver whose own commands are borrowed ends sooner, so an unchanged continuation got `no_such_process` for a command that had been `ok`.
+A borrowed command now ends as it did in the rerun (`TestAContinuationsStreamEndsAsItDidThoughItsReceiverHasEnded`).
+The rerun of a changed program that lost a shot said that the command had "no recorded outcome". It still stops there, but names the error (`TestARerunSaysThatAChangedProgramLosesAShot`).
+
+**Limit.** Shots that already wait in the mailbox of a process when it ends are logged as rejections, and do not fail their command.
+
 **Cost.** A program whose receiver ends on purpose in mid-stream now gets that error in place of the device's value.

@@ -231,7 +231,8 @@ func resultEncoding(flags model.Flags) encoding {
 // takeShot posts a shot of an open command. One that is lost fails the command, so those that came are always its first.
 func (c *Cell) takeShot(r *reservation, index int, receiver uint64, m *message, content []byte, format encoding) {
 	var refusal reprisev1.Reason
-	if c.rules.FailsAtALostShot() && c.processes.get(receiver) == nil && c.processes.get(r.commands[index].process) != nil {
+	borrowed := m.unread != nil // it ends as it did in the rerun, though its receiver may be quicker now
+	if c.rules.FailsAtALostShot() && !borrowed && c.processes.get(receiver) == nil && c.processes.get(r.commands[index].process) != nil {
 		refusal = reprisev1.Reason_REASON_NO_SUCH_PROCESS // if its sender has ended too, nobody is misled, and the outcome stays on record
 	} else {
 		refusal = c.fill(m, content, format)

@@ -146,7 +146,11 @@ func (p *part) checkRecord(r *reprisev1.Record) {
 	if m := p.open[d.GetCommand()]; m != nil && fromCell(d.Error) && !abandoned(d.Error) && d.Error != m.recorded.failure {
 		p.mislead()
 		p.dealt.commands[d.Command].failure = 0
-		p.stopAt(m.asked, m.recorded, "has no recorded outcome")
+		why := "has no recorded outcome"
+		if m.recorded.outcome != nil {
+			why = "fails with " + cell.ErrorName(d.Error) + ", which it did not in the job"
+		}
+		p.stopAt(m.asked, m.recorded, why)
 	}
 	delete(p.open, d.GetCommand())
 	delete(p.open, r.GetRejection().GetCommand())

@@ -83,3 +83,45 @@ def main(args):
 	}
 	l.wantSameContinuations(job, source)
 }
+
+// earlyLeaver returns the error of a stream whose receiver takes one shot and ends.
+const earlyLeaver = `
+def look():
+    w = book("p/1", 20)
+    for i in range(1):
+        run(w, "calibration", inputs = {"i": i}, stream = True)
+    recv(kind = "result")
+
+def read():
+    w = book("p/0", 20, to = [spawn(look, domain = "quantum")])
+    sleep(0.2)
+    ending = run(w, "stream", stream = True).error
+    run(w, "after it")
+    sleep(2)
+    return [ending]
+
+def main(args):
+    spawn(read, domain = "quantum", watch = True)
+    return recv(kind = "exit").value
+`
+
+// The job's shots all come while their receiver is busy with streams of its own. In a continuation those take no time.
+func TestAContinuationsStreamEndsAsItDidThoughItsReceiverHasEnded(t *testing.T) {
+	busy := strings.Replace(earlyLeaver, "range(1)", "range(3)", 1)
+	for want, source := range map[string]string{`[null]`: busy, `["no_such_process"]`: earlyLeaver} {
+		l := newLab(t, 1, rules.Latest())
+		l.SlowShots = 50
+		job := l.wait(l.submit(source, nil))
+		if job.Result.GetJson() != want {
+			t.Fatalf("the job gave %s (%s), want %s", job.Result.GetJson(), job.Error, want)
+		}
+		l.wantSameContinuations(job, source)
+	}
+}
+
+func TestARerunSaysThatAChangedProgramLosesAShot(t *testing.T) {
+	l := newLab(t, 1, rules.Latest())
+	l.SlowShots = 50
+	job := l.wait(l.submit(l.changed(earlyLeaver, "    recv(", "    sleep(5)\n    recv("), nil))
+	l.wantStop(job, earlyLeaver, "fails with no_such_process, which it did not in the job")
+}

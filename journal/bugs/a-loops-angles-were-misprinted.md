@@ -14,5 +14,3 @@ And Qiskit's `2**i` overflows at 64, so `c * 2**i` and `c / 2**i`, which are pri
 **Tests.** `test_a_backend_breaks_out_of_a_loop_that_is_written_out`, `test_a_long_loop_of_halved_angles_runs`, `test_a_loop_is_undone_by_the_inverses_of_its_passes`, `test_a_loop_that_is_written_out_still_breaks_and_continues`, `test_a_loop_too_long_to_write_out_is_refused`. Of 1,691 generated expressions, none now runs wrongly; 85 did.
 
 **Cost.** Such a loop's text grows with its passes, and can meet the size limit of a command. Other powers of whole numbers wrap at 64 bits, as they do in Qiskit.
-
-**Limits.** Qiskit computes those angles, and its whole powers wrap from 2⁶³, as they do in its own `assign_parameters`.

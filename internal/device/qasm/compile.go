@@ -113,6 +113,8 @@ type compiler struct {
 	declaredQubits int
 	active         map[int]int // declared qubit to simulated qubit
 	nextCell       int
+	// jumps says that a jump has been emitted, so the run may skip what is being compiled.
+	jumps bool
 }
 
 func newCompiler(program *Program, inputs map[string]float64) *compiler {

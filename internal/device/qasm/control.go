@@ -17,6 +17,7 @@ func (c *compiler) jumpUnless(line int, condition formula) (int, error) {
 		v, err := condition.evaluate(memory)
 		return !v.isTrue(), err
 	}
+	c.jumps = true
 	return len(c.ops), c.emit(Op{Kind: OpClassical, Line: line, Cost: condition.cost, effect: effect})
 }
 

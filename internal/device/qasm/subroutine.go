@@ -109,11 +109,12 @@ func (c *compiler) refuseEnd(line int, f *frame) error {
 		return nil
 	}
 	const problem = "subroutine %q reaches its end without return, but must return a value"
-	if len(f.exits) == 0 {
+	if len(f.exits) > 0 {
+		if _, returns := s.body[len(s.body)-1].node.(subroutineExit); returns {
+			return nil
+		}
+	} else if !c.jumps {
 		return errorAt(line, problem, s.name)
-	}
-	if _, returns := s.body[len(s.body)-1].node.(subroutineExit); returns {
-		return nil
 	}
 	fail := func(Memory) (bool, error) { return false, fmt.Errorf(problem, s.name) }
 	return c.emit(Op{Kind: OpClassical, Line: line, Jump: None, effect: fail})

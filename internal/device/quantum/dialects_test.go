@@ -33,6 +33,8 @@ func TestSubroutinesAndOtherToolsHabits(t *testing.T) {
 		"def f(bit b) -> int { if (b) return 1; else return 2; } if (f(c[0]) == 2) x q[0];":                                  "001",
 		"def f(bit b) -> int { if (b) return 1; } x q[0]; c[0] = measure q[0]; if (f(c[0]) == 1) x q[1];":                    "011",
 		"def f(qubit a) -> bit { while (true) { x a; bit b = measure a; if (b) return b; } } c[1] = f(q[0]);":                "001",
+		"def f(int n) -> int { if (n > 0) return n; } for int n in [0:1] { if (n == 0) continue; if (f(n) == 1) x q[0]; }":   "001",
+		"def f(int n) -> int { if (n > 0) return n; } def g(int n) { if (n == 0) return; f(n); } g(0); x q[0];":              "001",
 		read + "while (!read(q[0])) h q[0];":                                                                                 "001",
 		read + "x q[0]; int n = 2; n += read(q[0]); int m = read(q[0]); if (n + m == 4) x q[1];":                             "011",
 		read + "x q[0]; read(q[0]); int fresh; if (fresh == 0) x q[1];":                                                      "011",

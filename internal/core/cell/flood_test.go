@@ -252,6 +252,28 @@ func TestRefusedCallsDoNotFreezeAService(t *testing.T) {
 	}
 }
 
+// Calls that fit are decoded at once, and the debt for that is paid at the pace of the lowest ceiling.
+func TestAcceptedCallsDoNotPauseASlowedService(t *testing.T) {
+	wakes := func(ceiling uint32, n int) bool {
+		l := newLane(t)
+		l.semantics = 3
+		l.mark(0)
+		l.decide(job1, startUnder(t, 3, "def main(args):\n    sleep(1)\n    return 1", &reprisev1.JobSpec{MemoryMib: 256, Millicores: 500}))
+		l.mark(1)
+		l.decide(job1, ceilingOf(1, ceiling))
+		calls(n, "[[0]] * 5000")(l)
+		l.mark(4 * time.Second)
+		return l.resultOfJob1() == "1"
+	}
+	if !wakes(500, 300) || !wakes(10, 1) {
+		t.Fatal("the calls or the ceiling alone paused it")
+	}
+	knownbug.Fails(t, "it took no step")
+	if !wakes(10, 300) {
+		t.Error("it took no step for three seconds after its sleep")
+	}
+}
+
 func TestAFinishDoesNotAwaitTheTimedCallOfARestartedProcess(t *testing.T) {
 	const source = `
 def caller():

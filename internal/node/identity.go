@@ -23,7 +23,7 @@ import (
 
 const (
 	settleEvery = 500 * time.Millisecond
-	// archiveWait is how long an empty journal node's start waits for an archive that does not answer.
+	// archiveWait is how long an empty journal node's start waits for a bucket that does not answer.
 	archiveWait = 2 * time.Second
 )
 
@@ -85,7 +85,8 @@ func (o *Options) consultArchive(ctx context.Context) (begun bool, _ error) {
 		return false, err
 	}
 	defer kept.Close()
-	if !o.AcceptLoss {
+	// A folder may need longer to be mounted, or to wake.
+	if !o.AcceptLoss && !kept.IsFolder() {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, archiveWait)
 		defer cancel()
@@ -103,6 +104,12 @@ func (o *Options) consultArchive(ctx context.Context) (begun bool, _ error) {
 		return false, nil
 	case err == nil:
 		begun, err = kept.Begun(ctx)
+	}
+	if errors.Is(err, archive.ErrHung) {
+		o.unmarkable = fmt.Sprintf("its data folder is empty, and it could not read its archive (%v), so it founds no cluster. "+
+			"If the cluster is new, restart it once the archive answers", err)
+		o.Log.Warn(o.unmarkable, "data", o.DataDir)
+		return true, nil
 	}
 	// The archiver reports an error. The control lane names the archive once it has begun, which it does without other lanes' founders.
 	mayHave := err != nil || slices.Contains(o.Cluster.Topology().Lanes[model.ControlLane].Founders, uint32(o.ID))

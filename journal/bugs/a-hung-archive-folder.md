@@ -8,10 +8,12 @@
 
 **Fix.** Each call to a folder runs beside its caller (`internal/history/archive/store.go`). Once it has taken 250 ms, a probe asks for the folder's free space and reads the archive's name. If the probe has no answer for 20 s, the calls fail as in any other outage, and new ones fail at once until it has one. A caller whose context has ended leaves when the probe has waited 2 s, and after 10 s at most. The error never reads as a missing object or an empty archive.
 
+An empty journal node waits for that verdict, and then fills from its peers but founds no cluster. At first it left after about 4 s, and a tester of the fix had nodes that had lost their marks found an empty cluster beside a folder that took 8 s to wake.
+
 A plain time limit on calls was not used: a slow but sound store may need minutes to sync a segment, and would never archive it. Bounding the waits in the keeper would have left its goroutines running on a closed journal.
 
 **Cost.** A goroutine for each call, and one more copy of each uploaded frame. A folder's requests are now held to the limits of a bucket's (a minute, or 15 for a segment) plus 10 s.
 
-**Limits.** The first read of a hung folder fails after 20 s, where a silent bucket takes 5 s. A node whose probe never returns, as when a new mount hides one that still hangs, must be restarted. It was tried on FUSE and on a FIFO, not on NFS.
+**Limits.** The first read of a hung folder fails after 20 s, where a silent bucket takes 5 s. A node whose probe never returns, as when a new mount hides one that still hangs, must be restarted. A server that takes one request at a time looks silent while it syncs: at 25 s for each segment, the lane was reported and never archived, where it had been before. It was tried on FUSE and on a FIFO, not on NFS.
 
-**Tests.** `TestAnArchiveThatHangsIsReportedAndHoldsUpNoNode`, `TestAFolderThatHangsIsDownAndNotEmpty`, `TestALongCallToAFolderThatAnswersSucceeds`.
+**Tests.** `TestAnArchiveThatHangsIsReportedAndHoldsUpNoNode`, `TestAnEmptyNodeFoundsNoClusterBesideAnArchiveThatHangs`, `TestAFolderThatHangsIsDownAndNotEmpty`, `TestALongCallToAFolderThatAnswersSucceeds`.

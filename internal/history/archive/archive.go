@@ -103,6 +103,9 @@ func Open(location string) (*Archive, error) {
 // Location returns the archive's URL, or the absolute path of its folder.
 func (a *Archive) Location() string { return a.location }
 
+// IsFolder reports whether it is one. Its calls then end with ErrHung if it is silent, and need no time limit.
+func (a *Archive) IsFolder() bool { return a.folder != "" }
+
 // Close releases the archive's connections.
 func (a *Archive) Close() error {
 	a.mu.Lock()

@@ -75,7 +75,7 @@ func (a *Archive) readRange(ctx context.Context, key string, offset, size uint64
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	data, err := ask(ctx, a.watchdog, func() ([]byte, error) { return a.fetchRange(ctx, key, offset, size) })
-	if errors.Is(err, errHung) {
+	if errors.Is(err, ErrHung) {
 		return nil, a.unreadable(err)
 	}
 	return data, err

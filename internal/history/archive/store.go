@@ -28,7 +28,8 @@ const (
 	lingerBeats = 40
 )
 
-var errHung = errors.New("the folder does not answer; check its mount and its server")
+// ErrHung marks a call that was left behind, or not made, since its folder is silent.
+var ErrHung = errors.New("the folder does not answer; check its mount and its server")
 
 // watchdog tells whether a folder answers.
 type watchdog struct {
@@ -78,7 +79,7 @@ func ask[T any](ctx context.Context, w *watchdog, call func() (T, error)) (none 
 	}
 	// Each call that is left behind holds a thread, so a silent folder gets no more.
 	if w.waited(false) >= silentBeats {
-		return none, errHung
+		return none, ErrHung
 	}
 	var (
 		result T
@@ -103,7 +104,7 @@ func ask[T any](ctx context.Context, w *watchdog, call func() (T, error)) (none 
 			break
 		}
 	}
-	return none, errHung
+	return none, ErrHung
 }
 
 // do is ask for a call without a result.

@@ -37,7 +37,7 @@ func TestAFolderThatHangsIsDownAndNotEmpty(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	_, err = kept.Belongs(ctx, new(owner))
-	if !errors.Is(err, errHung) || !errors.Is(err, history.ErrNoArchive) || errors.Is(err, ErrUnclaimed) || errors.Is(err, ErrMissing) {
+	if !errors.Is(err, ErrHung) || !errors.Is(err, history.ErrNoArchive) || errors.Is(err, ErrUnclaimed) || errors.Is(err, ErrMissing) {
 		t.Errorf("got %v", err)
 	}
 	noError(t, kept.Close())

@@ -74,3 +74,20 @@ func TestAnArchiveThatHangsIsReportedAndHoldsUpNoNode(t *testing.T) {
 		return known && !hung
 	})
 }
+
+func TestAnEmptyNodeFoundsNoClusterBesideAnArchiveThatHangs(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, local.Shape{Journals: 1, Lanes: 1})
+	c.Archive = t.TempDir()
+	name := filepath.Join(c.Archive, "cluster")
+	must(t, os.WriteFile(name, nil, 0o600))
+	hang(t, name)
+	c.Start(c.Nodes()...)
+	historytest.Eventually(t, "the problem", func() bool {
+		status, _ := client.Call(t.Context(), c.Client, client.API.GetCluster, &reprisev1.GetClusterRequest{})
+		if status.GetEpoch() > 0 {
+			t.Fatal("a cluster was founded")
+		}
+		return slices.ContainsFunc(status.GetProblems(), func(p string) bool { return strings.Contains(p, "founds no cluster") })
+	})
+}

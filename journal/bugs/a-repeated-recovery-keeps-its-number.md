@@ -25,7 +25,14 @@ Now a node with entries stops as soon as it hears of a later topology that has n
 even with the archive, so clients were refused and workers ran on. The era had ordered those two. A plan now leaps that version too. `TestARecoveryComesAfterTheLastReturnToTheArchiveWhateverTheClocks` shows it.
 It was seen, and the fix tried, on real processes, with the first planner built to add an hour, since `--skew-clock-by` does not reach a plan.
 
-**Limit.** If the second planner's clock does read earlier, and nothing that it can ask knows of the first, clients must be opened anew, and workers and agents started with empty folders. No journal node of the first may return then, since its topology would pass for the later, and the sound nodes would stop. So their error leaves it to the operator which side to empty; they run again once that node is stopped and emptied. Nothing else can order the two.
+**Still open.** If the second planner's clock does read earlier, and nothing that it can ask knows of the first, clients must be opened anew, and workers and agents started with empty folders. No journal node of the first may return then, since its topology would pass for the later, and the sound nodes would stop. So their error leaves it to the operator which side to empty; they run again once that node is stopped and emptied. Nothing else can order the two.
+Workers that ran on are heard as if nothing had happened, and on real processes they gave a job a wrong result. `TestAWorkerIsNotHeardAfterARecoveryThatWasRepeatedOnAnEarlierClock` is expected to fail.
 The two may still share an era, which [ends the archive](a-repeated-recovery-ends-the-archive.md).
+
+**What the fix made worse there.** The second recovery now passes for the earlier one. So a journal node of the first that returns stops the sound nodes, where before it stopped itself in the four runs above.
+Workers that ran on can give wrong results, where before they were seen to exit or to refuse every journal node. Clients of the first are refused until they are opened anew. And if the second's era happens to be the higher, that no longer orders the two.
+
+**Why the fix stays.** The old bug needed no wrong clock and no missed step, and it cancelled another's job. What is left needs a number that is behind the first's: a clock that has gone back, or a repeat within seconds of several
+recoveries in quick succession. A wrong result also needs workers that were not emptied, as the guide says to. The other harms are a refusal or a stop with an error.
 
 **Rejected.** The time in the era itself: one return to the archive leaves room for only 65,536 eras. Asking the workers: a plan is made before the node has links to them, and they may be down or empty.

@@ -10,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // forked returns a lane that lost all after some epoch, and went on under a new leader.
@@ -81,6 +82,27 @@ func TestANodeOfTheAbandonedHistoryAddsNothing(t *testing.T) {
 	wantLast(t, folder, nil, shared)
 	startReplica(t, folder, historytest.NewScript(1, 1, 0, lastEpoch, 100), replicaOptions{keepLocal: time.Hour}).awaitProblem(t, "gave up")
 	wantLast(t, folder, nil, shared)
+}
+
+// The first recovery forked the archive. The second is from a better disk, whose log has let go of segments that the fork hides.
+func TestARepeatedRecoveryReadsTheSegmentsThatTheFirstGaveUp(t *testing.T) {
+	knownbug.Fails(t, "after the second recovery: .*fork-1.receipt is not in the archive")
+	folder, script := t.TempDir(), historytest.NewScript(1, 1, 0, lastEpoch, 100)
+	better := startReplica(t, folder, script, replicaOptions{})
+	better.awaitCompacted(t)
+	better.stop()
+	stale := startReplica(t, folder, forked(80, 90), replicaOptions{era: 1, keepLocal: time.Hour})
+	historytest.Eventually(t, "the index", func() bool { return stale.Index.Closed() == 3 })
+	shared, _ := stale.Index.Summary(2)
+	wantLast(t, folder, nil, shared)
+	stale.stop()
+
+	r := startReplica(t, folder, script, replicaOptions{era: 2, compacted: better.first() - 1})
+	historytest.Eventually(t, "the index, or a problem", func() bool { return r.Index.Closed() == releasable || r.Index.Problem() != nil })
+	if err := r.Index.Problem(); err != nil {
+		t.Fatalf("after the second recovery: %v", err)
+	}
+	r.checkAnswers(t)
 }
 
 func TestAnAcceptedLossForksNoOtherClustersArchive(t *testing.T) {

@@ -72,6 +72,8 @@ type Lane struct {
 	checks  checks
 	// told are the checkpoints that the store of packs last heard of.
 	told []*journalpb.CheckpointRef
+	// ration is for the chunks that it admits on full disks. It outlasts a term.
+	ration wal.Ration
 	// leader is set while this replica leads.
 	leader      *leader
 	knownLeader model.NodeID

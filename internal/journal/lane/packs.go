@@ -23,7 +23,7 @@ func (l *Lane) startPacks() {
 func (l *Lane) tellRoles() {
 	l.env.Send(l.local(actor.PacksPort(l.ID)), packs.Roles{
 		Replicas: nodeIDs(l.Topology.Lanes[l.ID].Replicas), Members: l.raft.Members(), Leader: l.knownLeader, Verified: l.ledger.Verified,
-		Delivered: l.ledger.Delivered, Current: l.knownLeader != 0 && l.raft.Waiting() == "",
+		Delivered: l.ledger.Delivered, Current: l.knownLeader != 0 && l.raft.Waiting() == "", Lanes: len(l.Topology.Lanes),
 	})
 }
 

@@ -70,16 +70,21 @@ func isCancel(in *model.Input) bool {
 
 // mayUseReserve reports whether inputs are taken although the disks are full.
 func (l *leader) mayUseReserve(inputs []byte) bool {
-	r, crossings := &l.reserve, 0
+	r, crossings, chunks := &l.reserve, 0, int64(0)
 	open := r.bytes > 0 && l.env.Uptime() < r.until
 	for in, packed := range model.Inputs(inputs) {
 		if in.Kind == model.KindCrossing && open {
 			crossings += len(packed)
+		} else if in.Kind == model.KindChunk {
+			if chunks += int64(len(packed)); !l.ration.Allows(l.Log, l.ID, len(l.Topology.Lanes), chunks) {
+				return false
+			}
 		} else if !isCancel(in) {
 			return false
 		}
 	}
 	r.bytes -= crossings
+	l.ration.Used += chunks
 	// A producer that was refused sends empty offers, until one is taken.
 	return len(inputs) > 0 || open
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -77,7 +78,8 @@ type fetcher struct {
 	// lastUntil says how long each silent peer is asked last.
 	lastUntil map[model.NodeID]time.Duration
 	// idle says that no want could be begun when they were last looked at.
-	idle bool
+	idle   bool
+	ration wal.Ration
 }
 
 func (f *fetcher) want(p *journalpb.Pack) *want {
@@ -228,7 +230,11 @@ func (f *fetcher) beginOverdue() {
 }
 
 // mayKeep lets lasting packs use the disk's reserve, since a node needs them before it can compact.
-func (f *fetcher) mayKeep(w *want) bool { return f.log.Writable() || w.lasting && !f.log.Exhausted() }
+// Those of an upload get a ration of it, or a lane whose majority is full would have no later checkpoint.
+func (f *fetcher) mayKeep(w *want) bool {
+	return f.log.Writable() || w.lasting && !f.log.Exhausted() ||
+		!w.committed && f.ration.Allows(f.log, f.files.Lane, f.roles.Lanes, int64(w.pack.Size))
+}
 
 func (f *fetcher) begin(w *want) {
 	if !f.mayKeep(w) {
@@ -302,6 +308,9 @@ func (f *fetcher) got(from actor.Addr, m *meshpb.GotPiece) {
 		f.env.Log().Warn("cannot keep a pack of a checkpoint", "lane", f.files.Lane, "from", from.Node.String(), "error", err)
 		f.fail(t)
 		return
+	}
+	if !t.committed && !f.log.Writable() {
+		f.ration.Used += int64(t.pack.Size)
 	}
 	f.end(t)
 	f.forget(t.want)

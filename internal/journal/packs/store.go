@@ -26,6 +26,8 @@ type (
 		Verified, Delivered model.Epoch
 		// Current says that the replica has caught up with its lane.
 		Current bool
+		// Lanes counts those of the cluster.
+		Lanes int
 	}
 	// Loaded has each shard's checkpoints in a ledger that did not come entry by entry.
 	Loaded struct{ Latest, Lasting []*journalpb.CheckpointRef }

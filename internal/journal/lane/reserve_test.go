@@ -1,0 +1,55 @@
+package lane
+
+import (
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
+)
+
+func TestAFullLaneTakesARationOfCheckpointsForEachCompaction(t *testing.T) {
+	const reserve, stateBytes = 16 << 20, 300 << 10 // Three fit in a ration.
+	self := model.NodeOf(model.Journal, 1)
+	config := &journalpb.LaneConfig{Replicas: []uint32{uint32(self)}, Founders: []uint32{uint32(self)}}
+	topology := &journalpb.Topology{Version: 1, Nodes: []*journalpb.JournalNode{{Id: uint32(self)}}, Lanes: []*journalpb.LaneConfig{config, config}}
+	var lane *Lane
+	var grid actor.Env
+	sim := simnet.New(1)
+	sim.Add(self, func(n *simnet.Node) {
+		n.Disk().SetCapacity(reserve - 1)
+		log, err := wal.Open(n.Disk(), wal.Options{ReserveBytes: reserve})
+		if err != nil {
+			t.Fatal(err)
+		}
+		n.Spawn(actor.PortGrid, func(env actor.Env) actor.Actor {
+			grid = env
+			wal.Start(env, log)
+			env.Spawn(actor.LanePort(0), func(env actor.Env) actor.Actor {
+				lane = New(env, Config{Topology: topology, Log: log, Disk: n.Disk(), View: new(View), Elder: true})
+				return lane
+			})
+			return &markerHost{env: env}
+		})
+	}).Start()
+	sim.Run(5 * time.Second)
+	to, epoch := actor.Addr{Node: self, Port: actor.LanePort(0)}, uint32(0)
+	for round := range 2 {
+		for i := range 6 {
+			epoch++
+			chunk := &journalpb.Chunk{Epoch: uint64(epoch), Total: 1, Data: make([]byte, stateBytes)}
+			in := model.Input{Kind: model.KindChunk, Cell: model.Grid, Source: model.SourceOf(self, epoch), Seq: 1, Body: model.Marshal(chunk)}
+			grid.Send(to, &meshpb.Offer{Id: uint64(epoch), Inputs: in.Append(nil)})
+			sim.Run(time.Second)
+			if taken := lane.ledger.CheckpointEpoch() == model.Epoch(epoch); taken != (i < 3) || lane.raft.Writable() {
+				t.Fatalf("after %d compactions, checkpoint %d is taken: %v; the disk has room: %v", round, i, taken, lane.raft.Writable())
+			}
+		}
+		grid.Send(to, Compact{Index: lane.ledger.Index, State: lane.ledger.Save()})
+		sim.Run(time.Second)
+	}
+}

@@ -1,0 +1,26 @@
+package wal
+
+import "github.com/reprise-grid/reprise/internal/core/model"
+
+// rationParts divides the reserve. The control lane's ration is one part, and the data lanes share another.
+const rationParts = 16
+
+// Ration is what a lane's new checkpoints may take of the reserve, since a log is compacted only behind one.
+// It is renewed only when the lane has been compacted, so an outage of the archive costs one, however long it lasts.
+type Ration struct {
+	// Used is for the caller to add to.
+	Used  int64
+	first uint64
+}
+
+// Allows reports whether that many more bytes fit in the ration of one among so many lanes.
+func (r *Ration) Allows(log *Log, lane model.LaneID, lanes int, bytes int64) bool {
+	if first := log.First(lane); first > r.first {
+		*r = Ration{first: first}
+	}
+	limit := log.options.ReserveBytes / rationParts
+	if lane != model.ControlLane {
+		limit /= int64(max(1, lanes-1))
+	}
+	return !log.Exhausted() && r.Used+bytes <= limit
+}

@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -52,8 +54,33 @@ def main(args):
         reply(m.origin)
 `
 
+// onUnbrokenStreams plays a scenario that reads raw streams of replies, and returns the error of one that ended.
+// A node that stalls ends them as unavailable, and a reopened one lacks the replies in between, an intruder's too.
+// So the scenario then starts over. It has to run to its end once, and a check that fails in any attempt fails the test.
+func onUnbrokenStreams(t *testing.T, scenario func(*testing.T) error) {
+	t.Helper()
+	var ended error
+	for range 8 {
+		if !t.Run("attempt", func(t *testing.T) { ended = scenario(t) }) || connect.CodeOf(ended) != connect.CodeUnavailable {
+			break
+		}
+		t.Log(ended)
+	}
+	if ended != nil {
+		t.Fatal(ended)
+	}
+}
+
+func endOf(stream *connect.ServerStreamForClient[reprisev1.RepliesResponse]) error {
+	return cmp.Or(stream.Err(), io.EOF)
+}
+
 func TestAServiceThatNoAskedJobHasCalledCannotReplyToASession(t *testing.T) {
 	t.Parallel()
+	onUnbrokenStreams(t, hearOnlyTheCalledService)
+}
+
+func hearOnlyTheCalledService(t *testing.T) error {
 	c := startCluster(t)
 	ada, _ := c.researcher("ada")
 	bob, _ := c.researcher("bob")
@@ -63,11 +90,14 @@ func TestAServiceThatNoAskedJobHasCalledCannotReplyToASession(t *testing.T) {
 	session := must(ada.OpenSession(ctx, func(r *reprisev1.Reply) { replies <- r }))
 	defer session.Close()
 	listen := func(tell bool) *connect.ServerStreamForClient[reprisev1.RepliesResponse] {
-		stream := must(ada.API().Replies(ctx, connect.NewRequest(&reprisev1.RepliesRequest{Session: session.Name(), TellWithheld: tell})))
-		stream.Receive()
-		return stream
+		return must(ada.API().Replies(ctx, connect.NewRequest(&reprisev1.RepliesRequest{Session: session.Name(), TellWithheld: tell})))
 	}
 	told, plain := listen(true), listen(false)
+	if !told.Receive() {
+		return endOf(told)
+	} else if !plain.Receive() {
+		return endOf(plain)
+	}
 	intrusion := fmt.Sprintf(`{"address": %d}`, told.Msg().Address)
 	serve := func(name, args string, with ...string) uint64 {
 		spec := &reprisev1.JobSpec{Serves: name, Allow: []string{"ada"}, SharedWith: with, ArgsJson: args}
@@ -84,7 +114,7 @@ func TestAServiceThatNoAskedJobHasCalledCannotReplyToASession(t *testing.T) {
 		stranger := serve(fmt.Sprint("stranger", round), intrusion, "ada")
 		for named := false; !named; {
 			if !told.Receive() {
-				t.Fatal(told.Err())
+				return endOf(told)
 			}
 			for _, w := range told.Msg().Withheld {
 				if named = named || w.Job == stranger; w.Job == hidden {
@@ -104,8 +134,10 @@ func TestAServiceThatNoAskedJobHasCalledCannotReplyToASession(t *testing.T) {
 		t.Errorf("%v came too", <-replies)
 	}
 	for own := map[uint64]bool{}; len(own) < 2; {
-		if !plain.Receive() || len(plain.Msg().Withheld) > 0 || len(plain.Msg().Replies) == 0 {
-			t.Fatalf("a stream that did not ask gets %v, %v", plain.Msg(), plain.Err())
+		if !plain.Receive() {
+			return endOf(plain)
+		} else if len(plain.Msg().Withheld) > 0 || len(plain.Msg().Replies) == 0 {
+			t.Fatalf("a stream that did not ask gets %v", plain.Msg())
 		}
 		for _, reply := range plain.Msg().Replies {
 			if reply.Job == job {
@@ -115,11 +147,16 @@ func TestAServiceThatNoAskedJobHasCalledCannotReplyToASession(t *testing.T) {
 			}
 		}
 	}
+	return nil
 }
 
 // Clients of the first two releases read such a stream, and no service's log.
 func TestAPlainStreamBringsTheRepliesOfServicesThatAnAskedJobLeadsTo(t *testing.T) {
 	t.Parallel()
+	onUnbrokenStreams(t, hearAChainOfServices)
+}
+
+func hearAChainOfServices(t *testing.T) error {
 	c := startCluster(t)
 	ada, _ := c.researcher("ada")
 	bob, _ := c.researcher("bob")
@@ -128,7 +165,9 @@ func TestAPlainStreamBringsTheRepliesOfServicesThatAnAskedJobLeadsTo(t *testing.
 	session := must(ada.OpenSession(ctx, func(*reprisev1.Reply) {}))
 	defer session.Close()
 	plain := must(ada.API().Replies(ctx, connect.NewRequest(&reprisev1.RepliesRequest{Session: session.Name()})))
-	plain.Receive()
+	if !plain.Receive() {
+		return endOf(plain)
+	}
 	serving := map[string]uint64{}
 	serve := func(name, source string, links ...string) uint64 {
 		spec := &reprisev1.JobSpec{Serves: name, Replaces: serving[name], Allow: []string{"ada"}, SharedWith: []string{"ada"}, Links: links}
@@ -151,7 +190,7 @@ func TestAPlainStreamBringsTheRepliesOfServicesThatAnAskedJobLeadsTo(t *testing.
 	}
 	for heard := map[uint64]bool{}; !heard[near] || !heard[far]; {
 		if !plain.Receive() {
-			t.Fatalf("of services %d and %d, only %v were heard: %v", near, far, heard, plain.Err())
+			return fmt.Errorf("of services %d and %d, only %v were heard: %w", near, far, heard, endOf(plain))
 		}
 		for _, reply := range plain.Msg().Replies {
 			if heard[reply.Job] = true; reply.Job != near && reply.Job != far {
@@ -159,6 +198,7 @@ func TestAPlainStreamBringsTheRepliesOfServicesThatAnAskedJobLeadsTo(t *testing.
 			}
 		}
 	}
+	return nil
 }
 
 func TestAPlainStreamBringsNoReplyOfAServiceThatWasNeverCalled(t *testing.T) {

@@ -113,7 +113,7 @@ def test_a_booking_is_one_window(client):
 
 
 EDGE = """
-def work(args):
+def work(args, parent):
     window = book("beta/q1", args["seconds"], at = args["at"])
     sent, errors = [], {}
     for offset, shots in args["commands"]:
@@ -122,11 +122,15 @@ def work(args):
     while len(errors) < len(sent):
         m = recv()
         errors[m.command] = m.error
+    send(parent, None)
     sleep(0.5)  # A second outcome would come now.
     return {"sent": sent, "errors": [errors[command] for command in sent]}
 
 def main(args):
-    spawn(work, args, domain = "quantum", watch = True)
+    spawn(work, args, me(), domain = "quantum", watch = True)
+    recv(kind = "message")
+    if args.get("asked"):
+        reply(recv(kind = "client").origin)
     return recv(kind = "exit").value
 """
 
@@ -139,7 +143,12 @@ def test_work_at_a_windows_end_gets_one_outcome_and_the_next_owner_starts_on_tim
     try:
         job = client.submit(source=EDGE, args={"at": end - 2, "seconds": 2.0, "commands": commands})
         # The next window is too short for its owner to wait for the other's work.
-        successor = cluster.operator.submit(source=EDGE, args={"at": end, "seconds": 1.0, "commands": [(-9.0, 1)]})
+        args = {"at": end, "seconds": 1.0, "commands": [(-9.0, 1)], "asked": True}
+        successor = cluster.operator.submit(source=EDGE, args=args)
+        # A record has the time at which its epoch began, however long that lasted. So the outcome is timed here.
+        with successor.connect() as connection:
+            connection.ask(None, timeout=60)
+            answered = datetime.now(UTC).timestamp()
         result = job.result(60)
         assert successor.result(60)["errors"] == [None]
     finally:
@@ -151,8 +160,8 @@ def test_work_at_a_windows_end_gets_one_outcome_and_the_next_owner_starts_on_tim
     assert result["errors"] == [None] * ran + ["window_ended"] * (len(commands) - ran)
     assert ran == 1 if overrun else 1 <= ran <= 7
     assert granted(successor)[0]["start"] == granted(job)[0]["end"] == end * 10**9
-    (first,) = (record for record in successor.records("delivery") if "command" in record.fields)
-    assert first.time.timestamp() >= end - 0.05
+    assert sum("command" in record.fields for record in successor.records("delivery")) == 1
+    assert answered >= end - 0.01
 
 
 def test_devices_are_booked_together_or_not_at_all(client, admin):

@@ -15,6 +15,7 @@ Open calls may fill as much as the limit, 2.8 million by default, and a further 
 Charging the entries to the mailboxes' room, or shrinking that room as the program grows, would have refused bursts that a service used to absorb.
 
 **Cost.** A flooded part can hold 1.9 times its limit. With [results waiting too](waiting-calls-destroyed-results.md) and millions of calls unanswered, it can hold three times.
+That [can take a worker past its memory](flooded-parts-overfill-a-worker.md).
 A checkpoint's census threshold can now be up to four times the limit.
 
 **Test.** `TestOutsidersCannotEndAService`, `TestAServiceThatLivedMeetsNoNewRefusal` and `TestAFloodDoesNotExcuseAProgramsOwnData`.

@@ -306,3 +306,33 @@ def main(args):
 		}
 	}
 }
+
+// A worker has four times the largest limit. Its other cells may fill one of those, and a cell that
+// comes back from the disk is in memory twice for a moment: as bytes, and as values.
+func TestAFloodedPartFitsTheSmallestWorker(t *testing.T) {
+	knownbug.Fails(t, `it takes \d+ KiB of a worker's 4096`)
+	const source = `
+def main(args):
+    table = [floats(128) for _ in range(800)]
+    for _ in range(6000):
+        recv()
+    sleep(100)
+`
+	l := newLane(t)
+	l.mark(0)
+	l.decide(job1, startOf(t, source, &reprisev1.JobSpec{MemoryMib: 1}))
+	for range 10 {
+		calls(1000, "0")(l)
+		l.run()
+		l.mark(time.Second)
+	}
+	l.end()
+	service := l.set.Cell(job1)
+	if service == nil || !service.Live() {
+		t.Fatal("the service has ended")
+	}
+	service.Weigh()
+	if kib := 1024 + 2*service.Footprint()>>10; kib > 4096 {
+		t.Errorf("with the other cells it takes %d KiB of a worker's 4096", kib)
+	}
+}

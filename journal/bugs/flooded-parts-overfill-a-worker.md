@@ -21,7 +21,7 @@ These are the highest `VmHWM` of any worker, in MiB, one figure for each run of 
 and while it is loaded it is in memory as bytes and as values. A limit of a quarter of the worker allows for that only if a cell holds little more than its limit.
 It could always hold half as much again between two censuses. Now it can hold three times its limit for good.
 
-**What to do.** Keep the `memory_mib` of a service that may be flooded under a twelfth of `node_memory_mib`, so that three times that is a quarter. That follows from the cause, and was not measured.
+**What to do.** Keep the `memory_mib` of a service that may be flooded under a twelfth of `node_memory_mib`, so that three times that is a quarter. In one run, four services of 85 MiB with the last flood scaled to them took a worker to 970 MiB.
 
 **Why it is not fixed.** It was found minutes before the release, and no fix was tried.
 

@@ -14,6 +14,12 @@ A plain time limit on calls was not used: a slow but sound store may need minute
 
 **Cost.** A goroutine for each call, and one more copy of each uploaded frame. A folder's requests are now held to the limits of a bucket's (a minute, or 15 for a segment) plus 10 s.
 
-**Limits.** The first read of a hung folder fails after 20 s, where a silent bucket takes 5 s. A node whose probe never returns, as when a new mount hides one that still hangs, must be restarted. A server that takes one request at a time looks silent while it syncs: at 25 s for each segment, the lane was reported and never archived, where it had been before. It was tried on FUSE and on a FIFO, not on NFS.
+**Limits.** The first read of a hung folder fails after 20 s, where a silent bucket takes 5 s. A node whose probe never returns, as when a new mount hides one that still hangs, must be restarted. It was tried on FUSE and on a FIFO, not on NFS.
 
 **Tests.** `TestAnArchiveThatHangsIsReportedAndHoldsUpNoNode`, `TestAnEmptyNodeFoundsNoClusterBesideAnArchiveThatHangs`, `TestAFolderThatHangsIsDownAndNotEmpty`, `TestALongCallToAFolderThatAnswersSucceeds`.
+
+**Still open.** The fix caused a regression. A server that takes one request at a time looks silent while it syncs, since the probe waits behind that call. If that takes over 20 s, it is taken for down:
+at 25 s for each segment, the lane was reported and never archived, where it had been before. No fix for that was tried.
+`TestALongCallToAFolderThatTakesOneAtATimeSucceeds` is expected to fail. It runs on a fake clock, and stands in for the waiting probe.
+
+**Why the fix stays.** The old bug was worse: a hang that nothing reported, and that blocked replacing a node. The new one needs an unusual server, `reprise cluster` reports it, and the logs keep all that is not archived.

@@ -15,4 +15,6 @@ lane is compacted, so checkpoints cannot use up the reserve while the archive is
 
 **Cost and limits.** Full disks lose that much more room. The count is in memory, so a restart renews it, and each replica that leads has its own for chunks.
 A full lane 0 counts as idle, so its next checkpoint may be 120 periods away; `reprise checkpoint` takes one at once.
-A checkpoint that adds more than the ration, or a majority under 64 MiB, still needs an operator to give room.
+
+**Still open.** A checkpoint that adds more than the ration, or a majority under 64 MiB, still needs an operator to give room. No fix for that was tried.
+`TestAFullLaneTakesACheckpointThatIsLargerThanItsRation` is expected to fail.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func TestALongCallToAFolderThatAnswersSucceeds(t *testing.T) {
@@ -20,6 +21,30 @@ func TestALongCallToAFolderThatAnswersSucceeds(t *testing.T) {
 			time.Sleep(5 * time.Minute)
 			return nil
 		}))
+	})
+}
+
+func TestALongCallToAFolderThatTakesOneAtATimeSucceeds(t *testing.T) {
+	knownbug.Fails(t, "a sound server's sync of 25s failed: the folder does not answer")
+	synctest.Test(t, func(t *testing.T) {
+		const syncTime = 25 * time.Second
+		// The probe waits behind the call. A real one that blocks would stop the fake clock, so the call counts its beats.
+		w := &watchdog{folder: t.TempDir(), probing: true}
+		synced := make(chan struct{})
+		err := w.do(t.Context(), func() error {
+			defer close(synced)
+			for range syncTime / beat {
+				time.Sleep(beat)
+				w.mu.Lock()
+				w.beats++
+				w.mu.Unlock()
+			}
+			return nil
+		})
+		<-synced
+		if err != nil {
+			t.Errorf("a sound server's sync of %v failed: %v", syncTime, err)
+		}
 	})
 }
 

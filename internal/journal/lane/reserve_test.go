@@ -10,19 +10,20 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
-func TestAFullLaneTakesARationOfCheckpointsForEachCompaction(t *testing.T) {
-	const reserve, stateBytes = 16 << 20, 300 << 10 // Three fit in a ration.
+// fullLane starts a control lane of one replica, whose disk is just under a reserve of 16 MiB. Its ration is 1 MiB.
+func fullLane(t *testing.T) (sim *simnet.Sim, grid actor.Env, lane *Lane) {
+	t.Helper()
+	const reserveBytes = 16 << 20
 	self := model.NodeOf(model.Journal, 1)
 	config := &journalpb.LaneConfig{Replicas: []uint32{uint32(self)}, Founders: []uint32{uint32(self)}}
 	topology := &journalpb.Topology{Version: 1, Nodes: []*journalpb.JournalNode{{Id: uint32(self)}}, Lanes: []*journalpb.LaneConfig{config, config}}
-	var lane *Lane
-	var grid actor.Env
-	sim := simnet.New(1)
+	sim = simnet.New(1)
 	sim.Add(self, func(n *simnet.Node) {
-		n.Disk().SetCapacity(reserve - 1)
-		log, err := wal.Open(n.Disk(), wal.Options{ReserveBytes: reserve})
+		n.Disk().SetCapacity(reserveBytes - 1)
+		log, err := wal.Open(n.Disk(), wal.Options{ReserveBytes: reserveBytes})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -37,19 +38,39 @@ func TestAFullLaneTakesARationOfCheckpointsForEachCompaction(t *testing.T) {
 		})
 	}).Start()
 	sim.Run(5 * time.Second)
-	to, epoch := actor.Addr{Node: self, Port: actor.LanePort(0)}, uint32(0)
+	return sim, grid, lane
+}
+
+// offerCheckpoint offers a checkpoint of one chunk, and reports whether the lane took it.
+func offerCheckpoint(sim *simnet.Sim, grid actor.Env, lane *Lane, epoch uint32, stateBytes int) bool {
+	self := model.NodeOf(model.Journal, 1)
+	chunk := &journalpb.Chunk{Epoch: uint64(epoch), Total: 1, Data: make([]byte, stateBytes)}
+	in := model.Input{Kind: model.KindChunk, Cell: model.Grid, Source: model.SourceOf(self, epoch), Seq: 1, Body: model.Marshal(chunk)}
+	grid.Send(actor.Addr{Node: self, Port: actor.LanePort(0)}, &meshpb.Offer{Id: uint64(epoch), Inputs: in.Append(nil)})
+	sim.Run(time.Second)
+	return lane.ledger.CheckpointEpoch() == model.Epoch(epoch)
+}
+
+func TestAFullLaneTakesARationOfCheckpointsForEachCompaction(t *testing.T) {
+	const stateBytes = 300 << 10 // Three fit in a ration.
+	sim, grid, lane := fullLane(t)
+	to, epoch := actor.Addr{Node: model.NodeOf(model.Journal, 1), Port: actor.LanePort(0)}, uint32(0)
 	for round := range 2 {
 		for i := range 6 {
 			epoch++
-			chunk := &journalpb.Chunk{Epoch: uint64(epoch), Total: 1, Data: make([]byte, stateBytes)}
-			in := model.Input{Kind: model.KindChunk, Cell: model.Grid, Source: model.SourceOf(self, epoch), Seq: 1, Body: model.Marshal(chunk)}
-			grid.Send(to, &meshpb.Offer{Id: uint64(epoch), Inputs: in.Append(nil)})
-			sim.Run(time.Second)
-			if taken := lane.ledger.CheckpointEpoch() == model.Epoch(epoch); taken != (i < 3) || lane.raft.Writable() {
+			if taken := offerCheckpoint(sim, grid, lane, epoch, stateBytes); taken != (i < 3) || lane.raft.Writable() {
 				t.Fatalf("after %d compactions, checkpoint %d is taken: %v; the disk has room: %v", round, i, taken, lane.raft.Writable())
 			}
 		}
 		grid.Send(to, Compact{Index: lane.ledger.Index, State: lane.ledger.Save()})
 		sim.Run(time.Second)
+	}
+}
+
+func TestAFullLaneTakesACheckpointThatIsLargerThanItsRation(t *testing.T) {
+	knownbug.Fails(t, "the full lane has no checkpoint to compact behind")
+	sim, grid, lane := fullLane(t)
+	if !offerCheckpoint(sim, grid, lane, 1, 1<<20+1) {
+		t.Fatal("the full lane has no checkpoint to compact behind, though its reserve has room for one")
 	}
 }

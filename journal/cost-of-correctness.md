@@ -46,3 +46,22 @@ The same runs without node faults, with 20f91cfc and a6c5af91. Every run passed 
 | Wait for the host's processors, s | 106, 67, 1 | 175, 14, 9 |
 
 That pair differs by 3% in both, which one pair cannot tell from noise.
+
+## The second release and this one
+
+The same runs, with ed40cd2 and 6dab9c26, and with node faults c8e7b831. Between those two, only a lane with full disks acts otherwise. Every run carried 301,000 to 302,000 messages a second, and passed every check.
+
+| | ed40cd2 | This release |
+|---|---|---|
+| Route p99, ms | 35.9, 19.4, 18.1 | 94.2, 37.3, 33.1 |
+| Route p99 of calm seconds | 37.7, 19.0, 18.2 | 78.0, 30.3, 32.8 |
+| Cores | 14.4, 14.1, 14.1 | 14.6, 16.5, 16.6 |
+| Wait for the host's processors, s | 55, 12, 10 | 133, 21, 23 |
+| With node faults: route p99 while a worker is slow, ms | 60, 41, 32 | 168, 160, 148 |
+| While the busiest node is killed | 89, 86, 54 | 308, 61, 142 |
+| While the leader of lane 0 is killed | 67, 67, 78 | 127, 270, 91 |
+| Outside those faults | 63, 45, 19 | 105, 30, 27 |
+| Wait for the host's processors, s | 104, 88, 9 | 97, 2, 2 |
+
+So the fixes cost a sixth more cores. The route's p99 rose by half where the host was quiet, and about doubled where it was not. A node's fault holds routes for up to 0.3 s, where it was under 0.1 s.
+The busiest node was a journal node in each run of ed40cd2, and a worker in two of this release's.

@@ -30,3 +30,5 @@ It could always hold half as much again between two censuses. Now it can hold th
 - Loading a cell from its file in pieces would need no new rule, but is not small.
 
 **Test.** `TestAFloodedPartFitsTheSmallestWorker` is marked. It checks that arithmetic on a real cell, since a worker's peak differs from run to run.
+
+**Why the wider room stays.** Without it, an ordinary burst of calls ends another researcher's service, and a worker can still be overfilled.

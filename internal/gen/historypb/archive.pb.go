@@ -203,7 +203,9 @@ type Fork struct {
 	// The era in which the lane went on.
 	Era uint64 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
 	// The epoch after which the lane was added, if it was. It keeps the object from being empty, which reads as damage.
-	AfterEpoch    uint64 `protobuf:"varint,3,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
+	AfterEpoch uint64 `protobuf:"varint,3,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
+	// How many of the forks just before it are undone. The kept segments are those that the lane had before them.
+	Undone        uint32 `protobuf:"varint,4,opt,name=undone,proto3" json:"undone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +257,13 @@ func (x *Fork) GetEra() uint64 {
 func (x *Fork) GetAfterEpoch() uint64 {
 	if x != nil {
 		return x.AfterEpoch
+	}
+	return 0
+}
+
+func (x *Fork) GetUndone() uint32 {
+	if x != nil {
+		return x.Undone
 	}
 	return 0
 }
@@ -440,12 +449,13 @@ const file_reprise_history_v1_archive_proto_rawDesc = "" +
 	"\asection\x18\x02 \x01(\v2\x1b.reprise.history.v1.SectionR\asection\x12\x18\n" +
 	"\aentries\x18\x03 \x01(\x04R\aentries\x12\x16\n" +
 	"\x06inputs\x18\x04 \x01(\x04R\x06inputs\x12\x16\n" +
-	"\x06blocks\x18\x05 \x01(\fR\x06blocks\"U\n" +
+	"\x06blocks\x18\x05 \x01(\fR\x06blocks\"m\n" +
 	"\x04Fork\x12\x1a\n" +
 	"\bsegments\x18\x01 \x01(\x04R\bsegments\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\x04R\n" +
-	"afterEpoch\"\xdf\x01\n" +
+	"afterEpoch\x12\x16\n" +
+	"\x06undone\x18\x04 \x01(\rR\x06undone\"\xdf\x01\n" +
 	"\x06Origin\x12\x18\n" +
 	"\aarchive\x18\x01 \x01(\tR\aarchive\x12\x1a\n" +
 	"\bsegments\x18\x02 \x03(\x04R\bsegments\x12\x14\n" +

@@ -69,6 +69,8 @@ type Archiver struct {
 	spared map[packs.ID]bool
 	// settledEra is one in which the archive is known to hold nothing that the lane gave up.
 	settledEra uint64
+	// joinedEra is one in which takeBack has nothing more to do.
+	joinedEra uint64
 
 	mu      sync.Mutex
 	problem error
@@ -132,6 +134,10 @@ func (a *Archiver) step(ctx context.Context) (busy bool, err error) {
 			return false, err
 		}
 		a.owned = true
+	}
+	// It may also be waiting for segments that a fork hides.
+	if err := a.takeBack(ctx); err != nil {
+		return false, err
 	}
 	if behind != nil {
 		return false, behind

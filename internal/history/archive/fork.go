@@ -61,9 +61,9 @@ func (a *Archive) forksOf(ctx context.Context, lane model.LaneID, fresh bool) ([
 
 // forkHolding returns the number of the fork that a segment belongs to, or 0, and that fork's era.
 func forkHolding(forks []*historypb.Fork, segment uint64) (number int, era uint64) {
-	for i, fork := range slices.Backward(forks) {
-		if fork.Segments <= segment {
-			return i + 1, fork.Era
+	for number = len(forks); number > 0; number -= 1 + int(forks[number-1].Undone) {
+		if fork := forks[number-1]; fork.Segments <= segment {
+			return number, fork.Era
 		}
 	}
 	return 0, 0

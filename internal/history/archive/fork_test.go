@@ -10,7 +10,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // forked returns a lane that lost all after some epoch, and went on under a new leader.
@@ -86,7 +85,7 @@ func TestANodeOfTheAbandonedHistoryAddsNothing(t *testing.T) {
 
 // The first recovery forked the archive. The second is from a better disk, whose log has let go of segments that the fork hides.
 func TestARepeatedRecoveryReadsTheSegmentsThatTheFirstGaveUp(t *testing.T) {
-	knownbug.Fails(t, "after the second recovery: .*fork-1.receipt is not in the archive")
+	t.Parallel()
 	folder, script := t.TempDir(), historytest.NewScript(1, 1, 0, lastEpoch, 100)
 	better := startReplica(t, folder, script, replicaOptions{})
 	better.awaitCompacted(t)
@@ -97,12 +96,27 @@ func TestARepeatedRecoveryReadsTheSegmentsThatTheFirstGaveUp(t *testing.T) {
 	wantLast(t, folder, nil, shared)
 	stale.stop()
 
-	r := startReplica(t, folder, script, replicaOptions{era: 2, compacted: better.first() - 1})
-	historytest.Eventually(t, "the index, or a problem", func() bool { return r.Index.Closed() == releasable || r.Index.Problem() != nil })
-	if err := r.Index.Problem(); err != nil {
-		t.Fatalf("after the second recovery: %v", err)
+	// Only a later era takes them back.
+	early := startReplica(t, folder, script, replicaOptions{era: 1, compacted: better.first() - 1})
+	historytest.Eventually(t, "a problem", func() bool { return early.Index.Problem() != nil })
+	early.stop()
+	if err := early.takeBack(t.Context()); err != nil {
+		t.Fatal(err)
 	}
+	wantLast(t, folder, nil, shared)
+
+	r := startReplica(t, folder, script, replicaOptions{era: 2, compacted: better.first() - 1})
+	historytest.Eventually(t, "the index", func() bool { return r.Index.Closed() == releasable && r.Index.Problem() == nil })
 	r.checkAnswers(t)
+	last, _ := r.Index.Summary(releasable - 1)
+	wantLast(t, folder, nil, last)
+	wantLast(t, folder, []uint32{0, 1}, shared)
+	r.stop()
+
+	// A later fork may leave the history that was taken back.
+	third := startReplica(t, folder, forked(110, lastEpoch), replicaOptions{era: 3})
+	third.awaitCompacted(t)
+	startReplica(t, folder, third.script, replicaOptions{number: 1, era: 3, compacted: third.first() - 1}).checkAnswers(t)
 }
 
 func TestAnAcceptedLossForksNoOtherClustersArchive(t *testing.T) {

@@ -1,6 +1,4 @@
-# A recovery that is repeated from a much better disk ends the archive
-
-This is open.
+# A recovery that is repeated from a much better disk ended the archive
 
 **How it showed.** A recovery from a stale disk forked the archive. The operator then accepted the loss again from a better disk, whose log began after the stale one's end, as it can once `keep_local` has passed. In these runs that was 1 s.
 No lane was indexed or archived again: "it holds a history from which this node's log does not go on", or a receipt "is not in the archive". The logs of jobs between the two disks could not be read, `reprise replay` failed,
@@ -8,10 +6,19 @@ and a restore returned the first recovery's history. New jobs ran. It showed in 
 
 **Found by.** The author of an attempt to fix [a repeated recovery's era](a-repeated-recovery-ends-the-archive.md), on the running system, with and without that attempt.
 
-**Cause.** The better log has let go of segments that the first recovery's fork hides. A later fork can only keep a beginning of the present history, so nothing leads back to them. Their objects are still in the archive.
+**Cause.** The better log has let go of segments that the first recovery's fork hides. A later fork could only keep a beginning of the present history, so nothing led back to them. Their objects are still in the archive.
 
-**What to do.** Find the best disk before the first recovery. `reprise cluster` reports the problem. No way out has been tried.
+**Fix.** A fork can undo some of those just before it. A replica whose era is later than the last fork's looks for the segment that ends where its log begins, by entry and seal time.
+If only an earlier state of the archive has it, the replica writes a fork that goes on from there. That is one small object, and nothing is copied or deleted. The archiver does it, so it also follows a recovery without the archive.
 
-**Test.** `TestARepeatedRecoveryReadsTheSegmentsThatTheFirstGaveUp` is expected to fail.
+**Test.** `TestARepeatedRecoveryReadsTheSegmentsThatTheFirstGaveUp`. It no longer stops at the index's first problem, since the index may ask before the fork is written.
+On real processes, old jobs' logs, replay, refilled nodes and a restore were right in each of these, run once: the second recovery with the archive, and without it; two survivors of different ages;
+two lanes with running jobs; four recoveries that took turns between the disks; and an upgrade of a cluster that had the bug.
 
-**What is left.** No fix was attempted, since it was found minutes before the release. A fork would have to name the fork that it goes on from, which changes how every reader finds a segment.
+**Cost.** `Fork` has a new field, `undone`. Earlier releases ignore it, so they cannot read an archive that has such a fork. After a start, a replica in a later era than the lane's last fork lists that lane's objects at least once.
+
+**What is left.** It needs a later era, so [a repeat that knows nothing of the first](a-repeated-recovery-ends-the-archive.md) still ends the archive.
+If the first recovery's archive is longer than the better log, a recovery with the archive is refused, as before: "holds another history". One without it goes on, and takes the segments back once the archive is set again.
+
+**A way out by hand.** It needs no fix, and mended all three runs that tried it, one of them with the workers' folders emptied and no archive. Stop the journal nodes, and copy the archive.
+From the copy, delete `end-*`, `notices-*`, and what the first recovery wrote with `fork-` in its name. Set `archive` to the copy, and start the nodes. In those runs the first recovery had no archive, and its fork was the only one.

@@ -24,4 +24,4 @@ The archive's and the restore's own tests passed.
 
 It also adds a field to a stored format, so it was dropped. To let either the higher number or the higher era fork was not tried: by reading, each of two histories could then displace the other.
 
-**What is left.** An order that needs no clock, such as an operator's word on which history the archive is to follow. A much better disk ends the archive [for another reason](a-better-disk-needs-what-a-fork-hid.md), with the patch too.
+**What is left.** An order that needs no clock, such as an operator's word on which history the archive is to follow. A much better disk ended the archive [for another reason](a-better-disk-needs-what-a-fork-hid.md), with the patch too.

@@ -61,6 +61,8 @@ class Scripted(provider.Device):
 
     def run(self, command):
         program = command.program
+        if fit := program.get("estimates", {}).get(str(command.shots)):
+            raise ValueError(f"too long for its window; shots that fit: {fit}")
         time.sleep(program.get("sleep", 0))
         for _ in range(command.shots * program.get("times", 1) if "shot" in program else 0):
             command.shot(**program["shot"])

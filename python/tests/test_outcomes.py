@@ -154,6 +154,14 @@ def test_commands_that_are_to_run_again_keep_no_shots_in_their_session(client, o
     assert [(each.error, each.shots == [[0.5] * 9000] * 3) for each in outcomes] == [(None, True)] * 30
 
 
+def test_pieces_grow_back_after_an_estimate_that_was_too_low(client, odd):  # noqa: F811
+    command = {"estimates": {"500": 400, "50": 8}, "each": {"samples": 1}}
+    with client.session("odd/scripted", 60) as session:
+        outcome = session.run(command, shots=500, timeout=120)
+    assert outcome.value == {"samples": [1] * 500}
+    assert len(list(session.job.commands())) < 50
+
+
 @pytest.mark.known_bug("out of memory")
 def test_shots_of_nearly_half_the_memory_do_not_end_their_session(client, odd):  # noqa: F811
     # The shot fits the mailbox, but not beside this command and its own JSON.

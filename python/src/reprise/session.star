@@ -210,9 +210,9 @@ def no_progress():
     return dict(done = 0, covered = 0, sums = None, singly = False, bare = False, noisy = False, shots = [], distrusted = [], size = 0)
 
 def tasks_of(request):
-    """A task asks for at "most" so many of its command's shots at once. It is "oversized" if one of them fits in no reply."""
+    """A task asks for at "most" so many of its command's shots at once, which may grow back to "regain". It is "oversized" if one of them fits in no reply."""
     return [
-        dict(index = request.value["first"] + i, command = c, attempts = 0, oversized = False, most = c["shots"], device = None, **no_progress())
+        dict(index = request.value["first"] + i, command = c, attempts = 0, oversized = False, most = c["shots"], regain = 0, device = None, **no_progress())
         for i, c in enumerate(json.decode(request.value["commands"]))
     ]
 
@@ -326,7 +326,7 @@ def start_piece(request, task, window):
         reply(request.origin, {"index": task["index"], "from": 0, "shots": []}, tag = request.tag)
         task.update(no_progress())
     asked = min(command["shots"] - task["done"], task["most"], STREAMED_IN_FLIGHT if stream else task["most"])
-    task.update(device = window.device, asked = asked, before = task["done"])
+    task.update(device = window.device, asked = asked, before = task["done"], prompt_until = now() + (window.end - window.start) / PIECES)
     return run(window, command["program"], shots = task["asked"], inputs = command["inputs"], stream = stream, wait = False)
 
 def split(args, request, task, error):
@@ -336,6 +336,9 @@ def split(args, request, task, error):
         return False
     if "its window" in error and not args["renew"] and "then" not in request.value:
         return False  # a booking has no more time to give
+
+    # A device that stalls takes a piece for far longer than it is. Halving ends the tries if it was right.
+    task["regain"] = task["asked"] // 2 if "its window" in error and task["most"] < task["command"]["shots"] else 0
     task["most"] = max(min(int(fit), task["asked"]) // PIECES, 1)
     log("split", tag = request.tag, index = task["index"], shots = task["most"])
     return True
@@ -403,13 +406,15 @@ def take_outcome(args, request, task, m, error, counts):
             answer(request, task, value, error)
             return False
         task["attempts"] = 0
+        if now() <= task["prompt_until"]:
+            task["most"] = max(task["most"], min(2 * task["most"], task["regain"]))
         return True
 
     flush_shots(request, task)  # each command that is to run again would otherwise keep some
     if error == "limit" and request.value["stream"]:
         error = TOO_HEAVY
     if error == "mailbox_full" and task["done"] > task["before"]:  # the device's time for the rest of such a piece is lost
-        task["most"] = max(task["done"] - task["before"], task["asked"] // PIECES)
+        task.update(most = max(task["done"] - task["before"], task["asked"] // PIECES), regain = 0)
     if task["done"] > wanted:
         error = "device_error: it gave %d of %d shots singly" % (task["done"], wanted)
     if error in TRANSIENT and task["done"] == wanted:  # only the outcome is missing, so the last shot is taken again

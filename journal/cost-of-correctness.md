@@ -65,3 +65,13 @@ The same runs, with ed40cd2 and 6dab9c26, and with node faults c8e7b831. Between
 
 So the fixes cost a sixth more cores. The route's p99 rose by half where the host was quiet, and about doubled where it was not. A node's fault holds routes for up to 0.3 s, where it was under 0.1 s.
 The busiest node was a journal node in each run of ed40cd2, and a worker in two of this release's.
+
+With `--journals 5 --replicas 5 --node-faults`, ed40cd2 and 9c96eaca passed every check too, at the same rate. The host was quiet.
+
+| | ed40cd2 | This release |
+|---|---|---|
+| Route p99 of calm seconds, ms | 24.3, 21.4, 27.1 | 43.3, 40.4, 40.8 |
+| While the leader of a data lane is slow | 86, 55, 79 | 153, 168, 187 |
+| While the busiest node is killed | 185, 81, 180 | 155, 156, 188 |
+| While the leader of lane 0 is killed | 19, 19, 22 | 48, 39, 55 |
+| Cores | 15.2, 14.4, 14.7 | 17.6, 17.4, 17.4 |

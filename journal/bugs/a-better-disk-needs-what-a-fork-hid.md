@@ -22,3 +22,20 @@ If the first recovery's archive is longer than the better log, a recovery with t
 
 **A way out by hand.** It needs no fix, and mended all three runs that tried it, one of them with the workers' folders emptied and no archive. Stop the journal nodes, and copy the archive.
 From the copy, delete `end-*`, `notices-*`, and what the first recovery wrote with `fork-` in its name. Set `archive` to the copy, and start the nodes. In those runs the first recovery had no archive, and its fork was the only one.
+
+## Open: two bugs that the fix caused
+
+Both are open. The fix stays, because the old bug took only one repeated recovery, which [the guide](../../docs/recovery.md#a-lost-majority) allows. Each of these takes more. No fix for them was tried.
+
+**Found by.** A tester of the fix, on the running system.
+
+**A node of a recovery that was given up undoes a fork that should stay.** The first recovery forks the archive. The second, from a better disk and never with the archive, is given up for the first one's disk, so the third needs no fork.
+A node of the second then starts with the archive set. Its era is later than the last fork's, so it undoes that fork before its peers stop it. Archiving stops, reads of old jobs' logs time out, and a restore returns the history that was given up.
+It wrote the fork in three runs of three with its peers paused for 3 s, and in one of four without. Starting that node with an empty folder mended it.
+The hole is older: without the fix, the same node forks the archive through `leaveAbandoned` if its log still has the entries, as with a `keep_local` of 1 h. The fix extends it to logs that have let them go.
+`TestANodeOfAGivenUpRecoveryUndoesNoFork` shows it, and is marked as expected to fail.
+
+**A missing parent archive stops archiving.** A restored cluster forks its archive, and a later recovery needs no fork. A node then restarts while the archive that the cluster was restored from is away.
+If the lane has more inherited segments than its own, the search in `leadingTo` reads an inherited one, and `takeBack` returns that error at each step. Without the fix, archiving goes on.
+It is reported as a problem, and ends when the parent is back. The guide says to keep the parent.
+`TestAMissingParentArchiveStopsNoArchivingAfterARecovery` shows it, and is marked as expected to fail.

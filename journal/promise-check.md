@@ -2,7 +2,175 @@
 
 An outside checker runs each node as its own process, records what clients send and get while nodes fail under load, and judges that record.
 Directed cases, which first showed the bugs in [bugs/](bugs), cover promises that it does not. Both are kept outside this repository.
-Whoever ran them wrote none of the fixes, unless said. There were five checks, and the latest comes first.
+Whoever ran them wrote none of the fixes, unless said. There were six checks, and the latest comes first.
+
+## The sixth check
+
+At `9c96eaca` the standard set passed, 20 of 20. At `b63ef71c`, two fixes earlier, **18 of 20** passed. The other 56 scenarios ran at one of the two: 54 passed and **2 failed**.
+Of 182 directed cases at `b63ef71c`, 178 were clear, three show known issues, and one has no verdict. The check found three bugs, of which two are open. No run found anything lost or repeated, but for the known case of an old founder.
+
+The machine's 32 cores and its disk were shared with other work. Up to 11 scenarios ran at a time, and `heavy-*` ran beside no other scenario. A run's load is the machine's load average at its end.
+The checker had [the patch](experiments/promise-checker.patch), and no other change.
+
+### What failed
+
+| Failure | Wrong | Evidence and cause | State |
+|---|---|---|---|
+| A full lane took no checkpoint | The system | A directed case showed it in one run of two at `a19f5683`. With more data it showed in its one run, and with less it did not. | [Fixed](bugs/full-lane-took-no-checkpoint.md) |
+| A full node stayed full | The system | Of six runs of variants against that fix before it landed, four recovered. The two in which jobs rewrote their state, and nobody asked for checkpoints, did not. | [Open](bugs/a-missed-checkpoint-held-the-log.md) |
+| Logical time lagged | The system | 108 commands were late by the wall clock. For one leader's term, logical time was 0.89 s behind. With that term's commands moved by as much, the record passes every check. | [Open](bugs/logical-time-lags-after-a-paused-start.md) |
+| Packs in transit | The system, on a saturated disk | For 40 s, health always named a pack that some node had yet to fetch. A restarted node counts those in transit until it has lacked none for 3 s. In one run all nodes were seen to hold the same packs in the end. The other also had slow commits, and owed no stream a reply. | Left as it is |
+| A crowded machine | The tester | Five or more other clusters shared the scenario's four cores. Health came late, and in one run two replays stopped in mid-progress, with no error, as at the checker's time limit. Both seeds pass with less beside them. | |
+| Nothing to damage | The checker | It went to damage a disk that it had wiped 0.2 s before. Every other check held. | Left as it is |
+| Waiting for a lost machine | The system | `avail-5-power`, and two directed cases. Nothing was lost. | [Open](bugs/waiting-for-a-lost-machine.md) |
+
+### Scenarios
+
+Seeds were fresh. One marked † was run again to test a diagnosis, and changes no earlier verdict.
+
+| Commit | Scenario | Seed | Load | Verdict |
+|---|---|---|---|---|
+| `a19f5683` | `archive-3` | 305504542 | 273 | **Failed** `recovery`: a crowded machine |
+| `a19f5683` | `replies` | 649845535 | 256 | No verdict: ended to free its cores |
+| `a19f5683` | `archive-3` | 305504542† | 129 | Passed |
+| `a06da9ef` | `replies` | 809402853 | 186 | Passed |
+| `a06da9ef` | `reimage` | 426441324 | 189 | Passed |
+| `a06da9ef` | `checkpoints-gone-archive` | 350422984 | 217 | Passed |
+| `a06da9ef` | `stand-in-3` | 647614174 | 217 | Passed |
+| `a06da9ef` | `archive-5` | 581586036 | 210 | Passed |
+| `a06da9ef` | `full-3` | 784770846 | 215 | Passed |
+| `a06da9ef` | `corrupt-3` | 321540503 | 203 | Passed |
+| `a06da9ef` | `checkpoints-damage` | 582656474 | 186 | **Failed** `recovery`, `replay`: a crowded machine |
+| `a06da9ef` | `checkpoints-damage` | 582656474† | 129 | Passed |
+| `b63ef71c` | `device-kills-stale` | 386841667 | 348 | **Failed** `recovery`: packs in transit |
+| `b63ef71c` | `mix-all-3` | 602097143 | 337 | **Failed** `coverage`, `recovery`: packs in transit |
+| `b63ef71c` | `replies` | 247281477 | 284 | Passed |
+| `b63ef71c` | `late-retry` | 3036486 | 273 | Passed |
+| `b63ef71c` | `device-cut` | 525303271 | 247 | Passed |
+| `b63ef71c` | `corrupt-3` | 858499111 | 226 | Passed |
+| `b63ef71c` | `device-one-clock` | 660708800 | 224 | Passed |
+| `b63ef71c` | `archive-3` | 162228058 | 239 | Passed |
+| `b63ef71c` | `partition-5` | 390688898 | 246 | Passed |
+| `b63ef71c` | `crash-3` | 709611418 | 248 | Passed |
+| `b63ef71c` | `reimage` | 575565640 | 231 | Passed |
+| `b63ef71c` | `stale-3` | 456486569 | 214 | Passed |
+| `b63ef71c` | `member-3` | 796376904 | 219 | Passed |
+| `b63ef71c` | `power-3` | 91269705 | 223 | Passed |
+| `b63ef71c` | `device-clocks-back` | 311188355 | 213 | Passed |
+| `b63ef71c` | `device-twin` | 749534910 | 206 | Passed |
+| `b63ef71c` | `full-3` | 1058101528 | 200 | Passed |
+| `b63ef71c` | `selftest-real-loss` | 598971997 | 171 | Passed |
+| `b63ef71c` | `selftest` | 848378323 | 149 | Passed |
+| `b63ef71c` | `heavy-5-stale` | 243867484 | 83 | Passed |
+| `b63ef71c` | `mix-all-3` | 602097143† | 51 | **Failed** `lease`, `moved`, `window`: logical time lagged |
+| `b63ef71c` | `device-kills-stale` | 386841667† | 63 | Passed |
+| `b63ef71c` | `partition-3` | 860145467 | 284 | Passed |
+| `b63ef71c` | `stale-5` | 803387301 | 303 | Passed |
+| `b63ef71c` | `crash-5` | 386460546 | 338 | Passed |
+| `b63ef71c` | `full-5` | 474333202 | 335 | Passed |
+| `b63ef71c` | `power-5` | 1038875792 | 352 | Passed |
+| `b63ef71c` | `corrupt-5` | 516224925 | 355 | Passed |
+| `b63ef71c` | `archive-5` | 436505404 | 379 | Passed |
+| `b63ef71c` | `member-5` | 995648273 | 356 | Passed |
+| `b63ef71c` | `mix-3` | 672144014 | 363 | Passed |
+| `b63ef71c` | `mix-5` | 569285610 | 374 | Passed |
+| `b63ef71c` | `mix-spread` | 831547308 | 369 | No verdict: ended to free its cores |
+| `b63ef71c` | `mix-member-3` | 509665546 | 369 | No verdict: ended to free its cores |
+| `b63ef71c` | `mix-member-5` | 791103206 | 369 | No verdict: ended to free its cores |
+| `b63ef71c` | `stand-in-3` | 604042421 | 124 | Passed |
+| `b63ef71c` | `stand-in-5` | 146763351 | 148 | Passed |
+| `b63ef71c` | `avail-3-restart` | 330228405 | 170 | Passed |
+| `b63ef71c` | `avail-add-lane-dies` | 39775220 | 170 | Passed |
+| `b63ef71c` | `avail-add-lane` | 16791137 | 207 | Passed |
+| `b63ef71c` | `avail-5-two-gone` | 407279930 | 246 | Passed |
+| `b63ef71c` | `avail-mid-replace` | 358522105 | 246 | Passed |
+| `b63ef71c` | `avail-5-power` | 906773504 | 272 | **Failed** `available`: waiting for a lost machine |
+| `b63ef71c` | `avail-5-restarts` | 865363227 | 275 | Passed |
+| `b63ef71c` | `avail-half-cut` | 454131827 | 284 | Passed |
+| `b63ef71c` | `zombies-empty` | 971160642 | 324 | Passed |
+| `b63ef71c` | `member-abandon` | 578177408 | 324 | Passed |
+| `b63ef71c` | `zombies-empty-cut` | 663429604 | 325 | Passed |
+| `b63ef71c` | `corrupt-catalog` | 202489485 | 341 | Passed |
+| `b63ef71c` | `zombies` | 13716574 | 341 | Passed |
+| `b63ef71c` | `device-control-stale` | 698383367 | 336 | Passed |
+| `b63ef71c` | `device-kills` | 6472863 | 340 | Passed |
+| `b63ef71c` | `device-control` | 193947213 | 334 | Passed |
+| `b63ef71c` | `device-twin-stale` | 217654757 | 335 | Passed |
+| `b63ef71c` | `device-clocks` | 380516154 | 365 | Passed |
+| `b63ef71c` | `device-cut-stale` | 622895834 | 363 | Passed |
+| `b63ef71c` | `device-power` | 766548171 | 361 | Passed |
+| `b63ef71c` | `device-power-stale` | 555964746 | 359 | Passed |
+| `b63ef71c` | `device-clocks-back-stale` | 790190169 | 376 | Passed |
+| `b63ef71c` | `device-clocks-stale` | 281824027 | 387 | Passed |
+| `b63ef71c` | `device-one-clock-stale` | 159035784 | 367 | Passed |
+| `b63ef71c` | `replies-stale` | 40912386 | 350 | Passed |
+| `b63ef71c` | `checkpoints-moves-stale` | 1038438404 | 360 | Passed |
+| `b63ef71c` | `checkpoints-damage` | 306122018 | 357 | Passed |
+| `b63ef71c` | `checkpoints-moves` | 653562905 | 350 | Passed |
+| `b63ef71c` | `late-retry-stale` | 855814387 | 380 | Passed |
+| `b63ef71c` | `device-twin-fenced` | 96732733 | 374 | Passed |
+| `b63ef71c` | `checkpoints-damage-stale` | 136284349 | 369 | No verdict: ended to free its cores |
+| `b63ef71c` | `checkpoints-wipes` | 245761761 | 369 | No verdict: ended to free its cores |
+| `b63ef71c` | `reimage-later` | 677621885 | 369 | No verdict: ended to free its cores |
+| `b63ef71c` | `checkpoints-gone` | 801644154 | 369 | No verdict: ended to free its cores |
+| `b63ef71c` | `checkpoints-gone-archive` | 2905965 | 369 | No verdict: ended to free its cores |
+| `b63ef71c` | `checkpoints-moves-archive` | 110065479 | 369 | No verdict: ended to free its cores |
+| `b63ef71c` | `slow-3` | 871186562 | 369 | No verdict: ended to free its cores |
+| `b63ef71c` | `mix-all-5` | 1053118956 | 369 | No verdict: ended to free its cores |
+| `9c96eaca` | `replies` | 190071528 | 341 | Passed |
+| `9c96eaca` | `device-one-clock` | 440505593 | 341 | Passed |
+| `9c96eaca` | `corrupt-3` | 1014048134 | 331 | Passed |
+| `9c96eaca` | `archive-3` | 962886201 | 331 | Passed |
+| `9c96eaca` | `device-cut` | 1017396868 | 324 | Passed |
+| `9c96eaca` | `mix-all-3` | 888181666 | 303 | Passed |
+| `9c96eaca` | `late-retry` | 93760775 | 292 | Passed |
+| `9c96eaca` | `device-kills-stale` | 1050702034 | 292 | Passed |
+| `9c96eaca` | `member-3` | 742342563 | 270 | Passed |
+| `9c96eaca` | `stale-3` | 370358368 | 280 | Passed |
+| `9c96eaca` | `partition-5` | 144206424 | 271 | Passed |
+| `9c96eaca` | `crash-3` | 935853545 | 271 | Passed |
+| `9c96eaca` | `device-twin` | 554132396 | 256 | Passed |
+| `9c96eaca` | `device-clocks-back` | 980243588 | 253 | Passed |
+| `9c96eaca` | `power-3` | 856253105 | 253 | Passed |
+| `9c96eaca` | `selftest-real-loss` | 471536963 | 253 | Passed |
+| `9c96eaca` | `reimage` | 151645193 | 245 | Passed |
+| `9c96eaca` | `selftest` | 880486506 | 222 | Passed |
+| `9c96eaca` | `full-3` | 427083846 | 206 | Passed |
+| `9c96eaca` | `heavy-5-stale` | 156412877 | 61 | Passed |
+| `9c96eaca` | `slow-3` | 823925030 | 199 | Passed |
+| `9c96eaca` | `rolling-5` | 200349115 | 199 | Passed |
+| `9c96eaca` | `checkpoints-gone` | 215757392 | 231 | Passed |
+| `9c96eaca` | `checkpoints-gone-archive` | 337648166 | 231 | Passed |
+| `9c96eaca` | `rolling-3` | 66281578 | 231 | Passed |
+| `9c96eaca` | `checkpoints-wipes` | 903812027 | 236 | Passed |
+| `9c96eaca` | `checkpoints-moves-archive` | 197401842 | 236 | Passed |
+| `9c96eaca` | `mix-member-5` | 405228236 | 208 | Passed |
+| `9c96eaca` | `reimage-later` | 486946347 | 190 | Passed |
+| `9c96eaca` | `mix-all-5` | 950268173 | 190 | Passed |
+| `9c96eaca` | `mix-member-3` | 118535574 | 170 | Passed |
+| `9c96eaca` | `checkpoints-damage-stale` | 340775256 | 127 | Passed |
+| `9c96eaca` | `mix-spread` | 994440617 | 111 | **Failed** `coverage`: nothing to damage |
+| `9c96eaca` | `heavy-5` | 658198797 | 51 | Passed |
+
+Earlier, at `b1e34e4f`, another tester made 16 runs on a copy of the checker with added scenarios, and all passed. They were `mix-all-3` (1035117551), `device-kills-stale` (1039078739), `device-cut-stale` (435743752), `replies-stale` (992905172), `power-3` (277411768), `corrupt-3` (372991184), `device-twin-stale` (353561820), `archive-3` (694113995), `late-retry-stale` (275493409), `full-3` (896834820), `device-power-stale` (848819633);
+and five of the added ones, with seeds 671389372, 776986742, 275920704, 12118351, 646321790.
+
+### Directed cases
+
+| Commit | Runs | Verdict |
+|---|---|---|
+| `fe6dfca8`, `695c1be3` | 24 and 55 | Clear |
+| `a19f5683` | 91, up to eight at a time on four cores | 75 clear, and seven ended to free the cores. Seven **showed**: two known issues, the full lane, and four that missed their time limits or fixed waits. One could not be set up in time, and one ran out of disk. |
+| `a19f5683`, `a06da9ef` | Those four, and the one that could not be set up, again | Clear, with less beside them. All but one are among the 75. |
+| `b63ef71c` | All 182, with the larger case of the full lane | 178 clear. Two cases of a lost machine and [the old image of a founder](bugs/an-old-founder-forked-its-cluster.md) **show**. A lane that lacks a majority **failed**, since a node's port was taken while it was dead. |
+| `9c96eaca` | 33, on the archive, recovery, restores and Python sessions | Clear |
+
+The case of a lost node that returns late ran as a copy that adds `--lost`, which was not tried on a build with the bug.
+
+### Not checked
+
+A lane that lacks a majority has **no verdict**. Its other three runs were ended at limits of 8, 15 and 13 GB of disk. In each, no node had died over a minute after the journal nodes returned, where the bug killed all workers in 15 s.
+Cases that show only by chance were not run five times. At `9c96eaca`, 42 scenarios and 148 directed cases did not run. Nothing here tests the rates, or 400 nodes.
 
 ## The fifth check, repeated after its fix
 

@@ -172,6 +172,22 @@ The case of a lost node that returns late ran as a copy that adds `--lost`, whic
 A lane that lacks a majority has **no verdict**. Its other three runs were ended at limits of 8, 15 and 13 GB of disk. In each, no node had died over a minute after the journal nodes returned, where the bug killed all workers in 15 s.
 Cases that show only by chance were not run five times. At `9c96eaca`, 42 scenarios and 148 directed cases did not run. Nothing here tests the rates, or 400 nodes.
 
+### The project's own checks
+
+These ran on the code of `9c96eaca`, unless a row says otherwise.
+
+| Check | Verdict |
+|---|---|
+| `reprise audit outage`, `telemetry`, `memory`, `disks` (seeds 738800914, 1633670147, 3029432633, 1997702516) | Passed |
+| `reprise audit members` (3990376973) | A limit of 110 s from outside cut it off as it read the journal. By then it had reported job 270 as wrong in every catalog, which was not traced. The same seed passed uncut. |
+| `reprise audit nodes` (396955248) | No verdict: a limit of 270 s cut it off after 61 of 84 faults. No stall had passed its bound. |
+| `reprise audit hostile` (3472926559) | **Failed** [`timing`](bugs/a-hostile-job-stalls-routes-on-busy-cores.md) |
+| `corvane` with node faults, on five replicas | [Passed](cost-of-correctness.md#the-second-release-and-this-one), three times |
+| The same with 395 workers | Passed, with 301,000 messages a second, a calm route p99 of 139 ms, and 25 GB of memory |
+| Both releases' data, live upgrades, their documents' programs and clients; the README from an archive and a clone | Passed |
+| Both releases' documented commands | **Differed** under load in three of four runs, though each command succeeded. The script takes job 10 for a certain job, but numbers may skip; and two fields appear only after a fault or with a booking. Both passed at `a06da9ef`. |
+| The simulator, seeds 410000000 to 410028499, on builds from `b1e34e4f` to `52219a87` | No violation. At 2.4 s of a core each, 100,000 take the whole machine for two hours, so they were not run. |
+
 ## The fifth check, repeated after its fix
 
 At `5dc8720f`, the standard set passed 20 of 20 with fresh seeds, and so did three seeds that had failed. The author of that [fix](bugs/a-dead-peer-was-asked-for-every-pack.md)

@@ -43,7 +43,11 @@ type Topology struct {
 	// What recoveries have passed over without the archive, which may have a notice of refusals from then.
 	Gaps []*Gap `protobuf:"bytes,23,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// Journal nodes whose removal a recovery gave up. They are still in nodes, until the cluster has removed them again.
-	Unwanted      []uint32 `protobuf:"varint,24,rep,packed,name=unwanted,proto3" json:"unwanted,omitempty"`
+	Unwanted []uint32 `protobuf:"varint,24,rep,packed,name=unwanted,proto3" json:"unwanted,omitempty"`
+	// Only in an archive's notice of refusals: the lineage whose version it bears.
+	Lineage string `protobuf:"bytes,30,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The notices of other lineages whose refusals it has taken over.
+	Heeded        []*Heeded `protobuf:"bytes,31,rep,name=heeded,proto3" json:"heeded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +166,20 @@ func (x *Topology) GetUnwanted() []uint32 {
 	return nil
 }
 
+func (x *Topology) GetLineage() string {
+	if x != nil {
+		return x.Lineage
+	}
+	return ""
+}
+
+func (x *Topology) GetHeeded() []*Heeded {
+	if x != nil {
+		return x.Heeded
+	}
+	return nil
+}
+
 // The versions of the topology that lie between these two.
 type Gap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -215,6 +233,59 @@ func (x *Gap) GetBefore() uint64 {
 	return 0
 }
 
+// A lineage's notices of refusals, through some version.
+type Heeded struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lineage       string                 `protobuf:"bytes,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Heeded) Reset() {
+	*x = Heeded{}
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Heeded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Heeded) ProtoMessage() {}
+
+func (x *Heeded) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Heeded.ProtoReflect.Descriptor instead.
+func (*Heeded) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Heeded) GetLineage() string {
+	if x != nil {
+		return x.Lineage
+	}
+	return ""
+}
+
+func (x *Heeded) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type NameClaim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -225,7 +296,7 @@ type NameClaim struct {
 
 func (x *NameClaim) Reset() {
 	*x = NameClaim{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -237,7 +308,7 @@ func (x *NameClaim) String() string {
 func (*NameClaim) ProtoMessage() {}
 
 func (x *NameClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -250,7 +321,7 @@ func (x *NameClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameClaim.ProtoReflect.Descriptor instead.
 func (*NameClaim) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NameClaim) GetNode() uint32 {
@@ -278,7 +349,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +361,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +374,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Revocation) GetNode() uint32 {
@@ -331,7 +402,7 @@ type JournalNode struct {
 
 func (x *JournalNode) Reset() {
 	*x = JournalNode{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +414,7 @@ func (x *JournalNode) String() string {
 func (*JournalNode) ProtoMessage() {}
 
 func (x *JournalNode) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +427,7 @@ func (x *JournalNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalNode.ProtoReflect.Descriptor instead.
 func (*JournalNode) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *JournalNode) GetId() uint32 {
@@ -404,7 +475,7 @@ type LaneConfig struct {
 
 func (x *LaneConfig) Reset() {
 	*x = LaneConfig{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +487,7 @@ func (x *LaneConfig) String() string {
 func (*LaneConfig) ProtoMessage() {}
 
 func (x *LaneConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +500,7 @@ func (x *LaneConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneConfig.ProtoReflect.Descriptor instead.
 func (*LaneConfig) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LaneConfig) GetReplicas() []uint32 {
@@ -501,7 +572,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +584,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +597,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Kept) GetTerm() uint64 {
@@ -569,7 +640,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +652,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +665,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Digests) GetFromEpoch() uint64 {
@@ -651,7 +722,7 @@ type StateDigest struct {
 
 func (x *StateDigest) Reset() {
 	*x = StateDigest{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +734,7 @@ func (x *StateDigest) String() string {
 func (*StateDigest) ProtoMessage() {}
 
 func (x *StateDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +747,7 @@ func (x *StateDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateDigest.ProtoReflect.Descriptor instead.
 func (*StateDigest) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StateDigest) GetShard() uint32 {
@@ -711,7 +782,7 @@ type Hashes struct {
 
 func (x *Hashes) Reset() {
 	*x = Hashes{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +794,7 @@ func (x *Hashes) String() string {
 func (*Hashes) ProtoMessage() {}
 
 func (x *Hashes) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +807,7 @@ func (x *Hashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hashes.ProtoReflect.Descriptor instead.
 func (*Hashes) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Hashes) GetFromEpoch() uint64 {
@@ -771,7 +842,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +854,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +867,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Chunk) GetShard() uint32 {
@@ -857,7 +928,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +940,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +953,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Layout) GetPacks() []*Pack {
@@ -928,7 +999,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1011,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1024,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Pack) GetShard() uint32 {
@@ -996,7 +1067,7 @@ type ShardCheckpoint struct {
 
 func (x *ShardCheckpoint) Reset() {
 	*x = ShardCheckpoint{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1079,7 @@ func (x *ShardCheckpoint) String() string {
 func (*ShardCheckpoint) ProtoMessage() {}
 
 func (x *ShardCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1092,7 @@ func (x *ShardCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCheckpoint.ProtoReflect.Descriptor instead.
 func (*ShardCheckpoint) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardCheckpoint) GetState() []byte {
@@ -1055,7 +1126,7 @@ type CheckpointRef struct {
 
 func (x *CheckpointRef) Reset() {
 	*x = CheckpointRef{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1138,7 @@ func (x *CheckpointRef) String() string {
 func (*CheckpointRef) ProtoMessage() {}
 
 func (x *CheckpointRef) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1151,7 @@ func (x *CheckpointRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRef.ProtoReflect.Descriptor instead.
 func (*CheckpointRef) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckpointRef) GetShard() uint32 {
@@ -1176,7 +1247,7 @@ type LaneState struct {
 
 func (x *LaneState) Reset() {
 	*x = LaneState{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1259,7 @@ func (x *LaneState) String() string {
 func (*LaneState) ProtoMessage() {}
 
 func (x *LaneState) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1272,7 @@ func (x *LaneState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneState.ProtoReflect.Descriptor instead.
 func (*LaneState) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LaneState) GetIndex() uint64 {
@@ -1392,7 +1463,7 @@ type Receipts struct {
 
 func (x *Receipts) Reset() {
 	*x = Receipts{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1475,7 @@ func (x *Receipts) String() string {
 func (*Receipts) ProtoMessage() {}
 
 func (x *Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1488,7 @@ func (x *Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
 func (*Receipts) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Receipts) GetCells() []uint64 {
@@ -1461,7 +1532,7 @@ type Audits struct {
 
 func (x *Audits) Reset() {
 	*x = Audits{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1544,7 @@ func (x *Audits) String() string {
 func (*Audits) ProtoMessage() {}
 
 func (x *Audits) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1557,7 @@ func (x *Audits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audits.ProtoReflect.Descriptor instead.
 func (*Audits) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Audits) GetBeforeIndex() uint64 {
@@ -1517,7 +1588,7 @@ type CellAgents struct {
 
 func (x *CellAgents) Reset() {
 	*x = CellAgents{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1600,7 @@ func (x *CellAgents) String() string {
 func (*CellAgents) ProtoMessage() {}
 
 func (x *CellAgents) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1613,7 @@ func (x *CellAgents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellAgents.ProtoReflect.Descriptor instead.
 func (*CellAgents) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CellAgents) GetSteps() []int64 {
@@ -1584,7 +1655,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1667,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1680,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Stream) GetKind() uint32 {
@@ -1658,7 +1729,7 @@ var File_reprise_journal_v1_lane_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/journal/v1/lane.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\"\xd2\x03\n" +
+	"\x1dreprise/journal/v1/lane.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\"\xa0\x04\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1f.reprise.journal.v1.JournalNodeR\x05nodes\x124\n" +
@@ -1671,10 +1742,15 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\ttrue_time\x18\x15 \x01(\x03R\btrueTime\x125\n" +
 	"\x06claims\x18\x16 \x03(\v2\x1d.reprise.journal.v1.NameClaimR\x06claims\x12+\n" +
 	"\x04gaps\x18\x17 \x03(\v2\x17.reprise.journal.v1.GapR\x04gaps\x12\x1a\n" +
-	"\bunwanted\x18\x18 \x03(\rR\bunwanted\"3\n" +
+	"\bunwanted\x18\x18 \x03(\rR\bunwanted\x12\x18\n" +
+	"\alineage\x18\x1e \x01(\tR\alineage\x122\n" +
+	"\x06heeded\x18\x1f \x03(\v2\x1a.reprise.journal.v1.HeededR\x06heeded\"3\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\x04R\x06before\"7\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\"<\n" +
+	"\x06Heeded\x12\x18\n" +
+	"\alineage\x18\x01 \x01(\tR\alineage\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"7\n" +
 	"\tNameClaim\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\"E\n" +
@@ -1810,55 +1886,57 @@ func file_reprise_journal_v1_lane_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_lane_proto_rawDescData
 }
 
-var file_reprise_journal_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_reprise_journal_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_reprise_journal_v1_lane_proto_goTypes = []any{
 	(*Topology)(nil),        // 0: reprise.journal.v1.Topology
 	(*Gap)(nil),             // 1: reprise.journal.v1.Gap
-	(*NameClaim)(nil),       // 2: reprise.journal.v1.NameClaim
-	(*Revocation)(nil),      // 3: reprise.journal.v1.Revocation
-	(*JournalNode)(nil),     // 4: reprise.journal.v1.JournalNode
-	(*LaneConfig)(nil),      // 5: reprise.journal.v1.LaneConfig
-	(*Kept)(nil),            // 6: reprise.journal.v1.Kept
-	(*Digests)(nil),         // 7: reprise.journal.v1.Digests
-	(*StateDigest)(nil),     // 8: reprise.journal.v1.StateDigest
-	(*Hashes)(nil),          // 9: reprise.journal.v1.Hashes
-	(*Chunk)(nil),           // 10: reprise.journal.v1.Chunk
-	(*Layout)(nil),          // 11: reprise.journal.v1.Layout
-	(*Pack)(nil),            // 12: reprise.journal.v1.Pack
-	(*ShardCheckpoint)(nil), // 13: reprise.journal.v1.ShardCheckpoint
-	(*CheckpointRef)(nil),   // 14: reprise.journal.v1.CheckpointRef
-	(*LaneState)(nil),       // 15: reprise.journal.v1.LaneState
-	(*Receipts)(nil),        // 16: reprise.journal.v1.Receipts
-	(*Audits)(nil),          // 17: reprise.journal.v1.Audits
-	(*CellAgents)(nil),      // 18: reprise.journal.v1.CellAgents
-	(*Stream)(nil),          // 19: reprise.journal.v1.Stream
-	(*Divergence)(nil),      // 20: reprise.journal.v1.Divergence
+	(*Heeded)(nil),          // 2: reprise.journal.v1.Heeded
+	(*NameClaim)(nil),       // 3: reprise.journal.v1.NameClaim
+	(*Revocation)(nil),      // 4: reprise.journal.v1.Revocation
+	(*JournalNode)(nil),     // 5: reprise.journal.v1.JournalNode
+	(*LaneConfig)(nil),      // 6: reprise.journal.v1.LaneConfig
+	(*Kept)(nil),            // 7: reprise.journal.v1.Kept
+	(*Digests)(nil),         // 8: reprise.journal.v1.Digests
+	(*StateDigest)(nil),     // 9: reprise.journal.v1.StateDigest
+	(*Hashes)(nil),          // 10: reprise.journal.v1.Hashes
+	(*Chunk)(nil),           // 11: reprise.journal.v1.Chunk
+	(*Layout)(nil),          // 12: reprise.journal.v1.Layout
+	(*Pack)(nil),            // 13: reprise.journal.v1.Pack
+	(*ShardCheckpoint)(nil), // 14: reprise.journal.v1.ShardCheckpoint
+	(*CheckpointRef)(nil),   // 15: reprise.journal.v1.CheckpointRef
+	(*LaneState)(nil),       // 16: reprise.journal.v1.LaneState
+	(*Receipts)(nil),        // 17: reprise.journal.v1.Receipts
+	(*Audits)(nil),          // 18: reprise.journal.v1.Audits
+	(*CellAgents)(nil),      // 19: reprise.journal.v1.CellAgents
+	(*Stream)(nil),          // 20: reprise.journal.v1.Stream
+	(*Divergence)(nil),      // 21: reprise.journal.v1.Divergence
 }
 var file_reprise_journal_v1_lane_proto_depIdxs = []int32{
-	4,  // 0: reprise.journal.v1.Topology.nodes:type_name -> reprise.journal.v1.JournalNode
-	5,  // 1: reprise.journal.v1.Topology.lanes:type_name -> reprise.journal.v1.LaneConfig
-	3,  // 2: reprise.journal.v1.Topology.revoked:type_name -> reprise.journal.v1.Revocation
-	2,  // 3: reprise.journal.v1.Topology.claims:type_name -> reprise.journal.v1.NameClaim
+	5,  // 0: reprise.journal.v1.Topology.nodes:type_name -> reprise.journal.v1.JournalNode
+	6,  // 1: reprise.journal.v1.Topology.lanes:type_name -> reprise.journal.v1.LaneConfig
+	4,  // 2: reprise.journal.v1.Topology.revoked:type_name -> reprise.journal.v1.Revocation
+	3,  // 3: reprise.journal.v1.Topology.claims:type_name -> reprise.journal.v1.NameClaim
 	1,  // 4: reprise.journal.v1.Topology.gaps:type_name -> reprise.journal.v1.Gap
-	6,  // 5: reprise.journal.v1.LaneConfig.recoveries:type_name -> reprise.journal.v1.Kept
-	8,  // 6: reprise.journal.v1.Digests.states:type_name -> reprise.journal.v1.StateDigest
-	11, // 7: reprise.journal.v1.Chunk.layout:type_name -> reprise.journal.v1.Layout
-	12, // 8: reprise.journal.v1.Layout.packs:type_name -> reprise.journal.v1.Pack
-	11, // 9: reprise.journal.v1.CheckpointRef.layout:type_name -> reprise.journal.v1.Layout
-	19, // 10: reprise.journal.v1.LaneState.streams:type_name -> reprise.journal.v1.Stream
-	14, // 11: reprise.journal.v1.LaneState.checkpoints:type_name -> reprise.journal.v1.CheckpointRef
-	14, // 12: reprise.journal.v1.LaneState.uploads:type_name -> reprise.journal.v1.CheckpointRef
-	20, // 13: reprise.journal.v1.LaneState.divergences:type_name -> reprise.journal.v1.Divergence
-	0,  // 14: reprise.journal.v1.LaneState.topology:type_name -> reprise.journal.v1.Topology
-	8,  // 15: reprise.journal.v1.LaneState.states:type_name -> reprise.journal.v1.StateDigest
-	14, // 16: reprise.journal.v1.LaneState.lasting:type_name -> reprise.journal.v1.CheckpointRef
-	18, // 17: reprise.journal.v1.LaneState.cell_agents:type_name -> reprise.journal.v1.CellAgents
-	17, // 18: reprise.journal.v1.LaneState.audits:type_name -> reprise.journal.v1.Audits
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	2,  // 5: reprise.journal.v1.Topology.heeded:type_name -> reprise.journal.v1.Heeded
+	7,  // 6: reprise.journal.v1.LaneConfig.recoveries:type_name -> reprise.journal.v1.Kept
+	9,  // 7: reprise.journal.v1.Digests.states:type_name -> reprise.journal.v1.StateDigest
+	12, // 8: reprise.journal.v1.Chunk.layout:type_name -> reprise.journal.v1.Layout
+	13, // 9: reprise.journal.v1.Layout.packs:type_name -> reprise.journal.v1.Pack
+	12, // 10: reprise.journal.v1.CheckpointRef.layout:type_name -> reprise.journal.v1.Layout
+	20, // 11: reprise.journal.v1.LaneState.streams:type_name -> reprise.journal.v1.Stream
+	15, // 12: reprise.journal.v1.LaneState.checkpoints:type_name -> reprise.journal.v1.CheckpointRef
+	15, // 13: reprise.journal.v1.LaneState.uploads:type_name -> reprise.journal.v1.CheckpointRef
+	21, // 14: reprise.journal.v1.LaneState.divergences:type_name -> reprise.journal.v1.Divergence
+	0,  // 15: reprise.journal.v1.LaneState.topology:type_name -> reprise.journal.v1.Topology
+	9,  // 16: reprise.journal.v1.LaneState.states:type_name -> reprise.journal.v1.StateDigest
+	15, // 17: reprise.journal.v1.LaneState.lasting:type_name -> reprise.journal.v1.CheckpointRef
+	19, // 18: reprise.journal.v1.LaneState.cell_agents:type_name -> reprise.journal.v1.CellAgents
+	18, // 19: reprise.journal.v1.LaneState.audits:type_name -> reprise.journal.v1.Audits
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_lane_proto_init() }
@@ -1873,7 +1951,7 @@ func file_reprise_journal_v1_lane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_lane_proto_rawDesc), len(file_reprise_journal_v1_lane_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -247,3 +247,20 @@ func (r *Record) NoteArchive() {
 	defer r.mu.Unlock()
 	r.change(func(next *journalpb.Identity) { next.Archive = r.Archive })
 }
+
+// Found ties a blank folder to the lineage that a founding has drawn. It may be repeated.
+func (r *Record) Found(lineage string) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.known.Blank && r.known.Name.Restore != lineage {
+		return fmt.Errorf("%s is already of a cluster that was founded", r.Self)
+	}
+	next := proto.CloneOf(r.known)
+	next.Name.Restore, next.Blank = lineage, false
+	if err := write(r.Disk, next); err != nil {
+		return err
+	}
+	r.known, r.saved = next, next
+	r.settle()
+	return nil
+}

@@ -136,6 +136,17 @@ func (d *Dir) List(dir string) ([]string, error) {
 // Remove implements FS.
 func (d *Dir) Remove(name string) error { return d.root.Remove(name) }
 
+// RemoveAll implements FS.
+func (d *Dir) RemoveAll(dir string) error { return d.root.RemoveAll(dir) }
+
+// Link implements FS.
+func (d *Dir) Link(from, to string) error {
+	if err := d.root.MkdirAll(path.Dir(to), 0o700); err != nil {
+		return err
+	}
+	return d.root.Link(from, to)
+}
+
 // Rename implements FS.
 func (d *Dir) Rename(from, to string) error {
 	if err := d.root.MkdirAll(path.Dir(to), 0o700); err != nil {

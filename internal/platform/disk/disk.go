@@ -14,7 +14,11 @@ type FS interface {
 	// List returns the sorted names of the files in a folder; none if it is missing.
 	List(dir string) ([]string, error)
 	Remove(name string) error
+	// RemoveAll removes a folder, if it exists, and all beneath it.
+	RemoveAll(dir string) error
 	Rename(from, to string) error
+	// Link gives a file a second name. Neither may be written afterwards.
+	Link(from, to string) error
 	// SyncDir makes the creations, renames and removals in a folder durable, and the folder itself.
 	SyncDir(dir string) error
 	// Free returns the bytes that can still be written.

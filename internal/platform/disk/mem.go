@@ -1,12 +1,14 @@
 package disk
 
 import (
+	"errors"
 	"io/fs"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -173,6 +175,27 @@ func (m *Mem) Remove(name string) error {
 	_, err := m.find("remove", name)
 	if err == nil {
 		m.link(at, path.Clean(name), "", nil)
+	}
+	return err
+}
+
+// RemoveAll implements FS. A Mem has only files, so no later sync could name these folders, and it syncs them itself.
+func (m *Mem) RemoveAll(dir string) (err error) {
+	for _, name := range m.Names() {
+		if strings.HasPrefix(name, path.Clean(dir)+"/") {
+			err = errors.Join(err, m.Remove(name), m.SyncDir(path.Dir(name)))
+		}
+	}
+	return err
+}
+
+// Link implements FS.
+func (m *Mem) Link(from, to string) error {
+	at := m.begin(0, false)
+	defer m.mu.Unlock()
+	file, err := m.find("link", from)
+	if err == nil {
+		m.link(at, "", path.Clean(to), file)
 	}
 	return err
 }

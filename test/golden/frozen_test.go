@@ -22,6 +22,11 @@ var frozen = map[string]string{
 	"semantics2.tar.zst":         "c675ac5dd82b97f38e0b3c4cba165d77d5146b0a4ccade4de94069597f8b83c1",
 	"corpus/semantics2.tar.zst":  "6c92bb810c91804f0836e8739dbb2bf4df0ad158efb22e4a68915bf9cead6a79",
 	"folders/semantics2.tar.zst": "504eb6180e9cc0dc404642368c99c0980f6890b5bcfcc10d31b3be5ef37a4c17",
+	// 09fbddb7
+	"semantics3.json":            "ef8044993cfdcfdc52df7a12112ba46a60699317b81a4788709480ce124a6776",
+	"semantics3.tar.zst":         "b6d88d31b11e80096da18c6146e08722f5a9195efd48755e747347c77322e705",
+	"corpus/semantics3.tar.zst":  "6d93eb4b536ab163be12a23dc04dc32297ed91b4b754dc2e767436bd070d5423",
+	"folders/semantics3.tar.zst": "50d45ddc425663e648491be40a8892f182e3edcef2a61139032ae09dbf8a19af",
 }
 
 func TestTheFixturesOfReleasesNeverChange(t *testing.T) {

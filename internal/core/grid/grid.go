@@ -136,6 +136,7 @@ func (g *Grid) Decide(seal model.Seal) []model.Input {
 	g.resumeDeferred()
 	g.adopt(rulesBefore)
 	g.advanceOutages()
+	g.leap()
 	g.admitWaiting()
 	for inputs := range slices.Chunk(g.inputs, warmBatch) {
 		for i := range inputs {

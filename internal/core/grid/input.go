@@ -37,6 +37,7 @@ func (g *Grid) receive(in *model.Input) input {
 
 func (in *input) decodeKept(set rules.Set) {
 	if in.kept {
+		in.kept = false
 		in.decode(set, in.body)
 	}
 }

@@ -13,8 +13,11 @@ type Epoch uint64
 // Time is nanoseconds since 1970 UTC.
 type Time int64
 
-// JobID counts submissions from 1.
+// JobID numbers submissions in rising order, from 1. It skips some.
 type JobID uint64
+
+// MaxJob is the highest id that fits into a CellID. A float64 holds it exactly.
+const MaxJob JobID = 1<<(64-laneBits-partBits) - 1
 
 // LaneID names one Raft group.
 type LaneID uint16

@@ -515,8 +515,10 @@ func (x *Overload) GetNewcomerMillicores() uint32 {
 
 // A recovery or a restore has given up entries of these lanes, or may have. The control lane stands for all.
 type Loss struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lanes         []uint32               `protobuf:"varint,1,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Lanes []uint32               `protobuf:"varint,1,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`
+	// 64 random bits, which decide how many job ids are skipped. Since semantics 4.
+	Draw          uint64 `protobuf:"fixed64,2,opt,name=draw,proto3" json:"draw,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,6 +558,13 @@ func (x *Loss) GetLanes() []uint32 {
 		return x.Lanes
 	}
 	return nil
+}
+
+func (x *Loss) GetDraw() uint64 {
+	if x != nil {
+		return x.Draw
+	}
+	return 0
 }
 
 // Some data lanes are heavier than others, so new jobs should pass them over. It replaces the last.
@@ -1831,9 +1840,10 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x1e\n" +
 	"\n" +
 	"millicores\x18\x02 \x01(\rR\n" +
-	"millicores\"\x1c\n" +
+	"millicores\"0\n" +
 	"\x04Loss\x12\x14\n" +
-	"\x05lanes\x18\x01 \x03(\rR\x05lanes\"\x1f\n" +
+	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12\x12\n" +
+	"\x04draw\x18\x02 \x01(\x06R\x04draw\"\x1f\n" +
 	"\x05Steer\x12\x16\n" +
 	"\x06passes\x18\x01 \x03(\rR\x06passes\"D\n" +
 	"\x04Shed\x12\x10\n" +

@@ -1,0 +1,8 @@
+package rules
+
+// NamesWhatItReplaces says that a change to a quota, to maintenance or to a setting takes effect only if the version that it
+// names still stands. Before, changes were put in order by the epochs that their authors had seen.
+func (s Set) NamesWhatItReplaces() bool { return s.Version() >= 4 }
+
+// NamesSenders says that the record of a control input names who sent it, and for whom. Before, it named at most a job's owner.
+func (s Set) NamesSenders() bool { return s.Version() >= 4 }

@@ -27,7 +27,7 @@ func newClusterCommand() *cobra.Command {
 		Example: "  reprise cluster\n  reprise cluster --json\n  reprise cluster wait --timeout 30s",
 		Args:    cobra.NoArgs,
 	}, showCluster)
-	command.AddCommand(newWaitCommand(), newMayStopCommand(), newTargetsCommand(), newRestartCommand(), newSemanticsCommand(), newAcceptClocksCommand())
+	command.AddCommand(newWaitCommand(), newMayStopCommand(), newTargetsCommand(), newRestartCommand(), newAcceptClocksCommand())
 	command.AddCommand(newLaneCommands()...)
 	command.AddCommand(newMemberCommands()...)
 	command.AddCommand(newCredentialCommands()...)

@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/reprise-grid/reprise/client"
-	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/node/local"
 )
 
@@ -48,8 +47,8 @@ func newUpCommand() *cobra.Command {
 		Short: "Start a cluster on this machine",
 		Long: "Start a cluster on this machine, each node as its own process.\n\n" +
 			"The first time, this picks free ports and creates the cluster's credentials and DIR/client.json.\n" +
-			"Later it starts whichever of the same cluster's nodes are not running, and once they all\n" +
-			"run this release, puts its semantics in force.",
+			"Later it starts whichever of the same cluster's nodes are not running. To upgrade, run `reprise down`,\n" +
+			"and then this command of the new release.",
 		Example: "  reprise up --detach\n  reprise up --dir /srv/grid --replicas 5 --workers 8 --detach",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -84,14 +83,11 @@ func up(command *cobra.Command, cluster *local.Cluster) error {
 	if err := cluster.CheckData(); err != nil {
 		return err
 	}
-	if err := cluster.Start(ctx); err != nil {
+	if err := cluster.CheckRelease(ctx); err != nil {
 		return err
 	}
-	// A cluster that keeps its rules still works, so this is no failure.
-	if switched, err := cluster.AdoptRules(ctx); err != nil {
-		fmt.Fprintf(command.ErrOrStderr(), "Semantics %d is not in force yet: %v\nRun `reprise cluster restart`, and then this command again.\n", model.Semantics, err)
-	} else if switched {
-		fmt.Fprintf(command.ErrOrStderr(), "The cluster now follows semantics %d, so earlier releases can no longer run it.\n", model.Semantics)
+	if err := cluster.Start(ctx); err != nil {
+		return err
 	}
 	for _, problem := range cluster.ClocksAhead(ctx) {
 		fmt.Fprintf(command.ErrOrStderr(), "Check the date: %s.\n", problem)

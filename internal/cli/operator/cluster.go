@@ -125,6 +125,10 @@ func (c Cluster) AwaitMayStop(ctx context.Context, node model.NodeID, allowStall
 	if err != nil {
 		return err
 	}
+	if old := EarlierRelease(last); old != nil {
+		return fmt.Errorf("%s runs the earlier release %s, which this one cannot work beside; to upgrade, stop every node and agent, and then start them all",
+			old.Node, old.Release)
+	}
 	switch {
 	case slices.ContainsFunc(last.Nodes, func(n *reprisev1.NodeStatus) bool { return n.Node == node.String() }):
 	case node.Role() == model.Journal:
@@ -134,6 +138,16 @@ func (c Cluster) AwaitMayStop(ctx context.Context, node model.NodeID, allowStall
 	}
 	if why := reshape.Indispensable(last, node); why != "" && !allowStall {
 		return fmt.Errorf("%s; add a node first, or accept a stall until it is back with --allow-stall", why)
+	}
+	return nil
+}
+
+// EarlierRelease returns a journal node that runs one, if the status shows any.
+func EarlierRelease(status *reprisev1.GetClusterResponse) *reprisev1.NodeStatus {
+	for _, node := range status.GetNodes() {
+		if id, _ := model.ParseNode(node.Node); id.Role() == model.Journal && node.Up && node.Semantics < model.Semantics {
+			return node
+		}
 	}
 	return nil
 }

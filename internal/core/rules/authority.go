@@ -5,6 +5,3 @@ func (s Set) ChargesMembers() bool { return s.Version() >= 2 }
 
 // IgnoresStrangeAgents says that a part which starts now takes no notice of an agent that never gave it a window.
 func (s Set) IgnoresStrangeAgents() bool { return s.Version() >= 2 }
-
-// RevokesCertificates says that every journal node and worker heeds the topology's revocations.
-func (s Set) RevokesCertificates() bool { return s.Version() >= 2 }

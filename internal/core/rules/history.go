@@ -5,6 +5,3 @@ func (s Set) ListsContents() bool { return s.Version() >= 2 }
 
 // ArchivesByCell says that a data lane is archived whole, with each cell's inputs together.
 func (s Set) ArchivesByCell() bool { return s.Version() >= 2 }
-
-// SkipsIdleEpochs says that every journal node can leave a cell's idle epochs out of its tape.
-func (s Set) SkipsIdleEpochs() bool { return s.Version() >= 2 }

@@ -4,8 +4,5 @@ package rules
 // while it may still be running. Before, it forgot each after a time, and saved a later retry again.
 func (s Set) KeepsStreams() bool { return s.Version() >= 2 }
 
-// DropsStaleSubmissions says that the grid heeds Submit.new_since.
-func (s Set) DropsStaleSubmissions() bool { return s.Version() >= 2 }
-
 // RepliesToOwnAddresses says that a client's message may name the address of its reply, in its item's reservation.
 func (s Set) RepliesToOwnAddresses() bool { return s.Version() >= 2 }

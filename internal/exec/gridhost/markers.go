@@ -117,14 +117,14 @@ func (m *markers) pushTo(env actor.Env, w *markerWatcher) {
 
 // sendPiece gives a lane that has come to an epoch the one piece of it that it asks for.
 func (w *markerWatcher) sendPiece(env actor.Env, d *decided) {
-	if w.asked.TakesPieces && model.Epoch(w.asked.After) == w.sent && !w.pieceSent {
+	if model.Epoch(w.asked.After) == w.sent && !w.pieceSent {
 		w.pieceSent = true
 		piece := s2.EncodeSnappy(nil, d.piece(w.lane, model.CellID(w.asked.FromCell)))
 		env.Send(w.addr, &meshpb.Markers{First: uint64(w.sent + 1), FromCell: w.asked.FromCell, Entries: [][]byte{piece}})
 	}
 }
 
-// fits reports whether a lane's decisions go into one entry. Any that do must, since earlier releases read no pieces.
+// fits reports whether a lane's decisions go into one entry.
 func (d *decided) fits(lane model.LaneID) bool {
 	if d.bytes <= wal.MaxEntryBytes {
 		return true

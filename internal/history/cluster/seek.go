@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history"
 )
@@ -13,16 +12,7 @@ var _ history.Seeker = (*Source)(nil)
 
 // SparseTape implements history.Seeker.
 func (s *Source) SparseTape(ctx context.Context, cell model.CellID, from, through model.Epoch, yield func(inputs []byte) error) error {
-	if s.topology() == nil {
-		if _, err := s.Head(ctx); err != nil {
-			return err
-		}
-	}
-	inForce, err := rules.For(s.topology().GetSemantics())
-	if err != nil {
-		return err
-	}
-	request := &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_TAPE, Lane: uint32(cell.Lane()), Cell: uint64(cell), Sparse: inForce.SkipsIdleEpochs(), Timers: true}
+	request := &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_TAPE, Lane: uint32(cell.Lane()), Cell: uint64(cell), Sparse: true, Timers: true}
 	return s.stream(ctx, request, from, through, yield)
 }
 

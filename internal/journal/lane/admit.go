@@ -77,7 +77,7 @@ func (l *leader) offered(from actor.Addr, offer *meshpb.Offer) {
 		l.env.Send(from, &meshpb.OfferReply{Id: offer.Id, Status: meshpb.OfferReply_STATUS_INVALID, Detail: err.Error(), RefusedCell: uint64(sender)})
 	case !l.raft.Writable() && !l.mayUseReserve(offer.Inputs):
 		refuse(meshpb.OfferReply_STATUS_BUSY, "the journal's disks are full or failing; free some space. Jobs can still be cancelled")
-	case l.raft.PendingBytes() > maxPendingBytes || l.held.bytes > maxHeldBytes && (l.ID == model.ControlLane || epoch > l.epoch || l.deciding() || slices.Contains(l.held.ordered, from)):
+	case l.raft.PendingBytes() > maxPendingBytes || l.held.bytes > maxHeldBytes && (l.ID == model.ControlLane || epoch > l.epoch || !l.admitting() || slices.Contains(l.held.ordered, from)):
 		refuse(meshpb.OfferReply_STATUS_BUSY, fmt.Sprintf("lane %d is taking inputs as fast as it can", l.ID))
 	case l.congested && submissionIn(offer.Inputs) != nil:
 		refuse(meshpb.OfferReply_STATUS_BUSY, "no job can start until every lane has a majority and two workers again; `reprise cluster` names what is missing")
@@ -111,7 +111,7 @@ func submissionIn(inputs []byte) *journalpb.Submit {
 func (l *leader) admitOrHold(h heldOffer) {
 	// A gateway's offers belong to different clients, so they do not queue behind each other.
 	ordered := h.from.Node.Role() != model.Journal
-	if h.epoch <= l.epoch && !l.deciding() && (!ordered || !slices.Contains(l.held.ordered, h.from)) && !l.spent(h.queue, h.offer.Inputs) {
+	if h.epoch <= l.epoch && l.admitting() && (!ordered || !slices.Contains(l.held.ordered, h.from)) && !l.spent(h.queue, h.offer.Inputs) {
 		delete(l.held.unordered, offerName{h.from, h.offer.Id})
 		if !l.takeRoom(h) {
 			return
@@ -191,7 +191,7 @@ func (l *leader) admit(from actor.Addr, offer *meshpb.Offer, queue queue) (rest 
 			active, l.busyUntil = true, l.env.Uptime()+busyFor
 		}
 		l.work.take(queue, in)
-		if l.entry = append(l.entry, withKnownFields(in, packed)...); len(l.entry) >= entryBytes {
+		if l.entry = append(l.entry, packed...); len(l.entry) >= entryBytes {
 			l.propose()
 		}
 	}
@@ -258,5 +258,5 @@ func (l *leader) permitted(node model.NodeID, in *model.Input) error {
 			return errors.New("a checkpoint's chunk is malformed")
 		}
 	}
-	return l.keepsRules(node, in)
+	return nil
 }

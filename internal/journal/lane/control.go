@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/placement"
@@ -155,11 +154,11 @@ func (c *controlDuties) trySeal() bool {
 	if first {
 		c.tellClocks()
 	}
+	c.endEarlierRules()
 	next := model.Seal{
 		Epoch: c.epoch + 1, Time: now, Lanes: len(c.topology.Lanes) - 1,
-		Semantics: cmp.Or(c.topology.Semantics, 1), Settled: max(c.seal.Settled, c.settled()), Chained: c.chain.epoch,
+		Semantics: c.semantics(), Settled: max(c.seal.Settled, c.settled()), Chained: c.chain.epoch, Doubted: c.helm.doubted,
 	}
-	next.Doubted = c.helm.doubted && rules.Of(next).LeasesWindows()
 	if c.checkpointTime == 0 {
 		c.checkpointTime = next.Time
 	}
@@ -170,17 +169,22 @@ func (c *controlDuties) trySeal() bool {
 	// Checkpoints are not piled on a cluster that has yet to verify the last one.
 	if len(c.wantCheckpoint) > 0 || next.Time >= c.checkpointTime+period && c.chain.epoch >= c.checkpointEpoch {
 		hourly := next.Time/lastingEvery != c.checkpointTime/lastingEvery
-		next.Lasting = rules.Of(next).PacksCheckpoints() && (hourly || len(c.wantCheckpoint) > 0)
+		next.Lasting = hourly || len(c.wantCheckpoint) > 0
 		next.Checkpoint, c.checkpointTime, c.checkpointEpoch, c.changed = true, next.Time, next.Epoch, false
 	}
-	c.seal = next
-	in := next.Input(model.KindSeal)
-	c.beginEpoch(next, in.Append(nil))
+	c.proposeSeal(next)
+	c.recordSwitch()
 	for _, to := range c.wantCheckpoint {
 		c.answerOnCommit(to, &meshpb.Sealed{Epoch: uint64(next.Epoch), ChainedEpoch: uint64(c.ledger.Chained)})
 	}
 	c.wantCheckpoint = nil
 	return true
+}
+
+func (c *controlDuties) proposeSeal(seal model.Seal) {
+	c.seal = seal
+	in := seal.Input(model.KindSeal)
+	c.beginEpoch(seal, in.Append(nil))
 }
 
 func (c *controlDuties) enlist(node model.NodeID, m *meshpb.Enlist) {

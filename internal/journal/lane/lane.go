@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/balance"
@@ -34,6 +33,8 @@ type Settings struct {
 	MemoryBytes int64
 	// ClockID is as in the node's clock samples.
 	ClockID uint64
+	// Earlier, unless 0, is a semantics version to serve under. Only the simulator sets it, to write a journal to upgrade from.
+	Earlier uint32
 }
 
 // The defaults of Settings.
@@ -158,11 +159,8 @@ func (l *Lane) adopt(topology *journalpb.Topology) {
 	l.raft.SetPreferred(replicas[0])
 	l.raft.SetRecoveries(topology.Lanes[l.ID].Recoveries)
 	l.raft.SetWitnesses(witness.Of(topology, l.Configured), topology.Version)
-	inForce, _ := rules.For(topology.Semantics) // The first seal of an unknown version stops the node.
-	l.raft.AllowAbsences(inForce.ExcusesAbsentReplicas())
-	if inForce.PassesEntriesOn() {
-		l.raft.UseCouriers(cmp.Or(l.CourierBytesPerS, defaultCourierBytesPerS))
-	}
+	l.raft.AllowAbsences(true)
+	l.raft.UseCouriers(cmp.Or(l.CourierBytesPerS, defaultCourierBytesPerS))
 	if l.told != nil { // The store has started.
 		l.tellRoles()
 	}

@@ -107,7 +107,7 @@ func (s *markerSources) host(node model.NodeID) *markerSource {
 
 func (d *dataDuties) watch(h *markerSource, rewind bool) {
 	d.env.Send(actor.Addr{Node: h.node, Port: actor.PortGrid}, &meshpb.WatchMarkers{
-		Lane: uint32(d.ID), After: uint64(d.markers.taken), Rewind: rewind, TakesPieces: true, FromCell: uint64(d.markers.undecided),
+		Lane: uint32(d.ID), After: uint64(d.markers.taken), Rewind: rewind, FromCell: uint64(d.markers.undecided),
 	})
 }
 
@@ -125,7 +125,7 @@ func (d *dataDuties) gotMarkers(from actor.Addr, m *meshpb.Markers) {
 	h.silent = 0
 	for i, compressed := range m.Entries {
 		entry, err := s2.Decode(nil, compressed)
-		// The gap makes the host send it again. One of an earlier release cannot cut an epoch that is too large.
+		// The gap makes the host send it again.
 		if err != nil || len(entry) > wal.MaxEntryBytes {
 			break
 		}

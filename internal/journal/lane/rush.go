@@ -54,7 +54,7 @@ func (r *rushes) begins(s *journalpb.Submit, now time.Duration) bool {
 // noteRushes comes before an offer is admitted.
 func (l *leader) noteRushes(from model.NodeID, inputs []byte) {
 	c, isControl := l.duties.(*controlDuties)
-	if !isControl || from.Role() != model.Journal || !c.inForce().PacesCells() {
+	if !isControl || from.Role() != model.Journal || !c.switched() {
 		return
 	}
 	for s := range submissions(inputs) {

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/balance"
@@ -34,15 +33,9 @@ func (l *Lane) noteLoad(from model.NodeID, m *meshpb.LaneReport) {
 	}
 }
 
-// inForce returns the rules of the latest seal. One of an unknown version stops the node when it commits.
-func (c *controlDuties) inForce() rules.Set {
-	set, _ := rules.For(c.seal.Semantics)
-	return set
-}
-
 // survey reports false if there is nothing to spread, or too little is known.
 func (c *controlDuties) survey() (balance.Survey, bool) {
-	if lanes := len(c.topology.Lanes) - 1; lanes > 1 && c.inForce().SteersJobs() {
+	if lanes := len(c.topology.Lanes) - 1; lanes > 1 && c.switched() {
 		return c.meter.Survey(c.env.Uptime(), lanes)
 	}
 	return balance.Survey{}, false

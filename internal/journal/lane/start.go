@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -36,8 +37,8 @@ func (c *controlDuties) consultCalendar(wall wallTime, uptime time.Duration) wal
 		return wall
 	}
 	// After a recovery, devices may have run the windows of the stretch that was lost. Going on from the last seal would open those again.
-	// So it would without leases, since agents then run on while the journal is down.
-	if c.ledger.Reshaped || !c.inForce().LeasesWindows() {
+	// So it would after a release without leases, whose agents ran on while the journal was down.
+	if c.ledger.Reshaped || !rules.Of(c.seal).LeasesWindows() {
 		return wall
 	}
 	if k.Epoch == c.seal.Epoch {

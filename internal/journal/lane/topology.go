@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -55,10 +54,9 @@ func NextTopology(current, wanted *journalpb.Topology, epoch model.Epoch) (*jour
 		return nil, errors.New("lanes cannot be removed, since their cells stay with them")
 	case len(wanted.Lanes) > model.MaxLanes+1:
 		return nil, fmt.Errorf("a cluster has at most %d data lanes", model.MaxLanes)
-	case cmp.Or(wanted.Semantics, 1) < current.Semantics || wanted.Semantics > model.Semantics:
-		return nil, fmt.Errorf("the semantics version must be from %d to %d", current.Semantics, model.Semantics)
 	}
 	next := proto.CloneOf(wanted)
+	next.Semantics = current.Semantics
 	for i, lane := range next.Lanes {
 		if len(lane.Replicas) == 0 || len(slices.Compact(slices.Sorted(slices.Values(lane.Replicas)))) != len(lane.Replicas) {
 			return nil, fmt.Errorf("lane %d needs one or more replicas, all different", i)
@@ -112,7 +110,7 @@ func withReplicas(current, wanted *journalpb.LaneConfig) *journalpb.LaneConfig {
 // tellRemovedAgents names them all, so that those removed under earlier rules are freed when the rules change.
 func (c *controlDuties) tellRemovedAgents() {
 	agents := slices.DeleteFunc(slices.Clone(c.topology.Removed), func(id uint32) bool { return model.NodeID(id).Role() != model.Agent })
-	if next, err := rules.For(c.topology.Semantics); err == nil && next.FreesProviders() && len(agents) > 0 {
+	if len(agents) > 0 {
 		c.control(&journalpb.Control{Kind: &journalpb.Control_RemovedAgents{RemovedAgents: &journalpb.RemovedAgents{Nodes: agents}}})
 	}
 }

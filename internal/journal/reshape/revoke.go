@@ -1,12 +1,10 @@
 package reshape
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -15,9 +13,6 @@ func (p *plan) revoke(request *reprisev1.RevokeCertificates) error {
 	id, err := p.member(request.GetNode())
 	if err != nil {
 		return err
-	}
-	if inForce, err := rules.For(p.next.Semantics); err != nil || !inForce.RevokesCertificates() {
-		return errors.New("the first release refuses no single certificate; finish the upgrade, or replace the node")
 	}
 	if err := request.EndingBefore.CheckValid(); err != nil {
 		return fmt.Errorf("ending_before: %w", err)

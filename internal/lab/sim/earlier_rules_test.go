@@ -11,7 +11,7 @@ import (
 )
 
 // stoppedBeforeLeases returns a cluster under semantics 2 whose only job runs operate. Its journal
-// nodes stop after 2 s and all other machines after 7 s, and the power is back an hour later.
+// nodes stop after 2 s and all other machines after 7 s, and the power is back an hour later, with this release.
 func stoppedBeforeLeases(t *testing.T, operate string) *world {
 	const stop = time.Hour
 	w := cast(0, nil)
@@ -38,6 +38,7 @@ def main(args):
 		}
 	})
 	w.net.After(7*time.Second, func() {
+		w.rules = rules.Latest()
 		for _, n := range w.machines() {
 			n.Crash()
 			w.net.After(stop, n.Start)

@@ -273,25 +273,6 @@ func TestACommandOnOldNewsIsNoticed(t *testing.T) {
 	mustViolate(t, w, Containment, "started")
 }
 
-func TestAnAgentThatKeepsNoLeaseIsRefused(t *testing.T) {
-	t.Parallel()
-	w := cast(0, nil)
-	w.tamper = append(w.tamper, func(from, _ actor.Addr, msg any) bool {
-		if offer, ok := msg.(*meshpb.Offer); ok && from.Node == w.agents[0].ID() {
-			var inputs []byte
-			for in := range model.Inputs(offer.Inputs) {
-				control := must[journalpb.Control](in.Body)
-				control.Leased = false
-				in.Body = model.Marshal(control)
-				inputs = in.Append(inputs)
-			}
-			offer.Inputs = inputs
-		}
-		return true
-	})
-	mustViolate(t, w, Progress, "agent-1 is too old for semantics")
-}
-
 // One provider's agent is told of windows of a job that has none with it.
 func TestAnAgentOutlivesTheRefusalOfOneJobsResults(t *testing.T) {
 	t.Parallel()

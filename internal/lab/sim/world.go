@@ -197,7 +197,7 @@ func (w *world) addJournal(cfg server.Config) {
 		if cfg.Disk = n.Disk(); m.running != nil {
 			w.clocks.restarted = append(w.clocks.restarted, cfg.ID)
 		}
-		cfg.Configured = w.growth.configuredNodes()
+		cfg.Configured, cfg.Lanes.Earlier = w.growth.configuredNodes(), w.rules.Version()
 		running, err := server.Open(cfg)
 		if err != nil {
 			w.violated(Progress, "%s cannot start: %v", cfg.ID, err)

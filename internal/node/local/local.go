@@ -157,8 +157,8 @@ func (c *Cluster) AwaitReady(ctx context.Context) error {
 			}
 		}
 		missing := c.ready(ctx, api)
-		if missing == nil {
-			return nil
+		if missing == nil || errors.Is(missing, errEarlierRelease) {
+			return missing
 		}
 		select {
 		case <-ctx.Done():
@@ -179,7 +179,7 @@ func (c *Cluster) ready(ctx context.Context, api *client.Client) error {
 		if !slices.ContainsFunc(status.Nodes, func(n *reprisev1.NodeStatus) bool {
 			return n.Node == id.String() && n.Ready && n.TopologyVersion == status.TopologyVersion
 		}) {
-			return fmt.Errorf("%s is not ready", id)
+			return notReady(status, id)
 		}
 	}
 	for _, lane := range status.Lanes {

@@ -121,6 +121,7 @@ func (m *Monitor) Status(ctx context.Context) *reprisev1.NodeStatus {
 			status.Problems = append(status.Problems, status.Node+": "+problem)
 		}
 	}
+	status.Problems = append(status.Problems, outdatedProblems(status.Node, m.Mesh.Outdated())...)
 	var marks []stall.Mark
 	if m.Probe != nil {
 		marks = m.Probe(ctx, status)

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -148,15 +149,23 @@ func (a *Authority) Credentials(id Identity) (*Credentials, error) {
 }
 
 // MeshProtocol names, in the TLS handshake, the version of the frames and messages between nodes.
-// A release that changes their meaning offers its own name and then this one, so that upgrades can roll.
-const MeshProtocol = "reprise-mesh/1"
+// Nodes talk only under the same one.
+const MeshProtocol = "reprise-mesh/2"
+
+// meshProtocols adds the earlier ones. A handshake under those serves only to learn whom this node refuses.
+var meshProtocols = []string{MeshProtocol, "reprise-mesh/1"}
 
 // MeshServer returns the configuration of a mesh port, which admits only the cluster's nodes.
 func (c *Credentials) MeshServer() *tls.Config {
 	return following(func() *tls.Config {
 		config := c.config()
 		config.ClientAuth, config.SessionTicketsDisabled = tls.RequireAndVerifyClientCert, true
-		config.DynamicRecordSizingDisabled, config.NextProtos = true, []string{MeshProtocol}
+		config.DynamicRecordSizingDisabled, config.NextProtos = true, meshProtocols
+		// An earlier release logs that it needs an upgrade only if the handshake fails, and is named here only if
+		// that succeeds. It dials several times a second, so chance gives it both.
+		if rand.IntN(2) == 0 {
+			config.NextProtos = meshProtocols[:1]
+		}
 		return config
 	})
 }
@@ -165,7 +174,7 @@ func (c *Credentials) MeshServer() *tls.Config {
 func (c *Credentials) MeshClient(peer model.NodeID) *tls.Config {
 	config := c.config()
 	config.ServerName, config.DynamicRecordSizingDisabled = meshName(peer), true
-	config.NextProtos = []string{MeshProtocol}
+	config.NextProtos = meshProtocols
 	return config
 }
 

@@ -204,3 +204,8 @@ func loadStreams(state *journalpb.LaneState, seal model.Seal) Streams {
 	}
 	return s
 }
+
+// SealedBefore reports whether there is a latest seal or marker, of an earlier semantics than that version.
+func (s *Streams) SealedBefore(version uint32) bool {
+	return s.epoch != 0 && s.rules.Version() < version
+}

@@ -75,6 +75,10 @@ func (n *Node) establish(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Co
 	}
 	l.socket.in, l.socket.gathering = bufio.NewReaderSize(readerOf(conn), readBuffer), true
 	l.peer, l.began = n.peer(l.identity.Node), time.Now()
+	if err := l.checkProtocol(); err != nil {
+		l.stop(err)
+		return err
+	}
 	if err := l.introduce(l.socket.flush); err != nil {
 		l.stop(err)
 		return err

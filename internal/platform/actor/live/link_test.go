@@ -49,3 +49,24 @@ func TestAnotherMeshProtocolIsRefused(t *testing.T) {
 		t.Fatalf("the handshake's error is %v", err)
 	}
 }
+
+func TestAnEarlierReleaseIsToldToUpgradeAndIsNamed(t *testing.T) {
+	node := start(t, authority, journal1)
+	config := must(authority.Credentials(pki.Identity{Node: worker1})).MeshClient(journal1)
+	config.NextProtos = []string{"reprise-mesh/1"}
+	told := false
+	for range 64 {
+		conn, err := tls.Dial("tcp", address(node), config)
+		if err != nil {
+			told = told || strings.Contains(err.Error(), "application protocol")
+			continue
+		}
+		if n, err := conn.Read(make([]byte, 1)); n > 0 || err == nil {
+			t.Fatal("the node talks to an earlier release")
+		}
+		conn.Close()
+	}
+	if named := node.Outdated(); !told || len(named) != 1 || named[0] != worker1 {
+		t.Fatalf("the peer was told: %t; the node names %v", told, named)
+	}
+}

@@ -54,8 +54,7 @@ type Config struct {
 	Log *slog.Logger
 }
 
-// Introducer keeps apart the nodes of two clusters that share an authority. A node of an earlier release neither
-// introduces itself nor reads an introduction. Its methods are called concurrently.
+// Introducer keeps apart the nodes of two clusters that share an authority. Its methods are called concurrently.
 type Introducer interface {
 	// Introduction returns what each link begins with. Once it returns another value, that is sent ahead of all else.
 	Introduction() proto.Message
@@ -90,6 +89,7 @@ type Node struct {
 	stop        context.CancelCauseFunc
 	ports       sync.Map // actor.Port to receiver
 	peers       sync.Map // model.NodeID to *peer
+	outdated    sync.Map // model.NodeID to the uptime of its last refusal
 	nextPort    atomic.Uint32
 	refusals    warning
 	unhurried   unhurried

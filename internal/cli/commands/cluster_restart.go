@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
@@ -23,7 +22,7 @@ func newMayStopCommand() *cobra.Command {
 		Example: "  reprise cluster may-stop journal-2 && ssh j2 sudo systemctl restart reprise@journal-2",
 		Args:    cobra.ExactArgs(1),
 	}
-	// Lets a small cluster be upgraded. Off, as inputs or hashes stop while the node is away: set it when such a cluster can bear the
+	// Lets a small cluster restart a node. Off, as inputs or hashes stop while the node is away: set it when such a cluster can bear the
 	// pause. Gain not measured (journal/bugs/may-stop-counted-nobody.md).
 	allowStall := command.Flags().Bool("allow-stall", false, "accept a stall while the node is away, in a cluster with under three replicas or workers")
 	return patient(command, func(ctx context.Context, cluster operator.Cluster, args []string) (string, error) {
@@ -38,11 +37,11 @@ func newMayStopCommand() *cobra.Command {
 func newRestartCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restart [NODE]...",
-		Short: "Restart this machine's nodes one at a time, with this executable",
-		Long: "Restart nodes of a cluster from `reprise up`, each once the cluster can spare it: a rolling upgrade.\n" +
+		Short: "Restart this machine's nodes one at a time",
+		Long: "Restart nodes of a cluster from `reprise up`, each once the cluster can spare it, as after a change of settings.\n" +
 			"Without names, that is every journal node and worker. Restarting an agent revokes its windows that are\n" +
 			"open or start within a second.",
-		Example: "  ./new/reprise cluster restart",
+		Example: "  reprise cluster restart worker-2",
 	}
 	return withFolder(command, func(ctx context.Context, f folder, args []string) (string, error) {
 		nodes := slices.DeleteFunc(f.Nodes(), func(id model.NodeID) bool {
@@ -58,24 +57,6 @@ func newRestartCommand() *cobra.Command {
 			}
 		}
 		return fmt.Sprintf("%d nodes run release %s.", len(nodes), version()), nil
-	})
-}
-
-func newSemanticsCommand() *cobra.Command {
-	return patient(&cobra.Command{
-		Use:   "semantics VERSION",
-		Short: "Put a semantics version in force, once every node supports it",
-		Long: "Journal a record that puts a semantics version in force. It is refused unless every journal node and worker\n" +
-			"is up and supports it, and while an agent that is too old for it is connected. There is no way back: older\n" +
-			"releases stop when they meet it.",
-		Args: cobra.ExactArgs(1),
-	}, func(ctx context.Context, cluster operator.Cluster, args []string) (string, error) {
-		number, err := parseCount("semantics version", args[0])
-		if err != nil {
-			return "", err
-		}
-		request := &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Semantics{Semantics: number}}
-		return fmt.Sprintf("Semantics version %d is in force.", number), cluster.Change(ctx, request)
 	})
 }
 

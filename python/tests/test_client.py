@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pyarrow.parquet
+import numpy as np
 import pytest
 from cluster import ROOT, Cluster, eventually
 from programs import ECHO
@@ -228,3 +229,9 @@ def test_a_result_that_a_faulty_worker_touched_is_not_returned_as_sound(client, 
         client.job(job.id).result(60)
     monkeypatch.undo()
     assert (failed.value.status.mismatch, failed.value.status.result) == (3, 7)
+
+
+def test_numpys_integers_are_numbers(client):
+    source, numbers = "def main(args): return random.random()", {"seed": 3, "parts": 2, "memory_mib": 64}
+    job = client.submit(source=source, **{name: np.int64(number) for name, number in numbers.items()})
+    assert client.job(np.uint32(job.id)).result(60) == client.submit(source=source, **numbers).result(60)

@@ -19,7 +19,7 @@ import httpx
 from . import _http
 from ._fork import PerProcess
 from ._pickling import Portable, Recipe
-from ._wire import Deadline, Json, parse_json
+from ._wire import Deadline, Json, parse_json, plain
 from .config import Config
 from .errors import ApiError, ConfigError, NotFound, Unavailable
 
@@ -317,7 +317,7 @@ def read_frames(response: httpx.Response) -> Iterator[Json]:
 
 
 def _encode(request: Json) -> bytes:
-    return json.dumps(request, separators=(",", ":"), ensure_ascii=False).encode()
+    return json.dumps(request, separators=(",", ":"), ensure_ascii=False, default=plain).encode()
 
 
 def _error_of(response: httpx.Response) -> Json:

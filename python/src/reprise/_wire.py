@@ -15,10 +15,10 @@ MAX_PAYLOAD_BYTES = 4 << 20
 
 def encode_json(value: object) -> str:
     """Encodes a value as programs read it. NumPy's arrays and numbers become plain ones."""
-    return json.dumps(value, separators=(",", ":"), ensure_ascii=False, allow_nan=False, default=_plain)
+    return json.dumps(value, separators=(",", ":"), ensure_ascii=False, allow_nan=False, default=plain)
 
 
-def _plain(value: object) -> object:
+def plain(value: object) -> object:
     if hasattr(value, "tolist"):
         return value.tolist()
     raise TypeError(f"a {type(value).__name__} cannot be sent; use numbers, strings, lists and dicts")

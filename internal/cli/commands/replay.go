@@ -20,6 +20,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/cli/format"
 	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive"
@@ -32,7 +33,7 @@ type replayOptions struct {
 	from                  string
 	through               uint64
 	workers               int
-	archive               string
+	archive, lineage      string
 	on                    []string
 	// nodes are those that wrote the archive.
 	nodes []*journalpb.JournalNode
@@ -65,7 +66,9 @@ func newReplayCommand() *cobra.Command {
 	})
 	online := command.RunE
 	command.RunE = func(command *cobra.Command, args []string) error {
-		if o.archive == "" {
+		if o.archive == "" && o.lineage != "" {
+			return errors.New("--lineage names one of an archive's histories; add --archive, or leave it out")
+		} else if o.archive == "" {
 			return online(command, args)
 		} else if len(args) > 0 {
 			return errors.New("--archive replays the whole grid; leave out the job")
@@ -74,6 +77,7 @@ func newReplayCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&o.archive, "archive", "", "replay the archive at this `folder or URL`, with no cluster running")
+	flags.StringVar(&o.lineage, "lineage", "", "with --archive, the `ID` of the history to replay, if it holds several")
 	flags.StringVar(&o.from, "from", "0", "the `checkpoint` to start at: its epoch, \"latest\", or 0 for the beginning")
 	flags.Uint64Var(&o.through, "through", 0, "the last `epoch` (default: the latest)")
 	flags.IntVar(&o.workers, "workers", 0, "share the jobs among `N` processes (default: among threads, one for each core)")
@@ -106,7 +110,7 @@ func (o *replayOptions) replayArchive(ctx context.Context, out *printer) error {
 	if err := archive.CheckLocation(o.archive); err != nil {
 		return err
 	}
-	archived, release, err := openArchive(ctx, o.archive, nil)
+	archived, release, err := openArchive(ctx, o.archive, &historypb.Origin{Lineage: o.lineage})
 	if err != nil {
 		return err
 	}
@@ -121,7 +125,7 @@ func (o *replayOptions) replayArchive(ctx context.Context, out *printer) error {
 		o.through = uint64(archived.End)
 	}
 	o.nodes = archived.Topology.GetNodes()
-	return o.replayGrid(ctx, out, archived.Source(), origin{Archive: archived.Archive().Location(), Extent: archived.Extent, Forks: archived.Forks})
+	return o.replayGrid(ctx, out, archived.Source(), origin{Archive: archived.Archive().Location(), Lineage: archived.Lineage, Extent: archived.Extent, Forks: archived.Forks})
 }
 
 func (o *replayOptions) replayGrid(ctx context.Context, out *printer, src history.Source, where origin) error {

@@ -45,6 +45,7 @@ func newReplayWorkerCommand() *cobra.Command {
 type origin struct {
 	Cluster client.Config
 	Archive string
+	Lineage string
 	Extent  []uint64
 	Forks   []uint32
 }
@@ -58,7 +59,7 @@ func (o origin) open(ctx context.Context, release *func() error) (history.Source
 		}
 		return operator.History(api), nil
 	}
-	archived, closeArchive, err := openArchive(ctx, o.Archive, &historypb.Origin{Extent: o.Extent, Forks: o.Forks})
+	archived, closeArchive, err := openArchive(ctx, o.Archive, &historypb.Origin{Lineage: o.Lineage, Extent: o.Extent, Forks: o.Forks})
 	if err != nil {
 		return nil, err
 	}

@@ -268,11 +268,11 @@ func (x *Fork) GetUndone() uint32 {
 	return 0
 }
 
-// In the archive of a restored cluster: where its earlier segments are. It also says where a
-// cluster began again from its own archive, and then names neither an archive nor segments.
+// Where a lineage's earlier segments are. Without segments or cuts, it names a lineage as it was at some time.
 type Origin struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Archive string                 `protobuf:"bytes,1,opt,name=archive,proto3" json:"archive,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where the parent is. It is empty for the same archive.
+	Archive string `protobuf:"bytes,1,opt,name=archive,proto3" json:"archive,omitempty"`
 	// For each lane, how many segments are read from there.
 	Segments []uint64 `protobuf:"varint,2,rep,packed,name=segments,proto3" json:"segments,omitempty"`
 	// The last verified epoch that was restored.
@@ -284,7 +284,15 @@ type Origin struct {
 	// How many forks each lane had in the old archive. Later ones are not followed.
 	Forks []uint32 `protobuf:"varint,6,rep,packed,name=forks,proto3" json:"forks,omitempty"`
 	// The hashes of first operators' tokens that the old cluster honoured, and that the new one's configuration lacks.
-	FirstTokens   [][]byte `protobuf:"bytes,7,rep,name=first_tokens,json=firstTokens,proto3" json:"first_tokens,omitempty"`
+	FirstTokens [][]byte `protobuf:"bytes,7,rep,name=first_tokens,json=firstTokens,proto3" json:"first_tokens,omitempty"`
+	// The parent. It is empty for the root lineage, if an earlier release wrote this.
+	Lineage string `protobuf:"bytes,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// For each lane, the index and the time of the last entry that is inherited. A recovery knows these, and not the segments.
+	Cuts []*Position `protobuf:"bytes,9,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	// The parent's own parent, and so on, until the segments have been found.
+	Before *Origin `protobuf:"bytes,10,opt,name=before,proto3" json:"before,omitempty"`
+	// The lineage has no parent.
+	Founded       bool `protobuf:"varint,11,opt,name=founded,proto3" json:"founded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +374,34 @@ func (x *Origin) GetFirstTokens() [][]byte {
 		return x.FirstTokens
 	}
 	return nil
+}
+
+func (x *Origin) GetLineage() string {
+	if x != nil {
+		return x.Lineage
+	}
+	return ""
+}
+
+func (x *Origin) GetCuts() []*Position {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
+func (x *Origin) GetBefore() *Origin {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *Origin) GetFounded() bool {
+	if x != nil {
+		return x.Founded
+	}
+	return false
 }
 
 // A journal node's file "origin": a copy of its archive's, for the archive that takes the place of a lost one.
@@ -455,7 +491,7 @@ const file_reprise_history_v1_archive_proto_rawDesc = "" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\x04R\n" +
 	"afterEpoch\x12\x16\n" +
-	"\x06undone\x18\x04 \x01(\rR\x06undone\"\xdf\x01\n" +
+	"\x06undone\x18\x04 \x01(\rR\x06undone\"\xf9\x02\n" +
 	"\x06Origin\x12\x18\n" +
 	"\aarchive\x18\x01 \x01(\tR\aarchive\x12\x1a\n" +
 	"\bsegments\x18\x02 \x03(\x04R\bsegments\x12\x14\n" +
@@ -463,7 +499,12 @@ const file_reprise_history_v1_archive_proto_rawDesc = "" +
 	"\x06extent\x18\x04 \x03(\x04R\x06extent\x128\n" +
 	"\btopology\x18\x05 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x12\x14\n" +
 	"\x05forks\x18\x06 \x03(\rR\x05forks\x12!\n" +
-	"\ffirst_tokens\x18\a \x03(\fR\vfirstTokens\"r\n" +
+	"\ffirst_tokens\x18\a \x03(\fR\vfirstTokens\x12\x18\n" +
+	"\alineage\x18\b \x01(\tR\alineage\x120\n" +
+	"\x04cuts\x18\t \x03(\v2\x1c.reprise.history.v1.PositionR\x04cuts\x122\n" +
+	"\x06before\x18\n" +
+	" \x01(\v2\x1a.reprise.history.v1.OriginR\x06before\x12\x18\n" +
+	"\afounded\x18\v \x01(\bR\afounded\"r\n" +
 	"\n" +
 	"KeptOrigin\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
@@ -491,6 +532,7 @@ var file_reprise_history_v1_archive_proto_goTypes = []any{
 	(*KeptOrigin)(nil),         // 4: reprise.history.v1.KeptOrigin
 	(*Section)(nil),            // 5: reprise.history.v1.Section
 	(*journalpb.Topology)(nil), // 6: reprise.journal.v1.Topology
+	(*Position)(nil),           // 7: reprise.history.v1.Position
 }
 var file_reprise_history_v1_archive_proto_depIdxs = []int32{
 	1, // 0: reprise.history.v1.Receipt.frames:type_name -> reprise.history.v1.Frame
@@ -498,12 +540,14 @@ var file_reprise_history_v1_archive_proto_depIdxs = []int32{
 	1, // 2: reprise.history.v1.Receipt.stripes:type_name -> reprise.history.v1.Frame
 	5, // 3: reprise.history.v1.Frame.section:type_name -> reprise.history.v1.Section
 	6, // 4: reprise.history.v1.Origin.topology:type_name -> reprise.journal.v1.Topology
-	3, // 5: reprise.history.v1.KeptOrigin.origin:type_name -> reprise.history.v1.Origin
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 5: reprise.history.v1.Origin.cuts:type_name -> reprise.history.v1.Position
+	3, // 6: reprise.history.v1.Origin.before:type_name -> reprise.history.v1.Origin
+	3, // 7: reprise.history.v1.KeptOrigin.origin:type_name -> reprise.history.v1.Origin
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_reprise_history_v1_archive_proto_init() }

@@ -56,6 +56,7 @@ func startReplica(t *testing.T, location string, script *historytest.Script, o r
 	if err != nil {
 		t.Fatal(err)
 	}
+	kept.ReadFor(o.cluster)
 	r := &replica{journal: historytest.NewJournal(&journalpb.Topology{Semantics: o.semantics}), script: script, disk: disk.NewMem(1)}
 	r.disk.SetCapacity(1 << 40)
 	r.journal.Append(script.Lane, script.Entries...)

@@ -202,7 +202,7 @@ func (a *Archiver) archive(ctx context.Context, number uint64) error {
 	}
 	// A folder that has held segments and is gone is more likely unmounted than new.
 	if number == 0 && a.Cluster == nil {
-		if err := a.Archive.create(ctx); err != nil {
+		if err := a.Archive.store.Make(ctx); err != nil {
 			return err
 		}
 	}

@@ -2,26 +2,119 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/archive/store"
 )
 
-// begin makes an empty place the cluster's archive, if the log still has all that belongs there. A restored
-// cluster's goes on from the old archive, as the one that the restore began did.
-func (a *Archiver) begin(ctx context.Context, unclaimed error) error {
-	lane, origin := a.Index, a.Cluster.Origin()
+// ErrHasHistory marks an archive over which no cluster may be founded.
+var ErrHasHistory = errors.New("already belongs to a cluster")
+
+// CanFound returns an error unless the archive is empty, or has been given to this very founding. It writes nothing.
+func (a *Archive) CanFound(ctx context.Context, name *journalpb.ClusterName) error {
+	if err := CheckLocation(a.location); err != nil {
+		return err
+	}
+	ids, err := a.lineageIDs(ctx)
+	if errors.Is(err, store.ErrAbsent) && a.IsFolder() {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	owner, err := a.owner(ctx)
+	if err == nil && (owner != nil && !proto.Equal(owner.Name, name) || slices.ContainsFunc(ids, func(id string) bool { return id != name.GetRestore() })) {
+		err = fmt.Errorf("archive %s %w; to go on from its history, use `reprise restore`, and for a new cluster, set another `archive`", a.location, ErrHasHistory)
+	}
+	return err
+}
+
+// Found gives the archive to a new cluster. It may be repeated.
+func (a *Archive) Found(ctx context.Context, name *journalpb.ClusterName) error {
+	if err := a.CanFound(ctx, name); err != nil {
+		return err
+	}
+	if _, err := a.name(ctx, name); err != nil {
+		return err
+	}
+	// Of two foundings at once, only one has named it.
+	if err := a.CanFound(ctx, name); err != nil {
+		return err
+	}
+	return a.Begin(ctx, name, &historypb.Origin{Founded: true})
+}
+
+// Begin records where the earlier history of a lineage is, and gives an empty archive the cluster's name. It may be repeated with the same origin.
+func (a *Archive) Begin(ctx context.Context, name *journalpb.ClusterName, origin *historypb.Origin) error {
+	if err := a.store.Make(ctx); err != nil {
+		return err
+	}
+	owner, err := a.owner(ctx)
+	if err != nil && !errors.Is(err, errDamaged) {
+		return err
+	} else if isAnothers(owner, name) {
+		return a.anothers()
+	}
+	others, err := a.lineageIDs(ctx)
+	if err != nil {
+		return err
+	}
+	located, err := a.locate(ctx, origin)
+	if err != nil {
+		return err
+	}
+	if located.Archive == a.location {
+		located.Archive = ""
+	}
+	// Clusters of earlier releases have no id, so only a parent shows whose the archive is.
+	lineage := LineageOf(name)
+	if owner.GetName().GetId() == "" && len(others) > 0 && !slices.Contains(others, lineage) && (located.Founded || located.Archive != "") {
+		return a.anothers()
+	}
+	// The origin comes first, since whoever finds an archive in use looks for it only once.
+	stored := new(historypb.Origin)
+	if err := a.ensureMessage(ctx, prefixOf(lineage)+originKey, located, stored); err != nil {
+		return err
+	} else if !proto.Equal(stored, located) {
+		return fmt.Errorf("archive %s has the lineage %s with another beginning; restore every node with the same --from and configuration", a.location, lineage)
+	}
+	if !slices.Contains(others, Root) || lineage == Root {
+		_, err = a.name(ctx, name)
+	}
+	return err
+}
+
+// begin gives the cluster's lineage its origin, in an archive that has others.
+func (a *Archiver) begin(ctx context.Context) error {
+	origin := a.Cluster.Origin()
+	if origin == nil {
+		return fmt.Errorf("archive %s lacks the beginning of the lineage %s, which only a node that took part in its recovery can supply", a.Archive.location, a.Archive.Lineage())
+	}
+	return a.Archive.Begin(ctx, a.Cluster.Name(), origin)
+}
+
+// move makes an empty place that the operator has newly set the cluster's archive, if the log still has all that belongs there.
+// A restored cluster's goes on from the old archive, as the one that the restore began did.
+func (a *Archiver) move(ctx context.Context, unclaimed error) error {
+	lane, name, origin := a.Index, a.Cluster.Name(), a.Cluster.Origin()
 	if err := CheckLocation(a.Archive.location); err != nil {
 		return err
 	}
-	if origin == nil && a.Cluster.Name().GetRestore() != "" {
+	if origin == nil && name.GetRestore() != "" && LineageOf(name) == Root && lane.Journal.First(lane.Lane) > 1 {
 		return fmt.Errorf("%w. Only a node that has read the last archive of a restored cluster can begin another, and this one has not", unclaimed)
 	}
-	inherited, err := lastInherited(ctx, origin, lane.Lane)
+	// A parent in the same archive was lost with it.
+	if origin.GetArchive() == "" {
+		origin = &historypb.Origin{Founded: true, FirstTokens: origin.GetFirstTokens()}
+	}
+	inherited, err := a.Archive.lastInherited(ctx, origin, lane.Lane)
 	if err != nil {
 		return fmt.Errorf("%w. A new one must go on from the archive that the cluster was restored from: %w", unclaimed, err)
 	}
@@ -32,22 +125,19 @@ func (a *Archiver) begin(ctx context.Context, unclaimed error) error {
 	if lane.Lane != model.ControlLane || first <= 1 && lane.Status().Position.GetIndex() == 0 {
 		return history.ErrBehind
 	}
-	// The origin comes first, since whoever finds an archive in use looks for it only once.
-	if origin != nil {
-		if err := a.Archive.inherit(ctx, origin); err != nil {
-			return err
-		}
+	if origin.Founded && LineageOf(name) == Root {
+		_, err := a.Archive.name(ctx, name)
+		return err
 	}
-	_, err = a.Archive.name(ctx, a.Cluster.Name(), false)
-	return err
+	return a.Archive.Begin(ctx, name, origin)
 }
 
-// lastInherited returns the last entry of a lane that lies in the archive that an origin names, or 0.
-func lastInherited(ctx context.Context, origin *historypb.Origin, lane model.LaneID) (uint64, error) {
+// lastInherited returns the last entry of a lane that lies with the parent that an origin names, or 0.
+func (a *Archive) lastInherited(ctx context.Context, origin *historypb.Origin, lane model.LaneID) (uint64, error) {
 	if int(lane) >= len(origin.GetSegments()) || origin.Segments[lane] == 0 {
 		return 0, nil
 	}
-	parent, err := openParent(origin, nil)
+	parent, err := a.openParent(origin)
 	if err != nil {
 		return 0, err
 	}
@@ -56,22 +146,9 @@ func lastInherited(ctx context.Context, origin *historypb.Origin, lane model.Lan
 	return last.GetEnd().GetIndex(), err
 }
 
-// inherit is SetOrigin for an archive that others are using.
-func (a *Archive) inherit(ctx context.Context, origin *historypb.Origin) error {
-	if _, err := a.Origin(ctx); err != nil {
-		return err
-	}
-	stored := new(historypb.Origin)
-	err := a.createMessage(ctx, originKey, origin, stored)
-	if err == nil && !proto.Equal(stored, origin) {
-		err = fmt.Errorf("archive %s %w; give each restore its own archive", a.location, errForeign)
-	}
-	return err
-}
-
 // noteOrigin acts once. Unless the archive's name vouches for it, it waits until a segment there is confirmed to be the lane's own.
 func (a *Archiver) noteOrigin(confirmed bool) error {
-	origin, _ := a.Archive.lineage()
+	origin, _ := a.Archive.descent()
 	if origin == nil || a.Cluster == nil || a.originNoted || !confirmed && !a.vouchedFor() {
 		return nil
 	}

@@ -9,12 +9,9 @@ import (
 	"fmt"
 	"sync"
 
-	"gocloud.dev/gcerrors"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/journal/packs"
@@ -71,7 +68,7 @@ func (a *Archive) checkSegment(ctx context.Context, id segmentID, checked *sync.
 		return err
 	}
 	sum := sha256.New()
-	if err := holder.bucket.Download(ctx, receipt.Object, sum, reading); err != nil && gcerrors.Code(err) != gcerrors.NotFound {
+	if err := holder.store.Read(ctx, receipt.Object, sum); err != nil && !errors.Is(err, ErrMissing) {
 		return holder.unreadable(err)
 	}
 	if !bytes.Equal(sum.Sum(nil), receipt.Sha256) {
@@ -81,14 +78,10 @@ func (a *Archive) checkSegment(ctx context.Context, id segmentID, checked *sync.
 	if err != nil {
 		return fmt.Errorf("the receipt of %s: %w", receipt.Object, err)
 	}
-	data, err := holder.readSection(ctx, receipt.Object, segment.Timeline)
-	var timeline historypb.Timeline
-	if err == nil {
-		err = proto.Unmarshal(data, &timeline)
-	}
-	for _, ref := range timeline.Checkpoints {
+	timeline, err := a.timeline(ctx, segment)
+	for _, ref := range timeline.GetCheckpoints() {
 		for _, p := range ref.GetLayout().GetPacks() {
-			if _, seen := checked.LoadOrStore(packKey(id.lane, p), true); !seen && err == nil {
+			if _, seen := checked.LoadOrStore(a.packKey(id.lane, p), true); !seen && err == nil {
 				err = a.checkPack(ctx, id.lane, p)
 			}
 		}
@@ -99,8 +92,8 @@ func (a *Archive) checkSegment(ctx context.Context, id segmentID, checked *sync.
 // checkPack excuses a pack that the cluster had lost before it could be archived.
 func (a *Archive) checkPack(ctx context.Context, lane model.LaneID, p *journalpb.Pack) error {
 	_, err := a.ReadPack(ctx, lane, p)
-	for holder := a; holder != nil && errors.Is(err, packs.ErrLost); _, holder = holder.lineage() {
-		if readMessage(ctx, holder.bucket, packKey(lane, p)+".lost", new(journalpb.Pack)) == nil {
+	for holder := a; holder != nil && errors.Is(err, packs.ErrLost); _, holder = holder.descent() {
+		if holder.readMessage(ctx, holder.packKey(lane, p)+".lost", new(journalpb.Pack)) == nil {
 			return nil
 		}
 	}

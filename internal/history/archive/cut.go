@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,37 +77,52 @@ func (a *Archive) lag(ctx context.Context, extent []uint64, lane model.LaneID, r
 	return nil
 }
 
-// OpenAt opens an archive as it was when it had the origin's extent and forks.
-// For nil, it returns what a restore would begin from now.
-func OpenAt(ctx context.Context, location string, at *historypb.Origin) (*Archive, *historypb.Origin, error) {
-	a, err := Open(location)
+// OpenAt opens a lineage as it was when it had the origin's extent and forks. Without an extent, it returns what a restore
+// would begin from now. If that names no lineage either, the archive must hold only one history.
+func OpenAt(ctx context.Context, location string, at *historypb.Origin) (_ *Archive, _ *historypb.Origin, err error) {
+	if len(at.GetExtent()) == 0 {
+		if at, err = latestIn(ctx, location, at.GetLineage()); err != nil {
+			return nil, nil, err
+		}
+	}
+	a, err := OpenLineage(location, cmp.Or(at.Lineage, Root))
 	if err != nil {
 		return nil, nil, err
-	}
-	if at == nil {
-		if at, err = a.latest(ctx); err != nil {
-			return nil, nil, errors.Join(err, a.Close())
-		}
 	}
 	a.Pin(at.Forks)
 	return a, at, nil
 }
 
-// latest says what a restore would begin from now. It sets only the epoch, the extent and the forks.
+func latestIn(ctx context.Context, location, lineage string) (*historypb.Origin, error) {
+	a, err := Open(location)
+	if err != nil {
+		return nil, err
+	}
+	defer a.Close()
+	if a.lineage, err = a.choose(ctx, lineage); err != nil {
+		return nil, err
+	}
+	return a.latest(ctx)
+}
+
+// latest says what a restore would begin from now. It sets only the lineage, the epoch, the extent and the forks.
 func (a *Archive) latest(ctx context.Context) (*historypb.Origin, error) {
 	_, recovered, err := a.Recovery(ctx)
 	if err != nil {
 		return nil, err
 	}
-	latest := new(historypb.Origin)
+	if origin, _ := a.descent(); origin != nil && origin.Archive == "" {
+		recovered = origin
+	}
+	latest := &historypb.Origin{Lineage: a.Lineage()}
 	if latest.Extent, err = a.Extent(ctx); err == nil {
 		var cut Cut
 		cut, err = a.CutAt(ctx, latest.Extent)
 		latest.Epoch = uint64(cut.Epoch)
 	}
-	// After a recovery each lane forks before the segment that was cut, and takes a while to archive its own.
+	// After a return to the archive each lane inherits only the segments before its checkpoints, and takes a while to archive the rest again.
 	if recovered.GetEpoch() > latest.Epoch && (err == nil || errors.Is(err, ErrEmpty)) {
-		return &historypb.Origin{Epoch: recovered.Epoch, Extent: recovered.Extent, Forks: recovered.Forks}, nil
+		return &historypb.Origin{Lineage: cmp.Or(recovered.Lineage, Root), Epoch: recovered.Epoch, Extent: recovered.Extent, Forks: recovered.Forks}, nil
 	}
 	for lane := 0; lane < len(latest.Extent) && err == nil; lane++ {
 		var forks []*historypb.Fork
@@ -114,27 +130,6 @@ func (a *Archive) latest(ctx context.Context) (*historypb.Origin, error) {
 		latest.Forks = append(latest.Forks, uint32(len(forks)))
 	}
 	return latest, err
-}
-
-// SealOf returns a lane's seal or marker of an epoch, and its entry, or zeros if the archive has none.
-// The archive must have been opened at that origin.
-func (a *Archive) SealOf(ctx context.Context, at *historypb.Origin, lane model.LaneID, epoch uint64) (model.Seal, uint64, error) {
-	if int(lane) >= len(at.Extent) || at.Extent[lane] == 0 {
-		return model.Seal{}, 0, nil
-	}
-	segment, err := a.find(ctx, lane, at.Extent[lane], (*historypb.Position).GetEpoch, epoch)
-	if err != nil {
-		return model.Seal{}, 0, err
-	}
-	seals, entries, err := a.seals(ctx, segment)
-	if later := segment.End.Epoch - epoch; err == nil && later < uint64(len(entries)) {
-		at := uint64(len(entries)) - 1 - later
-		for in := range model.Inputs(seals[at]) {
-			seal, err := in.Seal()
-			return seal, entries[at], err
-		}
-	}
-	return model.Seal{}, 0, err
 }
 
 func recoveryKey(number uint64) string { return fmt.Sprintf("recovery-%d", number) }
@@ -146,7 +141,7 @@ func (a *Archive) Recovery(ctx context.Context) (count uint64, last *historypb.O
 	}
 	for {
 		next := new(historypb.Origin)
-		if err := readMessage(ctx, a.bucket, recoveryKey(count+1), next); errors.Is(err, ErrMissing) {
+		if err := a.readMessage(ctx, a.key(recoveryKey(count+1)), next); errors.Is(err, ErrMissing) {
 			return count, last, nil
 		} else if err != nil {
 			return 0, nil, fmt.Errorf("archive %s: %w", a.location, err)

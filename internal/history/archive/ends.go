@@ -20,22 +20,25 @@ const endPrefix = "end-"
 var ErrPartial = errors.New("is not whole")
 
 func (a *Archive) noteEnd(ctx context.Context, lane model.LaneID, receiptKey string) error {
-	return a.putMessage(ctx, fmt.Sprint(endPrefix, uint32(lane)), wrapperspb.String(receiptKey), new(wrapperspb.StringValue), true)
+	return a.putMessage(ctx, a.key(fmt.Sprint(endPrefix, uint32(lane))), wrapperspb.String(receiptKey), new(wrapperspb.StringValue), true)
 }
 
 // CheckEnds returns an ErrPartial if the archive lacks a receipt that it is known to have had.
 func (a *Archive) CheckEnds(ctx context.Context) error {
-	lanes, err := a.list(ctx, endPrefix)
+	if err := a.connect(ctx); err != nil {
+		return err
+	}
+	lanes, err := a.list(ctx, a.key(endPrefix))
 	if err != nil {
 		return err
 	}
 	for _, lane := range lanes {
 		if _, err := strconv.Atoi(lane); err != nil {
-			continue // a temporary file
+			continue // a stray file
 		}
 		var key wrapperspb.StringValue
-		if err = readMessage(ctx, a.bucket, endPrefix+lane, &key); err == nil {
-			err = readMessage(ctx, a.bucket, key.Value, new(historypb.Receipt))
+		if err = a.readMessage(ctx, a.key(endPrefix+lane), &key); err == nil {
+			err = a.readMessage(ctx, key.Value, new(historypb.Receipt))
 		}
 		// No history depends on a note, and whoever reads a damaged receipt says so.
 		if errors.Is(err, ErrMissing) {

@@ -23,7 +23,7 @@ func (a *Archive) FirstToken(ctx context.Context) (hash []byte, count int, _ err
 	for ; ; count++ {
 		next := new(wrapperspb.BytesValue)
 		// No history depends on a damaged one, and the next node to start writes another.
-		if err := readMessage(ctx, a.bucket, fmt.Sprint(firstTokenPrefix, count+1), next); errors.Is(err, ErrMissing) {
+		if err := a.readMessage(ctx, a.key(fmt.Sprint(firstTokenPrefix, count+1)), next); errors.Is(err, ErrMissing) {
 			return hash, count, nil
 		} else if err != nil && !errors.Is(err, errDamaged) {
 			return nil, 0, a.unreadable(err)
@@ -42,7 +42,7 @@ func (a *Archiver) noteFirstToken(ctx context.Context, confirmed bool) error {
 	}
 	hash, count, err := a.Archive.FirstToken(ctx)
 	if err == nil && !bytes.Equal(hash, a.FirstToken) {
-		err = a.Archive.createMessage(ctx, fmt.Sprint(firstTokenPrefix, count+1), wrapperspb.Bytes(a.FirstToken), new(wrapperspb.BytesValue))
+		err = a.Archive.createMessage(ctx, a.Archive.key(fmt.Sprint(firstTokenPrefix, count+1)), wrapperspb.Bytes(a.FirstToken), new(wrapperspb.BytesValue))
 	}
 	a.tokenNoted = err == nil
 	return err

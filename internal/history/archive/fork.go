@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sort"
 
 	"google.golang.org/protobuf/proto"
 
@@ -39,9 +38,9 @@ func (a *Archive) forksOf(ctx context.Context, lane model.LaneID, fresh bool) ([
 	if err := a.connect(ctx); err != nil {
 		return nil, err
 	}
-	for !a.pinned || int(lane) < len(a.pins) && len(forks) < int(a.pins[lane]) {
+	for a.Lineage() == Root && (!a.pinned || int(lane) < len(a.pins) && len(forks) < int(a.pins[lane])) {
 		next := new(historypb.Fork)
-		if err := readMessage(ctx, a.bucket, forkKey(lane, len(forks)+1), next); !a.pinned && errors.Is(err, ErrMissing) {
+		if err := a.readMessage(ctx, forkKey(lane, len(forks)+1), next); !a.pinned && errors.Is(err, ErrMissing) {
 			break
 		} else if err != nil {
 			return nil, a.unreadable(err)
@@ -76,20 +75,6 @@ type Log struct {
 	Entry       func(index uint64) ([]byte, error)
 }
 
-// seals returns the packed seals or markers of an archived segment, and their entries.
-func (a *Archive) seals(ctx context.Context, segment *historypb.Summary) ([][]byte, []uint64, error) {
-	receipt, holder, err := a.receipt(ctx, segmentID{model.LaneID(segment.Lane), segment.Number})
-	if err != nil {
-		return nil, nil, err
-	}
-	data, err := holder.readSection(ctx, receipt.Object, segment.Timeline)
-	var t historypb.Timeline
-	if err == nil {
-		err = proto.Unmarshal(data, &t)
-	}
-	return t.Seals, t.SealEntries, err
-}
-
 // contradicts reports whether a log lacks the latest of a segment's seals that it should have. A seal's time tells histories apart.
 func (a *Archive) contradicts(ctx context.Context, segment *historypb.Summary, log Log) (bool, error) {
 	seals, entries, err := a.seals(ctx, segment)
@@ -99,20 +84,6 @@ func (a *Archive) contradicts(ctx context.Context, segment *historypb.Summary, l
 	}
 	entry, err := log.Entry(entries[reached-1])
 	return err == nil && !bytes.HasPrefix(entry, seals[reached-1]), err
-}
-
-// find returns the first of a lane's count segments that ends with reach at want or beyond, or else the last.
-func (a *Archive) find(ctx context.Context, lane model.LaneID, count uint64, reach func(*historypb.Position) uint64, want uint64) (*historypb.Summary, error) {
-	var failure error
-	number := sort.Search(int(count)-1, func(number int) bool {
-		segment, err := a.Summary(ctx, lane, uint64(number))
-		failure = errors.Join(failure, err)
-		return err != nil || reach(segment.End) >= want
-	})
-	if failure != nil {
-		return nil, failure
-	}
-	return a.Summary(ctx, lane, uint64(number))
 }
 
 // predates reports whether the segments of a lane that was added after an epoch are those of an earlier lane of its number,
@@ -134,7 +105,7 @@ func (a *Archive) predates(ctx context.Context, extent []uint64, lane model.Lane
 // era, which the recoveries of earlier releases gave to no added lane: the archive's own control lane shows which of the two is its history.
 func (a *Archiver) leavePredecessor(ctx context.Context, segment *historypb.Summary) error {
 	lane, configs := a.Index.Lane, a.Index.Journal.Topology().GetLanes()
-	if segment.Number > 0 || int(lane) >= len(configs) || configs[lane].AfterEpoch == 0 {
+	if a.Archive.Lineage() != Root || segment.Number > 0 || int(lane) >= len(configs) || configs[lane].AfterEpoch == 0 {
 		return nil
 	}
 	// The forks are counted before the segment is found to differ, so that all replicas make the same one.
@@ -163,7 +134,7 @@ func (a *Archiver) leaveAbandoned(ctx context.Context) error {
 	lane := a.Index
 	reached := lane.Status().Position.Index
 	era := a.eraAt(reached)
-	if era <= a.settledEra {
+	if era <= a.settledEra || a.Archive.Lineage() != Root {
 		return nil
 	}
 	forks, err := a.Archive.forksOf(ctx, lane.Lane, true)
@@ -219,4 +190,9 @@ func (a *Archiver) abandons(ctx context.Context, archived *historypb.Summary, re
 func (a *Archiver) eraAt(index uint64) uint64 {
 	term, _ := a.Term(a.Index.Lane, index)
 	return EraOf(term)
+}
+
+func (a *Archive) seals(ctx context.Context, segment *historypb.Summary) ([][]byte, []uint64, error) {
+	timeline, err := a.timeline(ctx, segment)
+	return timeline.GetSeals(), timeline.GetSealEntries(), err
 }

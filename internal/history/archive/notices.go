@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -24,7 +26,8 @@ type Notices struct {
 	Tokens []*journalpb.Token
 }
 
-// Board keeps notices in an archive, each as a small object that never changes. No history depends on them.
+// Board keeps notices in an archive, each as a small object that never changes. No history depends on them,
+// and they lie outside every lineage, so that what one has revoked stays revoked in all.
 // It is not safe for concurrent use.
 type Board struct {
 	archive *Archive
@@ -37,7 +40,7 @@ type Board struct {
 }
 
 // noticeName matches no temporary file. Of two names of a kind, the later notice's sorts last.
-var noticeName = regexp.MustCompile(`^(refusals|growth|token)-[0-9A-Za-z_-]+$`)
+var noticeName = regexp.MustCompile(`^(refusals|growth|token)[-_][0-9A-Za-z_-]+$`)
 
 // Board returns a cluster's notices. Scope keeps apart those of clusters that have the same name, as all of earlier releases do.
 func (a *Archive) Board(cluster Cluster, scope string) *Board {
@@ -47,11 +50,13 @@ func (a *Archive) Board(cluster Cluster, scope string) *Board {
 // Post writes those of the notices that the archive is not known to have. If there are none, it makes no request.
 func (b *Board) Post(ctx context.Context, own Notices) error {
 	news := map[string]proto.Message{}
-	if r := own.Refusals; r.GetVersion() > b.known.Refusals.GetVersion() && !sameRefusals(r, b.known.Refusals) {
-		news[fmt.Sprintf("refusals-%020d", r.Version)] = r
+	// Two lineages may give one version to different topologies.
+	isPosted := func(posted *journalpb.Topology) bool { return sameRefusals(own.Refusals, posted) }
+	if r := own.Refusals; !isPosted(nil) && !slices.ContainsFunc(b.known.AllRefusals, isPosted) {
+		news[fmt.Sprintf("refusals-%020d-%016x", r.Version, model.Checksum(model.Marshal(r)))] = r
 	}
-	if g := own.Growth; g != nil {
-		news[fmt.Sprintf("growth-%020d-%010d", g.Era, g.Journals)] = g
+	if g := own.Growth; g != nil && !b.cluster.Blank() {
+		news[fmt.Sprintf("%s%020d-%010d", b.growthPrefix(), g.Era, g.Journals)] = g
 	}
 	for _, token := range own.Tokens {
 		news["token-"+token.Id] = token
@@ -66,16 +71,20 @@ func (b *Board) Post(ctx context.Context, own Notices) error {
 			return ErrUnclaimed
 		}
 		stored := notice.ProtoReflect().New().Interface()
-		err := b.archive.createMessage(ctx, b.folder+name, notice, stored)
-		if errors.Is(err, errDamaged) {
-			err = b.archive.putMessage(ctx, b.folder+name, notice, stored, true)
-		}
-		if err != nil {
+		if err := b.archive.ensureMessage(ctx, b.folder+name, notice, stored); err != nil {
 			return err
 		}
 		b.take(name, stored)
 	}
 	return nil
+}
+
+// growthPrefix begins the names of the lineage's own word of growth, which says nothing of another's.
+func (b *Board) growthPrefix() string {
+	if lineage := LineageOf(b.cluster.Name()); lineage != Root {
+		return "growth_" + lineage + "-"
+	}
+	return "growth-"
 }
 
 // RefusalsOf returns a topology's notice.
@@ -97,11 +106,11 @@ func (b *Board) Read(ctx context.Context) (Notices, error) {
 	names, err := b.archive.list(ctx, b.folder)
 	for _, name := range names {
 		kind := noticeName.FindStringSubmatch(name)
-		if kind == nil || b.held[name] {
+		if kind == nil || b.held[name] || kind[1] == "growth" && (b.cluster.Blank() || !strings.HasPrefix(name, b.growthPrefix())) {
 			continue
 		}
 		notice := map[string]proto.Message{"refusals": new(journalpb.Topology), "growth": new(journalpb.Growth), "token": new(journalpb.Token)}[kind[1]]
-		if err := readMessage(ctx, b.archive.bucket, b.folder+name, notice); err == nil {
+		if err := b.archive.readMessage(ctx, b.folder+name, notice); err == nil {
 			b.take(name, notice)
 		} else if !errors.Is(err, errDamaged) { // A node that knows what it said writes it again.
 			return b.known, b.archive.unreadable(err)

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -12,20 +13,20 @@ import (
 	"strings"
 	"time"
 
-	"gocloud.dev/blob"
-
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/archive/store"
 )
 
 // A folder that is not mounted is an empty one, and so is a new archive. So an archive bears the name of its cluster, which
 // is read before anything is written or let go. Only a cluster that has never had an archive there may name an empty one.
 
 const (
-	ownerKey    = "cluster"
-	ownerFormat = 1
+	ownerKey = store.ProbedKey
+	// An archive's name has rootFormat if the archive has the root lineage. No earlier release writes to one that has not.
+	rootFormat, ownerFormat = 1, 2
 )
 
 // ErrUnclaimed marks a place that holds no archive.
@@ -34,7 +35,9 @@ var ErrUnclaimed = errors.New("is empty or missing")
 // Cluster is what a node knows of its own.
 type Cluster interface {
 	Name() *journalpb.ClusterName
-	// Owns reports whether an archive that bears that name is the cluster's.
+	// Blank reports whether the node has yet to learn its lineage. Once it has, its name does not change.
+	Blank() bool
+	// Owns reports whether the root lineage of an archive that bears that name is the cluster's.
 	Owns(*journalpb.ClusterName) bool
 	// HasArchive reports whether some node has seen its archive, and NoteArchive records that this one has.
 	HasArchive() bool
@@ -50,43 +53,68 @@ type Standing struct {
 	Named bool
 	// Damaged says that it bears a name which cannot be read.
 	Damaged bool
+	// Unbegun says that it lacks the origin of the cluster's lineage.
+	Unbegun bool
+}
+
+// owner returns the name that the archive bears, or nil.
+func (a *Archive) owner(ctx context.Context) (*journalpb.ArchiveOwner, error) {
+	owner := new(journalpb.ArchiveOwner)
+	if err := a.readMessage(ctx, ownerKey, owner); errors.Is(err, ErrMissing) {
+		return nil, nil //nolint:nilnil // One of an earlier release bears none.
+	} else if err != nil {
+		return nil, a.unreadable(err)
+	}
+	return owner, model.Later("the archive's object "+ownerKey+" has format", uint64(owner.Format), ownerFormat)
+}
+
+// isAnothers reports whether an archive bears another cluster's id. All lineages of a cluster share one.
+func isAnothers(owner *journalpb.ArchiveOwner, name *journalpb.ClusterName) bool {
+	id := owner.GetName().GetId()
+	return id != "" && id != name.GetId()
+}
+
+// admits reports whether a cluster may use an archive that bears a name. The root lineage has no prefix to keep it apart, so it needs the very name.
+func admits(owner *journalpb.ArchiveOwner, cluster Cluster) bool {
+	if name := cluster.Name(); LineageOf(name) != Root || owner.Format != rootFormat && cluster.Blank() {
+		return !isAnothers(owner, name)
+	}
+	return owner.Format == rootFormat && cluster.Owns(owner.Name)
 }
 
 // Belongs reads whose the archive is. It returns an error if it is another cluster's, or one that matches ErrUnclaimed if it is nobody's.
 func (a *Archive) Belongs(ctx context.Context, cluster Cluster) (Standing, error) {
 	unclaimed := fmt.Errorf("archive %s %w; check that it is mounted, and that its location is right", a.location, ErrUnclaimed)
-	if a.folderIsMissing(ctx) {
+	owner, err := a.owner(ctx)
+	standing := Standing{Named: owner != nil, Damaged: errors.Is(err, errDamaged)}
+	switch {
+	case errors.Is(err, store.ErrAbsent):
 		return Standing{}, unclaimed
-	}
-	if err := a.connect(ctx); err != nil {
-		return Standing{}, err
-	}
-	owner := new(journalpb.ArchiveOwner)
-	switch err := readMessage(ctx, a.bucket, ownerKey, owner); {
-	case errors.Is(err, errDamaged):
-		return Standing{Damaged: true}, nil
-	case errors.Is(err, ErrMissing):
-		if begun, err := a.Begun(ctx); err != nil || begun {
-			return Standing{}, err
-		}
-		return Standing{}, unclaimed
+	case standing.Damaged:
 	case err != nil:
-		return Standing{}, a.unreadable(err)
-	}
-	if err := model.Later("the archive's object "+ownerKey+" has format", uint64(owner.Format), ownerFormat); err != nil {
 		return Standing{}, err
-	}
-	if !cluster.Owns(owner.Name) {
+	case owner == nil:
+		if begun, err := a.Begun(ctx); !begun {
+			return Standing{}, cmp.Or(err, unclaimed)
+		}
+	case !admits(owner, cluster):
 		return Standing{}, a.anothers()
 	}
-	return Standing{Named: true}, nil
+	if lineage := LineageOf(cluster.Name()); lineage != Root {
+		origin, err := a.originOf(ctx, lineage)
+		if err != nil && !errors.Is(err, errDamaged) {
+			return Standing{}, a.unreadable(err)
+		}
+		standing.Unbegun = origin == nil || err != nil
+	}
+	return standing, nil
 }
 
 func (a *Archive) anothers() error {
-	return fmt.Errorf("archive %s %w; give each cluster, and each restore, its own archive", a.location, errForeign)
+	return fmt.Errorf("archive %s %w; give each cluster its own archive", a.location, errForeign)
 }
 
-// ReadFor makes reads fail, as in an outage, while the archive bears another cluster's name. It comes before any read.
+// ReadFor has a cluster's lineage read, and makes reads fail, as in an outage, while the archive bears another's name. It comes before any read.
 func (a *Archive) ReadFor(cluster Cluster) { a.reader = cluster }
 
 // Foreign implements index.Archive. It follows each read whose result is remembered, or that finds damage.
@@ -94,62 +122,37 @@ func (a *Archive) Foreign(ctx context.Context) error {
 	if a.reader == nil {
 		return nil
 	}
-	owner := new(journalpb.ArchiveOwner)
-	switch err := readMessage(ctx, a.bucket, ownerKey, owner); {
-	case errors.Is(err, ErrMissing), errors.Is(err, errDamaged):
+	owner, err := a.owner(ctx)
+	if errors.Is(err, errDamaged) {
 		return nil
-	case err != nil:
-		return a.unreadable(err)
-	case owner.Format <= ownerFormat && !a.reader.Owns(owner.Name):
+	} else if err == nil && owner != nil && !admits(owner, a.reader) {
 		return readError{a.anothers()}
 	}
-	return nil
+	return err
 }
 
 // Begun reports whether the archive holds any history, or continues another.
 func (a *Archive) Begun(ctx context.Context) (bool, error) {
-	if err := a.connect(ctx); err != nil {
-		return false, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	for _, prefix := range []string{originKey, "lane-"} {
-		if found, err := a.holdsAny(ctx, prefix); found || err != nil {
-			return found, err
-		}
-	}
-	return false, nil
+	ids, err := a.lineageIDs(ctx)
+	return len(ids) > 0, err
 }
 
-// holdsAny reports whether some name begins with a prefix. Unlike a folder, a bucket would list all that lies beneath.
-func (a *Archive) holdsAny(ctx context.Context, prefix string) (bool, error) {
-	if a.folder != "" {
-		names, err := a.list(ctx, prefix)
-		return len(names) > 0, err
-	}
-	found, _, err := a.bucket.ListPage(ctx, blob.FirstPageToken, 1, &blob.ListOptions{Prefix: prefix})
-	if err != nil {
-		return false, a.unreadable(err)
-	}
-	return len(found) > 0, nil
-}
-
-// name gives the archive a name unless it has one, and returns the one that it has then.
-func (a *Archive) name(ctx context.Context, name *journalpb.ClusterName, replace bool) (*journalpb.ClusterName, error) {
-	if err := a.create(ctx); err != nil {
+// name gives the archive a name unless it has a sound one, and returns the one that it has then.
+func (a *Archive) name(ctx context.Context, name *journalpb.ClusterName) (*journalpb.ClusterName, error) {
+	if err := a.store.Make(ctx); err != nil {
 		return nil, err
 	}
-	if err := a.connect(ctx); err != nil {
-		return nil, err
+	owner, stored := &journalpb.ArchiveOwner{Format: ownerFormat, Name: name}, new(journalpb.ArchiveOwner)
+	if LineageOf(name) == Root {
+		owner.Format = rootFormat
 	}
-	stored := new(journalpb.ArchiveOwner)
-	err := a.putMessage(ctx, ownerKey, &journalpb.ArchiveOwner{Format: ownerFormat, Name: name}, stored, replace)
+	err := a.ensureMessage(ctx, ownerKey, owner, stored)
 	return stored.Name, err
 }
 
 // NameRestored returns the name of the restored cluster whose origin the archive has. The first node to ask draws it.
 func (a *Archive) NameRestored(ctx context.Context, id string) (*journalpb.ClusterName, error) {
-	name, err := a.name(ctx, &journalpb.ClusterName{Id: id, Restore: fmt.Sprintf("%d-%s", time.Now().Unix(), rand.Text())}, false)
+	name, err := a.name(ctx, &journalpb.ClusterName{Id: id, Restore: fmt.Sprintf("%d-%s", time.Now().Unix(), rand.Text())})
 	if err == nil && (name.GetId() != id || name.GetRestore() == "") {
 		err = fmt.Errorf("archive %s belongs to a cluster with the id %q; restore every node with the same configuration, and a new archive", a.location, name.GetId())
 	}
@@ -173,19 +176,27 @@ func (a *Archiver) checkOwner(ctx context.Context) (err error) {
 	if a.Cluster == nil {
 		return nil
 	}
+	if a.Cluster.Blank() {
+		return history.ErrBehind
+	}
 	isNew := !a.Cluster.HasArchive()
-	if a.standing, err = a.Archive.Belongs(ctx, a.Cluster); errors.Is(err, ErrUnclaimed) {
-		if !isNew {
-			return fmt.Errorf("%w. It is not new, so nothing is written there; if it is lost for good, set another location", err)
-		}
-		if err = a.begin(ctx, err); err == nil {
+	switch a.standing, err = a.Archive.Belongs(ctx, a.Cluster); {
+	case errors.Is(err, ErrUnclaimed) && !isNew:
+		return fmt.Errorf("%w. It is not new, so nothing is written there; if it is lost for good, set another location", err)
+	case errors.Is(err, ErrUnclaimed):
+		if err = a.move(ctx, err); err == nil {
 			a.standing, err = a.Archive.Belongs(ctx, a.Cluster)
 		}
+	case a.standing.Unbegun:
+		err = a.begin(ctx)
+	}
+	if err != nil {
+		return err
 	}
 	if a.standing.Named {
 		a.Cluster.NoteArchive()
 	}
-	return err
+	return a.Archive.connect(ctx)
 }
 
 // nameOwn names an archive that has been found to hold the control lane's own segment, if it bears no name.
@@ -193,15 +204,15 @@ func (a *Archiver) nameOwn(ctx context.Context) error {
 	if a.Cluster == nil || a.standing.Named || a.Index.Lane != model.ControlLane {
 		return nil
 	}
-	if _, err := a.Archive.name(ctx, a.Cluster.Name(), a.standing.Damaged); err != nil {
+	if _, err := a.Archive.name(ctx, a.Cluster.Name()); err != nil {
 		return err
 	}
 	return a.checkOwner(ctx)
 }
 
-// vouchedFor reports whether the archive's name shows it to be the cluster's. Those of earlier releases all have the same name, which is empty.
+// vouchedFor reports whether a prefix or the archive's name shows it to be the cluster's. Those of earlier releases all have the same name, which is empty.
 func (a *Archiver) vouchedFor() bool {
-	return a.standing.Named && a.Cluster.Name().GetId()+a.Cluster.Name().GetRestore() != ""
+	return a.Archive.Lineage() != Root || a.standing.Named && a.Cluster.Name().GetId()+a.Cluster.Name().GetRestore() != ""
 }
 
 // checkHistory makes sure that a segment goes on from the archive's history, unless a name vouches for that.
@@ -245,18 +256,6 @@ func (a *Archive) timeOf(ctx context.Context, epoch uint64) (model.Time, error) 
 	if last.GetEnd().GetEpoch() < epoch {
 		return 0, history.ErrBehind
 	}
-	segment, err := a.find(ctx, model.ControlLane, last.Number+1, (*historypb.Position).GetEpoch, epoch)
-	if err != nil {
-		return 0, err
-	}
-	seals, _, err := a.seals(ctx, segment)
-	for _, packed := range seals {
-		for in := range model.Inputs(packed) {
-			if uint64(in.Epoch) == epoch {
-				seal, err := in.Seal()
-				return seal.Time, err
-			}
-		}
-	}
-	return 0, err
+	seal, _, err := a.SealOf(ctx, &historypb.Origin{Extent: []uint64{last.Number + 1}}, model.ControlLane, epoch)
+	return seal.Time, err
 }

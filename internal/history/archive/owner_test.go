@@ -1,11 +1,14 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -24,6 +27,7 @@ type owner struct {
 
 func (o *owner) Name() *journalpb.ClusterName          { return &journalpb.ClusterName{Id: o.id} }
 func (o *owner) Owns(name *journalpb.ClusterName) bool { return proto.Equal(name, o.Name()) }
+func (o *owner) Blank() bool                           { return false }
 func (o *owner) HasArchive() bool                      { return o.archived.Load() }
 func (o *owner) NoteArchive()                          { o.archived.Store(true) }
 func (o *owner) Origin() *historypb.Origin             { return nil }
@@ -105,4 +109,24 @@ func TestAnArchiveThatIsMountedLateHasItsOrigin(t *testing.T) {
 	noError(t, os.Rename(filepath.Join(own, originKey), filepath.Join(mountPoint, originKey)))
 	_, err = node.Summary(t.Context(), 1, 2)
 	noError(t, err)
+}
+
+func TestAFolderThatHangsIsDownAndNotEmpty(t *testing.T) {
+	t.Parallel()
+	folder := t.TempDir()
+	fifo := filepath.Join(folder, ownerKey)
+	noError(t, syscall.Mkfifo(fifo, 0o600))
+	t.Cleanup(func() {
+		writer, err := os.OpenFile(fifo, os.O_RDWR, 0)
+		noError(t, errors.Join(err, writer.Close()))
+	})
+	kept, err := Open(folder)
+	noError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = kept.Belongs(ctx, new(owner))
+	if !errors.Is(err, ErrHung) || !errors.Is(err, history.ErrNoArchive) || errors.Is(err, ErrUnclaimed) || errors.Is(err, ErrMissing) {
+		t.Errorf("got %v", err)
+	}
+	noError(t, kept.Close())
 }

@@ -8,17 +8,17 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
-	"gocloud.dev/gcerrors"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/journal/packs"
 )
 
-// Each pack of a lasting checkpoint is one object, and one Zstandard frame. Its name follows from its bytes, so forks share it.
-func packKey(lane model.LaneID, p *journalpb.Pack) string {
-	return fmt.Sprintf("packs-%d/%s", lane, packs.IDOf(p))
+// Each pack of a lasting checkpoint is one object, and one Zstandard frame. Its name follows from its bytes.
+func (a *Archive) packKey(lane model.LaneID, p *journalpb.Pack) string {
+	return a.key(fmt.Sprintf("packs-%d/%s", lane, packs.IDOf(p)))
 }
 
 // The only errors are for wrong options.
@@ -33,43 +33,43 @@ var (
 	})
 )
 
-// ReadPack returns a pack from this archive, or from one that its cluster was restored from. The error for one that
-// is missing or damaged in all of them matches packs.ErrLost.
+// ReadPack returns a pack from this lineage or an ancestor. The error for one that is missing or damaged in all of them matches packs.ErrLost.
 func (a *Archive) ReadPack(ctx context.Context, lane model.LaneID, p *journalpb.Pack) ([]byte, error) {
+	data, err := a.readOwnPack(ctx, lane, p)
+	if _, parent := a.descent(); parent != nil && errors.Is(err, packs.ErrLost) {
+		if data, err := parent.ReadPack(ctx, lane, p); !errors.Is(err, packs.ErrLost) {
+			return data, err
+		}
+	}
+	return data, err
+}
+
+func (a *Archive) readOwnPack(ctx context.Context, lane model.LaneID, p *journalpb.Pack) ([]byte, error) {
 	if err := a.connect(ctx); err != nil {
 		return nil, err
 	}
 	request, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var object bytes.Buffer
-	if err := a.bucket.Download(request, packKey(lane, p), &object, reading); err != nil && gcerrors.Code(err) != gcerrors.NotFound {
+	if err := a.store.Read(request, a.packKey(lane, p), &object); err != nil && !errors.Is(err, ErrMissing) {
 		return nil, a.unreadable(err)
 	}
 	if data, err := packDecoder().DecodeAll(object.Bytes(), make([]byte, 0, p.Size)); err == nil && packs.Verify(p, data) == nil {
 		return data, nil
 	}
-	if _, parent := a.lineage(); parent != nil {
-		if data, err := parent.ReadPack(ctx, lane, p); !errors.Is(err, packs.ErrLost) {
-			return data, err
-		}
-	}
 	if err := a.Foreign(ctx); err != nil {
 		return nil, err
 	}
-	return nil, fmt.Errorf("archive %s, object %s: %w", a.location, packKey(lane, p), packs.ErrLost)
+	return nil, fmt.Errorf("archive %s, object %s: %w", a.location, a.packKey(lane, p), packs.ErrLost)
 }
 
 func (a *Archive) writePack(ctx context.Context, lane model.LaneID, p *journalpb.Pack, data []byte) error {
 	request, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	key := packKey(lane, p)
-	if err := a.createWhole(request, key, packEncoder().EncodeAll(data, nil), true); err != nil {
+	if err := a.store.Write(request, a.packKey(lane, p), store.Bytes(packEncoder().EncodeAll(data, nil))); err != nil {
 		return err
 	}
-	if err := a.sync(ctx, key); err != nil {
-		return err
-	}
-	_, err := a.ReadPack(ctx, lane, p)
+	_, err := a.readOwnPack(ctx, lane, p)
 	return err
 }
 
@@ -96,7 +96,7 @@ func (a *Archiver) securePacks(ctx context.Context, segment *historypb.Summary, 
 			err := a.securePack(ctx, p)
 			if errors.Is(err, errNoCopy) {
 				a.Index.Log.Warn("a checkpoint is lost, and is archived without its bytes", "lane", a.Index.Lane, "shard", p.Shard, "epoch", p.Epoch)
-				err = a.Archive.createMessage(ctx, packKey(a.Index.Lane, p)+".lost", p, new(journalpb.Pack))
+				err = a.Archive.createMessage(ctx, a.Archive.packKey(a.Index.Lane, p)+".lost", p, new(journalpb.Pack))
 			}
 			if err != nil {
 				return err
@@ -129,8 +129,9 @@ func (a *Archiver) spare(ctx context.Context, lasting []*journalpb.CheckpointRef
 
 var errNoCopy = errors.New("every copy of a checkpoint is lost")
 
+// securePack gives the lineage a pack of its own, so that archiving does not wait for a parent's archive.
 func (a *Archiver) securePack(ctx context.Context, p *journalpb.Pack) error {
-	if _, err := a.Archive.ReadPack(ctx, a.Index.Lane, p); !errors.Is(err, packs.ErrLost) {
+	if _, err := a.Archive.readOwnPack(ctx, a.Index.Lane, p); !errors.Is(err, packs.ErrLost) {
 		return err
 	}
 	data, err := a.Index.Packs.Read(ctx, packs.Whole(p))

@@ -5,13 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"path"
 	"sort"
 
-	"github.com/aws/smithy-go"
 	"github.com/klauspost/compress/zstd"
-	"gocloud.dev/gcerrors"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -45,7 +42,7 @@ func (a *Archive) receipt(ctx context.Context, id segmentID) (*historypb.Receipt
 	receipt, cached := holder.receipts.Get(stem)
 	if !cached {
 		receipt = new(historypb.Receipt)
-		err := readMessage(ctx, holder.bucket, stem+receiptSuffix, receipt)
+		err := holder.readMessage(ctx, stem+receiptSuffix, receipt)
 		if err == nil || errors.Is(err, ErrMissing) {
 			if foreign := holder.Foreign(ctx); foreign != nil {
 				return nil, nil, foreign
@@ -74,29 +71,10 @@ func (a *Archive) refresh(ctx context.Context, id segmentID) error {
 func (a *Archive) readRange(ctx context.Context, key string, offset, size uint64) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	data, err := ask(ctx, a.watchdog, func() ([]byte, error) { return a.fetchRange(ctx, key, offset, size) })
-	if errors.Is(err, ErrHung) {
-		return nil, a.unreadable(err)
-	}
-	return data, err
-}
-
-func (a *Archive) fetchRange(ctx context.Context, key string, offset, size uint64) ([]byte, error) {
-	reader, err := a.bucket.NewRangeReader(ctx, key, int64(offset), int64(size), reading)
-	// S3 refuses a range that begins past the end of an object that was cut short.
-	var refusal smithy.APIError
-	if gcerrors.Code(err) == gcerrors.NotFound || errors.As(err, &refusal) && refusal.ErrorCode() == "InvalidRange" {
+	data, err := a.store.ReadRange(ctx, key, offset, size)
+	if errors.Is(err, ErrMissing) {
 		return nil, a.noteDamage(ctx, key)
-	}
-	if err != nil {
-		return nil, a.unreadable(err)
-	}
-	defer reader.Close()
-	if uint64(reader.Size()) < offset+size {
-		return nil, a.noteDamage(ctx, key)
-	}
-	data := make([]byte, size)
-	if _, err := io.ReadFull(reader, data); err != nil {
+	} else if err != nil {
 		return nil, a.unreadable(fmt.Errorf("object %s: %w", key, err))
 	}
 	return data, nil
@@ -266,16 +244,33 @@ func (a *Archive) Extent(ctx context.Context) ([]uint64, error) {
 	extent := make([]uint64, max(len(topology.GetLanes()), 1))
 	extent[model.ControlLane] = control.Number + 1
 	for lane := 1; lane < len(extent); lane++ {
-		last, err := a.Last(ctx, model.LaneID(lane))
-		if err != nil {
+		if extent[lane], err = a.count(ctx, model.LaneID(lane)); err != nil {
 			return nil, err
 		}
-		if last != nil {
-			extent[lane] = last.Number + 1
-		}
-		if last.GetEnd().GetEpoch() > 0 && a.predates(ctx, extent, model.LaneID(lane), topology.Lanes[lane].AfterEpoch) {
-			extent[lane] = 0
+		for ; extent[lane] > 0; extent[lane]-- {
+			// Damage is left to its readers.
+			if fits, err := a.fits(ctx, extent, model.LaneID(lane), topology.Lanes[lane].AfterEpoch, control.End.Epoch); fits || errors.Is(err, errDamaged) {
+				break
+			} else if err != nil {
+				return nil, err
+			}
 		}
 	}
 	return extent, nil
+}
+
+// fits reports whether a data lane's segments are of the control lane's history, by the last epoch that both have. One lineage may have
+// two runs, if folders were put back and started without a recovery, and each may have been the first to archive some lane.
+func (a *Archive) fits(ctx context.Context, extent []uint64, lane model.LaneID, addedAfter, sealed uint64) (bool, error) {
+	last, err := a.Summary(ctx, lane, extent[lane]-1)
+	if err != nil || sealed <= addedAfter {
+		return err == nil, err
+	}
+	at, epoch := &historypb.Origin{Extent: extent}, min(last.End.Epoch, sealed)
+	seal, _, err := a.SealOf(ctx, at, model.ControlLane, epoch)
+	if err != nil {
+		return false, err
+	}
+	marker, _, err := a.SealOf(ctx, at, lane, epoch)
+	return err == nil && marker.Time == seal.Time, err
 }

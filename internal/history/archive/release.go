@@ -188,12 +188,12 @@ func (a *Archiver) mendBefore(ctx context.Context, segment *historypb.Summary, h
 	return err
 }
 
-// ledgerBefore reads the archive's. If that is damaged and too old to mend, the log begins with a copy.
+// ledgerBefore reads the archive's. If that is damaged and too old to mend, or is a parent's that cannot be read, the log begins with a copy.
 func (a *Archiver) ledgerBefore(ctx context.Context, segment *historypb.Summary) (*ledger.Ledger, error) {
 	books, err := a.Archive.ledgerBefore(ctx, segmentID{a.Index.Lane, segment.Number})
-	if errors.Is(err, errDamaged) {
+	if errors.Is(err, errDamaged) || err != nil && segment.Number == a.Archive.inherited(a.Index.Lane) {
 		if base := a.Snapshot(a.Index.Lane); base.Index == segment.Start.Index {
-			a.Index.Log.Warn("an archived segment is damaged, and the log has let it go; restore it from a backup", "error", err)
+			a.Index.Log.Warn("an archived segment cannot be read, and the log has let it go", "error", err)
 			return ledger.Load(a.Index.Lane, base.Data)
 		}
 	}

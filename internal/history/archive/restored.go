@@ -34,7 +34,7 @@ func (a *Archive) NoteBegun(ctx context.Context, node model.NodeID) error {
 // mayHaveBegun reports whether no other node is known to have begun the archive's restore.
 func (a *Archive) mayHaveBegun(ctx context.Context, node model.NodeID) (bool, error) {
 	first := new(wrapperspb.StringValue)
-	err := readMessage(ctx, a.bucket, beganKey, first)
+	err := a.readMessage(ctx, beganKey, first)
 	if errors.Is(err, ErrMissing) {
 		return true, nil
 	}
@@ -61,9 +61,9 @@ func (a *Archive) CheckUnfinished(ctx context.Context, from string, node model.N
 	// Earlier releases left no marks.
 	if again || len(done) == 0 {
 		for _, prefix := range []string{firstTokenPrefix, "lane-"} {
-			if ran, err := a.holdsAny(ctx, prefix); err != nil {
+			if ran, err := a.list(ctx, prefix); err != nil {
 				return err
-			} else if ran {
+			} else if len(ran) > 0 {
 				return fmt.Errorf("archive %s %w, whose cluster has run", a.location, ErrUsed)
 			}
 		}

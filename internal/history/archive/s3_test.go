@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"gocloud.dev/blob"
 
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/platform/ports"
@@ -80,7 +81,7 @@ func createBucket(t *testing.T, name, address string) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	bucket, err := a.openBucket(t.Context())
+	bucket, err := blob.OpenBucket(t.Context(), a.Location())
 	var client *s3.Client
 	if err != nil || !bucket.As(&client) {
 		t.Fatal(err)

@@ -42,7 +42,7 @@ func (a *Archiver) undoForks(ctx context.Context, forks int, era uint64) error {
 		return err
 	}
 	for undone := range forks + 1 {
-		segments, err := a.Archive.leadingTo(ctx, lane, forks-undone, start)
+		segments, err := a.Archive.ledTo(ctx, lane, forks-undone, start)
 		if err != nil || segments > 0 && undone == 0 {
 			return err
 		} else if segments > 0 {
@@ -55,8 +55,8 @@ func (a *Archiver) undoForks(ctx context.Context, forks int, era uint64) error {
 	return nil
 }
 
-// leadingTo returns how many segments led to a ledger when the lane had that many forks, or 0 if none ended there.
-func (a *Archive) leadingTo(ctx context.Context, lane model.LaneID, forks int, books *ledger.Ledger) (uint64, error) {
+// ledTo returns how many segments led to a ledger when the lane had that many forks, or 0 if none ended there.
+func (a *Archive) ledTo(ctx context.Context, lane model.LaneID, forks int, books *ledger.Ledger) (uint64, error) {
 	then, err := Open(a.location)
 	if err != nil {
 		return 0, err

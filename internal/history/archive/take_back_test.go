@@ -66,7 +66,6 @@ func TestANodeOfAGivenUpRecoveryUndoesNoFork(t *testing.T) {
 
 // A restored cluster has forked, and was then recovered with no need to fork. Most of its segments are inherited.
 func TestAMissingParentArchiveStopsNoArchivingAfterARecovery(t *testing.T) {
-	knownbug.Fails(t, "without the parent, archiving stops: .*unmounted-parent")
 	parent, folder := filepath.Join(t.TempDir(), "unmounted-parent"), t.TempDir()
 	script := historytest.NewScript(1, 1, 0, lastEpoch, 100)
 	archivedOnly(t, parent, script).stop()

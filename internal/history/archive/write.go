@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
-	"gocloud.dev/blob"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -60,7 +59,7 @@ func (a *Archive) confirm(ctx context.Context, segment *historypb.Summary) error
 	if err != nil {
 		return err
 	}
-	return a.sync(ctx, stem+receiptSuffix)
+	return a.store.Sync(ctx, stem+receiptSuffix)
 }
 
 // upload archives a closed segment, given the lane's ledger before it. Each node names its objects after itself, so
@@ -81,22 +80,35 @@ func (a *Archive) upload(ctx context.Context, node model.NodeID, lane *index.Lan
 	if err != nil {
 		return err
 	}
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
-	if err != nil {
-		return err
-	}
 	receipt := &historypb.Receipt{Row: indexFile[:index.RowBytes], Object: stem + node.String()}
 	if mending {
 		receipt.Object += fmt.Sprint("-", time.Now().UnixNano())
 	}
-	object, err := a.bucket.newUpload(ctx, receipt.Object, &blob.WriterOptions{ContentType: contentType, MaxConcurrency: 2})
+	err = a.store.Write(ctx, receipt.Object, func(object io.Writer) error {
+		return layOut(ctx, object, receipt, indexFile, lane, segment, books, divergences)
+	})
+	if err != nil {
+		return err
+	}
+	if err := a.verify(ctx, receipt); err != nil {
+		return err
+	}
+	if err := a.putMessage(ctx, stem+receiptSuffix, receipt, new(historypb.Receipt), mending); err != nil {
+		return err
+	}
+	return a.noteEnd(ctx, id.lane, stem+receiptSuffix)
+}
+
+// layOut writes a segment's object, and completes its receipt.
+func layOut(ctx context.Context, object io.Writer, receipt *historypb.Receipt, indexFile []byte, lane *index.Lane, segment *historypb.Summary, books *ledger.Ledger, divergences []*journalpb.Divergence) error {
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	if err != nil {
 		return err
 	}
 	sum := sha256.New()
 	w := &objectWriter{out: io.MultiWriter(object, sum), receipt: receipt, encoder: encoder}
 	w.section(indexFile)
-	if id.lane != model.ControlLane && byCell(lane, books) {
+	if lane.Lane != model.ControlLane && byCell(lane, books) {
 		w.stripe = &stripe{streams: map[uint64]*stream{}}
 	}
 	var stripped []byte
@@ -107,7 +119,7 @@ func (a *Archive) upload(ctx context.Context, node model.NodeID, lane *index.Lan
 		switch {
 		case w.stripe != nil:
 			w.addToStripe(index, entry)
-		case id.lane == model.ControlLane:
+		case lane.Lane == model.ControlLane:
 			// It stays whole: it is small, and the grid can then run without any cell.
 			w.entry(index, entry)
 		default:
@@ -119,22 +131,7 @@ func (a *Archive) upload(ctx context.Context, node model.NodeID, lane *index.Lan
 	w.endFrame()
 	w.endStripe()
 	receipt.State, receipt.Sha256 = w.section(books.Save()), sum.Sum(nil)
-	if err = errors.Join(err, w.err); err != nil {
-		// Closing after a cancellation discards the object.
-		cancel()
-		object.Close()
-		return err
-	}
-	if err := object.Close(); err != nil {
-		return err
-	}
-	if err := a.verify(ctx, receipt); err != nil {
-		return err
-	}
-	if err := a.putMessage(ctx, stem+receiptSuffix, receipt, new(historypb.Receipt), mending); err != nil {
-		return err
-	}
-	return a.noteEnd(ctx, id.lane, stem+receiptSuffix)
+	return errors.Join(err, w.err)
 }
 
 // byCell reports whether every node can read stripes, by the rules before the segment or, for a lane's first, the present ones.
@@ -154,13 +151,10 @@ func (a *Archive) ledgerBefore(ctx context.Context, id segmentID) (*ledger.Ledge
 	return ledger.Load(id.lane, state)
 }
 
-// verify makes an object durable and reads all of it back.
+// verify reads all of an object back.
 func (a *Archive) verify(ctx context.Context, receipt *historypb.Receipt) error {
-	if err := a.sync(ctx, receipt.Object); err != nil {
-		return err
-	}
 	sum := sha256.New()
-	if err := a.bucket.Download(ctx, receipt.Object, sum, reading); err != nil {
+	if err := a.store.Read(ctx, receipt.Object, sum); err != nil {
 		return err
 	}
 	if !bytes.Equal(sum.Sum(nil), receipt.Sha256) {

@@ -43,7 +43,9 @@ const Folder = "history"
 type Config struct {
 	Self model.NodeID
 	// Dir is a folder of the keeper's own. All in it can be built again.
-	Dir     string
+	Dir string
+	// FS, if set, takes the place of Dir.
+	FS      disk.FS
 	Journal history.Journal
 	// Disk is the journal's, which has the packs of its checkpoints. Without it, they come from elsewhere.
 	Disk disk.FS
@@ -71,7 +73,8 @@ type Keeper struct {
 	config Config
 	// end is set for an archive that is read by itself: nothing is said to be verified beyond it.
 	end         model.Epoch
-	dir         *disk.Dir
+	dir         disk.FS
+	closeDir    func() error
 	source      *cluster.Source
 	caches      caches
 	fetched     *fetchedPacks
@@ -114,7 +117,7 @@ func start(config Config, at *historypb.Origin) (*Keeper, error) {
 	var kept *archive.Archive
 	if config.Archive != "" {
 		var err error
-		if kept, err = archive.Open(config.Archive); err != nil {
+		if kept, err = archive.OpenLineage(config.Archive, cmp.Or(at.GetLineage(), archive.Root)); err != nil {
 			return nil, err
 		}
 		if err := archive.CheckLocation(config.Archive); err != nil {
@@ -124,13 +127,17 @@ func start(config Config, at *historypb.Origin) (*Keeper, error) {
 			kept.Pin(at.Forks)
 		}
 	}
-	dir, err := disk.OpenDir(config.Dir)
-	if err != nil {
-		return nil, err
+	dir, closeDir := config.FS, func() error { return nil }
+	if dir == nil {
+		opened, err := disk.OpenDir(config.Dir)
+		if err != nil {
+			return nil, err
+		}
+		dir, closeDir = opened, opened.Close
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	k := &Keeper{
-		config: config, end: model.Epoch(at.GetEpoch()), dir: dir, archive: kept, stop: stop, done: make(chan struct{}), missed: make(chan struct{}, 1),
+		config: config, end: model.Epoch(at.GetEpoch()), dir: dir, closeDir: closeDir, archive: kept, stop: stop, done: make(chan struct{}), missed: make(chan struct{}, 1),
 		caches:   caches{mesh: config.Mesh, silent: map[actor.Addr]time.Time{}},
 		replicas: map[model.LaneID]*replica{}, fetched: newFetchedPacks(),
 		checkupRate: rate.NewLimiter(checkupBytesPerSecond, checkupBytesPerSecond/8),
@@ -166,9 +173,9 @@ func (k *Keeper) Close() error {
 	k.stop()
 	<-k.done
 	if k.archive != nil {
-		return errors.Join(k.archive.Close(), k.dir.Close())
+		return errors.Join(k.archive.Close(), k.closeDir())
 	}
-	return k.dir.Close()
+	return k.closeDir()
 }
 
 // Problems lists what an operator should look into.

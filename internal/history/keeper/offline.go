@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
 // Archived is the history that an archive holds by itself, with no cluster running.
@@ -22,6 +23,8 @@ type Archived struct {
 	End model.Epoch
 	// Topology is the latest in the archive.
 	Topology *journalpb.Topology
+	// Lineage is the one that is read.
+	Lineage string
 	// Extent and Forks count the segments and the forks of each lane that are read.
 	Extent []uint64
 	Forks  []uint32
@@ -32,10 +35,18 @@ func OpenArchive(ctx context.Context, location, dir string) (*Archived, error) {
 	return OpenArchiveAt(ctx, location, dir, nil)
 }
 
-// OpenArchiveAt is OpenArchive for the archive as it was when it had the
-// origin's extent and forks, or if that is nil, as it is now.
+// OpenArchiveAt is OpenArchive for what archive.OpenAt makes of an origin.
 func OpenArchiveAt(ctx context.Context, location, dir string, at *historypb.Origin) (*Archived, error) {
-	kept, at, err := archive.OpenAt(ctx, location, at)
+	return openArchive(ctx, Config{Archive: location, Dir: dir}, at)
+}
+
+// OpenArchiveOn is OpenArchiveAt with the indexes on any disk.
+func OpenArchiveOn(ctx context.Context, location string, files disk.FS, at *historypb.Origin) (*Archived, error) {
+	return openArchive(ctx, Config{Archive: location, FS: files}, at)
+}
+
+func openArchive(ctx context.Context, config Config, at *historypb.Origin) (*Archived, error) {
+	kept, at, err := archive.OpenAt(ctx, config.Archive, at)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +60,8 @@ func OpenArchiveAt(ctx context.Context, location, dir string, at *historypb.Orig
 	journal.topology = proto.CloneOf(topology)
 	journal.topology.Nodes = nil
 	journal.topology.Lanes = slices.DeleteFunc(journal.topology.Lanes, func(l *journalpb.LaneConfig) bool { return l.AfterEpoch >= end })
-	k, err := start(Config{Dir: dir, Journal: journal, Archive: location}, &historypb.Origin{Epoch: end, Forks: at.Forks})
+	config.Journal = journal
+	k, err := start(config, &historypb.Origin{Lineage: at.Lineage, Epoch: end, Forks: at.Forks})
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +71,7 @@ func OpenArchiveAt(ctx context.Context, location, dir string, at *historypb.Orig
 			return nil, errors.Join(err, k.Close())
 		}
 	}
-	return &Archived{Keeper: k, End: cut.Epoch, Topology: topology, Extent: at.Extent, Forks: at.Forks}, nil
+	return &Archived{Keeper: k, End: cut.Epoch, Topology: topology, Lineage: kept.Lineage(), Extent: at.Extent, Forks: at.Forks}, nil
 }
 
 // Index returns the index of a lane that began before End.

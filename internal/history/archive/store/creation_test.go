@@ -1,6 +1,7 @@
-package archive
+package store
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -9,8 +10,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/reprise-grid/reprise/internal/gen/historypb"
 )
 
 const creators, contested, creationGap = 4, 400, 5 * time.Millisecond
@@ -52,17 +51,12 @@ func TestProcessesAgreeOnAnObjectThatIsCreatedOnce(t *testing.T) {
 }
 
 func createInStep(t *testing.T, folder, name, start string) {
-	own, _ := strconv.ParseUint(name, 10, 64)
 	begin, _ := strconv.ParseInt(start, 10, 64)
 	a, err := Open(folder)
-	if err == nil {
-		err = a.connect(t.Context())
-	}
 	for object := 0; object < contested && err == nil; object++ {
 		time.Sleep(time.Until(time.Unix(0, begin).Add(time.Duration(object) * creationGap)))
-		stored := new(historypb.Origin)
-		err = a.createMessage(t.Context(), fmt.Sprint("recovery-", object), &historypb.Origin{Epoch: own}, stored)
-		fmt.Println(stored.Epoch)
+		key := strconv.Itoa(object)
+		err = errors.Join(a.Create(t.Context(), key, []byte(name+"\n")), a.Read(t.Context(), key, os.Stdout))
 	}
 	if err != nil {
 		t.Fatal(err)

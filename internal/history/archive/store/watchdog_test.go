@@ -1,16 +1,10 @@
-package archive
+package store
 
 import (
-	"context"
-	"errors"
-	"os"
-	"path/filepath"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
@@ -48,22 +42,9 @@ func TestALongCallToAFolderThatTakesOneAtATimeSucceeds(t *testing.T) {
 	})
 }
 
-func TestAFolderThatHangsIsDownAndNotEmpty(t *testing.T) {
-	t.Parallel()
-	folder := t.TempDir()
-	fifo := filepath.Join(folder, ownerKey)
-	noError(t, syscall.Mkfifo(fifo, 0o600))
-	t.Cleanup(func() {
-		writer, err := os.OpenFile(fifo, os.O_RDWR, 0)
-		noError(t, errors.Join(err, writer.Close()))
-	})
-	kept, err := Open(folder)
-	noError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	_, err = kept.Belongs(ctx, new(owner))
-	if !errors.Is(err, ErrHung) || !errors.Is(err, history.ErrNoArchive) || errors.Is(err, ErrUnclaimed) || errors.Is(err, ErrMissing) {
-		t.Errorf("got %v", err)
+func noError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
-	noError(t, kept.Close())
 }

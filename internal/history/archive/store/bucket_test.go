@@ -1,0 +1,127 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// served returns a bucket whose requests all go to a handler.
+func served(t *testing.T, serve http.HandlerFunc) Store {
+	for name, value := range map[string]string{
+		"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_EC2_METADATA_DISABLED": "true",
+		"AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull,
+	} {
+		t.Setenv(name, value)
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, err := io.Copy(io.Discard, r.Body); err == nil {
+			serve(w, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	s, err := Open("s3://journal?region=us-east-1&use_path_style=true&endpoint=" + server.URL)
+	noError(t, err)
+	t.Cleanup(func() { noError(t, s.Close()) })
+	return s
+}
+
+func refuse(w http.ResponseWriter, status int, code string) {
+	http.Error(w, "<Error><Code>"+code+"</Code></Error>", status)
+}
+
+func TestAnUploadThatIsGivenUpLeavesNoParts(t *testing.T) {
+	for _, cause := range []error{context.Canceled, errors.New("the log cannot be read")} {
+		var aborts atomic.Int32
+		stored := make(chan struct{}, 100)
+		s := served(t, func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.URL.Query().Has("uploads"):
+				fmt.Fprint(w, "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>")
+			case r.Method == http.MethodPut:
+				w.Header().Set("ETag", `"e"`)
+				stored <- struct{}{}
+			case r.Method == http.MethodDelete:
+				aborts.Add(1)
+				w.WriteHeader(http.StatusNoContent)
+			default:
+				t.Errorf("%v: the upload was completed", cause)
+			}
+		})
+		ctx, cancel := context.WithCancel(t.Context())
+		err := s.Write(ctx, "segment", func(to io.Writer) error {
+			_, err := to.Write(make([]byte, 44<<20))
+			if <-stored; errors.Is(cause, context.Canceled) {
+				cancel()
+				return err
+			}
+			return cause
+		})
+		if cancel(); !errors.Is(err, cause) || aborts.Load() != 1 {
+			t.Errorf("%v: %d aborts, and the error %v", cause, aborts.Load(), err)
+		}
+	}
+}
+
+func TestACreationThatMeetsAnotherIsRepeated(t *testing.T) {
+	const conflicts = 4
+	for _, outcome := range []int{http.StatusOK, http.StatusPreconditionFailed} {
+		var puts atomic.Int32
+		s := served(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.Header.Get("If-None-Match") != "*" {
+				t.Error("a creation has no condition")
+			} else if puts.Add(1) <= conflicts {
+				refuse(w, http.StatusConflict, "ConditionalRequestConflict")
+			} else if outcome != http.StatusOK {
+				refuse(w, outcome, "PreconditionFailed")
+			}
+		})
+		if err := s.Create(t.Context(), "origin", []byte("x")); err != nil || puts.Load() != conflicts+1 {
+			t.Errorf("ending with %d, after %d requests: %v", outcome, puts.Load(), err)
+		}
+	}
+}
+
+func TestAThrottledStoreIsNotSilent(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits on the real clock")
+	}
+	// The SDK's three attempts together take longer than one may.
+	s := served(t, func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(answerWithin / 3)
+		refuse(w, http.StatusServiceUnavailable, "SlowDown")
+	})
+	if err := s.Read(t.Context(), "origin", io.Discard); !refusedWith(err, "SlowDown") {
+		t.Error(err)
+	}
+}
+
+func TestEveryReadOfASilentStoreIsSoonGivenUp(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits on the real clock")
+	}
+	s := served(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+	ctx, cancel := context.WithTimeout(t.Context(), 2*answerWithin)
+	defer cancel()
+	var reads sync.WaitGroup
+	for name, read := range map[string]func() (any, error){
+		"an object": func() (any, error) { return nil, s.Read(ctx, "origin", io.Discard) },
+		"a range":   func() (any, error) { return s.ReadRange(ctx, "segment", 1, 1) },
+		"a listing": func() (any, error) { return s.List(ctx, "lane-0/") },
+	} {
+		reads.Go(func() {
+			if _, err := read(); !errors.Is(err, silence{}) {
+				t.Errorf("%s: %v", name, err)
+			}
+		})
+	}
+	reads.Wait()
+}

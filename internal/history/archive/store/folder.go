@@ -1,0 +1,191 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"sync"
+)
+
+// folder is a store whose calls all pass a watchdog, so that they end even if its server hangs.
+type folder struct {
+	path     string
+	watchdog *watchdog
+}
+
+func (f *folder) Location() string { return f.path }
+func (f *folder) Close() error     { return nil }
+
+func (f *folder) Make(ctx context.Context) error {
+	return f.watchdog.do(ctx, func() error { return os.MkdirAll(f.path, 0o700) })
+}
+
+func (f *folder) file(key string) string { return filepath.Join(f.path, key) }
+
+func (f *folder) checkPresent() error {
+	_, err := os.Stat(f.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return ErrAbsent
+	}
+	return err
+}
+
+func (f *folder) read(key string, use func(*os.File) error) error {
+	file, err := os.Open(f.file(key))
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = f.checkPresent(); err == nil {
+			err = missing(key)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return use(file)
+}
+
+func (f *folder) Read(ctx context.Context, key string, to io.Writer) error {
+	lent := &lentWriter{to: to}
+	defer lent.takeBack()
+	return f.watchdog.do(ctx, func() error {
+		return f.read(key, func(file *os.File) error {
+			_, err := io.Copy(lent, file)
+			return err
+		})
+	})
+}
+
+func (f *folder) ReadRange(ctx context.Context, key string, offset, size uint64) ([]byte, error) {
+	return ask(ctx, f.watchdog, func() ([]byte, error) {
+		data := make([]byte, size)
+		return data, f.read(key, func(file *os.File) error {
+			_, err := file.ReadAt(data, int64(offset))
+			if errors.Is(err, io.EOF) {
+				return missing(key)
+			}
+			return err
+		})
+	})
+}
+
+func (f *folder) Create(ctx context.Context, key string, data []byte) error {
+	return f.write(ctx, key, Bytes(data), nameOnce)
+}
+
+func (f *folder) Write(ctx context.Context, key string, fill func(io.Writer) error) error {
+	return f.write(ctx, key, fill, os.Rename)
+}
+
+// nameOnce links, since two processes that looked and then renamed could each read back its own file.
+// A file system that has no links is left with that.
+func nameOnce(temporary, name string) error {
+	if err := os.Link(temporary, name); err == nil || errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	if _, err := os.Stat(name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return os.Rename(temporary, name)
+}
+
+// write syncs a file before it gets its name, so that a power cut leaves no empty object.
+func (f *folder) write(ctx context.Context, key string, fill func(io.Writer) error, name func(from, to string) error) error {
+	temporary := f.file(key) + "." + rand.Text() + ".tmp"
+	file, err := ask(ctx, f.watchdog, func() (*os.File, error) {
+		if err := f.checkPresent(); err != nil {
+			return nil, err
+		}
+		if err := os.MkdirAll(filepath.Dir(temporary), 0o700); err != nil {
+			return nil, err
+		}
+		return os.Create(temporary)
+	})
+	if err != nil {
+		return err
+	}
+	if err = fill(watchedFile{ctx, f.watchdog, file}); err == nil {
+		err = f.watchdog.do(ctx, func() error {
+			if err := errors.Join(file.Sync(), file.Close(), ctx.Err()); err != nil {
+				return err
+			}
+			return name(temporary, f.file(key))
+		})
+	}
+	if f.discard(ctx, file); err != nil {
+		return err
+	}
+	return f.Sync(ctx, key)
+}
+
+// discard begins even if the folder is silent, so that the temporary file goes once it answers. One that stays does no harm.
+func (f *folder) discard(ctx context.Context, temporary *os.File) {
+	gone := make(chan error, 1)
+	go func() { gone <- errors.Join(temporary.Close(), os.Remove(temporary.Name())) }()
+	_ = f.watchdog.do(ctx, func() error { return <-gone })
+}
+
+func (f *folder) Sync(ctx context.Context, key string) error {
+	var names []string
+	for ; key != "."; key = path.Dir(key) {
+		names = append(names, key)
+	}
+	for _, name := range append(names, ".", "..") {
+		if err := f.watchdog.do(ctx, func() error { return f.read(name, (*os.File).Sync) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *folder) List(ctx context.Context, prefix string) (names []string, _ error) {
+	dir, start := path.Split(prefix)
+	files, err := ask(ctx, f.watchdog, func() ([]fs.DirEntry, error) {
+		files, err := os.ReadDir(f.file(dir))
+		if errors.Is(err, fs.ErrNotExist) {
+			err = f.checkPresent()
+		}
+		return files, err
+	})
+	for _, file := range files {
+		if rest, found := strings.CutPrefix(file.Name(), start); found && path.Ext(rest) != ".tmp" {
+			names = append(names, rest)
+		}
+	}
+	return names, err
+}
+
+type watchedFile struct {
+	ctx      context.Context
+	watchdog *watchdog
+	file     *os.File
+}
+
+func (w watchedFile) Write(data []byte) (int, error) {
+	data = bytes.Clone(data)
+	return ask(w.ctx, w.watchdog, func() (int, error) { return w.file.Write(data) })
+}
+
+// lentWriter keeps a call that was left behind from its caller's writer.
+type lentWriter struct {
+	mu sync.Mutex
+	to io.Writer
+}
+
+func (l *lentWriter) Write(data []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.to.Write(data)
+}
+
+func (l *lentWriter) takeBack() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.to = io.Discard
+}

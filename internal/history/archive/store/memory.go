@@ -1,0 +1,148 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+)
+
+var (
+	// memories has each Memory by its location, so that code which is given only a location finds it.
+	memories    sync.Map
+	memoryCount atomic.Uint64
+)
+
+// Memory is a store that fails on demand.
+type Memory struct {
+	location string
+
+	mu      sync.Mutex
+	objects map[string][]byte
+	fault   Fault
+}
+
+// Fault is asked before each call, under the store's lock. A write that it fails still takes effect if lands is set, as when an answer is lost.
+type Fault func(key string, writes bool) (lands bool, _ error)
+
+// NewMemory returns an empty store, which Open finds at its location until it is released.
+func NewMemory() (_ *Memory, release func()) {
+	m := &Memory{location: fmt.Sprint("memory://", memoryCount.Add(1)), objects: map[string][]byte{}}
+	memories.Store(m.location, m)
+	return m, func() { memories.Delete(m.location) }
+}
+
+// SetFault replaces the store's fault. It may be nil.
+func (m *Memory) SetFault(fault Fault) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.fault = fault
+}
+
+// Objects returns what the store holds. Their bytes must not be changed.
+func (m *Memory) Objects() map[string][]byte {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return maps.Clone(m.objects)
+}
+
+// SetObjects replaces what the store holds, as when another folder is mounted.
+func (m *Memory) SetObjects(objects map[string][]byte) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	clear(m.objects)
+	maps.Copy(m.objects, objects)
+}
+
+func (m *Memory) call(key string, writes bool, act func()) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var (
+		lands bool
+		err   error
+	)
+	if m.fault != nil {
+		lands, err = m.fault(key, writes)
+	}
+	if err == nil || lands && writes {
+		act()
+	}
+	return err
+}
+
+func (m *Memory) get(key string) (data []byte, err error) {
+	found := false
+	if err = m.call(key, false, func() { data, found = m.objects[key] }); err == nil && !found {
+		err = missing(key)
+	}
+	return data, err
+}
+
+// Location implements Store.
+func (m *Memory) Location() string { return m.location }
+
+// Make implements Store.
+func (m *Memory) Make(context.Context) error { return nil }
+
+// Sync implements Store.
+func (m *Memory) Sync(context.Context, string) error { return nil }
+
+// Close implements Store.
+func (m *Memory) Close() error { return nil }
+
+// Read implements Store.
+func (m *Memory) Read(_ context.Context, key string, to io.Writer) error {
+	data, err := m.get(key)
+	if err == nil {
+		_, err = to.Write(data)
+	}
+	return err
+}
+
+// ReadRange implements Store.
+func (m *Memory) ReadRange(_ context.Context, key string, offset, size uint64) ([]byte, error) {
+	data, err := m.get(key)
+	if err != nil {
+		return nil, err
+	} else if uint64(len(data)) < offset+size {
+		return nil, missing(key)
+	}
+	return bytes.Clone(data[offset:][:size]), nil
+}
+
+// Create implements Store.
+func (m *Memory) Create(_ context.Context, key string, data []byte) error {
+	return m.call(key, true, func() {
+		if _, exists := m.objects[key]; !exists {
+			m.objects[key] = bytes.Clone(data)
+		}
+	})
+}
+
+// Write implements Store.
+func (m *Memory) Write(_ context.Context, key string, fill func(io.Writer) error) error {
+	var object bytes.Buffer
+	if err := fill(&object); err != nil {
+		return err
+	}
+	return m.call(key, true, func() { m.objects[key] = object.Bytes() })
+}
+
+// List implements Store.
+func (m *Memory) List(_ context.Context, prefix string) (names []string, err error) {
+	err = m.call(prefix, false, func() {
+		for key := range m.objects {
+			if rest, found := strings.CutPrefix(key, prefix); found {
+				name, _, _ := strings.Cut(rest, "/")
+				names = append(names, name)
+			}
+		}
+	})
+	slices.Sort(names)
+	return slices.Compact(names), err
+}

@@ -1,0 +1,58 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go/middleware"
+)
+
+// answerWithin is how long S3 may take to begin an answer. The rest of a large object may take much longer.
+const answerWithin = 5 * time.Second
+
+// silence is the error of a request that got no answer, as when its packets are dropped.
+type silence struct{}
+
+func (silence) Error() string { return "no answer within " + answerWithin.String() }
+
+// RetryableError keeps the SDK from waiting that long again.
+func (silence) RetryableError() bool { return false }
+
+func tune(o *s3.Options) {
+	o.HTTPClient = promptClient{o.HTTPClient}
+	// The SDK would log every read that comes without a checksum of the store's. All that is read has one of the archive's.
+	o.DisableLogOutputChecksumValidationSkipped = true
+	o.APIOptions = append(o.APIOptions, func(stack *middleware.Stack) error {
+		return stack.Initialize.Add(middleware.InitializeMiddlewareFunc("abortAnyway", abortAnyway), middleware.Before)
+	})
+}
+
+// promptClient limits each attempt at a read or a listing, so that the SDK's rests after a refusal do not count as silence.
+type promptClient struct{ s3.HTTPClient }
+
+func (c promptClient) Do(request *http.Request) (*http.Response, error) {
+	if request.Method != http.MethodGet {
+		return c.HTTPClient.Do(request)
+	}
+	// The body is read under this context after the call, so it lasts as long as the caller's.
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer time.AfterFunc(answerWithin, func() { cancel(silence{}) }).Stop()
+	response, err := c.HTTPClient.Do(request.WithContext(ctx))
+	if err != nil && errors.Is(context.Cause(ctx), silence{}) {
+		err = silence{}
+	}
+	return response, err
+}
+
+// abortAnyway has S3 drop the parts of an upload that was cancelled. The SDK would ask that under the cancelled context.
+func abortAnyway(ctx context.Context, in middleware.InitializeInput, next middleware.InitializeHandler) (middleware.InitializeOutput, middleware.Metadata, error) {
+	if _, aborts := in.Parameters.(*s3.AbortMultipartUploadInput); aborts {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), answerWithin)
+		defer cancel()
+	}
+	return next.HandleInitialize(ctx, in)
+}

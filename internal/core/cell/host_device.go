@@ -202,6 +202,6 @@ func (c *Cell) commandJSON(program vm.Value, shots int64, inputs vm.Value, strea
 	if err != nil {
 		return "", err
 	}
-	payload, err := c.payloadOf(body)
+	payload, err := c.payloadIn(vm.Strict, body) // No device should be driven by a NaN.
 	return payload.GetJson(), err
 }

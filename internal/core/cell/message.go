@@ -277,7 +277,7 @@ func (c *Cell) decode(content []byte, format encoding) (value vm.Value, size int
 	case asBytes:
 		value = c.m.Bytes(content)
 	case asJSON:
-		value, err = c.m.FromJSON(content)
+		value, err = c.m.FromJSON(content, c.dialect())
 	case asValue:
 		value, err = c.m.DecodeValue(content)
 	}

@@ -167,7 +167,7 @@ func (c *Cell) returned(p *process, value vm.Value) {
 }
 
 func (c *Cell) startMain(p *process) error {
-	args, err := c.m.FromJSON([]byte(c.argsJSON))
+	args, err := c.m.FromJSON([]byte(c.argsJSON), c.dialect())
 	if err != nil {
 		return err
 	}

@@ -97,15 +97,26 @@ func (c *Cell) reservationValue(r *reservation, reason reprisev1.Reason) vm.Valu
 // a float holds exactly enough for book(at=r.end) to start no earlier than r ends.
 func timeValue(t model.Time) vm.Value { return vm.Float(float64((t+999)/1000) / 1e6) }
 
+func (c *Cell) dialect() vm.Dialect {
+	if c.rules.WritesAllData() {
+		return vm.Whole
+	}
+	return vm.Strict
+}
+
 // payloadOf turns a value into what leaves the cluster: bytes as they are, and all else as JSON.
 func (c *Cell) payloadOf(value vm.Value) (*reprisev1.Payload, error) {
+	return c.payloadIn(c.dialect(), value)
+}
+
+func (c *Cell) payloadIn(dialect vm.Dialect, value vm.Value) (*reprisev1.Payload, error) {
 	if raw, ok := value.AsBytes(); ok {
 		if err := c.chargeContent(len(raw)); err != nil {
 			return nil, err
 		}
 		return &reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: []byte(raw)}}, nil
 	}
-	text, err := c.m.AppendJSON(c.env.scratch[:0], value)
+	text, err := c.m.AppendJSON(c.env.scratch[:0], value, dialect)
 	if err != nil {
 		return nil, err
 	}

@@ -105,7 +105,7 @@ func FuzzDecodeValue(f *testing.F) {
 	f.Add([]byte(`{"a": [1, -2.5e3, "\u00e9", null], "b": {}}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		m := scratchMachine()
-		for _, decode := range []func([]byte) (Value, error){m.DecodeValue, m.FromJSON} {
+		for _, decode := range []func([]byte) (Value, error){m.DecodeValue, func(text []byte) (Value, error) { return m.FromJSON(text, Whole) }} {
 			v, err := decode(data)
 			if err != nil {
 				if codeOf(err) == CodeInternal {

@@ -163,11 +163,11 @@ func TestCanonicalEncoding(t *testing.T) {
 	}
 	small := scratchMachine()
 	small.limit, small.threshold = 1<<20, 0
-	if _, err := small.AppendJSON(nil, rangeValue(span{0, 1, 1 << 40})); codeOf(err) != CodeMemory {
+	if _, err := small.AppendJSON(nil, rangeValue(span{0, 1, 1 << 40}), Strict); codeOf(err) != CodeMemory {
 		t.Errorf("a huge range gave %v", err)
 	}
 	const text = `{"z":[1,2.0,"é\n"],"a":null}`
-	if got := must(r.m.AppendJSON(nil, must(r.m.FromJSON([]byte("\uFEFF"+text))))); string(got) != text {
+	if got := must(r.m.AppendJSON(nil, must(r.m.FromJSON([]byte("\uFEFF"+text), Strict)), Strict)); string(got) != text {
 		t.Errorf("got %s", got)
 	}
 }

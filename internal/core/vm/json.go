@@ -13,6 +13,22 @@ import (
 // Values are walked here, not by encoding/json, because each step must be paid
 // for first, keys must keep their order, and ints must stay apart from floats.
 
+// Dialect says what becomes of data for which JSON has no form.
+type Dialect uint8
+
+const (
+	// Strict refuses NaN, infinities, and keys that are not scalars.
+	Strict Dialect = iota
+	// Whole writes such a key as the string of its repr, and such a float as one of floatNames.
+	Whole
+)
+
+// To any reader of JSON these are strings. The tab lets those who know of it tell them from a program's text.
+var floatNames = [...]struct {
+	text  string
+	value Value
+}{{"\"NaN\"\t", Float(math.NaN())}, {"\"+Inf\"\t", Float(math.Inf(1))}, {"\"-Inf\"\t", Float(math.Inf(-1))}}
+
 func jsonFunctions() []definition {
 	return []definition{
 		{"encode", "x", func(m *Machine, c *Call) Value {
@@ -25,28 +41,28 @@ func jsonFunctions() []definition {
 				panic(c.BadArg(0, "a string or bytes"))
 			}
 			m.alloc(int64(c.Arg(0).Len()))
-			return m.decodeJSON([]byte(c.Arg(0).text()), c.Arg(1))
+			return m.decodeJSON([]byte(c.Arg(0).text()), c.Arg(1), Strict)
 		}},
 	}
 }
 
 // AppendJSON appends v as JSON to dst. Bytes become base64 strings; tuples,
 // sets, ranges and arrays become lists; keys that are numbers, booleans or None
-// become strings. Infinities and NaN are refused.
-func (m *Machine) AppendJSON(dst []byte, v Value) (_ []byte, err error) {
+// become strings.
+func (m *Machine) AppendJSON(dst []byte, v Value, dialect Dialect) (_ []byte, err error) {
 	defer catch(&err)
 	m.enter()
-	p := printer{m: m, buf: dst}
+	p := printer{m: m, buf: dst, dialect: dialect}
 	p.json(v, 0)
 	return p.buf, nil
 }
 
 // FromJSON reads one JSON value. Objects become dicts, and a whole number that
 // fits in 64 bits becomes an int.
-func (m *Machine) FromJSON(data []byte) (_ Value, err error) {
+func (m *Machine) FromJSON(data []byte, dialect Dialect) (_ Value, err error) {
 	defer catch(&err)
 	m.enter()
-	return m.decodeJSON(data, Value{}), nil
+	return m.decodeJSON(data, Value{}, dialect), nil
 }
 
 func jsonEscape(b byte) string {
@@ -70,10 +86,14 @@ func (p *printer) json(v Value, depth int) {
 	case KindInt:
 		p.int(v.int())
 	case KindFloat:
-		if f := v.float(); math.IsNaN(f) || math.IsInf(f, 0) {
+		switch name := floatName(v); {
+		case name == "":
+			p.float(v.float())
+		case p.dialect == Whole:
+			p.put(name)
+		default:
 			raise(CodeValue, "JSON has no way to write %s", v)
 		}
-		p.float(v.float())
 	case KindString:
 		p.quote(v.text(), jsonEscape)
 	case KindBytes:
@@ -106,14 +126,30 @@ func (p *printer) json(v Value, depth int) {
 	}
 }
 
+// floatName is empty unless v is NaN or an infinity.
+func floatName(v Value) string {
+	for _, name := range floatNames {
+		if v == name.value {
+			return name.text
+		}
+	}
+	return ""
+}
+
 func (p *printer) jsonKey(key Value) {
-	switch key.Kind() {
-	case KindString:
+	switch kind := key.Kind(); {
+	case kind == KindString:
 		p.json(key, 0)
-	case KindNone, KindBool, KindInt, KindFloat:
+	case p.dialect == Whole && floatName(key) != "":
+		p.put(strings.TrimSuffix(floatName(key), "\t"))
+	case kind == KindNone, kind == KindBool, kind == KindInt, kind == KindFloat:
 		p.put(`"`)
 		p.json(key, 0)
 		p.put(`"`)
+	case p.dialect == Whole:
+		text := printer{m: p.m}
+		text.repr(key)
+		p.quote(ownedText(text.buf), jsonEscape)
 	default:
 		raise(CodeType, "a JSON key must be a string or a number, not %s", key.Kind())
 	}
@@ -121,11 +157,11 @@ func (p *printer) jsonKey(key Value) {
 }
 
 // decodeJSON returns fallback, if it is given, for text that is not JSON.
-func (m *Machine) decodeJSON(data []byte, fallback Value) Value {
+func (m *Machine) decodeJSON(data []byte, fallback Value, dialect Dialect) Value {
 	m.charge(fuelFloatText + product(len(data), 8))
 	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
 	if json.Valid(data) {
-		return (&jsonReader{m, data}).value(0)
+		return (&jsonReader{m, data, dialect}).value(0)
 	}
 	if fallback.IsAbsent() {
 		problem, _ := errors.AsType[*json.SyntaxError](json.Unmarshal(data, new(struct{})))
@@ -137,8 +173,9 @@ func (m *Machine) decodeJSON(data []byte, fallback Value) Value {
 
 // jsonReader walks text that is known to be valid JSON.
 type jsonReader struct {
-	m    *Machine
-	rest []byte
+	m       *Machine
+	rest    []byte
+	dialect Dialect
 }
 
 // peek skips to the next token that is not a separator.
@@ -180,6 +217,12 @@ func (r *jsonReader) value(depth int) Value {
 }
 
 func (r *jsonReader) string() Value {
+	for _, name := range floatNames {
+		if r.dialect == Whole && bytes.HasPrefix(r.rest, bytesIn(name.text)) {
+			r.take(len(name.text))
+			return name.value
+		}
+	}
 	end, escaped := 1, false
 	for ; r.rest[end] != '"'; end++ {
 		if r.rest[end] == '\\' {

@@ -13,6 +13,8 @@ type printer struct {
 	m    *Machine
 	buf  []byte
 	path []Value // the containers being printed, to spot cycles
+	// dialect is that of its JSON.
+	dialect Dialect
 	// cut, if set, is the length after which the text is abandoned.
 	cut int
 }

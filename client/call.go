@@ -44,7 +44,7 @@ func Call[Req, Res any](ctx context.Context, c *Client, method Method[Req, Res],
 
 // CallSlow is Call for a request that a healthy node may take that long to answer.
 func CallSlow[Req, Res any](ctx context.Context, c *Client, expected time.Duration, method Method[Req, Res], req *Req) (*Res, error) {
-	req, err := inOrder(ctx, c, req)
+	req, err := withVersion(ctx, c, req)
 	if err != nil {
 		return nil, err
 	}

@@ -9,24 +9,33 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
-// change is a request whose effect a later one replaces, such as that of a quota.
+// change is a request that names the version which it replaces, such as that of a quota.
 type change interface {
 	proto.Message
-	GetSeenEpoch() uint64
+	GetReplaces() string
 }
 
-// inOrder returns a change with the epoch that the cluster has now, so that a slow attempt cannot
-// undo a later change. Any other request, and one that names an epoch, is returned as it is.
-func inOrder[Req any](ctx context.Context, c *Client, req *Req) (*Req, error) {
+// withVersion returns a change that replaces what stands now, so that no slow attempt of it can
+// undo a later change. Any other request, and a change that names a version, is returned as it is.
+func withVersion[Req any](ctx context.Context, c *Client, req *Req) (*Req, error) {
 	asked, isChange := any(req).(change)
-	if !isChange || req == nil || asked.GetSeenEpoch() != 0 {
+	if !isChange || req == nil || asked.GetReplaces() != "" {
 		return req, nil
 	}
-	now, err := callAny(ctx, c, c.apis(), nil, 0, API.ListDevices, &reprisev1.ListDevicesRequest{})
+	question := new(reprisev1.GetVersionRequest)
+	switch asked := asked.(type) {
+	case *reprisev1.SetQuotaRequest:
+		question.Change = &reprisev1.GetVersionRequest_Quota{Quota: asked}
+	case *reprisev1.SetMaintenanceRequest:
+		question.Change = &reprisev1.GetVersionRequest_Maintenance{Maintenance: asked}
+	case *reprisev1.ControlDeviceRequest:
+		question.Change = &reprisev1.GetVersionRequest_Device{Device: asked}
+	}
+	now, err := callAny(ctx, c, c.apis(), nil, 0, API.GetVersion, question)
 	if err != nil {
 		return nil, err
 	}
-	dated := proto.Clone(asked).ProtoReflect()
-	dated.Set(dated.Descriptor().Fields().ByName("seen_epoch"), protoreflect.ValueOfUint64(now.Epoch))
-	return any(dated.Interface()).(*Req), nil
+	named := proto.Clone(asked).ProtoReflect()
+	named.Set(named.Descriptor().Fields().ByName("replaces"), protoreflect.ValueOfString(now.Version))
+	return any(named.Interface()).(*Req), nil
 }

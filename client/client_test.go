@@ -31,7 +31,7 @@ type node struct {
 	sendFrom func(peer string)
 	logs     func(*reprisev1.LogsRequest, func(*reprisev1.LogsResponse) error) error
 	replies  func(context.Context, func(*reprisev1.RepliesResponse) error) error
-	links    map[uint64][]string
+	logged   func(*reprisev1.ReadRepliesRequest, func(*reprisev1.RepliesResponse) error) error
 }
 
 func (n *node) Submit(ctx context.Context, r *connect.Request[reprisev1.SubmitRequest]) (*connect.Response[reprisev1.SubmitResponse], error) {
@@ -57,6 +57,10 @@ func (n *node) Logs(_ context.Context, r *connect.Request[reprisev1.LogsRequest]
 
 func (n *node) Replies(ctx context.Context, _ *connect.Request[reprisev1.RepliesRequest], s *connect.ServerStream[reprisev1.RepliesResponse]) error {
 	return n.replies(ctx, s.Send)
+}
+
+func (n *node) ReadReplies(_ context.Context, r *connect.Request[reprisev1.ReadRepliesRequest], s *connect.ServerStream[reprisev1.RepliesResponse]) error {
+	return n.logged(r.Msg, s.Send)
 }
 
 // ReplayJob never gets beyond its first report.

@@ -10,8 +10,8 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
-// parallelRecoveries is how many jobs' logs are read at once.
-const parallelRecoveries = 4
+// jobsPerRead is how many jobs one ReadReplies may name.
+const jobsPerRead = 1024
 
 // replyStream is the state of one listener. Pushed replies are all there while some stream has stayed whole.
 // One that opens later becomes whole only by the logs: what another stream brings says nothing of what it has yet to bring.
@@ -83,13 +83,13 @@ func (s *Session) recoverReplies() error {
 			return s.ctx.Err()
 		}
 		b.state.Lock()
-		streams, asked, address, needless := slices.Clone(b.streams), maps.Clone(b.asked), b.address, b.someWhole()
+		streams, asked, needless := slices.Clone(b.streams), maps.Clone(b.asked), b.someWhole()
 		jobs, vouched := b.latestFirst(), b.through
 		b.state.Unlock()
 		if needless {
 			continue
 		}
-		if err := s.readReplies(jobs, asked, vouched, address); err != nil {
+		if err := s.passLogged(jobs, asked, vouched); err != nil {
 			return fmt.Errorf("replies may have been missed, and cannot be read from the jobs' logs: %w", err)
 		}
 		b.state.Lock()
@@ -103,25 +103,39 @@ func (s *Session) recoverReplies() error {
 	}
 }
 
-// readReplies reads those of the epochs after the vouched one, from the jobs and then from the services that they have called since they were asked.
-func (s *Session) readReplies(jobs []uint64, asked map[uint64]uint64, vouched, address uint64) error {
+// passLogged passes on the logged replies of the epochs after the vouched one.
+func (s *Session) passLogged(ids []uint64, asked map[uint64]uint64, vouched uint64) error {
 	now, err := Call(s.ctx, s.client, API.GetCluster, &reprisev1.GetClusterRequest{})
 	if err != nil {
 		return err
 	}
-	return s.followCalls(s.ctx, jobs, asked, parallelRecoveries, func(ctx context.Context, job, since uint64, served bool) (uint64, error) {
-		from := max(since, vouched+1)
-		through := max(from, now.Epoch+1) // The epoch after the last sealed one is open.
-		return through, s.passLogged(ctx, address, job, epochs{from, through}, !served)
-	})
+	jobs, through := make([]*reprisev1.ReadRepliesRequest_Job, len(ids)), now.Epoch+1 // The epoch after the last sealed one is open.
+	for i, id := range ids {
+		jobs[i] = &reprisev1.ReadRepliesRequest_Job{Id: id, AfterEpoch: max(asked[id]-1, vouched)}
+		through = max(through, jobs[i].AfterEpoch+1)
+	}
+	return s.readReplies(s.ctx, jobs, through, func(reply *reprisev1.Reply) { s.replies.pass(reply, asked[reply.Job] != 0) })
 }
 
-// passLogged passes on the replies in some epochs of a job's log. Those of an asked job are dropped once it is forgotten.
-func (s *Session) passLogged(ctx context.Context, address, job uint64, in epochs, asked bool) error {
-	return s.readLog(ctx, job, in, []string{"sent"}, func(block *reprisev1.Block, record *reprisev1.Record) bool {
-		if reply := replyTo(address, job, block, record); reply != nil {
-			s.replies.pass(reply, asked)
+// readReplies yields from the logs what the session hears of some jobs and their services, through an epoch. It may repeat some.
+func (s *Session) readReplies(ctx context.Context, jobs []*reprisev1.ReadRepliesRequest_Job, through uint64, yield func(*reprisev1.Reply)) error {
+	for some := range slices.Chunk(jobs, jobsPerRead) {
+		var read uint64
+		rest := func() *reprisev1.ReadRepliesRequest {
+			for _, job := range some {
+				job.AfterEpoch = max(job.AfterEpoch, read)
+			}
+			return &reprisev1.ReadRepliesRequest{Sessions: []string{s.name}, Jobs: some, ThroughEpoch: through}
 		}
-		return true
-	})
+		if err := streamFrom(ctx, s.client, API.ReadReplies, rest, (*reprisev1.RepliesResponse).GetThroughEpoch, func(response *reprisev1.RepliesResponse) error {
+			for _, reply := range response.Replies {
+				yield(reply)
+			}
+			read = max(read, response.ThroughEpoch)
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

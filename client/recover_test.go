@@ -20,12 +20,12 @@ func (*node) GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRe
 }
 
 // openBroken opens a session whose streams push reply 1 and break once a message is sent. The next ones push all from 4.
-func openBroken(t *testing.T, last uint64, logs func(pushed <-chan struct{}, send func(*reprisev1.LogsResponse) error) error) (*Session, chan uint64) {
+func openBroken(t *testing.T, last uint64, logs func(pushed <-chan struct{}, send func(*reprisev1.RepliesResponse) error) error) (*Session, chan uint64) {
 	sent, pushed := make(chan struct{}), make(chan struct{})
 	n := &node{send: func(*reprisev1.SendRequest) error { return nil }}
-	n.logs = func(r *reprisev1.LogsRequest, send func(*reprisev1.LogsResponse) error) error {
-		if r.FromEpoch > 9000 || r.ThroughEpoch <= 9100 {
-			t.Errorf("the log is read from epoch %d through %d", r.FromEpoch, r.ThroughEpoch)
+	n.logged = func(r *reprisev1.ReadRepliesRequest, send func(*reprisev1.RepliesResponse) error) error {
+		if r.Jobs[0].AfterEpoch >= 9000 || r.ThroughEpoch <= 9100 {
+			t.Errorf("the log is read after epoch %d through %d", r.Jobs[0].AfterEpoch, r.ThroughEpoch)
 		}
 		return logs(pushed, send)
 	}
@@ -64,14 +64,9 @@ func openBroken(t *testing.T, last uint64, logs func(pushed <-chan struct{}, sen
 
 func TestRepliesThatBothStreamsMissedAreReadFromTheLog(t *testing.T) {
 	const last = 8192
-	_, numbers := openBroken(t, last, func(pushed <-chan struct{}, send func(*reprisev1.LogsResponse) error) error {
+	_, numbers := openBroken(t, last, func(pushed <-chan struct{}, send func(*reprisev1.RepliesResponse) error) error {
 		<-pushed
-		block := &reprisev1.Block{Epoch: 9000}
-		for _, sent := range [][2]uint64{{1, 77}, {2, 78}, {4, 77}, {3, 77}} {
-			record := &reprisev1.Sent{Number: sent[0], To: &reprisev1.Sent_Address{Address: sent[1]}}
-			block.Records = append(block.Records, &reprisev1.Record{Kind: &reprisev1.Record_Sent{Sent: record}})
-		}
-		return send(&reprisev1.LogsResponse{Blocks: []*reprisev1.Block{block}})
+		return send(&reprisev1.RepliesResponse{Replies: slices.Concat(numbered(1, 1), numbered(4, 4), numbered(3, 3))})
 	})
 	var got []uint64
 	for !slices.Contains(got[max(len(got), 1)-1:], 3) {
@@ -83,7 +78,9 @@ func TestRepliesThatBothStreamsMissedAreReadFromTheLog(t *testing.T) {
 }
 
 func TestASessionEndsIfMissedRepliesCannotBeRead(t *testing.T) {
-	s, _ := openBroken(t, 5, func(<-chan struct{}, func(*reprisev1.LogsResponse) error) error { return failure(connect.CodeDataLoss) })
+	s, _ := openBroken(t, 5, func(<-chan struct{}, func(*reprisev1.RepliesResponse) error) error {
+		return failure(connect.CodeDataLoss)
+	})
 	if <-s.Done(); !strings.Contains(s.Err().Error(), "replies may have been missed") {
 		t.Error(s.Err())
 	}
@@ -93,8 +90,10 @@ func TestTheLatestJobsRepliesAreReadFirst(t *testing.T) {
 	const jobs, latest = 200, 7
 	sent, read := make(chan struct{}), make(chan uint64, jobs)
 	n := &node{send: func(*reprisev1.SendRequest) error { return nil }}
-	n.logs = func(r *reprisev1.LogsRequest, _ func(*reprisev1.LogsResponse) error) error {
-		read <- r.Job
+	n.logged = func(r *reprisev1.ReadRepliesRequest, _ func(*reprisev1.RepliesResponse) error) error {
+		for _, job := range r.Jobs {
+			read <- job.Id
+		}
 		<-t.Context().Done()
 		return nil
 	}
@@ -123,7 +122,7 @@ func TestTheLatestJobsRepliesAreReadFirst(t *testing.T) {
 	}
 	close(sent)
 	var first []uint64
-	for range parallelRecoveries {
+	for range 4 {
 		first = append(first, <-read)
 	}
 	if slices.Sort(first); !slices.Equal(first, []uint64{latest, jobs - 2, jobs - 1, jobs}) {
@@ -153,13 +152,12 @@ func (c script) expect(t *testing.T, want int) uint64 {
 	var readFrom atomic.Uint64
 	sent := make(chan struct{})
 	n := &node{send: func(*reprisev1.SendRequest) error { return nil }}
-	n.logs = func(r *reprisev1.LogsRequest, send func(*reprisev1.LogsResponse) error) error {
-		readFrom.Store(r.FromEpoch)
-		response := &reprisev1.LogsResponse{ThroughEpoch: r.ThroughEpoch}
+	n.logged = func(r *reprisev1.ReadRepliesRequest, send func(*reprisev1.RepliesResponse) error) error {
+		readFrom.Store(r.Jobs[0].AfterEpoch + 1)
+		response := &reprisev1.RepliesResponse{ThroughEpoch: r.ThroughEpoch}
 		for _, reply := range c.logged {
-			if reply.Epoch >= r.FromEpoch {
-				sent := &reprisev1.Sent{Number: reply.Number, To: &reprisev1.Sent_Address{Address: 77}}
-				response.Blocks = append(response.Blocks, &reprisev1.Block{Epoch: reply.Epoch, Part: reply.Part, Records: []*reprisev1.Record{{Kind: &reprisev1.Record_Sent{Sent: sent}}}})
+			if reply.Epoch > r.Jobs[0].AfterEpoch {
+				response.Replies = append(response.Replies, reply)
 			}
 		}
 		return send(response)
@@ -237,9 +235,7 @@ func TestTheFirstReplyIsSoughtNoFurtherBackThanItsMessage(t *testing.T) {
 		delivered := latest - age
 		log := []*reprisev1.Block{
 			{Epoch: delivered, Records: []*reprisev1.Record{{Kind: &reprisev1.Record_Delivery{Delivery: &reprisev1.Delivery{Sender: address}}}}},
-			{Epoch: delivered, Records: []*reprisev1.Record{{Kind: &reprisev1.Record_Sent{Sent: &reprisev1.Sent{Number: 1, To: &reprisev1.Sent_Address{Address: address}}}}}},
 			{Epoch: latest, Records: []*reprisev1.Record{{Kind: &reprisev1.Record_Delivery{Delivery: &reprisev1.Delivery{Sender: address + 1}}}}},
-			{Epoch: latest, Records: []*reprisev1.Record{{Kind: &reprisev1.Record_Sent{Sent: &reprisev1.Sent{Number: 2, To: &reprisev1.Sent_Address{Address: address}}}}}},
 		}
 		n := &node{logs: func(r *reprisev1.LogsRequest, send func(*reprisev1.LogsResponse) error) error {
 			if latest-r.FromEpoch > 1000+10*age {
@@ -248,9 +244,18 @@ func TestTheFirstReplyIsSoughtNoFurtherBackThanItsMessage(t *testing.T) {
 			blocks := slices.DeleteFunc(slices.Clone(log), func(b *reprisev1.Block) bool { return b.Epoch < r.FromEpoch || b.Epoch > r.ThroughEpoch })
 			return send(&reprisev1.LogsResponse{Blocks: blocks, ThroughEpoch: r.ThroughEpoch})
 		}}
+		// Job 2 gets the message and calls job 1. Each replies twice, the service first.
+		n.logged = func(r *reprisev1.ReadRepliesRequest, send func(*reprisev1.RepliesResponse) error) error {
+			if r.Jobs[0].AfterEpoch != delivered-1 || r.ThroughEpoch != latest {
+				t.Errorf("for a message of epoch %d, the request is %v", delivered, r)
+			}
+			return send(&reprisev1.RepliesResponse{Replies: []*reprisev1.Reply{
+				{Job: 2, Number: 1, Epoch: latest}, {Job: 2, Number: 2, Epoch: latest}, {Job: 1, Number: 1, Epoch: delivered}, {Job: 1, Number: 2, Epoch: delivered},
+			}})
+		}
 		c, _ := serve(t, n)
 		s := &Session{client: c, replies: &inbox{address: address}}
-		if first, err := s.FirstReply(t.Context(), 1, &reprisev1.Reply{Job: 1, Number: 2, Epoch: latest}); err != nil || first.Number != 1 {
+		if first, err := s.FirstReply(t.Context(), 2, &reprisev1.Reply{Job: 2, Number: 2, Epoch: latest}); err != nil || first.Job != 1 || first.Number != 1 {
 			t.Errorf("for a message of %d epochs ago, the first reply is %v: %v", age, first, err)
 		}
 	}

@@ -3,12 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
@@ -39,26 +36,21 @@ type inbox struct {
 	resumed bool
 	// through is an epoch through which a whole stream has brought every reply.
 	through uint64
-	// asked has, for each job that may reply, an epoch before which it has not.
+	// asked has, for each job that was written to or named, an epoch before which it has not replied.
 	asked map[uint64]uint64
-	// lastAsked numbers those jobs by their latest message that wanted a reply, of which there have been asks.
+	// lastAsked numbers those jobs by their latest message, of which there have been asks.
 	lastAsked map[uint64]uint64
 	asks      uint64
 	// address names the session in the jobs' logs.
 	address uint64
 	// gap has a value if replies may have been missed.
 	gap chan struct{}
-	// unread has the epochs in which services have replied without being pushed, and reading those whose logs are being read.
-	// withholding has a value if unread has any.
-	unread, reading map[uint64]epochs
-	withholding     chan struct{}
 }
 
 func newInbox(listeners int, resumed bool) *inbox {
 	return &inbox{
 		seen: map[uint64]map[uint32]seenReplies{}, forgotten: map[uint64]uint64{}, endpoints: slices.Repeat([]int{-1}, listeners),
 		streams: make([]replyStream, listeners), asked: map[uint64]uint64{}, lastAsked: map[uint64]uint64{}, gap: make(chan struct{}, 1), resumed: resumed,
-		unread: map[uint64]epochs{}, withholding: make(chan struct{}, 1),
 	}
 }
 
@@ -70,8 +62,16 @@ func (s *Session) listen(ctx context.Context, onReply func(*reprisev1.Reply)) er
 			callBack(func() { onReply(reply) })
 		}
 	}
+	if len(s.named) > 0 {
+		now, err := s.client.recent(ctx)
+		if err != nil {
+			return err
+		}
+		for _, job := range s.named {
+			s.replies.ask(job, s.epochAt(now))
+		}
+	}
 	s.tasks.Go(func() { s.close(s.recoverReplies()) })
-	s.tasks.Go(func() { s.close(s.fetchWithheld()) })
 	listening := make(chan struct{}, listeners)
 	for listener := range listeners {
 		announce := sync.OnceFunc(func() { listening <- struct{}{} })
@@ -83,20 +83,15 @@ func (s *Session) listen(ctx context.Context, onReply func(*reprisev1.Reply)) er
 				patient: true, // A node ends every stream while it has no majority, and jobs may go on replying.
 				pick:    func() int { return s.replies.move(listener, rotation) },
 				resume: func() *reprisev1.RepliesRequest {
-					return &reprisev1.RepliesRequest{Session: s.name, TellWithheld: true}
+					return &reprisev1.RepliesRequest{Session: s.name, Jobs: s.named}
 				},
 				yield: func(response *reprisev1.RepliesResponse) error {
 					s.replies.heard(listener, response.Address)
 					announce()
 					for _, reply := range response.Replies {
-						if s.replies.contradicts(reply) {
-							return connect.NewError(connect.CodeDataLoss, fmt.Errorf(
-								"job %d has given two replies the number %d, as after a recovery; its log has the one that counts", reply.Job, reply.Number))
-						}
 						raise(&s.epoch, reply.Epoch)
 						s.replies.pass(reply, false)
 					}
-					s.replies.noteWithheld(response.Withheld)
 					s.replies.reached(listener, response.ThroughEpoch)
 					return nil
 				},
@@ -138,7 +133,7 @@ func (b *inbox) reached(listener int, epoch uint64) {
 	b.state.Lock()
 	defer b.state.Unlock()
 	if b.streams[listener].whole && !b.resumed {
-		b.through = max(b.through, b.beforeWithheld(epoch))
+		b.through = max(b.through, epoch)
 		for job, latest := range b.forgotten {
 			if latest <= b.through {
 				delete(b.seen, job)
@@ -176,14 +171,6 @@ func (b *inbox) fresh(reply *reprisev1.Reply, fromLog bool) (fresh bool) {
 	}
 	b.seen[reply.Job][reply.Part], fresh = seen.with(reply)
 	return fresh
-}
-
-// contradicts reports whether a part's latest reply had this one's number and another epoch. Nodes of earlier releases tell of no recovery.
-func (b *inbox) contradicts(reply *reprisev1.Reply) bool {
-	b.state.Lock()
-	defer b.state.Unlock()
-	seen := b.seen[reply.Job][reply.Part]
-	return len(seen) > 0 && seen[len(seen)-1].last == reply.Number && seen[len(seen)-1].lastEpoch != reply.Epoch
 }
 
 // seenReplies holds the numbers of a part's replies that have come, in order.

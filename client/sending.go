@@ -58,11 +58,7 @@ func (s *Session) request(wait time.Duration) {
 		}
 	}
 	now, err := s.reading()
-	epoch := uint64(1)
-	if !s.resumed {
-		epoch = max(now.passed(), s.epoch.Load(), 1)
-	}
-	if runs, few := s.take(epoch); err != nil {
+	if runs, few := s.take(s.epochAt(now)); err != nil {
 		s.settle(runs, cmp.Or(s.Err(), err))
 	} else if len(runs) > 0 {
 		s.send(runs, few)
@@ -71,6 +67,14 @@ func (s *Session) request(wait time.Duration) {
 	defer s.mu.Unlock()
 	s.requests--
 	s.recruit()
+}
+
+// epochAt returns an epoch before which nothing that the session sends now has been saved.
+func (s *Session) epochAt(now *reading) uint64 {
+	if s.resumed {
+		return 1
+	}
+	return max(now.passed(), s.epoch.Load(), 1)
 }
 
 // reading returns the cluster's time. It first learns the session's history, or a retry could reach another job with the same id.
@@ -110,7 +114,7 @@ func (s *Session) take(epoch uint64) (runs []*run, few bool) {
 			if m.sent != nil {
 				r.blocked++
 			}
-			if m.WantReply && s.replies != nil {
+			if s.replies != nil {
 				s.replies.ask(m.Job, m.epoch)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,6 +63,8 @@ func (m *Message) size() int {
 type Session struct {
 	client *Client
 	name   string
+	// named are the jobs that it hears without writing to them.
+	named []uint64
 	// resumed says that its messages may have been sent before, at any time.
 	resumed bool
 	ctx     context.Context
@@ -122,25 +125,25 @@ type queuedMessage struct {
 
 // OpenSession starts a session. With onReply it listens on two nodes, returns
 // once they listen, and calls onReply once for each reply, never concurrently.
-// Replies that both nodes missed are read from the jobs' logs, as are those of another researcher's
-// shared service that an asked job has called; if that fails, the session ends.
+// It hears the jobs that it writes to, those named in hear, and the services that any of them has called.
+// Replies that both nodes missed are read from the logs; if that fails, the session ends.
 // It also ends, with ErrRecovered, once it finds that the cluster has been recovered.
 // The context bounds only the opening.
-func (c *Client) OpenSession(ctx context.Context, onReply func(*reprisev1.Reply)) (*Session, error) {
-	return c.openSession(ctx, rand.Text(), false, onReply)
+func (c *Client) OpenSession(ctx context.Context, onReply func(*reprisev1.Reply), hear ...uint64) (*Session, error) {
+	return c.openSession(ctx, rand.Text(), false, onReply, hear)
 }
 
 // ResumeSession is OpenSession for a program that repeats the messages of an earlier session with that Name, from the first.
 // Those that were saved are not saved again, and their replies are read from the jobs' logs.
-func (c *Client) ResumeSession(ctx context.Context, name string, onReply func(*reprisev1.Reply)) (*Session, error) {
-	return c.openSession(ctx, name, true, onReply)
+func (c *Client) ResumeSession(ctx context.Context, name string, onReply func(*reprisev1.Reply), hear ...uint64) (*Session, error) {
+	return c.openSession(ctx, name, true, onReply, hear)
 }
 
 // Name returns what ResumeSession needs.
 func (s *Session) Name() string { return s.name }
 
-func (c *Client) openSession(ctx context.Context, name string, resumed bool, onReply func(*reprisev1.Reply)) (*Session, error) {
-	s := &Session{client: c, name: name, resumed: resumed, streams: map[uint64]map[uint32]*partStream{}, sending: map[*partStream]bool{}}
+func (c *Client) openSession(ctx context.Context, name string, resumed bool, onReply func(*reprisev1.Reply), named []uint64) (*Session, error) {
+	s := &Session{client: c, name: name, named: slices.Clone(named), resumed: resumed, streams: map[uint64]map[uint32]*partStream{}, sending: map[*partStream]bool{}}
 	s.room.L, s.returned = &s.mu, make(chan struct{}, 1)
 	s.ctx, s.close = context.WithCancelCause(inOneHistory(context.WithoutCancel(ctx)))
 	if onReply != nil {

@@ -1073,9 +1073,12 @@ func (x *Reply) GetOthersBefore() uint64 {
 type RepliesRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
-	// Fill in withheld. It is off, since responses without replies then follow the first: set it if you read services' logs, and
-	// you need not poll them. Gain not measured (journal/bugs/a-shared-service-is-not-heard.md).
-	TellWithheld  bool `protobuf:"varint,2,opt,name=tell_withheld,json=tellWithheld,proto3" json:"tell_withheld,omitempty"`
+	// It has no effect.
+	//
+	// Deprecated: Marked as deprecated in reprise/v1/api.proto.
+	TellWithheld bool `protobuf:"varint,2,opt,name=tell_withheld,json=tellWithheld,proto3" json:"tell_withheld,omitempty"`
+	// Up to 1,024 jobs to hear although the session has not written to them.
+	Jobs          []uint64 `protobuf:"varint,3,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1117,6 +1120,7 @@ func (x *RepliesRequest) GetSession() string {
 	return ""
 }
 
+// Deprecated: Marked as deprecated in reprise/v1/api.proto.
 func (x *RepliesRequest) GetTellWithheld() bool {
 	if x != nil {
 		return x.TellWithheld
@@ -1124,23 +1128,90 @@ func (x *RepliesRequest) GetTellWithheld() bool {
 	return false
 }
 
-// The first response has no replies, and says that the session is listening.
+func (x *RepliesRequest) GetJobs() []uint64 {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+type ReadRepliesRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sessions []string               `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	// Up to 1,024 of the jobs that the sessions have written to or named. One that the caller may not see is passed over.
+	Jobs []*ReadRepliesRequest_Job `protobuf:"bytes,2,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// The stream ends once this epoch is verified and read. 0 means the latest verified one.
+	ThroughEpoch  uint64 `protobuf:"varint,3,opt,name=through_epoch,json=throughEpoch,proto3" json:"through_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRepliesRequest) Reset() {
+	*x = ReadRepliesRequest{}
+	mi := &file_reprise_v1_api_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRepliesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRepliesRequest) ProtoMessage() {}
+
+func (x *ReadRepliesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRepliesRequest.ProtoReflect.Descriptor instead.
+func (*ReadRepliesRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ReadRepliesRequest) GetSessions() []string {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+func (x *ReadRepliesRequest) GetJobs() []*ReadRepliesRequest_Job {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *ReadRepliesRequest) GetThroughEpoch() uint64 {
+	if x != nil {
+		return x.ThroughEpoch
+	}
+	return 0
+}
+
+// The first response of Replies has no replies, and says that the session is listening.
 type RepliesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replies []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
-	// In the first response: the address by which Sent records name this session.
+	// The address by which Sent records name the session. Replies gives it first, and ReadReplies with any replies.
 	Address uint64 `protobuf:"fixed64,2,opt,name=address,proto3" json:"address,omitempty"`
-	// Unless 0: of the replies that were sent while this stream was open, all through this epoch have now come on it.
-	ThroughEpoch uint64 `protobuf:"varint,3,opt,name=through_epoch,json=throughEpoch,proto3" json:"through_epoch,omitempty"`
-	// With tell_withheld: where to find replies that through_epoch covers, but that are not pushed.
-	Withheld      []*Withheld `protobuf:"bytes,4,rep,name=withheld,proto3" json:"withheld,omitempty"`
+	// Unless 0: of the replies that this stream owes, all through this epoch have now come on it.
+	ThroughEpoch  uint64 `protobuf:"varint,3,opt,name=through_epoch,json=throughEpoch,proto3" json:"through_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RepliesResponse) Reset() {
 	*x = RepliesResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[19]
+	mi := &file_reprise_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1223,7 @@ func (x *RepliesResponse) String() string {
 func (*RepliesResponse) ProtoMessage() {}
 
 func (x *RepliesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[19]
+	mi := &file_reprise_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1236,7 @@ func (x *RepliesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepliesResponse.ProtoReflect.Descriptor instead.
 func (*RepliesResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RepliesResponse) GetReplies() []*Reply {
@@ -1185,67 +1256,6 @@ func (x *RepliesResponse) GetAddress() uint64 {
 func (x *RepliesResponse) GetThroughEpoch() uint64 {
 	if x != nil {
 		return x.ThroughEpoch
-	}
-	return 0
-}
-
-func (x *RepliesResponse) GetWithheld() []*Withheld {
-	if x != nil {
-		return x.Withheld
-	}
-	return nil
-}
-
-// Another researcher's service, which the caller may see and the session has not written to, replied to it in that epoch.
-// Any program may name any address, so read the reply from its log only if a job that you asked has called it.
-type Withheld struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Withheld) Reset() {
-	*x = Withheld{}
-	mi := &file_reprise_v1_api_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Withheld) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Withheld) ProtoMessage() {}
-
-func (x *Withheld) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Withheld.ProtoReflect.Descriptor instead.
-func (*Withheld) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *Withheld) GetJob() uint64 {
-	if x != nil {
-		return x.Job
-	}
-	return 0
-}
-
-func (x *Withheld) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
 	}
 	return 0
 }
@@ -1516,10 +1526,8 @@ func (*ListDevicesRequest) Descriptor() ([]byte, []int) {
 }
 
 type ListDevicesResponse struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Devices []*Device              `protobuf:"bytes,1,rep,name=devices,proto3" json:"devices,omitempty"`
-	// The grid's epoch, for a change's seen_epoch. It is 0 before semantics 3.
-	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Devices       []*Device              `protobuf:"bytes,1,rep,name=devices,proto3" json:"devices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1561,13 +1569,6 @@ func (x *ListDevicesResponse) GetDevices() []*Device {
 	return nil
 }
 
-func (x *ListDevicesResponse) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
 type ControlDeviceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A device, or a provider for all of its devices.
@@ -1582,8 +1583,8 @@ type ControlDeviceRequest struct {
 	// Holders can then book elsewhere at once. It is off, as a short outage would destroy far bookings: set it for a device that will
 	// not return. Gain not measured (journal/freed-time.md).
 	ForGood bool `protobuf:"varint,5,opt,name=for_good,json=forGood,proto3" json:"for_good,omitempty"`
-	// The epoch that ListDevices gave just before the first attempt. With it, no late attempt can undo a later change.
-	SeenEpoch     uint64 `protobuf:"varint,6,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
+	// The version that GetVersion gave before the first attempt. Only "set" needs it.
+	Replaces      string `protobuf:"bytes,7,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1653,11 +1654,11 @@ func (x *ControlDeviceRequest) GetForGood() bool {
 	return false
 }
 
-func (x *ControlDeviceRequest) GetSeenEpoch() uint64 {
+func (x *ControlDeviceRequest) GetReplaces() string {
 	if x != nil {
-		return x.SeenEpoch
+		return x.Replaces
 	}
-	return 0
+	return ""
 }
 
 type ControlDeviceResponse struct {
@@ -3595,8 +3596,8 @@ type SetQuotaRequest struct {
 	Quota *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
 	// Remove the quota of that project.
 	Remove bool `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
-	// The epoch that ListDevices gave just before the first attempt. With it, no late attempt can undo a later change.
-	SeenEpoch     uint64 `protobuf:"varint,3,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
+	// The version that GetVersion gave before the first attempt.
+	Replaces      string `protobuf:"bytes,4,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3645,11 +3646,11 @@ func (x *SetQuotaRequest) GetRemove() bool {
 	return false
 }
 
-func (x *SetQuotaRequest) GetSeenEpoch() uint64 {
+func (x *SetQuotaRequest) GetReplaces() string {
 	if x != nil {
-		return x.SeenEpoch
+		return x.Replaces
 	}
-	return 0
+	return ""
 }
 
 type SetQuotaResponse struct {
@@ -3837,8 +3838,8 @@ type SetMaintenanceRequest struct {
 	// Leave both out to remove the window.
 	Start *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	End   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
-	// The epoch that ListDevices gave just before the first attempt. With it, no late attempt can undo a later change.
-	SeenEpoch     uint64 `protobuf:"varint,5,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
+	// The version that GetVersion gave before the first attempt.
+	Replaces      string `protobuf:"bytes,6,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3901,11 +3902,11 @@ func (x *SetMaintenanceRequest) GetEnd() *timestamppb.Timestamp {
 	return nil
 }
 
-func (x *SetMaintenanceRequest) GetSeenEpoch() uint64 {
+func (x *SetMaintenanceRequest) GetReplaces() string {
 	if x != nil {
-		return x.SeenEpoch
+		return x.Replaces
 	}
-	return 0
+	return ""
 }
 
 type SetMaintenanceResponse struct {
@@ -3959,6 +3960,201 @@ func (x *SetMaintenanceResponse) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+type GetVersionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Change:
+	//
+	//	*GetVersionRequest_Quota
+	//	*GetVersionRequest_Maintenance
+	//	*GetVersionRequest_Device
+	Change        isGetVersionRequest_Change `protobuf_oneof:"change"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetVersionRequest) Reset() {
+	*x = GetVersionRequest{}
+	mi := &file_reprise_v1_api_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetVersionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetVersionRequest) ProtoMessage() {}
+
+func (x *GetVersionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetVersionRequest.ProtoReflect.Descriptor instead.
+func (*GetVersionRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *GetVersionRequest) GetChange() isGetVersionRequest_Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *GetVersionRequest) GetQuota() *SetQuotaRequest {
+	if x != nil {
+		if x, ok := x.Change.(*GetVersionRequest_Quota); ok {
+			return x.Quota
+		}
+	}
+	return nil
+}
+
+func (x *GetVersionRequest) GetMaintenance() *SetMaintenanceRequest {
+	if x != nil {
+		if x, ok := x.Change.(*GetVersionRequest_Maintenance); ok {
+			return x.Maintenance
+		}
+	}
+	return nil
+}
+
+func (x *GetVersionRequest) GetDevice() *ControlDeviceRequest {
+	if x != nil {
+		if x, ok := x.Change.(*GetVersionRequest_Device); ok {
+			return x.Device
+		}
+	}
+	return nil
+}
+
+type isGetVersionRequest_Change interface {
+	isGetVersionRequest_Change()
+}
+
+type GetVersionRequest_Quota struct {
+	Quota *SetQuotaRequest `protobuf:"bytes,1,opt,name=quota,proto3,oneof"`
+}
+
+type GetVersionRequest_Maintenance struct {
+	Maintenance *SetMaintenanceRequest `protobuf:"bytes,2,opt,name=maintenance,proto3,oneof"`
+}
+
+type GetVersionRequest_Device struct {
+	Device *ControlDeviceRequest `protobuf:"bytes,3,opt,name=device,proto3,oneof"`
+}
+
+func (*GetVersionRequest_Quota) isGetVersionRequest_Change() {}
+
+func (*GetVersionRequest_Maintenance) isGetVersionRequest_Change() {}
+
+func (*GetVersionRequest_Device) isGetVersionRequest_Change() {}
+
+type GetVersionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetVersionResponse) Reset() {
+	*x = GetVersionResponse{}
+	mi := &file_reprise_v1_api_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetVersionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetVersionResponse) ProtoMessage() {}
+
+func (x *GetVersionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetVersionResponse.ProtoReflect.Descriptor instead.
+func (*GetVersionResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *GetVersionResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+type ReadRepliesRequest_Job struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Its replies, and those of its services, are wanted from the next epoch on.
+	AfterEpoch    uint64 `protobuf:"varint,2,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRepliesRequest_Job) Reset() {
+	*x = ReadRepliesRequest_Job{}
+	mi := &file_reprise_v1_api_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRepliesRequest_Job) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRepliesRequest_Job) ProtoMessage() {}
+
+func (x *ReadRepliesRequest_Job) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRepliesRequest_Job.ProtoReflect.Descriptor instead.
+func (*ReadRepliesRequest_Job) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{19, 0}
+}
+
+func (x *ReadRepliesRequest_Job) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ReadRepliesRequest_Job) GetAfterEpoch() uint64 {
+	if x != nil {
+		return x.AfterEpoch
+	}
+	return 0
 }
 
 var File_reprise_v1_api_proto protoreflect.FileDescriptor
@@ -4038,18 +4234,23 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03tag\x18\x05 \x01(\x03R\x03tag\x12-\n" +
 	"\apayload\x18\x06 \x01(\v2\x13.reprise.v1.PayloadR\apayload\x12#\n" +
-	"\rothers_before\x18\a \x01(\x04R\fothersBefore\"O\n" +
+	"\rothers_before\x18\a \x01(\x04R\fothersBefore\"g\n" +
 	"\x0eRepliesRequest\x12\x18\n" +
-	"\asession\x18\x01 \x01(\tR\asession\x12#\n" +
-	"\rtell_withheld\x18\x02 \x01(\bR\ftellWithheld\"\xaf\x01\n" +
+	"\asession\x18\x01 \x01(\tR\asession\x12'\n" +
+	"\rtell_withheld\x18\x02 \x01(\bB\x02\x18\x01R\ftellWithheld\x12\x12\n" +
+	"\x04jobs\x18\x03 \x03(\x04R\x04jobs\"\xc5\x01\n" +
+	"\x12ReadRepliesRequest\x12\x1a\n" +
+	"\bsessions\x18\x01 \x03(\tR\bsessions\x126\n" +
+	"\x04jobs\x18\x02 \x03(\v2\".reprise.v1.ReadRepliesRequest.JobR\x04jobs\x12#\n" +
+	"\rthrough_epoch\x18\x03 \x01(\x04R\fthroughEpoch\x1a6\n" +
+	"\x03Job\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
+	"\vafter_epoch\x18\x02 \x01(\x04R\n" +
+	"afterEpoch\"\x83\x01\n" +
 	"\x0fRepliesResponse\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.reprise.v1.ReplyR\areplies\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\x06R\aaddress\x12#\n" +
-	"\rthrough_epoch\x18\x03 \x01(\x04R\fthroughEpoch\x120\n" +
-	"\bwithheld\x18\x04 \x03(\v2\x14.reprise.v1.WithheldR\bwithheld\"2\n" +
-	"\bWithheld\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xae\x01\n" +
+	"\rthrough_epoch\x18\x03 \x01(\x04R\fthroughEpochJ\x04\b\x04\x10\x05\"\xae\x01\n" +
 	"\vLogsRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1d\n" +
 	"\n" +
@@ -4068,21 +4269,19 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x06blocks\x18\x01 \x03(\v2\x11.reprise.v1.BlockR\x06blocks\x12#\n" +
 	"\rthrough_epoch\x18\x02 \x01(\x04R\fthroughEpoch\x12=\n" +
 	"\fthrough_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\vthroughTime\"\x14\n" +
-	"\x12ListDevicesRequest\"Y\n" +
+	"\x12ListDevicesRequest\"I\n" +
 	"\x13ListDevicesResponse\x12,\n" +
-	"\adevices\x18\x01 \x03(\v2\x12.reprise.v1.DeviceR\adevices\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xa0\x02\n" +
+	"\adevices\x18\x01 \x03(\v2\x12.reprise.v1.DeviceR\adevicesJ\x04\b\x02\x10\x03\"\xa3\x02\n" +
 	"\x14ControlDeviceRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x15\n" +
 	"\x06for_ms\x18\x03 \x01(\rR\x05forMs\x12J\n" +
 	"\bsettings\x18\x04 \x03(\v2..reprise.v1.ControlDeviceRequest.SettingsEntryR\bsettings\x12\x19\n" +
-	"\bfor_good\x18\x05 \x01(\bR\aforGood\x12\x1d\n" +
-	"\n" +
-	"seen_epoch\x18\x06 \x01(\x04R\tseenEpoch\x1a;\n" +
+	"\bfor_good\x18\x05 \x01(\bR\aforGood\x12\x1a\n" +
+	"\breplaces\x18\a \x01(\tR\breplaces\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x17\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01J\x04\b\x06\x10\a\"\x17\n" +
 	"\x15ControlDeviceResponse\"\xbb\x01\n" +
 	"\x17ListReservationsRequest\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x10\n" +
@@ -4217,12 +4416,11 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x127\n" +
 	"\tallowance\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\tallowance\x121\n" +
-	"\x06period\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06period\"q\n" +
+	"\x06period\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06period\"t\n" +
 	"\x0fSetQuotaRequest\x12'\n" +
 	"\x05quota\x18\x01 \x01(\v2\x11.reprise.v1.QuotaR\x05quota\x12\x16\n" +
-	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x1d\n" +
-	"\n" +
-	"seen_epoch\x18\x03 \x01(\x04R\tseenEpoch\"\x12\n" +
+	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x1a\n" +
+	"\breplaces\x18\x04 \x01(\tR\breplacesJ\x04\b\x03\x10\x04\"\x12\n" +
 	"\x10SetQuotaResponse\"\x9a\x01\n" +
 	"\x05Usage\x12'\n" +
 	"\x05quota\x18\x01 \x01(\v2\x11.reprise.v1.QuotaR\x05quota\x12-\n" +
@@ -4231,20 +4429,26 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"period_end\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tperiodEnd\"\x12\n" +
 	"\x10ListUsageRequest\"<\n" +
 	"\x11ListUsageResponse\x12'\n" +
-	"\x05usage\x18\x01 \x03(\v2\x11.reprise.v1.UsageR\x05usage\"\xcd\x01\n" +
+	"\x05usage\x18\x01 \x03(\v2\x11.reprise.v1.UsageR\x05usage\"\xd0\x01\n" +
 	"\x15SetMaintenanceRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
-	"\x03end\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\x12\x1d\n" +
-	"\n" +
-	"seen_epoch\x18\x05 \x01(\x04R\tseenEpoch\"e\n" +
+	"\x03end\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\x12\x1a\n" +
+	"\breplaces\x18\x06 \x01(\tR\breplacesJ\x04\b\x05\x10\x06\"e\n" +
 	"\x16SetMaintenanceResponse\x127\n" +
 	"\n" +
 	"overlapped\x18\x01 \x03(\v2\x17.reprise.v1.ReservationR\n" +
 	"overlapped\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more2\xd3\x15\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xd5\x01\n" +
+	"\x11GetVersionRequest\x123\n" +
+	"\x05quota\x18\x01 \x01(\v2\x1b.reprise.v1.SetQuotaRequestH\x00R\x05quota\x12E\n" +
+	"\vmaintenance\x18\x02 \x01(\v2!.reprise.v1.SetMaintenanceRequestH\x00R\vmaintenance\x12:\n" +
+	"\x06device\x18\x03 \x01(\v2 .reprise.v1.ControlDeviceRequestH\x00R\x06deviceB\b\n" +
+	"\x06change\".\n" +
+	"\x12GetVersionResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion2\xee\x16\n" +
 	"\x0eRepriseService\x12?\n" +
 	"\x06Submit\x12\x19.reprise.v1.SubmitRequest\x1a\x1a.reprise.v1.SubmitResponse\x12?\n" +
 	"\x06GetJob\x12\x19.reprise.v1.GetJobRequest\x1a\x1a.reprise.v1.GetJobResponse\x12E\n" +
@@ -4254,7 +4458,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x06Finish\x12\x19.reprise.v1.FinishRequest\x1a\x1a.reprise.v1.FinishResponse\x12<\n" +
 	"\x05Share\x12\x18.reprise.v1.ShareRequest\x1a\x19.reprise.v1.ShareResponse\x129\n" +
 	"\x04Send\x12\x17.reprise.v1.SendRequest\x1a\x18.reprise.v1.SendResponse\x12D\n" +
-	"\aReplies\x12\x1a.reprise.v1.RepliesRequest\x1a\x1b.reprise.v1.RepliesResponse0\x01\x12;\n" +
+	"\aReplies\x12\x1a.reprise.v1.RepliesRequest\x1a\x1b.reprise.v1.RepliesResponse0\x01\x12L\n" +
+	"\vReadReplies\x12\x1e.reprise.v1.ReadRepliesRequest\x1a\x1b.reprise.v1.RepliesResponse0\x01\x12;\n" +
 	"\x04Logs\x12\x17.reprise.v1.LogsRequest\x1a\x18.reprise.v1.LogsResponse0\x01\x12N\n" +
 	"\vListDevices\x12\x1e.reprise.v1.ListDevicesRequest\x1a\x1f.reprise.v1.ListDevicesResponse\x12W\n" +
 	"\x0eDescribeDevice\x12!.reprise.v1.DescribeDeviceRequest\x1a\".reprise.v1.DescribeDeviceResponse\x12T\n" +
@@ -4286,7 +4491,9 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\vRevokeToken\x12\x1e.reprise.v1.RevokeTokenRequest\x1a\x1f.reprise.v1.RevokeTokenResponse\x12E\n" +
 	"\bSetQuota\x12\x1b.reprise.v1.SetQuotaRequest\x1a\x1c.reprise.v1.SetQuotaResponse\x12H\n" +
 	"\tListUsage\x12\x1c.reprise.v1.ListUsageRequest\x1a\x1d.reprise.v1.ListUsageResponse\x12W\n" +
-	"\x0eSetMaintenance\x12!.reprise.v1.SetMaintenanceRequest\x1a\".reprise.v1.SetMaintenanceResponseB/Z-github.com/reprise-grid/reprise/api/reprisev1b\x06proto3"
+	"\x0eSetMaintenance\x12!.reprise.v1.SetMaintenanceRequest\x1a\".reprise.v1.SetMaintenanceResponse\x12K\n" +
+	"\n" +
+	"GetVersion\x12\x1d.reprise.v1.GetVersionRequest\x1a\x1e.reprise.v1.GetVersionResponseB/Z-github.com/reprise-grid/reprise/api/reprisev1b\x06proto3"
 
 var (
 	file_reprise_v1_api_proto_rawDescOnce sync.Once
@@ -4300,7 +4507,7 @@ func file_reprise_v1_api_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_api_proto_rawDescData
 }
 
-var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_reprise_v1_api_proto_goTypes = []any{
 	(*SubmitRequest)(nil),            // 0: reprise.v1.SubmitRequest
 	(*SubmitResponse)(nil),           // 1: reprise.v1.SubmitResponse
@@ -4321,8 +4528,8 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*SendResponse)(nil),             // 16: reprise.v1.SendResponse
 	(*Reply)(nil),                    // 17: reprise.v1.Reply
 	(*RepliesRequest)(nil),           // 18: reprise.v1.RepliesRequest
-	(*RepliesResponse)(nil),          // 19: reprise.v1.RepliesResponse
-	(*Withheld)(nil),                 // 20: reprise.v1.Withheld
+	(*ReadRepliesRequest)(nil),       // 19: reprise.v1.ReadRepliesRequest
+	(*RepliesResponse)(nil),          // 20: reprise.v1.RepliesResponse
 	(*LogsRequest)(nil),              // 21: reprise.v1.LogsRequest
 	(*Block)(nil),                    // 22: reprise.v1.Block
 	(*LogsResponse)(nil),             // 23: reprise.v1.LogsResponse
@@ -4368,163 +4575,173 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*ListUsageResponse)(nil),        // 63: reprise.v1.ListUsageResponse
 	(*SetMaintenanceRequest)(nil),    // 64: reprise.v1.SetMaintenanceRequest
 	(*SetMaintenanceResponse)(nil),   // 65: reprise.v1.SetMaintenanceResponse
-	nil,                              // 66: reprise.v1.ControlDeviceRequest.SettingsEntry
-	(*JobSpec)(nil),                  // 67: reprise.v1.JobSpec
-	(*Job)(nil),                      // 68: reprise.v1.Job
-	(*Payload)(nil),                  // 69: reprise.v1.Payload
-	(*timestamppb.Timestamp)(nil),    // 70: google.protobuf.Timestamp
-	(*Record)(nil),                   // 71: reprise.v1.Record
-	(*Device)(nil),                   // 72: reprise.v1.Device
-	(*Reservation)(nil),              // 73: reprise.v1.Reservation
-	(*Fault)(nil),                    // 74: reprise.v1.Fault
-	(*NodeStatus)(nil),               // 75: reprise.v1.NodeStatus
-	(*NodeNames)(nil),                // 76: reprise.v1.NodeNames
-	(*durationpb.Duration)(nil),      // 77: google.protobuf.Duration
-	(*DescribeDeviceRequest)(nil),    // 78: reprise.v1.DescribeDeviceRequest
-	(*InspectRequest)(nil),           // 79: reprise.v1.InspectRequest
-	(*WhyRequest)(nil),               // 80: reprise.v1.WhyRequest
-	(*DiffRequest)(nil),              // 81: reprise.v1.DiffRequest
-	(*WhatIfRequest)(nil),            // 82: reprise.v1.WhatIfRequest
-	(*ListCommandsRequest)(nil),      // 83: reprise.v1.ListCommandsRequest
-	(*RerunRequest)(nil),             // 84: reprise.v1.RerunRequest
-	(*ContinueRequest)(nil),          // 85: reprise.v1.ContinueRequest
-	(*ChangeTopologyRequest)(nil),    // 86: reprise.v1.ChangeTopologyRequest
-	(*DeclareLostRequest)(nil),       // 87: reprise.v1.DeclareLostRequest
-	(*DescribeDeviceResponse)(nil),   // 88: reprise.v1.DescribeDeviceResponse
-	(*InspectResponse)(nil),          // 89: reprise.v1.InspectResponse
-	(*WhyResponse)(nil),              // 90: reprise.v1.WhyResponse
-	(*DiffResponse)(nil),             // 91: reprise.v1.DiffResponse
-	(*WhatIfResponse)(nil),           // 92: reprise.v1.WhatIfResponse
-	(*ListCommandsResponse)(nil),     // 93: reprise.v1.ListCommandsResponse
-	(*RerunResponse)(nil),            // 94: reprise.v1.RerunResponse
-	(*ContinueResponse)(nil),         // 95: reprise.v1.ContinueResponse
-	(*ChangeTopologyResponse)(nil),   // 96: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostResponse)(nil),      // 97: reprise.v1.DeclareLostResponse
+	(*GetVersionRequest)(nil),        // 66: reprise.v1.GetVersionRequest
+	(*GetVersionResponse)(nil),       // 67: reprise.v1.GetVersionResponse
+	(*ReadRepliesRequest_Job)(nil),   // 68: reprise.v1.ReadRepliesRequest.Job
+	nil,                              // 69: reprise.v1.ControlDeviceRequest.SettingsEntry
+	(*JobSpec)(nil),                  // 70: reprise.v1.JobSpec
+	(*Job)(nil),                      // 71: reprise.v1.Job
+	(*Payload)(nil),                  // 72: reprise.v1.Payload
+	(*timestamppb.Timestamp)(nil),    // 73: google.protobuf.Timestamp
+	(*Record)(nil),                   // 74: reprise.v1.Record
+	(*Device)(nil),                   // 75: reprise.v1.Device
+	(*Reservation)(nil),              // 76: reprise.v1.Reservation
+	(*Fault)(nil),                    // 77: reprise.v1.Fault
+	(*NodeStatus)(nil),               // 78: reprise.v1.NodeStatus
+	(*NodeNames)(nil),                // 79: reprise.v1.NodeNames
+	(*durationpb.Duration)(nil),      // 80: google.protobuf.Duration
+	(*DescribeDeviceRequest)(nil),    // 81: reprise.v1.DescribeDeviceRequest
+	(*InspectRequest)(nil),           // 82: reprise.v1.InspectRequest
+	(*WhyRequest)(nil),               // 83: reprise.v1.WhyRequest
+	(*DiffRequest)(nil),              // 84: reprise.v1.DiffRequest
+	(*WhatIfRequest)(nil),            // 85: reprise.v1.WhatIfRequest
+	(*ListCommandsRequest)(nil),      // 86: reprise.v1.ListCommandsRequest
+	(*RerunRequest)(nil),             // 87: reprise.v1.RerunRequest
+	(*ContinueRequest)(nil),          // 88: reprise.v1.ContinueRequest
+	(*ChangeTopologyRequest)(nil),    // 89: reprise.v1.ChangeTopologyRequest
+	(*DeclareLostRequest)(nil),       // 90: reprise.v1.DeclareLostRequest
+	(*DescribeDeviceResponse)(nil),   // 91: reprise.v1.DescribeDeviceResponse
+	(*InspectResponse)(nil),          // 92: reprise.v1.InspectResponse
+	(*WhyResponse)(nil),              // 93: reprise.v1.WhyResponse
+	(*DiffResponse)(nil),             // 94: reprise.v1.DiffResponse
+	(*WhatIfResponse)(nil),           // 95: reprise.v1.WhatIfResponse
+	(*ListCommandsResponse)(nil),     // 96: reprise.v1.ListCommandsResponse
+	(*RerunResponse)(nil),            // 97: reprise.v1.RerunResponse
+	(*ContinueResponse)(nil),         // 98: reprise.v1.ContinueResponse
+	(*ChangeTopologyResponse)(nil),   // 99: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostResponse)(nil),      // 100: reprise.v1.DeclareLostResponse
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
-	67, // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
-	68, // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
-	68, // 2: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
-	68, // 3: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
-	68, // 4: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
-	68, // 5: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
-	68, // 6: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
-	68, // 7: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
-	69, // 8: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
-	14, // 9: reprise.v1.SendRequest.messages:type_name -> reprise.v1.ClientMessage
-	17, // 10: reprise.v1.SendResponse.replies:type_name -> reprise.v1.Reply
-	69, // 11: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
-	17, // 12: reprise.v1.RepliesResponse.replies:type_name -> reprise.v1.Reply
-	20, // 13: reprise.v1.RepliesResponse.withheld:type_name -> reprise.v1.Withheld
-	70, // 14: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
-	71, // 15: reprise.v1.Block.records:type_name -> reprise.v1.Record
-	22, // 16: reprise.v1.LogsResponse.blocks:type_name -> reprise.v1.Block
-	70, // 17: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
-	72, // 18: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
-	66, // 19: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
-	70, // 20: reprise.v1.ListReservationsRequest.from:type_name -> google.protobuf.Timestamp
-	70, // 21: reprise.v1.ListReservationsRequest.until:type_name -> google.protobuf.Timestamp
-	73, // 22: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
-	74, // 23: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
-	33, // 24: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
-	43, // 25: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
-	75, // 26: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
-	76, // 27: reprise.v1.GetClusterResponse.names:type_name -> reprise.v1.NodeNames
-	47, // 28: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
-	48, // 29: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
-	46, // 30: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
-	70, // 31: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
-	51, // 32: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
-	51, // 33: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
-	77, // 34: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
-	77, // 35: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
-	58, // 36: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
-	58, // 37: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
-	77, // 38: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
-	70, // 39: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
-	61, // 40: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
-	70, // 41: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
-	70, // 42: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
-	73, // 43: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
-	0,  // 44: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	2,  // 45: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
-	4,  // 46: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
-	6,  // 47: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
-	8,  // 48: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	10, // 49: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
-	12, // 50: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
-	15, // 51: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
-	18, // 52: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
-	21, // 53: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
-	24, // 54: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
-	78, // 55: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
-	26, // 56: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
-	28, // 57: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	30, // 58: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
-	32, // 59: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	35, // 60: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
-	37, // 61: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
-	79, // 62: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
-	80, // 63: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
-	81, // 64: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
-	82, // 65: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
-	83, // 66: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
-	84, // 67: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
-	85, // 68: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
-	39, // 69: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	41, // 70: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	86, // 71: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	87, // 72: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
-	44, // 73: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	49, // 74: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	52, // 75: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	54, // 76: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	56, // 77: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	59, // 78: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	62, // 79: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	64, // 80: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	1,  // 81: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	3,  // 82: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	5,  // 83: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	7,  // 84: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	9,  // 85: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	11, // 86: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	13, // 87: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	16, // 88: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	19, // 89: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	23, // 90: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	25, // 91: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	88, // 92: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
-	27, // 93: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	29, // 94: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	31, // 95: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	34, // 96: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	36, // 97: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	38, // 98: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
-	89, // 99: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	90, // 100: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	91, // 101: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	92, // 102: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	93, // 103: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
-	94, // 104: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
-	95, // 105: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
-	40, // 106: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	42, // 107: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	96, // 108: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	97, // 109: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
-	45, // 110: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	50, // 111: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	53, // 112: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	55, // 113: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	57, // 114: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	60, // 115: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	63, // 116: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	65, // 117: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	81, // [81:118] is the sub-list for method output_type
-	44, // [44:81] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	70,  // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
+	71,  // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
+	71,  // 2: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
+	71,  // 3: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
+	71,  // 4: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
+	71,  // 5: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
+	71,  // 6: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
+	71,  // 7: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
+	72,  // 8: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
+	14,  // 9: reprise.v1.SendRequest.messages:type_name -> reprise.v1.ClientMessage
+	17,  // 10: reprise.v1.SendResponse.replies:type_name -> reprise.v1.Reply
+	72,  // 11: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
+	68,  // 12: reprise.v1.ReadRepliesRequest.jobs:type_name -> reprise.v1.ReadRepliesRequest.Job
+	17,  // 13: reprise.v1.RepliesResponse.replies:type_name -> reprise.v1.Reply
+	73,  // 14: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
+	74,  // 15: reprise.v1.Block.records:type_name -> reprise.v1.Record
+	22,  // 16: reprise.v1.LogsResponse.blocks:type_name -> reprise.v1.Block
+	73,  // 17: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
+	75,  // 18: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
+	69,  // 19: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
+	73,  // 20: reprise.v1.ListReservationsRequest.from:type_name -> google.protobuf.Timestamp
+	73,  // 21: reprise.v1.ListReservationsRequest.until:type_name -> google.protobuf.Timestamp
+	76,  // 22: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
+	77,  // 23: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
+	33,  // 24: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
+	43,  // 25: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
+	78,  // 26: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
+	79,  // 27: reprise.v1.GetClusterResponse.names:type_name -> reprise.v1.NodeNames
+	47,  // 28: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
+	48,  // 29: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
+	46,  // 30: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
+	73,  // 31: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
+	51,  // 32: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
+	51,  // 33: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
+	80,  // 34: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
+	80,  // 35: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
+	58,  // 36: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
+	58,  // 37: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
+	80,  // 38: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
+	73,  // 39: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
+	61,  // 40: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
+	73,  // 41: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
+	73,  // 42: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
+	76,  // 43: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
+	59,  // 44: reprise.v1.GetVersionRequest.quota:type_name -> reprise.v1.SetQuotaRequest
+	64,  // 45: reprise.v1.GetVersionRequest.maintenance:type_name -> reprise.v1.SetMaintenanceRequest
+	26,  // 46: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
+	0,   // 47: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	2,   // 48: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
+	4,   // 49: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
+	6,   // 50: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
+	8,   // 51: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	10,  // 52: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
+	12,  // 53: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
+	15,  // 54: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
+	18,  // 55: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
+	19,  // 56: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
+	21,  // 57: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
+	24,  // 58: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
+	81,  // 59: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
+	26,  // 60: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
+	28,  // 61: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	30,  // 62: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
+	32,  // 63: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
+	35,  // 64: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
+	37,  // 65: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
+	82,  // 66: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
+	83,  // 67: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
+	84,  // 68: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
+	85,  // 69: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	86,  // 70: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
+	87,  // 71: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
+	88,  // 72: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
+	39,  // 73: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	41,  // 74: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	89,  // 75: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	90,  // 76: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
+	44,  // 77: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	49,  // 78: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	52,  // 79: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	54,  // 80: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	56,  // 81: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	59,  // 82: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	62,  // 83: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	64,  // 84: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	66,  // 85: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
+	1,   // 86: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	3,   // 87: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	5,   // 88: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	7,   // 89: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	9,   // 90: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	11,  // 91: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	13,  // 92: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	16,  // 93: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	20,  // 94: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	20,  // 95: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
+	23,  // 96: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	25,  // 97: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	91,  // 98: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
+	27,  // 99: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	29,  // 100: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	31,  // 101: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	34,  // 102: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	36,  // 103: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	38,  // 104: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	92,  // 105: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	93,  // 106: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	94,  // 107: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	95,  // 108: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	96,  // 109: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
+	97,  // 110: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
+	98,  // 111: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
+	40,  // 112: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	42,  // 113: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	99,  // 114: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	100, // 115: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
+	45,  // 116: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	50,  // 117: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	53,  // 118: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	55,  // 119: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	57,  // 120: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	60,  // 121: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	63,  // 122: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	65,  // 123: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	67,  // 124: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
+	86,  // [86:125] is the sub-list for method output_type
+	47,  // [47:86] is the sub-list for method input_type
+	47,  // [47:47] is the sub-list for extension type_name
+	47,  // [47:47] is the sub-list for extension extendee
+	0,   // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }
@@ -4538,13 +4755,18 @@ func file_reprise_v1_api_proto_init() {
 	file_reprise_v1_record_proto_init()
 	file_reprise_v1_rerun_proto_init()
 	file_reprise_v1_types_proto_init()
+	file_reprise_v1_api_proto_msgTypes[66].OneofWrappers = []any{
+		(*GetVersionRequest_Quota)(nil),
+		(*GetVersionRequest_Maintenance)(nil),
+		(*GetVersionRequest_Device)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_api_proto_rawDesc), len(file_reprise_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   67,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

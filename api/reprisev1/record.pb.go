@@ -240,6 +240,7 @@ type Record struct {
 	//	*Record_Device
 	//	*Record_Settings
 	//	*Record_Borrowed
+	//	*Record_Act
 	Kind          isRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -399,6 +400,15 @@ func (x *Record) GetBorrowed() *Borrowed {
 	return nil
 }
 
+func (x *Record) GetAct() *Act {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Act); ok {
+			return x.Act
+		}
+	}
+	return nil
+}
+
 type isRecord_Kind interface {
 	isRecord_Kind()
 }
@@ -455,6 +465,10 @@ type Record_Borrowed struct {
 	Borrowed *Borrowed `protobuf:"bytes,13,opt,name=borrowed,proto3,oneof"`
 }
 
+type Record_Act struct {
+	Act *Act `protobuf:"bytes,14,opt,name=act,proto3,oneof"`
+}
+
 func (*Record_Delivery) isRecord_Kind() {}
 
 func (*Record_Telemetry) isRecord_Kind() {}
@@ -480,6 +494,8 @@ func (*Record_Device) isRecord_Kind() {}
 func (*Record_Settings) isRecord_Kind() {}
 
 func (*Record_Borrowed) isRecord_Kind() {}
+
+func (*Record_Act) isRecord_Kind() {}
 
 // A process took a message.
 type Delivery struct {
@@ -1166,12 +1182,14 @@ func (x *ProcessEvent) GetName() string {
 }
 
 type JobEvent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	State         JobState               `protobuf:"varint,2,opt,name=state,proto3,enum=reprise.v1.JobState" json:"state,omitempty"`
-	Reason        Reason                 `protobuf:"varint,3,opt,name=reason,proto3,enum=reprise.v1.Reason" json:"reason,omitempty"`
-	Result        *Payload               `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
-	Fault         uint64                 `protobuf:"varint,5,opt,name=fault,proto3" json:"fault,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Job    uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	State  JobState               `protobuf:"varint,2,opt,name=state,proto3,enum=reprise.v1.JobState" json:"state,omitempty"`
+	Reason Reason                 `protobuf:"varint,3,opt,name=reason,proto3,enum=reprise.v1.Reason" json:"reason,omitempty"`
+	Result *Payload               `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
+	Fault  uint64                 `protobuf:"varint,5,opt,name=fault,proto3" json:"fault,omitempty"`
+	// In a job's own log: who submitted it, told it to finish, or cancelled it. Since semantics 4.
+	Author        *Author `protobuf:"bytes,10,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1241,6 +1259,85 @@ func (x *JobEvent) GetFault() uint64 {
 	return 0
 }
 
+func (x *JobEvent) GetAuthor() *Author {
+	if x != nil {
+		return x.Author
+	}
+	return nil
+}
+
+// Someone sent the grid a control input. Its effects, or its rejection, follow. Since semantics 4.
+type Act struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The field of Control that is set, such as "submit" or "grant_token".
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// What it is about, such as "job 7".
+	Subject string  `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	Author  *Author `protobuf:"bytes,3,opt,name=author,proto3" json:"author,omitempty"`
+	// The input's place in the control lane, which is the tag of its rejection.
+	Input         uint64 `protobuf:"varint,4,opt,name=input,proto3" json:"input,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Act) Reset() {
+	*x = Act{}
+	mi := &file_reprise_v1_record_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Act) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Act) ProtoMessage() {}
+
+func (x *Act) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_record_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Act.ProtoReflect.Descriptor instead.
+func (*Act) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Act) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Act) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Act) GetAuthor() *Author {
+	if x != nil {
+		return x.Author
+	}
+	return nil
+}
+
+func (x *Act) GetInput() uint64 {
+	if x != nil {
+		return x.Input
+	}
+	return 0
+}
+
 // A job entered a fault's scope after the fault.
 type ScopeChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1257,7 +1354,7 @@ type ScopeChange struct {
 
 func (x *ScopeChange) Reset() {
 	*x = ScopeChange{}
-	mi := &file_reprise_v1_record_proto_msgTypes[9]
+	mi := &file_reprise_v1_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1366,7 @@ func (x *ScopeChange) String() string {
 func (*ScopeChange) ProtoMessage() {}
 
 func (x *ScopeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_record_proto_msgTypes[9]
+	mi := &file_reprise_v1_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1379,7 @@ func (x *ScopeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopeChange.ProtoReflect.Descriptor instead.
 func (*ScopeChange) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_record_proto_rawDescGZIP(), []int{9}
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ScopeChange) GetFault() uint64 {
@@ -1331,7 +1428,7 @@ type DeviceEvent struct {
 
 func (x *DeviceEvent) Reset() {
 	*x = DeviceEvent{}
-	mi := &file_reprise_v1_record_proto_msgTypes[10]
+	mi := &file_reprise_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1440,7 @@ func (x *DeviceEvent) String() string {
 func (*DeviceEvent) ProtoMessage() {}
 
 func (x *DeviceEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_record_proto_msgTypes[10]
+	mi := &file_reprise_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1453,7 @@ func (x *DeviceEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceEvent.ProtoReflect.Descriptor instead.
 func (*DeviceEvent) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeviceEvent) GetDevice() string {
@@ -1392,7 +1489,7 @@ type DeviceSettings struct {
 
 func (x *DeviceSettings) Reset() {
 	*x = DeviceSettings{}
-	mi := &file_reprise_v1_record_proto_msgTypes[11]
+	mi := &file_reprise_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1501,7 @@ func (x *DeviceSettings) String() string {
 func (*DeviceSettings) ProtoMessage() {}
 
 func (x *DeviceSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_record_proto_msgTypes[11]
+	mi := &file_reprise_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1514,7 @@ func (x *DeviceSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceSettings.ProtoReflect.Descriptor instead.
 func (*DeviceSettings) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeviceSettings) GetReservation() uint64 {
@@ -1459,7 +1556,7 @@ type Borrowed struct {
 
 func (x *Borrowed) Reset() {
 	*x = Borrowed{}
-	mi := &file_reprise_v1_record_proto_msgTypes[12]
+	mi := &file_reprise_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1568,7 @@ func (x *Borrowed) String() string {
 func (*Borrowed) ProtoMessage() {}
 
 func (x *Borrowed) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_record_proto_msgTypes[12]
+	mi := &file_reprise_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1581,7 @@ func (x *Borrowed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Borrowed.ProtoReflect.Descriptor instead.
 func (*Borrowed) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Borrowed) GetProcess() uint64 {
@@ -1548,7 +1645,7 @@ var File_reprise_v1_record_proto protoreflect.FileDescriptor
 const file_reprise_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"\x17reprise/v1/record.proto\x12\n" +
-	"reprise.v1\x1a\x16reprise/v1/types.proto\"\xb3\x05\n" +
+	"reprise.v1\x1a\x16reprise/v1/types.proto\"\xd8\x05\n" +
 	"\x06Record\x122\n" +
 	"\bdelivery\x18\x01 \x01(\v2\x14.reprise.v1.DeliveryH\x00R\bdelivery\x125\n" +
 	"\ttelemetry\x18\x02 \x01(\v2\x15.reprise.v1.TelemetryH\x00R\ttelemetry\x125\n" +
@@ -1565,7 +1662,8 @@ const file_reprise_v1_record_proto_rawDesc = "" +
 	" \x01(\v2\x17.reprise.v1.ScopeChangeH\x00R\x05scope\x121\n" +
 	"\x06device\x18\v \x01(\v2\x17.reprise.v1.DeviceEventH\x00R\x06device\x128\n" +
 	"\bsettings\x18\f \x01(\v2\x1a.reprise.v1.DeviceSettingsH\x00R\bsettings\x122\n" +
-	"\bborrowed\x18\r \x01(\v2\x14.reprise.v1.BorrowedH\x00R\bborrowedB\x06\n" +
+	"\bborrowed\x18\r \x01(\v2\x14.reprise.v1.BorrowedH\x00R\bborrowed\x12#\n" +
+	"\x03act\x18\x0e \x01(\v2\x0f.reprise.v1.ActH\x00R\x03actB\x06\n" +
 	"\x04kind\"\xf7\x01\n" +
 	"\bDelivery\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x04R\aprocess\x12+\n" +
@@ -1645,13 +1743,20 @@ const file_reprise_v1_record_proto_rawDesc = "" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_SPAWNED\x10\x01\x12\x0f\n" +
-	"\vKIND_EXITED\x10\x02\"\xb7\x01\n" +
+	"\vKIND_EXITED\x10\x02\"\xe3\x01\n" +
 	"\bJobEvent\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.reprise.v1.JobStateR\x05state\x12*\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\x12+\n" +
 	"\x06result\x18\x04 \x01(\v2\x13.reprise.v1.PayloadR\x06result\x12\x14\n" +
-	"\x05fault\x18\x05 \x01(\x04R\x05fault\"\x93\x01\n" +
+	"\x05fault\x18\x05 \x01(\x04R\x05fault\x12*\n" +
+	"\x06author\x18\n" +
+	" \x01(\v2\x12.reprise.v1.AuthorR\x06author\"u\n" +
+	"\x03Act\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12*\n" +
+	"\x06author\x18\x03 \x01(\v2\x12.reprise.v1.AuthorR\x06author\x12\x14\n" +
+	"\x05input\x18\x04 \x01(\x04R\x05input\"\x93\x01\n" +
 	"\vScopeChange\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x12\n" +
@@ -1700,7 +1805,7 @@ func file_reprise_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_reprise_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_reprise_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_reprise_v1_record_proto_goTypes = []any{
 	(MessageKind)(0),           // 0: reprise.v1.MessageKind
 	(ReservationEvent_Kind)(0), // 1: reprise.v1.ReservationEvent.Kind
@@ -1714,17 +1819,19 @@ var file_reprise_v1_record_proto_goTypes = []any{
 	(*Escalation)(nil),         // 9: reprise.v1.Escalation
 	(*ProcessEvent)(nil),       // 10: reprise.v1.ProcessEvent
 	(*JobEvent)(nil),           // 11: reprise.v1.JobEvent
-	(*ScopeChange)(nil),        // 12: reprise.v1.ScopeChange
-	(*DeviceEvent)(nil),        // 13: reprise.v1.DeviceEvent
-	(*DeviceSettings)(nil),     // 14: reprise.v1.DeviceSettings
-	(*Borrowed)(nil),           // 15: reprise.v1.Borrowed
-	(*Fault)(nil),              // 16: reprise.v1.Fault
-	(Reason)(0),                // 17: reprise.v1.Reason
-	(*Payload)(nil),            // 18: reprise.v1.Payload
-	(Action)(0),                // 19: reprise.v1.Action
-	(Domain)(0),                // 20: reprise.v1.Domain
-	(JobState)(0),              // 21: reprise.v1.JobState
-	(*Affected)(nil),           // 22: reprise.v1.Affected
+	(*Act)(nil),                // 12: reprise.v1.Act
+	(*ScopeChange)(nil),        // 13: reprise.v1.ScopeChange
+	(*DeviceEvent)(nil),        // 14: reprise.v1.DeviceEvent
+	(*DeviceSettings)(nil),     // 15: reprise.v1.DeviceSettings
+	(*Borrowed)(nil),           // 16: reprise.v1.Borrowed
+	(*Fault)(nil),              // 17: reprise.v1.Fault
+	(Reason)(0),                // 18: reprise.v1.Reason
+	(*Payload)(nil),            // 19: reprise.v1.Payload
+	(Action)(0),                // 20: reprise.v1.Action
+	(Domain)(0),                // 21: reprise.v1.Domain
+	(JobState)(0),              // 22: reprise.v1.JobState
+	(*Author)(nil),             // 23: reprise.v1.Author
+	(*Affected)(nil),           // 24: reprise.v1.Affected
 }
 var file_reprise_v1_record_proto_depIdxs = []int32{
 	4,  // 0: reprise.v1.Record.delivery:type_name -> reprise.v1.Delivery
@@ -1735,35 +1842,38 @@ var file_reprise_v1_record_proto_depIdxs = []int32{
 	9,  // 5: reprise.v1.Record.escalation:type_name -> reprise.v1.Escalation
 	10, // 6: reprise.v1.Record.process:type_name -> reprise.v1.ProcessEvent
 	11, // 7: reprise.v1.Record.job:type_name -> reprise.v1.JobEvent
-	16, // 8: reprise.v1.Record.fault:type_name -> reprise.v1.Fault
-	12, // 9: reprise.v1.Record.scope:type_name -> reprise.v1.ScopeChange
-	13, // 10: reprise.v1.Record.device:type_name -> reprise.v1.DeviceEvent
-	14, // 11: reprise.v1.Record.settings:type_name -> reprise.v1.DeviceSettings
-	15, // 12: reprise.v1.Record.borrowed:type_name -> reprise.v1.Borrowed
-	0,  // 13: reprise.v1.Delivery.kind:type_name -> reprise.v1.MessageKind
-	17, // 14: reprise.v1.Delivery.error:type_name -> reprise.v1.Reason
-	18, // 15: reprise.v1.Telemetry.value:type_name -> reprise.v1.Payload
-	0,  // 16: reprise.v1.Rejection.kind:type_name -> reprise.v1.MessageKind
-	17, // 17: reprise.v1.Rejection.reason:type_name -> reprise.v1.Reason
-	18, // 18: reprise.v1.Sent.payload:type_name -> reprise.v1.Payload
-	1,  // 19: reprise.v1.ReservationEvent.kind:type_name -> reprise.v1.ReservationEvent.Kind
-	17, // 20: reprise.v1.ReservationEvent.reason:type_name -> reprise.v1.Reason
-	19, // 21: reprise.v1.Escalation.action:type_name -> reprise.v1.Action
-	17, // 22: reprise.v1.Escalation.reason:type_name -> reprise.v1.Reason
-	2,  // 23: reprise.v1.ProcessEvent.kind:type_name -> reprise.v1.ProcessEvent.Kind
-	20, // 24: reprise.v1.ProcessEvent.domain:type_name -> reprise.v1.Domain
-	21, // 25: reprise.v1.JobEvent.state:type_name -> reprise.v1.JobState
-	17, // 26: reprise.v1.JobEvent.reason:type_name -> reprise.v1.Reason
-	18, // 27: reprise.v1.JobEvent.result:type_name -> reprise.v1.Payload
-	22, // 28: reprise.v1.ScopeChange.affected:type_name -> reprise.v1.Affected
-	18, // 29: reprise.v1.DeviceSettings.value:type_name -> reprise.v1.Payload
-	18, // 30: reprise.v1.Borrowed.request:type_name -> reprise.v1.Payload
-	18, // 31: reprise.v1.Borrowed.settings:type_name -> reprise.v1.Payload
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	17, // 8: reprise.v1.Record.fault:type_name -> reprise.v1.Fault
+	13, // 9: reprise.v1.Record.scope:type_name -> reprise.v1.ScopeChange
+	14, // 10: reprise.v1.Record.device:type_name -> reprise.v1.DeviceEvent
+	15, // 11: reprise.v1.Record.settings:type_name -> reprise.v1.DeviceSettings
+	16, // 12: reprise.v1.Record.borrowed:type_name -> reprise.v1.Borrowed
+	12, // 13: reprise.v1.Record.act:type_name -> reprise.v1.Act
+	0,  // 14: reprise.v1.Delivery.kind:type_name -> reprise.v1.MessageKind
+	18, // 15: reprise.v1.Delivery.error:type_name -> reprise.v1.Reason
+	19, // 16: reprise.v1.Telemetry.value:type_name -> reprise.v1.Payload
+	0,  // 17: reprise.v1.Rejection.kind:type_name -> reprise.v1.MessageKind
+	18, // 18: reprise.v1.Rejection.reason:type_name -> reprise.v1.Reason
+	19, // 19: reprise.v1.Sent.payload:type_name -> reprise.v1.Payload
+	1,  // 20: reprise.v1.ReservationEvent.kind:type_name -> reprise.v1.ReservationEvent.Kind
+	18, // 21: reprise.v1.ReservationEvent.reason:type_name -> reprise.v1.Reason
+	20, // 22: reprise.v1.Escalation.action:type_name -> reprise.v1.Action
+	18, // 23: reprise.v1.Escalation.reason:type_name -> reprise.v1.Reason
+	2,  // 24: reprise.v1.ProcessEvent.kind:type_name -> reprise.v1.ProcessEvent.Kind
+	21, // 25: reprise.v1.ProcessEvent.domain:type_name -> reprise.v1.Domain
+	22, // 26: reprise.v1.JobEvent.state:type_name -> reprise.v1.JobState
+	18, // 27: reprise.v1.JobEvent.reason:type_name -> reprise.v1.Reason
+	19, // 28: reprise.v1.JobEvent.result:type_name -> reprise.v1.Payload
+	23, // 29: reprise.v1.JobEvent.author:type_name -> reprise.v1.Author
+	23, // 30: reprise.v1.Act.author:type_name -> reprise.v1.Author
+	24, // 31: reprise.v1.ScopeChange.affected:type_name -> reprise.v1.Affected
+	19, // 32: reprise.v1.DeviceSettings.value:type_name -> reprise.v1.Payload
+	19, // 33: reprise.v1.Borrowed.request:type_name -> reprise.v1.Payload
+	19, // 34: reprise.v1.Borrowed.settings:type_name -> reprise.v1.Payload
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_record_proto_init() }
@@ -1786,6 +1896,7 @@ func file_reprise_v1_record_proto_init() {
 		(*Record_Device)(nil),
 		(*Record_Settings)(nil),
 		(*Record_Borrowed)(nil),
+		(*Record_Act)(nil),
 	}
 	file_reprise_v1_record_proto_msgTypes[4].OneofWrappers = []any{
 		(*Sent_Cell)(nil),
@@ -1798,7 +1909,7 @@ func file_reprise_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_record_proto_rawDesc), len(file_reprise_v1_record_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

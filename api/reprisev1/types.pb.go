@@ -695,7 +695,12 @@ type Job struct {
 	// Its result, error, replies and devices' outcomes may then be wrong.
 	Mismatch *Mismatch `protobuf:"bytes,20,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
 	// The project that the job named, once another has been its payer. The spec has the latest payer.
-	AskedProject  string `protobuf:"bytes,21,opt,name=asked_project,json=askedProject,proto3" json:"asked_project,omitempty"`
+	AskedProject string `protobuf:"bytes,21,opt,name=asked_project,json=askedProject,proto3" json:"asked_project,omitempty"`
+	// The jobs that its links led to when it started, in their order. Since semantics 4, like the next two.
+	Services    []uint64 `protobuf:"varint,70,rep,packed,name=services,proto3" json:"services,omitempty"`
+	SubmittedBy *Author  `protobuf:"bytes,71,opt,name=submitted_by,json=submittedBy,proto3" json:"submitted_by,omitempty"`
+	// Who told it to stop. It may have succeeded all the same.
+	CancelledBy   *Author `protobuf:"bytes,72,opt,name=cancelled_by,json=cancelledBy,proto3" json:"cancelled_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -877,6 +882,107 @@ func (x *Job) GetAskedProject() string {
 	return ""
 }
 
+func (x *Job) GetServices() []uint64 {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+func (x *Job) GetSubmittedBy() *Author {
+	if x != nil {
+		return x.SubmittedBy
+	}
+	return nil
+}
+
+func (x *Job) GetCancelledBy() *Author {
+	if x != nil {
+		return x.CancelledBy
+	}
+	return nil
+}
+
+// Who sent a control input, and for whom.
+type Author struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The holder of the token that the request carried, and the token's id.
+	User     string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Operator bool   `protobuf:"varint,2,opt,name=operator,proto3" json:"operator,omitempty"`
+	TokenId  string `protobuf:"bytes,3,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	// The researcher in whose name an operator acted, if any.
+	ActingFor string `protobuf:"bytes,4,opt,name=acting_for,json=actingFor,proto3" json:"acting_for,omitempty"`
+	// In place of all those: the journal node that acted by itself, as after a restore.
+	Node          string `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Author) Reset() {
+	*x = Author{}
+	mi := &file_reprise_v1_types_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Author) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Author) ProtoMessage() {}
+
+func (x *Author) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_types_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Author.ProtoReflect.Descriptor instead.
+func (*Author) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Author) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Author) GetOperator() bool {
+	if x != nil {
+		return x.Operator
+	}
+	return false
+}
+
+func (x *Author) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+func (x *Author) GetActingFor() string {
+	if x != nil {
+		return x.ActingFor
+	}
+	return ""
+}
+
+func (x *Author) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
 type Mismatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The fault that logged it.
@@ -889,7 +995,7 @@ type Mismatch struct {
 
 func (x *Mismatch) Reset() {
 	*x = Mismatch{}
-	mi := &file_reprise_v1_types_proto_msgTypes[3]
+	mi := &file_reprise_v1_types_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1007,7 @@ func (x *Mismatch) String() string {
 func (*Mismatch) ProtoMessage() {}
 
 func (x *Mismatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[3]
+	mi := &file_reprise_v1_types_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1020,7 @@ func (x *Mismatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mismatch.ProtoReflect.Descriptor instead.
 func (*Mismatch) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Mismatch) GetFault() uint64 {
@@ -950,7 +1056,7 @@ type Device struct {
 
 func (x *Device) Reset() {
 	*x = Device{}
-	mi := &file_reprise_v1_types_proto_msgTypes[4]
+	mi := &file_reprise_v1_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1068,7 @@ func (x *Device) String() string {
 func (*Device) ProtoMessage() {}
 
 func (x *Device) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[4]
+	mi := &file_reprise_v1_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1081,7 @@ func (x *Device) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Device.ProtoReflect.Descriptor instead.
 func (*Device) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Device) GetName() string {
@@ -1054,7 +1160,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_reprise_v1_types_proto_msgTypes[5]
+	mi := &file_reprise_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1172,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[5]
+	mi := &file_reprise_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1185,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reservation) GetJob() uint64 {
@@ -1162,7 +1268,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_reprise_v1_types_proto_msgTypes[6]
+	mi := &file_reprise_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1280,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[6]
+	mi := &file_reprise_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1293,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Fault) GetId() uint64 {
@@ -1287,7 +1393,7 @@ type Affected struct {
 
 func (x *Affected) Reset() {
 	*x = Affected{}
-	mi := &file_reprise_v1_types_proto_msgTypes[7]
+	mi := &file_reprise_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1405,7 @@ func (x *Affected) String() string {
 func (*Affected) ProtoMessage() {}
 
 func (x *Affected) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[7]
+	mi := &file_reprise_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1418,7 @@ func (x *Affected) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Affected.ProtoReflect.Descriptor instead.
 func (*Affected) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Affected) GetJob() uint64 {
@@ -1377,7 +1483,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"memory_mib\x18\x0f \x01(\rR\tmemoryMib\x12\"\n" +
 	"\rno_freed_time\x18\x10 \x01(\bR\vnoFreedTime\x12\x1c\n" +
 	"\tcontinues\x18\x14 \x01(\x04R\tcontinues\x12+\n" +
-	"\x11continues_through\x18\x1f \x01(\x04R\x10continuesThrough\"\xed\x05\n" +
+	"\x11continues_through\x18\x1f \x01(\x04R\x10continuesThrough\"\xf7\x06\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12'\n" +
@@ -1403,7 +1509,17 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\x0eresult_omitted\x18\x12 \x01(\bR\rresultOmitted\x12\x16\n" +
 	"\x06behind\x18\x13 \x01(\tR\x06behind\x120\n" +
 	"\bmismatch\x18\x14 \x01(\v2\x14.reprise.v1.MismatchR\bmismatch\x12#\n" +
-	"\rasked_project\x18\x15 \x01(\tR\faskedProject\"6\n" +
+	"\rasked_project\x18\x15 \x01(\tR\faskedProject\x12\x1a\n" +
+	"\bservices\x18F \x03(\x04R\bservices\x125\n" +
+	"\fsubmitted_by\x18G \x01(\v2\x12.reprise.v1.AuthorR\vsubmittedBy\x125\n" +
+	"\fcancelled_by\x18H \x01(\v2\x12.reprise.v1.AuthorR\vcancelledBy\"\x86\x01\n" +
+	"\x06Author\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
+	"\boperator\x18\x02 \x01(\bR\boperator\x12\x19\n" +
+	"\btoken_id\x18\x03 \x01(\tR\atokenId\x12\x1d\n" +
+	"\n" +
+	"acting_for\x18\x04 \x01(\tR\tactingFor\x12\x12\n" +
+	"\x04node\x18\x05 \x01(\tR\x04node\"6\n" +
 	"\bMismatch\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xaa\x02\n" +
@@ -1517,7 +1633,7 @@ func file_reprise_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_reprise_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_reprise_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_reprise_v1_types_proto_goTypes = []any{
 	(Domain)(0),                   // 0: reprise.v1.Domain
 	(OnFault)(0),                  // 1: reprise.v1.OnFault
@@ -1527,12 +1643,13 @@ var file_reprise_v1_types_proto_goTypes = []any{
 	(*Payload)(nil),               // 5: reprise.v1.Payload
 	(*JobSpec)(nil),               // 6: reprise.v1.JobSpec
 	(*Job)(nil),                   // 7: reprise.v1.Job
-	(*Mismatch)(nil),              // 8: reprise.v1.Mismatch
-	(*Device)(nil),                // 9: reprise.v1.Device
-	(*Reservation)(nil),           // 10: reprise.v1.Reservation
-	(*Fault)(nil),                 // 11: reprise.v1.Fault
-	(*Affected)(nil),              // 12: reprise.v1.Affected
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	(*Author)(nil),                // 8: reprise.v1.Author
+	(*Mismatch)(nil),              // 9: reprise.v1.Mismatch
+	(*Device)(nil),                // 10: reprise.v1.Device
+	(*Reservation)(nil),           // 11: reprise.v1.Reservation
+	(*Fault)(nil),                 // 12: reprise.v1.Fault
+	(*Affected)(nil),              // 13: reprise.v1.Affected
+	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
 }
 var file_reprise_v1_types_proto_depIdxs = []int32{
 	1,  // 0: reprise.v1.JobSpec.on_fault:type_name -> reprise.v1.OnFault
@@ -1540,23 +1657,25 @@ var file_reprise_v1_types_proto_depIdxs = []int32{
 	2,  // 2: reprise.v1.Job.state:type_name -> reprise.v1.JobState
 	5,  // 3: reprise.v1.Job.result:type_name -> reprise.v1.Payload
 	3,  // 4: reprise.v1.Job.reason:type_name -> reprise.v1.Reason
-	13, // 5: reprise.v1.Job.submitted_at:type_name -> google.protobuf.Timestamp
-	13, // 6: reprise.v1.Job.ended_at:type_name -> google.protobuf.Timestamp
-	8,  // 7: reprise.v1.Job.mismatch:type_name -> reprise.v1.Mismatch
-	0,  // 8: reprise.v1.Device.domain:type_name -> reprise.v1.Domain
-	13, // 9: reprise.v1.Device.booked_until:type_name -> google.protobuf.Timestamp
-	13, // 10: reprise.v1.Device.down_until:type_name -> google.protobuf.Timestamp
-	13, // 11: reprise.v1.Reservation.start:type_name -> google.protobuf.Timestamp
-	13, // 12: reprise.v1.Reservation.end:type_name -> google.protobuf.Timestamp
-	13, // 13: reprise.v1.Fault.at:type_name -> google.protobuf.Timestamp
-	3,  // 14: reprise.v1.Fault.reason:type_name -> reprise.v1.Reason
-	12, // 15: reprise.v1.Fault.affected:type_name -> reprise.v1.Affected
-	4,  // 16: reprise.v1.Affected.action:type_name -> reprise.v1.Action
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 5: reprise.v1.Job.submitted_at:type_name -> google.protobuf.Timestamp
+	14, // 6: reprise.v1.Job.ended_at:type_name -> google.protobuf.Timestamp
+	9,  // 7: reprise.v1.Job.mismatch:type_name -> reprise.v1.Mismatch
+	8,  // 8: reprise.v1.Job.submitted_by:type_name -> reprise.v1.Author
+	8,  // 9: reprise.v1.Job.cancelled_by:type_name -> reprise.v1.Author
+	0,  // 10: reprise.v1.Device.domain:type_name -> reprise.v1.Domain
+	14, // 11: reprise.v1.Device.booked_until:type_name -> google.protobuf.Timestamp
+	14, // 12: reprise.v1.Device.down_until:type_name -> google.protobuf.Timestamp
+	14, // 13: reprise.v1.Reservation.start:type_name -> google.protobuf.Timestamp
+	14, // 14: reprise.v1.Reservation.end:type_name -> google.protobuf.Timestamp
+	14, // 15: reprise.v1.Fault.at:type_name -> google.protobuf.Timestamp
+	3,  // 16: reprise.v1.Fault.reason:type_name -> reprise.v1.Reason
+	13, // 17: reprise.v1.Fault.affected:type_name -> reprise.v1.Affected
+	4,  // 18: reprise.v1.Affected.action:type_name -> reprise.v1.Action
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_types_proto_init() }
@@ -1574,7 +1693,7 @@ func file_reprise_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_types_proto_rawDesc), len(file_reprise_v1_types_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,7 +7,7 @@ import pytest
 
 import reprise
 from reprise._listener import Pushes
-from reprise._others import _ServiceLog
+from reprise._others import OtherReplies
 
 # The tag names the part that is to answer.
 ROUTER = """
@@ -23,10 +23,14 @@ def main(args):
 """
 
 
-@pytest.mark.parametrize("keeps", [lambda n: True, lambda n: n % 3 == 1, lambda n: False], ids=["all", "some", "none"])
-def test_each_parts_replies_come_once_and_in_order_whichever_are_pushed(client, monkeypatch, keeps):
-    add, pushed = Pushes.add, count()
+@pytest.fixture(params=[lambda n: True, lambda n: n % 3 == 1, lambda n: False], ids=["all", "some", "none"])
+def pushes(request, monkeypatch):
+    """Lets all, some or none of the pushed replies through."""
+    add, pushed, keeps = Pushes.add, count(), request.param
     monkeypatch.setattr(Pushes, "add", lambda self, replies: add(self, [r for r in replies if keeps(next(pushed))]))
+
+
+def test_each_parts_replies_come_once_and_in_order_whichever_are_pushed(client, pushes):
     job = client.submit(source=ROUTER, parts=3)
     with job.connect() as connection:
         assert [connection.ask(n, tag=part, timeout=20) for n, part in enumerate([1, 1, 0, 2, 0])] == list(range(5))
@@ -77,10 +81,7 @@ def main(args):
 """
 
 
-@pytest.mark.parametrize("keeps", [lambda n: n % 3 == 1, lambda n: False], ids=["some", "none"])
-def test_a_services_replies_come_once_and_in_order_whichever_are_pushed(client, user, monkeypatch, keeps):
-    add, pushed = Pushes.add, count()
-    monkeypatch.setattr(Pushes, "add", lambda self, replies: add(self, [r for r in replies if keeps(next(pushed))]))
+def test_a_services_replies_come_once_and_in_order_whichever_are_pushed(client, user, pushes):
     last, middle = f"{user}-last", f"{user}-middle"
     client.submit(source=RELAY, args={"next": None}, serves=last)
     client.submit(source=RELAY, args={"next": last}, serves=middle, links=[last])
@@ -133,27 +134,43 @@ def main(args):
         service.cancel()
 
 
-def test_a_service_that_is_shared_later_is_read_from_then_on(cluster, client, user):
-    service = cluster.operator.submit(source=RELAY, args={"next": None}, serves=user, allow=["*"])
+def test_a_called_service_is_heard_though_it_is_not_shared(cluster, client, user, pushes):
+    cluster.operator.submit(source=RELAY, args={"next": None}, serves=user, allow=["*"])
     with client.submit(source=RELAY, args={"next": user}, links=[user]).connect() as connection:
-        connection.send("early")
+        assert [connection.ask(n, timeout=20) for n in range(3)] == list(range(3))
+
+
+def test_a_services_late_answer_to_an_abandoned_question_is_left_for_receive(client, user, pushes):
+    service = """
+def main(args):
+    calls = [recv(), recv()]
+    for n, m in enumerate(calls):
+        reply(m.value, n)
+    recv()
+"""
+    caller = """
+def main(args):
+    while True:
+        request(args["service"], recv(kind = "client").origin)
+"""
+    client.submit(source=service, serves=user)
+    with client.submit(source=caller, args={"service": user}, links=[user]).connect() as connection:
         with pytest.raises(TimeoutError):
-            connection.receive(3)
-        service.share(user)
-        connection.send("late")
-        assert [connection.receive(20).value for _ in range(2)] == ["early", "late"]
+            connection.ask(None, timeout=0)
+        assert connection.ask(None, timeout=20) == 1
+        assert connection.receive(20).value == 0
 
 
 def test_a_services_log_that_is_slow_to_derive_holds_up_no_pushed_reply(client, user, monkeypatch):
     tries = count()
 
-    def never_derived(self, through_epoch=0, follow=False, deadline=None, takes_s=0):
+    def never_derived(self, through_epoch=0, deadline=None, takes_s=0):
         next(tries)
         time.sleep(deadline.remaining(60))
         raise TimeoutError
         yield
 
-    monkeypatch.setattr(_ServiceLog, "blocks", never_derived)
+    monkeypatch.setattr(OtherReplies, "blocks", never_derived)
     client.submit(source=RELAY, args={"next": None}, serves=user)
     caller = """
 def main(args):
@@ -168,20 +185,29 @@ def main(args):
     assert next(tries) > 0
 
 
-@pytest.mark.known_bug("the job has not replied yet")
-def test_a_callers_reply_to_its_services_client_comes_though_it_is_not_pushed(client, user, monkeypatch):
-    monkeypatch.setattr(Pushes, "add", lambda self, replies: None)
+def test_a_callers_reply_to_its_services_client_comes_exactly_if_the_caller_is_named(client, user, pushes):
     service = """
 def main(args):
-    address = recv(kind = "client").origin
-    reply(recv(kind = "call").origin, address)
-    recv()
+    addresses = [recv(kind = "client").origin, recv(kind = "client").origin]
+    reply(recv(kind = "call").origin, addresses)
+    recv(kind = "call")
+    for address in addresses:
+        reply(address, "own")
 """
     caller = """
 def main(args):
-    reply(call(args["service"], None).value, "from the caller")
+    for address in call(args["service"], None).value:
+        reply(address, "from the caller")
+    sleep(0.2)
+    call(args["service"], None)
 """
-    with client.submit(source=service, serves=user).connect() as connection:
-        connection.send(None)
-        client.submit(source=caller, args={"service": user}, links=[user]).result(20)
-        assert connection.receive(3).value == "from the caller"
+    served = client.submit(source=service, serves=user)
+    third = client.submit(source=caller, args={"service": user}, links=[user])
+    with served.connect() as plain, served.connect(hear=[third]) as naming:
+        plain.send(None)
+        naming.send(None)
+        assert sorted(naming.receive(20).value for _ in range(2)) == ["from the caller", "own"]
+        assert plain.receive(20).value == "own"
+        for connection in plain, naming:
+            with pytest.raises(reprise.JobEnded):
+                connection.receive(20)

@@ -52,6 +52,9 @@ const (
 	RepriseServiceSendProcedure = "/reprise.v1.RepriseService/Send"
 	// RepriseServiceRepliesProcedure is the fully-qualified name of the RepriseService's Replies RPC.
 	RepriseServiceRepliesProcedure = "/reprise.v1.RepriseService/Replies"
+	// RepriseServiceReadRepliesProcedure is the fully-qualified name of the RepriseService's
+	// ReadReplies RPC.
+	RepriseServiceReadRepliesProcedure = "/reprise.v1.RepriseService/ReadReplies"
 	// RepriseServiceLogsProcedure is the fully-qualified name of the RepriseService's Logs RPC.
 	RepriseServiceLogsProcedure = "/reprise.v1.RepriseService/Logs"
 	// RepriseServiceListDevicesProcedure is the fully-qualified name of the RepriseService's
@@ -127,6 +130,9 @@ const (
 	// RepriseServiceSetMaintenanceProcedure is the fully-qualified name of the RepriseService's
 	// SetMaintenance RPC.
 	RepriseServiceSetMaintenanceProcedure = "/reprise.v1.RepriseService/SetMaintenance"
+	// RepriseServiceGetVersionProcedure is the fully-qualified name of the RepriseService's GetVersion
+	// RPC.
+	RepriseServiceGetVersionProcedure = "/reprise.v1.RepriseService/GetVersion"
 )
 
 // RepriseServiceClient is a client for the reprise.v1.RepriseService service.
@@ -144,8 +150,10 @@ type RepriseServiceClient interface {
 	Share(context.Context, *connect.Request[reprisev1.ShareRequest]) (*connect.Response[reprisev1.ShareResponse], error)
 	// Returns once every message is saved.
 	Send(context.Context, *connect.Request[reprisev1.SendRequest]) (*connect.Response[reprisev1.SendResponse], error)
-	// Pushes replies to a session. Each is also a record of its job.
+	// Pushes the replies that a session hears: those of the jobs that it has written to or named, and of the services that those have called.
 	Replies(context.Context, *connect.Request[reprisev1.RepliesRequest]) (*connect.ServerStreamForClient[reprisev1.RepliesResponse], error)
+	// Reads the same replies from the logs, for a client whose streams have ended. Each part's come in order.
+	ReadReplies(context.Context, *connect.Request[reprisev1.ReadRepliesRequest]) (*connect.ServerStreamForClient[reprisev1.RepliesResponse], error)
 	// Lists verified records in their original order.
 	Logs(context.Context, *connect.Request[reprisev1.LogsRequest]) (*connect.ServerStreamForClient[reprisev1.LogsResponse], error)
 	ListDevices(context.Context, *connect.Request[reprisev1.ListDevicesRequest]) (*connect.Response[reprisev1.ListDevicesResponse], error)
@@ -197,6 +205,8 @@ type RepriseServiceClient interface {
 	ListUsage(context.Context, *connect.Request[reprisev1.ListUsageRequest]) (*connect.Response[reprisev1.ListUsageResponse], error)
 	// Keeps new bookings off a device for a time, or ends that. Operators only.
 	SetMaintenance(context.Context, *connect.Request[reprisev1.SetMaintenanceRequest]) (*connect.Response[reprisev1.SetMaintenanceResponse], error)
+	// Returns the version that a change would replace now. The change must name it, and fails if another change comes first. Operators only.
+	GetVersion(context.Context, *connect.Request[reprisev1.GetVersionRequest]) (*connect.Response[reprisev1.GetVersionResponse], error)
 }
 
 // NewRepriseServiceClient constructs a client for the reprise.v1.RepriseService service. By
@@ -262,6 +272,12 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+RepriseServiceRepliesProcedure,
 			connect.WithSchema(repriseServiceMethods.ByName("Replies")),
+			connect.WithClientOptions(opts...),
+		),
+		readReplies: connect.NewClient[reprisev1.ReadRepliesRequest, reprisev1.RepliesResponse](
+			httpClient,
+			baseURL+RepriseServiceReadRepliesProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("ReadReplies")),
 			connect.WithClientOptions(opts...),
 		),
 		logs: connect.NewClient[reprisev1.LogsRequest, reprisev1.LogsResponse](
@@ -432,6 +448,12 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(repriseServiceMethods.ByName("SetMaintenance")),
 			connect.WithClientOptions(opts...),
 		),
+		getVersion: connect.NewClient[reprisev1.GetVersionRequest, reprisev1.GetVersionResponse](
+			httpClient,
+			baseURL+RepriseServiceGetVersionProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("GetVersion")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -446,6 +468,7 @@ type repriseServiceClient struct {
 	share            *connect.Client[reprisev1.ShareRequest, reprisev1.ShareResponse]
 	send             *connect.Client[reprisev1.SendRequest, reprisev1.SendResponse]
 	replies          *connect.Client[reprisev1.RepliesRequest, reprisev1.RepliesResponse]
+	readReplies      *connect.Client[reprisev1.ReadRepliesRequest, reprisev1.RepliesResponse]
 	logs             *connect.Client[reprisev1.LogsRequest, reprisev1.LogsResponse]
 	listDevices      *connect.Client[reprisev1.ListDevicesRequest, reprisev1.ListDevicesResponse]
 	describeDevice   *connect.Client[reprisev1.DescribeDeviceRequest, reprisev1.DescribeDeviceResponse]
@@ -474,6 +497,7 @@ type repriseServiceClient struct {
 	setQuota         *connect.Client[reprisev1.SetQuotaRequest, reprisev1.SetQuotaResponse]
 	listUsage        *connect.Client[reprisev1.ListUsageRequest, reprisev1.ListUsageResponse]
 	setMaintenance   *connect.Client[reprisev1.SetMaintenanceRequest, reprisev1.SetMaintenanceResponse]
+	getVersion       *connect.Client[reprisev1.GetVersionRequest, reprisev1.GetVersionResponse]
 }
 
 // Submit calls reprise.v1.RepriseService.Submit.
@@ -519,6 +543,11 @@ func (c *repriseServiceClient) Send(ctx context.Context, req *connect.Request[re
 // Replies calls reprise.v1.RepriseService.Replies.
 func (c *repriseServiceClient) Replies(ctx context.Context, req *connect.Request[reprisev1.RepliesRequest]) (*connect.ServerStreamForClient[reprisev1.RepliesResponse], error) {
 	return c.replies.CallServerStream(ctx, req)
+}
+
+// ReadReplies calls reprise.v1.RepriseService.ReadReplies.
+func (c *repriseServiceClient) ReadReplies(ctx context.Context, req *connect.Request[reprisev1.ReadRepliesRequest]) (*connect.ServerStreamForClient[reprisev1.RepliesResponse], error) {
+	return c.readReplies.CallServerStream(ctx, req)
 }
 
 // Logs calls reprise.v1.RepriseService.Logs.
@@ -661,6 +690,11 @@ func (c *repriseServiceClient) SetMaintenance(ctx context.Context, req *connect.
 	return c.setMaintenance.CallUnary(ctx, req)
 }
 
+// GetVersion calls reprise.v1.RepriseService.GetVersion.
+func (c *repriseServiceClient) GetVersion(ctx context.Context, req *connect.Request[reprisev1.GetVersionRequest]) (*connect.Response[reprisev1.GetVersionResponse], error) {
+	return c.getVersion.CallUnary(ctx, req)
+}
+
 // RepriseServiceHandler is an implementation of the reprise.v1.RepriseService service.
 type RepriseServiceHandler interface {
 	// Returns once the job is saved and admitted. A retry with the same request_id returns the same job.
@@ -676,8 +710,10 @@ type RepriseServiceHandler interface {
 	Share(context.Context, *connect.Request[reprisev1.ShareRequest]) (*connect.Response[reprisev1.ShareResponse], error)
 	// Returns once every message is saved.
 	Send(context.Context, *connect.Request[reprisev1.SendRequest]) (*connect.Response[reprisev1.SendResponse], error)
-	// Pushes replies to a session. Each is also a record of its job.
+	// Pushes the replies that a session hears: those of the jobs that it has written to or named, and of the services that those have called.
 	Replies(context.Context, *connect.Request[reprisev1.RepliesRequest], *connect.ServerStream[reprisev1.RepliesResponse]) error
+	// Reads the same replies from the logs, for a client whose streams have ended. Each part's come in order.
+	ReadReplies(context.Context, *connect.Request[reprisev1.ReadRepliesRequest], *connect.ServerStream[reprisev1.RepliesResponse]) error
 	// Lists verified records in their original order.
 	Logs(context.Context, *connect.Request[reprisev1.LogsRequest], *connect.ServerStream[reprisev1.LogsResponse]) error
 	ListDevices(context.Context, *connect.Request[reprisev1.ListDevicesRequest]) (*connect.Response[reprisev1.ListDevicesResponse], error)
@@ -729,6 +765,8 @@ type RepriseServiceHandler interface {
 	ListUsage(context.Context, *connect.Request[reprisev1.ListUsageRequest]) (*connect.Response[reprisev1.ListUsageResponse], error)
 	// Keeps new bookings off a device for a time, or ends that. Operators only.
 	SetMaintenance(context.Context, *connect.Request[reprisev1.SetMaintenanceRequest]) (*connect.Response[reprisev1.SetMaintenanceResponse], error)
+	// Returns the version that a change would replace now. The change must name it, and fails if another change comes first. Operators only.
+	GetVersion(context.Context, *connect.Request[reprisev1.GetVersionRequest]) (*connect.Response[reprisev1.GetVersionResponse], error)
 }
 
 // NewRepriseServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -790,6 +828,12 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		RepriseServiceRepliesProcedure,
 		svc.Replies,
 		connect.WithSchema(repriseServiceMethods.ByName("Replies")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceReadRepliesHandler := connect.NewServerStreamHandler(
+		RepriseServiceReadRepliesProcedure,
+		svc.ReadReplies,
+		connect.WithSchema(repriseServiceMethods.ByName("ReadReplies")),
 		connect.WithHandlerOptions(opts...),
 	)
 	repriseServiceLogsHandler := connect.NewServerStreamHandler(
@@ -960,6 +1004,12 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		connect.WithSchema(repriseServiceMethods.ByName("SetMaintenance")),
 		connect.WithHandlerOptions(opts...),
 	)
+	repriseServiceGetVersionHandler := connect.NewUnaryHandler(
+		RepriseServiceGetVersionProcedure,
+		svc.GetVersion,
+		connect.WithSchema(repriseServiceMethods.ByName("GetVersion")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/reprise.v1.RepriseService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case RepriseServiceSubmitProcedure:
@@ -980,6 +1030,8 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 			repriseServiceSendHandler.ServeHTTP(w, r)
 		case RepriseServiceRepliesProcedure:
 			repriseServiceRepliesHandler.ServeHTTP(w, r)
+		case RepriseServiceReadRepliesProcedure:
+			repriseServiceReadRepliesHandler.ServeHTTP(w, r)
 		case RepriseServiceLogsProcedure:
 			repriseServiceLogsHandler.ServeHTTP(w, r)
 		case RepriseServiceListDevicesProcedure:
@@ -1036,6 +1088,8 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 			repriseServiceListUsageHandler.ServeHTTP(w, r)
 		case RepriseServiceSetMaintenanceProcedure:
 			repriseServiceSetMaintenanceHandler.ServeHTTP(w, r)
+		case RepriseServiceGetVersionProcedure:
+			repriseServiceGetVersionHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1079,6 +1133,10 @@ func (UnimplementedRepriseServiceHandler) Send(context.Context, *connect.Request
 
 func (UnimplementedRepriseServiceHandler) Replies(context.Context, *connect.Request[reprisev1.RepliesRequest], *connect.ServerStream[reprisev1.RepliesResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.Replies is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) ReadReplies(context.Context, *connect.Request[reprisev1.ReadRepliesRequest], *connect.ServerStream[reprisev1.RepliesResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.ReadReplies is not implemented"))
 }
 
 func (UnimplementedRepriseServiceHandler) Logs(context.Context, *connect.Request[reprisev1.LogsRequest], *connect.ServerStream[reprisev1.LogsResponse]) error {
@@ -1191,4 +1249,8 @@ func (UnimplementedRepriseServiceHandler) ListUsage(context.Context, *connect.Re
 
 func (UnimplementedRepriseServiceHandler) SetMaintenance(context.Context, *connect.Request[reprisev1.SetMaintenanceRequest]) (*connect.Response[reprisev1.SetMaintenanceResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.SetMaintenance is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) GetVersion(context.Context, *connect.Request[reprisev1.GetVersionRequest]) (*connect.Response[reprisev1.GetVersionResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.GetVersion is not implemented"))
 }

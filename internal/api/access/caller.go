@@ -8,12 +8,14 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
 // MaxNameBytes bounds the names of researchers, jobs, groups, projects, services and sessions.
 const MaxNameBytes = 255
 
-// Caller is the person behind a request. An operator who acts for a researcher is just that researcher.
+// Caller is the person whose rights a request has. An operator who acts for a researcher has just that researcher's.
 type Caller struct {
 	User     string
 	Operator bool
@@ -27,11 +29,24 @@ func (c Caller) Viewer() string {
 	return c.User
 }
 
-type callerKey struct{}
+type (
+	callerKey struct{}
+	authorKey struct{}
+)
+
+// AuthorOf returns who really sent a request, and for whom. Like CallerOf, it panics without a token. The result must not change.
+func AuthorOf(ctx context.Context) *reprisev1.Author {
+	return ctx.Value(authorKey{}).(*reprisev1.Author)
+}
 
 // CallerOf returns the caller of a request that passed Tokens.Authenticate. It
 // panics on any other, so that a handler mounted in the open fails closed.
 func CallerOf(ctx context.Context) Caller { return ctx.Value(callerKey{}).(Caller) }
+
+// SeeingAll is for what a node looks up to answer a request, and does not show to its caller.
+func SeeingAll(ctx context.Context) context.Context {
+	return context.WithValue(ctx, callerKey{}, Caller{User: CallerOf(ctx).User, Operator: true})
+}
 
 // CheckName refuses a name that is empty or too long, or that could pass for something else on a screen.
 func CheckName(what, name string) error {

@@ -12,6 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
@@ -71,6 +72,7 @@ type Tokens struct {
 type grant struct {
 	// token is nil for the bootstrap token, until the grid holds it.
 	token  *journalpb.Token
+	id     string
 	caller Caller
 	valid  context.Context
 	revoke context.CancelFunc
@@ -208,7 +210,7 @@ func (t *Tokens) keep(changed bool) {
 }
 
 func newGrant(token *journalpb.Token) *grant {
-	g := &grant{caller: Caller{User: token.User, Operator: token.Operator}}
+	g := &grant{id: token.Id, caller: Caller{User: token.User, Operator: token.Operator}}
 	if g.valid, g.revoke = context.WithCancel(context.Background()); token.Revoked {
 		g.revoke()
 	}
@@ -373,7 +375,11 @@ func (t *Tokens) identify(ctx context.Context, header http.Header, lastKnown, fo
 	if err != nil {
 		return nil, nil, err
 	}
-	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, callerKey{}, caller))
+	author := &reprisev1.Author{User: g.caller.User, Operator: g.caller.Operator, TokenId: g.id}
+	if caller != g.caller {
+		author.ActingFor = caller.User
+	}
+	ctx, cancel := context.WithCancelCause(context.WithValue(context.WithValue(ctx, callerKey{}, caller), authorKey{}, author))
 	stop, stopWatching := context.AfterFunc(g.valid, func() { cancel(ErrRevoked) }), func() bool { return false }
 	if !lastKnown {
 		stopWatching = t.watch(ctx, cancel, confirmed)

@@ -2,17 +2,17 @@ package gateway
 
 import (
 	"context"
-	"maps"
+	"sync"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // callWithSlowAttempt makes a call, and returns a function that lets one more of its attempts arrive.
@@ -48,25 +48,63 @@ func TestASlowAttemptUndoesNoLaterChange(t *testing.T) {
 	if windows := call(t, c.operator, client.API.ListReservations, &reprisev1.ListReservationsRequest{}).Reservations; len(windows) > 0 {
 		t.Errorf("the calendar has %v", windows)
 	}
-	refused(t, connect.CodeInvalidArgument, c.operator, client.API.SetQuota, &reprisev1.SetQuotaRequest{Quota: quota(0).Quota, SeenEpoch: 1 << 40})
 }
 
-// An earlier client, or plain HTTP, names no epoch. A node cannot tell its late attempt from a new request.
-func TestASlowAttemptWithoutAnEpochUndoesNoLaterChange(t *testing.T) {
-	knownbug.Fails(t, `the late attempt has set 1h`)
+// A node could not tell its late attempt from a new request.
+func TestAChangeThatNamesNoVersionIsRefused(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
-	setQuota := func(allowance time.Duration) {
-		call(t, c.operator, func(api client.API, ctx context.Context, r *connect.Request[reprisev1.SetQuotaRequest]) (*connect.Response[reprisev1.SetQuotaResponse], error) {
-			plain := connect.NewRequest(&reprisev1.SetQuotaRequest{Quota: r.Msg.Quota})
-			maps.Copy(plain.Header(), r.Header())
-			return api.SetQuota(ctx, plain)
-		}, &reprisev1.SetQuotaRequest{Quota: &reprisev1.Quota{Project: "p", Allowance: durationpb.New(allowance)}})
+	refused(t, connect.CodeInvalidArgument, c.operator, plain(client.API.SetQuota), &reprisev1.SetQuotaRequest{Quota: &reprisev1.Quota{Project: "p", Allowance: durationpb.New(1)}})
+	refused(t, connect.CodeInvalidArgument, c.operator, plain(client.API.SetMaintenance), &reprisev1.SetMaintenanceRequest{RequestId: "m", Device: "alpha"})
+	refused(t, connect.CodeInvalidArgument, c.operator, plain(client.API.ControlDevice), setting(0.1, ""))
+	if usage := call(t, c.operator, client.API.ListUsage, &reprisev1.ListUsageRequest{}).Usage; len(usage) > 0 {
+		t.Errorf("the quota is %v", usage)
 	}
-	attempt := func() { setQuota(time.Hour) }
-	attempt()
-	setQuota(time.Minute)
-	attempt()
-	if got := call(t, c.operator, client.API.ListUsage, &reprisev1.ListUsageRequest{}).Usage[0].Quota.Allowance.AsDuration(); got != time.Minute {
-		t.Errorf("the late attempt has set %v", got)
+	call(t, c.operator, plain(client.API.ControlDevice), &reprisev1.ControlDeviceRequest{Target: "alpha", Action: "fail"})
+	eventually(t, "the failure", func() bool {
+		return call(t, c.operator, client.API.ListDevices, &reprisev1.ListDevicesRequest{}).Devices[0].Down
+	})
+}
+
+// plain takes out the version that the client has put in.
+func plain[Req, Res any](method client.Method[Req, Res]) client.Method[Req, Res] {
+	return func(api client.API, ctx context.Context, r *connect.Request[Req]) (*connect.Response[Res], error) {
+		bare := proto.Clone(r.Any().(proto.Message)).ProtoReflect()
+		bare.Clear(bare.Descriptor().Fields().ByName("replaces"))
+		r.Msg = any(bare.Interface()).(*Req)
+		return method(api, ctx, r)
 	}
+}
+
+func setting(value float64, replaces string) *reprisev1.ControlDeviceRequest {
+	return &reprisev1.ControlDeviceRequest{Target: "alpha", Action: "set", Settings: map[string]float64{"readout_error": value}, Replaces: replaces}
+}
+
+func TestOfChangesToOneVersionOnlyTheOneThatTookEffectIsAcknowledged(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	version := call(t, c.operator, client.API.GetVersion, &reprisev1.GetVersionRequest{Change: &reprisev1.GetVersionRequest_Quota{
+		Quota: &reprisev1.SetQuotaRequest{Quota: &reprisev1.Quota{Project: "p"}},
+	}}).Version
+	var rivals sync.WaitGroup
+	acknowledged := make(chan time.Duration, 6)
+	for hours := range time.Duration(cap(acknowledged)) {
+		rivals.Go(func() {
+			quota := &reprisev1.Quota{Project: "p", Allowance: durationpb.New(hours * time.Hour)}
+			if _, err := client.Call(t.Context(), c.operator, client.API.SetQuota, &reprisev1.SetQuotaRequest{Quota: quota, Replaces: version}); err == nil {
+				acknowledged <- hours * time.Hour
+			} else if connect.CodeOf(err) != connect.CodeFailedPrecondition {
+				t.Error(err)
+			}
+		})
+	}
+	rivals.Wait()
+	if usage := call(t, c.operator, client.API.ListUsage, &reprisev1.ListUsageRequest{}).Usage; len(acknowledged) != 1 || usage[0].Quota.Allowance.AsDuration() != <-acknowledged {
+		t.Errorf("%d more changes were acknowledged, and the quota is %v", len(acknowledged), usage)
+	}
+
+	version = call(t, c.operator, client.API.GetVersion, &reprisev1.GetVersionRequest{Change: &reprisev1.GetVersionRequest_Device{Device: setting(0, "")}}).Version
+	call(t, c.operator, client.API.ControlDevice, setting(0.1, version))
+	refused(t, connect.CodeFailedPrecondition, c.operator, client.API.ControlDevice, setting(0.2, version))
+	call(t, c.operator, client.API.ControlDevice, setting(0.1, version))
 }

@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -70,8 +72,16 @@ func (g *Gateway) control(ctx context.Context, controls ...*journalpb.Control) e
 	return err
 }
 
-func (g *Gateway) packControls(controls ...*journalpb.Control) (packed []byte) {
+// controlAsNode is control for what this node does by itself.
+func (g *Gateway) controlAsNode(ctx context.Context, controls ...*journalpb.Control) error {
+	_, err := g.uplink.SaveControls(ctx, g.packControls(&reprisev1.Author{Node: g.node.ID().String()}, controls), false)
+	return err
+}
+
+// packControls makes every control input that a gateway saves, so each names its author.
+func (g *Gateway) packControls(author *reprisev1.Author, controls []*journalpb.Control) (packed []byte) {
 	for _, control := range controls {
+		control.Author = author
 		in := model.Input{Kind: model.KindControl, Source: model.SourceOf(g.node.ID(), 0), Body: model.Marshal(control)}
 		packed = in.Append(packed)
 	}
@@ -88,9 +98,15 @@ func (g *Gateway) saveControls(ctx context.Context, controls ...*journalpb.Contr
 			return 0, err
 		}
 	}
-	epoch, err := g.uplink.SaveControls(ctx, g.packControls(controls...), yields)
+	epoch, err := g.uplink.SaveControls(ctx, g.packControls(access.AuthorOf(ctx), controls), yields)
 	if err == nil {
 		g.saving.savedAt.Store(new(time.Now()))
 	}
 	return epoch, err
+}
+
+// logAct names, in the node's log, the author of an operator's request that is no control input.
+func (g *Gateway) logAct(ctx context.Context, does string, request fmt.Stringer) {
+	author := access.AuthorOf(ctx)
+	g.log.Info("an operator "+does, "user", author.User, "token_id", author.TokenId, "request", fmt.Sprintf("%.1000s", request))
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -23,11 +23,7 @@ import (
 // ListDevices returns every device.
 func (g *Gateway) ListDevices(ctx context.Context, r *connect.Request[reprisev1.ListDevicesRequest]) (*connect.Response[reprisev1.ListDevicesResponse], error) {
 	answer, err := g.query(ctx, &journalpb.Query{Kind: &journalpb.Query_Devices{Devices: r.Msg}})
-	response := &reprisev1.ListDevicesResponse{Devices: answer.GetDevices()}
-	if g.ordersChanges() { // Until then, some node may refuse a seen_epoch.
-		response.Epoch = answer.GetEpoch()
-	}
-	return respond(response, err)
+	return respond(&reprisev1.ListDevicesResponse{Devices: answer.GetDevices()}, err)
 }
 
 // DescribeDevice asks a device's agent what the device can run.
@@ -35,7 +31,7 @@ func (g *Gateway) DescribeDevice(ctx context.Context, r *connect.Request[reprise
 	if !strings.Contains(r.Msg.Device, "/") {
 		return nil, invalid("%q is not a device's name, which is like PROVIDER/NAME", r.Msg.Device)
 	}
-	agent, _, err := g.agentOf(ctx, r.Msg.Device)
+	agent, err := g.agentOf(ctx, r.Msg.Device)
 	if err != nil {
 		return nil, err
 	}
@@ -59,13 +55,12 @@ func (g *Gateway) ListReservations(ctx context.Context, r *connect.Request[repri
 	return respond(&reprisev1.ListReservationsResponse{Reservations: answer.GetReservations()}, err)
 }
 
-// agentOf also returns the grid's epoch.
-func (g *Gateway) agentOf(ctx context.Context, target string) (model.NodeID, uint64, error) {
+func (g *Gateway) agentOf(ctx context.Context, target string) (model.NodeID, error) {
 	answer, err := g.query(ctx, &journalpb.Query{Kind: &journalpb.Query_AgentOf{AgentOf: target}})
 	if err == nil && answer.Agent == 0 {
 		err = refuse(connect.CodeNotFound, "there is no device or provider %q; `reprise devices` lists them", target)
 	}
-	return model.NodeID(answer.GetAgent()), answer.GetEpoch(), err
+	return model.NodeID(answer.GetAgent()), err
 }
 
 // ControlDevice passes a command to a simulated device's agent.
@@ -73,16 +68,24 @@ func (g *Gateway) ControlDevice(ctx context.Context, r *connect.Request[reprisev
 	if err := operatorOnly(ctx, "control devices"); err != nil {
 		return nil, err
 	}
-	agent, epoch, err := g.agentOf(ctx, r.Msg.Target)
+	change := r.Msg
+	if change.Replaces == "" && change.Action != "set" {
+		// Anyone's script can inject a failure. This node's own repeats then still count once.
+		now, err := g.tellAgent(ctx, proto.CloneOf(change))
+		if err != nil {
+			return nil, err
+		}
+		change.Replaces = now.GetVersion()
+	}
+	if err := checkReplaces(change.Replaces); err != nil {
+		return nil, err
+	}
+	g.logAct(ctx, "controls devices", change)
+	standing, err := g.tellAgent(ctx, change)
 	if err != nil {
 		return nil, err
 	}
-	r.Msg.SeenEpoch = min(cmp.Or(r.Msg.SeenEpoch, epoch), epoch)
-	reply, err := uplink.AskAgent[*meshpb.DeviceControlled](ctx, g.uplink, agent, &meshpb.ControlDevice{Request: r.Msg})
-	if reply.GetError() != "" {
-		err = invalid("%s", reply.Error)
-	}
-	return respond(&reprisev1.ControlDeviceResponse{}, err)
+	return respond(&reprisev1.ControlDeviceResponse{}, verdictOn(change.Replaces, change, standing))
 }
 
 // SetMaintenance adds or removes a maintenance window.
@@ -94,7 +97,7 @@ func (g *Gateway) SetMaintenance(ctx context.Context, r *connect.Request[reprise
 	if err := firstInvalid(access.CheckName("request_id", req.RequestId), access.CheckName("device", req.Device)); err != nil {
 		return nil, err
 	}
-	if _, _, err := g.agentOf(ctx, req.Device); err != nil {
+	if _, err := g.agentOf(ctx, req.Device); err != nil {
 		return nil, err
 	}
 	window := &journalpb.Maintenance{RequestId: req.RequestId, Device: req.Device}
@@ -105,7 +108,8 @@ func (g *Gateway) SetMaintenance(ctx context.Context, r *connect.Request[reprise
 		}
 		window.Start, window.End = start.UnixNano(), end.UnixNano()
 	}
-	if err := g.changeInOrder(ctx, req.SeenEpoch, &journalpb.Control{Kind: &journalpb.Control_Maintenance{Maintenance: window}}); err != nil || req.Start == nil {
+	control := &journalpb.Control{Kind: &journalpb.Control_Maintenance{Maintenance: window}, Replaces: req.Replaces}
+	if err := g.replace(ctx, req.Device, req.RequestId, window, control); err != nil || req.Start == nil {
 		return respond(&reprisev1.SetMaintenanceResponse{}, err)
 	}
 	// No window enters the span from now on, so the list is complete.
@@ -135,7 +139,8 @@ func (g *Gateway) SetQuota(ctx context.Context, r *connect.Request[reprisev1.Set
 	if err := firstInvalid(access.CheckName("project", quota.Project), checkNames("members", quota.Members, access.CheckUser), amounts); err != nil {
 		return nil, err
 	}
-	return respond(&reprisev1.SetQuotaResponse{}, g.changeInOrder(ctx, r.Msg.SeenEpoch, &journalpb.Control{Kind: &journalpb.Control_Quota{Quota: quota}}))
+	control := &journalpb.Control{Kind: &journalpb.Control_Quota{Quota: quota}, Replaces: r.Msg.Replaces}
+	return respond(&reprisev1.SetQuotaResponse{}, g.replace(ctx, "", quota.Project, quota, control))
 }
 
 // ListUsage returns the caller's quotas and their use.

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -81,7 +82,9 @@ type Gateway struct {
 	effects  effects
 	saving   savingControls
 	lookUps  *lookUps
-	replies  *replyStreams
+	heard    *heardJobs
+	// askVerifiedAt is when a stream of replies next asks how far epochs are verified.
+	askVerifiedAt atomic.Pointer[time.Time]
 	// begun is the latest epoch that a lane or the grid is known to have begun.
 	begun highest
 
@@ -99,7 +102,7 @@ func Start(config Config) *Gateway {
 	g := &Gateway{
 		node: config.Node, history: config.History, problems: config.Problems, stuck: config.Stuck, signer: config.SigningKey,
 		removed: config.Removed, recovery: config.Recovery, log: cmp.Or(config.Log, slog.Default()), metrics: newCallMetrics(),
-		door: newDoor(), programs: newPrograms(), known: newKnownJobs(), effects: newEffects(), replies: newReplyStreams(),
+		door: newDoor(), programs: newPrograms(), known: newKnownJobs(), effects: newEffects(), heard: newHeardJobs(),
 		largestPartMiB: uint32(min(cmp.Or(config.LargestPart>>20, cell.MaxMemoryMiB), cell.MaxMemoryMiB)),
 		records:        newRecordReaders(config.History, config.ReplayRoom), mux: http.NewServeMux(), stop: stop, foundingWorkers: config.Workers,
 	}

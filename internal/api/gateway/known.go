@@ -31,6 +31,11 @@ type outline struct {
 	submitted      time.Time
 	refused, ended bool
 	serves         bool
+	services       []uint64
+}
+
+func (o *outline) visibleTo(caller access.Caller) bool {
+	return grid.Visible(&reprisev1.Job{Owner: o.owner, Spec: &reprisev1.JobSpec{SharedWith: o.sharedWith}}, caller.Viewer())
 }
 
 func newKnownJobs() *knownJobs {
@@ -41,7 +46,7 @@ func (k *knownJobs) note(job *reprisev1.Job) *outline {
 	o := &outline{
 		owner: job.Owner, sharedWith: job.Spec.GetSharedWith(), parts: max(1, int(job.Spec.GetParts())), lanes: int(job.Lanes),
 		start: model.Epoch(job.StartEpoch), refused: job.State == reprisev1.JobState_JOB_STATE_REFUSED,
-		submitted: job.SubmittedAt.AsTime(), ended: final(job), serves: job.Spec.GetServes() != "",
+		submitted: job.SubmittedAt.AsTime(), ended: final(job), serves: job.Spec.GetServes() != "", services: job.Services,
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -64,7 +69,7 @@ func (k *knownJobs) get(caller access.Caller, id uint64) *outline {
 		o, ok = k.ended.Get(id)
 	}
 	k.mu.Unlock()
-	if !ok || !grid.Visible(&reprisev1.Job{Owner: o.owner, Spec: &reprisev1.JobSpec{SharedWith: o.sharedWith}}, caller.Viewer()) {
+	if !ok || !o.visibleTo(caller) {
 		return nil
 	}
 	return o

@@ -36,6 +36,7 @@ func (g *Gateway) DeclareLost(ctx context.Context, req *connect.Request[reprisev
 		return nil, err
 	}
 	done()
+	g.logAct(ctx, "declares nodes lost", req.Msg)
 	for _, node := range topology.Nodes {
 		if !slices.Contains(lost, node.Id) {
 			g.node.Post(actor.Addr{Node: model.NodeID(node.Id), Port: actor.PortMain}, &meshpb.NodesLost{Nodes: lost})

@@ -82,6 +82,9 @@ func (g *Gateway) Send(ctx context.Context, r *connect.Request[reprisev1.SendReq
 	if err != nil {
 		return nil, err
 	}
+	for id := range jobs {
+		g.heard.note(source, id, 0) // A reply can come before the lane has said that the message is saved.
+	}
 	if len(questions) > 0 {
 		return respond(g.saveAndAnswer(ctx, req, inputs, questions))
 	} else if req.WaitMs > 0 {

@@ -56,11 +56,19 @@ func (g *Gateway) readLogs(ctx context.Context, query records.Query, send func(*
 	var err error
 	if query.Request.Job == 0 {
 		err = operatorOnly(ctx, "read the whole grid's logs")
-	} else if query.Job, err = g.job(ctx, query.Request.Job); err == nil {
-		query.Source = g.historyOf(query.Job)
+	} else {
+		query.Job, err = g.job(ctx, query.Request.Job)
 	}
 	if err != nil {
 		return err
+	}
+	return g.streamLogs(ctx, query, send)
+}
+
+// streamLogs answers a query whose access has been checked.
+func (g *Gateway) streamLogs(ctx context.Context, query records.Query, send func(*reprisev1.LogsResponse) error) (err error) {
+	if query.Job != nil {
+		query.Source = g.historyOf(query.Job)
 	}
 	if err = g.records.logs.Stream(replay.WithRoom(ctx, g.records.room), query, send); errors.Is(err, records.ErrBadQuery) {
 		return firstInvalid(err)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/ahead"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
 )
 
 func TestARetryReturnsTheFirstOfManyReplies(t *testing.T) {
@@ -132,9 +134,8 @@ func TestALateRetryToAnEndedJobIsNotSavedAgain(t *testing.T) {
 	g.history = longAgo{g.history, session}
 	for seq, want := range []bool{false, true} {
 		call(t, api, client.API.Send, &reprisev1.SendRequest{Session: "s", Messages: []*reprisev1.ClientMessage{{Job: job.Id, Seq: uint64(seq + 1)}}})
-		saved, err := g.hasWritten(t.Context(), session, cell, 1)
-		if saved != want || err != nil {
-			t.Errorf("message %d is saved: %v, %v", seq+1, saved, err)
+		if err := g.probe(t.Context(), session, cell); want && err != nil || !want && !errors.Is(err, producer.ErrGap) {
+			t.Errorf("after message %d, the lane says of the session: %v", seq+1, err)
 		}
 	}
 }

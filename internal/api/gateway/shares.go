@@ -52,7 +52,7 @@ const (
 
 var costs = map[string]cost{
 	"ListJobs": heavy, "ListFaults": heavy, "ListReservations": heavy, "ListDevices": heavy, "DescribeDevice": heavy, "Logs": heavy, "ExportTelemetry": heavy,
-	"SearchJobs": heavy, "GetCalendar": heavy, "ListEvents": heavy,
+	"SearchJobs": heavy, "GetCalendar": heavy, "ListEvents": heavy, "ReadReplies": heavy,
 	"Submit": control, "Cancel": control, "Finish": control, "Share": control,
 	"Send": free, "ChangeJobs": free,
 }
@@ -177,6 +177,14 @@ func (d *door) shareOf(ctx context.Context, spec connect.Spec) (*share, cost) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.allowanceOf(caller).share, cost
+}
+
+// awaitRead charges the caller's share for bytes that the node reads on its behalf, and does not send.
+func (d *door) awaitRead(ctx context.Context, bytes int) error {
+	if s, _ := d.shareOf(ctx, connect.Spec{}); s != nil {
+		return awaitWeight(ctx, s.pace, bytes)
+	}
+	return nil
 }
 
 // shares is the interceptor that holds each call to its caller's share.

@@ -66,7 +66,7 @@ func (g *Gateway) Inherit(ctx context.Context, hashes [][]byte) error {
 		token := access.FirstToken(pki.TokenHash(hash))
 		held, err := g.uplink.Query(ctx, &journalpb.Query{Kind: &journalpb.Query_Tokens{Tokens: true}, TokenId: token.Id})
 		if err == nil && findToken(held.Tokens, token.Id) == nil {
-			_, err = g.uplink.SaveControls(ctx, g.packControls(grant(token)), false)
+			err = g.controlAsNode(ctx, grant(token))
 		}
 		if err != nil {
 			return err
@@ -85,7 +85,7 @@ func (g *Gateway) RevokeAgain(ctx context.Context, tokens []*journalpb.Token) er
 	for _, token := range tokens {
 		held, err := g.uplink.Query(ctx, &journalpb.Query{Kind: &journalpb.Query_Tokens{Tokens: true}, TokenId: token.Id})
 		if err == nil && !findToken(held.Tokens, token.Id).GetRevoked() {
-			_, err = g.uplink.SaveControls(ctx, g.packControls(revocation(token)...), false)
+			err = g.controlAsNode(ctx, revocation(token)...)
 		}
 		if err != nil {
 			return err

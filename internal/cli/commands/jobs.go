@@ -203,6 +203,8 @@ func describeJob(job *reprisev1.Job) *table {
 	t.detail("waiting for", job.WaitingFor)
 	t.detail("behind", job.Behind)
 	t.detail("submitted", job.SubmittedAt)
+	t.detail("submitted by", format.Author(job.SubmittedBy))
+	t.detail("cancelled by", format.Author(job.CancelledBy))
 	t.detail("took", took(job))
 	t.detail("faults", job.Faults)
 	t.detail("untrusted", untrusted(job))

@@ -57,9 +57,9 @@ func (c *Cell) decide(in *model.Input) {
 		case *journalpb.Decision_Fault:
 			c.faulted(d.Fault)
 		case *journalpb.Decision_Stop:
-			c.stop(d.Stop)
+			c.stop(d.Stop, decision.Author)
 		case *journalpb.Decision_Finish:
-			c.finish()
+			c.finish(decision.Author)
 		case *journalpb.Decision_Drained:
 			if c.phase == draining {
 				c.phase = drained
@@ -95,7 +95,7 @@ func (c *Cell) start(s *journalpb.Start) {
 			parts: int(max(1, min(l.Parts, model.MaxParts))), lanes: clampLanes(l.Lanes),
 		})
 	}
-	c.logJob(&reprisev1.JobEvent{State: reprisev1.JobState_JOB_STATE_RUNNING})
+	c.logJob(&reprisev1.JobEvent{State: reprisev1.JobState_JOB_STATE_RUNNING, Author: s.Author})
 
 	if c.program == nil {
 		c.program = c.env.Programs.Get(s.Program.GetBytecode())
@@ -117,7 +117,7 @@ func (c *Cell) start(s *journalpb.Start) {
 
 func clampLanes(lanes uint32) int { return int(max(1, min(lanes, model.MaxLanes))) }
 
-func (c *Cell) stop(state reprisev1.JobState) {
+func (c *Cell) stop(state reprisev1.JobState, author *reprisev1.Author) {
 	reason := reprisev1.Reason_REASON_JOB_ENDED
 	switch state {
 	case reprisev1.JobState_JOB_STATE_SUCCEEDED:
@@ -125,5 +125,5 @@ func (c *Cell) stop(state reprisev1.JobState) {
 	case reprisev1.JobState_JOB_STATE_CANCELLED:
 		reason = reprisev1.Reason_REASON_CANCELLED
 	}
-	c.end(ending{state: state, reason: reason})
+	c.end(ending{state: state, reason: reason, author: author})
 }

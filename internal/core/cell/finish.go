@@ -41,12 +41,12 @@ func (c *Cell) releaseTime() int64 {
 	return int64(c.now)
 }
 
-func (c *Cell) finish() {
+func (c *Cell) finish(author *reprisev1.Author) {
 	if c.phase != accepting {
 		return
 	}
 	c.phase = draining
-	c.logJob(&reprisev1.JobEvent{State: reprisev1.JobState_JOB_STATE_FINISHING})
+	c.logJob(&reprisev1.JobEvent{State: reprisev1.JobState_JOB_STATE_FINISHING, Author: author})
 	if c.lastReservation > 0 {
 		c.leaveAllUnanswered()
 		c.tell(c.releaseAll())
@@ -88,6 +88,7 @@ type ending struct {
 	reason  reprisev1.Reason
 	result  *reprisev1.Payload
 	fault   uint64
+	author  *reprisev1.Author   // of a cancellation
 	failure *journalpb.Escalate // if the job's own process is to blame
 	byFault bool                // its windows must not go back to the calendar
 
@@ -128,7 +129,7 @@ func (c *Cell) windDown() {
 		c.terminate(p, e)
 		return
 	}
-	c.logJob(&reprisev1.JobEvent{State: e.state, Reason: e.reason, Result: e.result, Fault: e.fault})
+	c.logJob(&reprisev1.JobEvent{State: e.state, Reason: e.reason, Result: e.result, Fault: e.fault, Author: e.author})
 	c.flushParcels()
 	c.tell(&journalpb.Request{Kind: &journalpb.Request_Ended{Ended: &journalpb.Ended{State: e.state, Result: e.result}}})
 	c.flushRequests(true)

@@ -59,7 +59,7 @@ func (g *Grid) admitWaiting() {
 // startSize is at least the size of the decision that starts one part.
 func startSize(program *journalpb.Program, s *journalpb.Submit) int {
 	const overhead, perLink = 2 * maxName, 32 + maxName
-	return overhead + proto.Size(program) + proto.Size(s.Spec) + proto.Size(s.Loan) + perLink*len(s.Spec.GetLinks())
+	return overhead + proto.Size(program) + proto.Size(s.Spec) + proto.Size(s.Loan) + proto.Size(s.Author) + perLink*len(s.Spec.GetLinks())
 }
 
 func (g *Grid) submit(s *journalpb.Submit) {
@@ -72,13 +72,13 @@ func (g *Grid) submit(s *journalpb.Submit) {
 	id := g.nextJob(partCount(s.Spec))
 	j := &job{id: id, info: &reprisev1.Job{
 		Id: uint64(id), StartEpoch: uint64(g.Epoch()), SubmittedAt: timestamp(g.now()), Lanes: uint32(g.seal.Lanes),
-		Owner: s.Owner, RequestId: s.RequestId, Spec: s.Spec, ProgramHash: s.ProgramHash,
+		Owner: s.Owner, RequestId: s.RequestId, Spec: s.Spec, ProgramHash: s.ProgramHash, SubmittedBy: s.Author,
 	}}
 	g.jobs.Load(j.id, j)
 	g.rememberRequest(j)
 
 	start := &journalpb.Start{
-		Owner: s.Owner, Spec: s.Spec, ProgramHash: s.ProgramHash, Lanes: j.info.Lanes, Semantics: g.seal.Semantics,
+		Owner: s.Owner, Spec: s.Spec, ProgramHash: s.ProgramHash, Lanes: j.info.Lanes, Semantics: g.seal.Semantics, Author: s.Author,
 	}
 	if g.Rules().BorrowsOutcomes() {
 		start.Loan = s.Loan
@@ -98,6 +98,7 @@ func (g *Grid) submit(s *journalpb.Submit) {
 	for _, link := range start.Links {
 		j.links = append(j.links, model.JobID(link.Job))
 	}
+	g.listServices(j)
 	g.enrol(j, s.Spec.Serves != "")
 	g.setState(j, reprisev1.JobState_JOB_STATE_RUNNING, 0)
 	if g.widenScope(s.Loss, j, nil, false) {
@@ -107,6 +108,14 @@ func (g *Grid) submit(s *journalpb.Submit) {
 	g.drawFreed(j)
 	g.start(j, start, g.sharedProgram(start, seenBefore))
 	g.easeIn(j)
+}
+
+func (g *Grid) listServices(j *job) {
+	if g.Rules().ListsServices() {
+		for _, service := range j.links {
+			j.info.Services = append(j.info.Services, uint64(service))
+		}
+	}
 }
 
 func (g *Grid) rememberRequest(j *job) {

@@ -9,7 +9,7 @@ import (
 
 // saveBounds returns nil if there is nothing, as under the rules that had none. The result shares the grid's state.
 func (g *Grid) saveBounds() *journalpb.GridBounds {
-	saved := &journalpb.GridBounds{Room: g.accounts.room, Failures: g.failures.Values(), Changes: g.changes.Values()}
+	saved := &journalpb.GridBounds{Room: g.accounts.room, Failures: g.failures.Values(), Changes: g.changes.Values(), Versions: g.versions.Save()}
 	g.accounts.byOwner.Scan(func(owner string, a *account) bool {
 		account := &journalpb.GridAccount{Owner: owner, Leftovers: a.leftovers, Freed: a.freed}
 		if a.lookedUntil > g.now() {
@@ -29,6 +29,7 @@ func (g *Grid) saveBounds() *journalpb.GridBounds {
 // loadBounds leaves out the charges for jobs and windows, which are made again as those are loaded.
 func (g *Grid) loadBounds(saved *journalpb.GridBounds) {
 	g.accounts.room = saved.GetRoom()
+	g.versions.Load(saved.GetVersions()...)
 	for _, failure := range saved.GetFailures() {
 		g.failures.Set(model.JobID(failure.Job), failure)
 	}

@@ -6,12 +6,30 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/versions"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-// A change to a quota or a maintenance window has no number, so a slow attempt can arrive after a later change. Each
-// carries the epoch that its author read before asking, which is past every change that had been confirmed by then.
+// replace makes a change to a thing, unless its input names a version that no longer stands. Gateways save no change
+// without a version, but the tail of an earlier release's journal may hold one.
+func replace[M proto.Message](g *Grid, control *journalpb.Control, target, name string, change M, set func(M, uint64) reprisev1.Reason) reprisev1.Reason {
+	if !g.Rules().NamesWhatItReplaces() {
+		return set(change, control.SeenEpoch)
+	}
+	version := g.versions.Standing(target, name).Version
+	if cmp.Or(control.Replaces, version) != version {
+		return reprisev1.Reason_REASON_LATE
+	}
+	reason := set(change, control.SeenEpoch)
+	if reason == accepted {
+		g.versions.Note(target, name, versions.Mark(version, change))
+	}
+	return reason
+}
+
+// The rest of this file replays semantics 3, which put changes in order by the epochs that their authors had seen.
 
 // ChangeLife is the number of epochs after which a change is too old to be put in order, and is rejected. It is part of the semantics.
 const ChangeLife = 100_000
@@ -40,7 +58,7 @@ func (g *Grid) tooOld(c *journalpb.GridChange) bool {
 }
 
 func (g *Grid) noteChange(c *journalpb.GridChange) {
-	if g.Rules().OrdersChanges() {
+	if g.Rules().OrdersChanges() && !g.Rules().NamesWhatItReplaces() {
 		c.SeenEpoch = cmp.Or(c.SeenEpoch, uint64(g.Epoch()-1))
 		g.changes.Set(changeKey(c.Target, c.Name), c)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/core/versions"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -41,7 +42,9 @@ type Grid struct {
 	projects  btree.Map[string, *journalpb.GridProject]
 	// firstProjects names the first project of each member. It is nil until it is needed.
 	firstProjects map[string]string
-	changes       btree.Map[string, *journalpb.GridChange]
+	versions      versions.Table
+	// changes serves only the rules that had no versions.
+	changes btree.Map[string, *journalpb.GridChange]
 	// closures are the maintenance of whole providers, in the order in which it was set.
 	closures []*journalpb.GridClosure
 
@@ -210,14 +213,16 @@ const accepted = reprisev1.Reason_REASON_UNSPECIFIED
 
 // fromJournal executes what a journal node says, for itself or for a client that it has checked.
 func (g *Grid) fromJournal(in *input) reprisev1.Reason {
+	g.recordAct(in)
 	switch kind := in.control.Kind.(type) {
 	case *journalpb.Control_Submit:
+		kind.Submit.Author = in.control.Author
 		g.admissions = append(g.admissions, kind.Submit)
 		g.admitWaiting()
 	case *journalpb.Control_Cancel:
-		return g.cancel(model.JobID(kind.Cancel))
+		return g.cancel(model.JobID(kind.Cancel), in.control.Author)
 	case *journalpb.Control_Finish:
-		return g.finish(model.JobID(kind.Finish))
+		return g.finish(model.JobID(kind.Finish), in.control.Author)
 	case *journalpb.Control_Share:
 		return g.share(kind.Share)
 	case *journalpb.Control_DevicesDown:
@@ -238,9 +243,9 @@ func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 	case *journalpb.Control_Steer:
 		return g.steer(kind.Steer)
 	case *journalpb.Control_Quota:
-		return g.setQuota(kind.Quota, in.control.SeenEpoch)
+		return replace(g, in.control, "", kind.Quota.Project, kind.Quota, g.setQuota)
 	case *journalpb.Control_Maintenance:
-		return g.setMaintenance(kind.Maintenance, in.control.SeenEpoch)
+		return replace(g, in.control, kind.Maintenance.Device, kind.Maintenance.RequestId, kind.Maintenance, g.setMaintenance)
 	case *journalpb.Control_Room:
 		return g.setRoom(kind.Room)
 	case *journalpb.Control_Loss:

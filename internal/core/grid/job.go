@@ -179,7 +179,7 @@ func (j *job) snapshot() *reprisev1.Job {
 		Id: i.Id, Owner: i.Owner, Spec: i.Spec, State: i.State, Result: i.Result, Reason: i.Reason, Error: i.Error,
 		ProgramHash: i.ProgramHash, StartEpoch: i.StartEpoch, EndEpoch: i.EndEpoch, SubmittedAt: i.SubmittedAt, EndedAt: i.EndedAt,
 		Lanes: i.Lanes, RequestId: i.RequestId, Faults: slices.Clip(i.Faults), ArgsOmitted: i.ArgsOmitted, Mismatch: i.Mismatch,
-		AskedProject: i.AskedProject,
+		AskedProject: i.AskedProject, Services: i.Services, SubmittedBy: i.SubmittedBy, CancelledBy: i.CancelledBy,
 	}
 }
 
@@ -198,14 +198,14 @@ func (g *Grid) setState(j *job, state reprisev1.JobState, fault uint64) {
 	}}})
 }
 
-func (g *Grid) cancel(id model.JobID) reprisev1.Reason {
+func (g *Grid) cancel(id model.JobID, author *reprisev1.Author) reprisev1.Reason {
 	j := g.job(id)
 	if j == nil || !j.live() {
 		return reprisev1.Reason_REASON_JOB_ENDED
 	}
 	if !j.stopped {
 		g.preserveJob(j)
-		j.info.Reason = reprisev1.Reason_REASON_CANCELLED
+		j.info.Reason, j.info.CancelledBy = reprisev1.Reason_REASON_CANCELLED, author
 		g.setState(j, reprisev1.JobState_JOB_STATE_CANCELLING, 0)
 		g.stop(j, reprisev1.JobState_JOB_STATE_CANCELLED)
 	}
@@ -213,11 +213,11 @@ func (g *Grid) cancel(id model.JobID) reprisev1.Reason {
 }
 
 func (g *Grid) stop(j *job, state reprisev1.JobState) {
-	g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Stop{Stop: state}}, j.parts...)
+	g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Stop{Stop: state}, Author: j.info.CancelledBy}, j.parts...)
 	j.stopped = true
 }
 
-func (g *Grid) finish(id model.JobID) reprisev1.Reason {
+func (g *Grid) finish(id model.JobID, author *reprisev1.Author) reprisev1.Reason {
 	j := g.job(id)
 	if j == nil || !j.live() {
 		return reprisev1.Reason_REASON_JOB_ENDED
@@ -226,7 +226,7 @@ func (g *Grid) finish(id model.JobID) reprisev1.Reason {
 		g.preserveJob(j)
 		j.finishing = true
 		g.setState(j, reprisev1.JobState_JOB_STATE_FINISHING, 0)
-		g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Finish{Finish: true}}, j.parts...)
+		g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Finish{Finish: true}, Author: author}, j.parts...)
 	}
 	return accepted
 }

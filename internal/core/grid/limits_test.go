@@ -151,15 +151,22 @@ func TestLargeArgumentsAreReportedOnceAndNotKept(t *testing.T) {
 }
 
 func TestOutcomeDescribesAllOfAJob(t *testing.T) {
-	d, agent, cell := newDriver(), agentSource(1, 0), model.CellOf(1, 0, lanes)
-	d.apply(parseInput(t, `journal quota{project:"x" members:"ada"}`))
-	d.apply(agentStart(agent, "p", 1), submit("ada", "r", program, &reprisev1.JobSpec{OnFault: reprisev1.OnFault_ON_FAULT_ABORT, Project: "x"}),
+	d, agent, cell := newDriver(), agentSource(1, 0), model.CellOf(2, 0, lanes)
+	byAda := func(in model.Input) model.Input {
+		in.Body = append(in.Body, model.Marshal(&journalpb.Control{Author: &reprisev1.Author{User: "ada"}})...)
+		return in
+	}
+	d.apply(submit("ada", "", program, &reprisev1.JobSpec{Serves: "s"}), parseInput(t, `journal quota{project:"x" members:"ada"}`))
+	d.apply(agentStart(agent, "p", 1), byAda(submit("ada", "r", program, &reprisev1.JobSpec{OnFault: reprisev1.OnFault_ON_FAULT_ABORT, Project: "x", Links: []string{"s"}})),
 		parseInput(t, `journal quota{project:"x" members:"bob"}`),
-		requests(cell, book(1, "p/0", ms)), devicesDown(agent, "p/0"), requests(cell, ended(reprisev1.JobState_JOB_STATE_TERMINATED, nil)),
+		requests(cell, book(1, "p/0", ms)), byAda(parseInput(t, "journal cancel:1")),
+		devicesDown(agent, "p/0"), requests(cell, ended(reprisev1.JobState_JOB_STATE_TERMINATED, nil)),
 		control(journalSource, &journalpb.Control{Kind: &journalpb.Control_Divergence{Divergence: &journalpb.Divergence{
 			Sends: []*journalpb.WrongSend{{Cell: uint64(cell), Epoch: 1}},
 		}}}))
-	job := d.seal(ms).Jobs[0].ProtoReflect()
+	jobs := d.seal(ms).Jobs
+	jobs[1].CancelledBy = jobs[0].CancelledBy // No job has both that and an error.
+	job := jobs[1].ProtoReflect()
 	for i := range job.Descriptor().Fields().Len() {
 		if field := job.Descriptor().Fields().Get(i); !job.Has(field) && !slices.Contains(notInEveryOutcome, string(field.Name())) {
 			t.Errorf("it lacks %s", field.Name())

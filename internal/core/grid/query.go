@@ -56,6 +56,8 @@ func (g *Grid) Query(q *journalpb.Query) *journalpb.Answer {
 		for _, a := range g.Agents() {
 			answer.Agents[uint32(a.Node)] = a.Provider
 		}
+	case *journalpb.Query_Standing:
+		answer.Standing = g.versions.Standing(kind.Standing.GetTarget(), kind.Standing.GetName())
 	case *journalpb.Query_Usage:
 		answer.Usage = g.listUsage(viewer)
 	case *journalpb.Query_WaitingAmong:

@@ -14,6 +14,15 @@ func (g *Grid) adopt(before rules.Set) {
 	if g.Rules().ClosesProviders() && !before.ClosesProviders() {
 		g.beginClosures()
 	}
+	if g.Rules().ListsServices() && !before.ListsServices() {
+		for _, j := range g.jobs.Values() {
+			if len(j.links) > 0 {
+				g.preserveJob(j)
+				g.listServices(j)
+				g.touchJob(j)
+			}
+		}
+	}
 	if g.Rules().FollowsOutages() && !before.FollowsOutages() {
 		for _, d := range g.devices.Values() {
 			for _, id := range d.down { // each has revoked all that it could

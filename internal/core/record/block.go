@@ -38,6 +38,7 @@ const (
 	KindDevice
 	KindSettings
 	KindBorrowed
+	KindAct
 )
 
 // Append adds a record to a block. Its strings must be valid UTF-8.

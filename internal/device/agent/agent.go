@@ -7,6 +7,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/versions"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
@@ -47,10 +48,10 @@ type Agent struct {
 	started  time.Duration // uptime
 	clock    clock
 
-	devices []*device
-	byName  map[string]*device
-	order   controlOrder
-	windows map[windowID]*window
+	devices  []*device
+	byName   map[string]*device
+	versions versions.Table
+	windows  map[windowID]*window
 	// closed windows are remembered while an update could still name them.
 	closed []*window
 	// Only the active devices need a look before restUntil, when another's window starts or ends.
@@ -89,6 +90,7 @@ func New(env actor.Env, topology *journalpb.Topology, driver Driver) *Agent {
 		outbox: newOutbox(env, producer.New(env, topology), model.SourceOf(env.Self().Node, env.Rand().Uint32())),
 		byName: map[string]*device{}, windows: map[windowID]*window{}, pool: pool{byJob: map[model.JobID]int{}},
 	}
+	a.versions.Base = a.outbox.source // A change that was meant for an earlier incarnation may have been replaced there.
 	a.listener, _ = driver.(Listener)
 	provider, devices := driver.Describe()
 	for i, description := range devices {
@@ -159,11 +161,7 @@ func (a *Agent) control(request *reprisev1.ControlDeviceRequest) *meshpb.DeviceC
 		return &meshpb.DeviceControlled{Target: describer.Target(d.index)}
 	}
 	a.due = true
-	pass := func(request *reprisev1.ControlDeviceRequest) error { return a.driver.Control(a.now(), request) }
-	if err := a.order.controlAmong(a.devices, request, pass); err != nil {
-		return &meshpb.DeviceControlled{Error: err.Error()}
-	}
-	return &meshpb.DeviceControlled{}
+	return change(&a.versions, request, func() error { return a.driver.Control(a.now(), request) })
 }
 
 // Flush implements actor.Actor.

@@ -257,8 +257,12 @@ func TestOversizedResultBecomesAnError(t *testing.T) {
 func TestRepliesAndControlReachTheDriver(t *testing.T) {
 	w := newWorld(t, 1)
 	w.command(0, 7)
-	answer := w.journal.Call(agentAddr, &meshpb.ControlDevice{Request: &reprisev1.ControlDeviceRequest{Action: "melt"}}, time.Second)
-	if controlled, _ := answer.(*meshpb.DeviceControlled); controlled.GetError() != "no such action" {
+	melt := func(replaces string) *meshpb.DeviceControlled {
+		request := &reprisev1.ControlDeviceRequest{Action: "melt", Replaces: replaces}
+		answer, _ := w.journal.Call(agentAddr, &meshpb.ControlDevice{Request: request}, time.Second).(*meshpb.DeviceControlled)
+		return answer
+	}
+	if answer := melt(melt("").GetStanding().GetVersion()); answer.GetError() != "no such action" {
 		t.Errorf("answer: %v", answer)
 	}
 	if want := []agent.Reply{{Cell: holder, Number: 7, Tag: 7}}; !slices.Equal(w.driver.replies, want) {

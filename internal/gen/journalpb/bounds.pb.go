@@ -27,9 +27,11 @@ type GridBounds struct {
 	// The latest Control.room, or 0.
 	Room int64 `protobuf:"varint,1,opt,name=room,proto3" json:"room,omitempty"`
 	// These are in order of job, of name, and of target and then name.
-	Failures      []*GridFailure `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
-	Accounts      []*GridAccount `protobuf:"bytes,3,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	Changes       []*GridChange  `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	Failures []*GridFailure `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
+	Accounts []*GridAccount `protobuf:"bytes,3,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Changes  []*GridChange  `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Since semantics 4.
+	Versions      []*Versions `protobuf:"bytes,70,rep,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,6 +90,13 @@ func (x *GridBounds) GetAccounts() []*GridAccount {
 func (x *GridBounds) GetChanges() []*GridChange {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *GridBounds) GetVersions() []*Versions {
+	if x != nil {
+		return x.Versions
 	}
 	return nil
 }
@@ -296,7 +305,122 @@ func (x *GridCharge) GetFaults() []uint64 {
 	return nil
 }
 
-// The change that stands for a project's quota or, with a device or provider as its target, for a maintenance window.
+// The changes to a project's quota or, with a device or provider as its target, to a maintenance window.
+type Versions struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target string                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Those of the latest that took effect, newest first.
+	Marks         []uint64 `protobuf:"fixed64,3,rep,packed,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Versions) Reset() {
+	*x = Versions{}
+	mi := &file_reprise_journal_v1_bounds_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Versions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Versions) ProtoMessage() {}
+
+func (x *Versions) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_bounds_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Versions.ProtoReflect.Descriptor instead.
+func (*Versions) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_bounds_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Versions) GetTarget() string {
+	if x != nil {
+		return x.Target
+	}
+	return ""
+}
+
+func (x *Versions) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Versions) GetMarks() []uint64 {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+// The version that a change to a thing must name, and the marks of its latest changes.
+type Standing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	Marks         []uint64               `protobuf:"fixed64,2,rep,packed,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standing) Reset() {
+	*x = Standing{}
+	mi := &file_reprise_journal_v1_bounds_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standing) ProtoMessage() {}
+
+func (x *Standing) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_bounds_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
+func (*Standing) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_bounds_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Standing) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *Standing) GetMarks() []uint64 {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+// Semantics 3 only: the change that stands for a project's quota or, with a device or provider as its target, for a maintenance window.
 type GridChange struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Target    string                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
@@ -310,7 +434,7 @@ type GridChange struct {
 
 func (x *GridChange) Reset() {
 	*x = GridChange{}
-	mi := &file_reprise_journal_v1_bounds_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_bounds_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +446,7 @@ func (x *GridChange) String() string {
 func (*GridChange) ProtoMessage() {}
 
 func (x *GridChange) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_bounds_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_bounds_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +459,7 @@ func (x *GridChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridChange.ProtoReflect.Descriptor instead.
 func (*GridChange) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_bounds_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_bounds_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GridChange) GetTarget() string {
@@ -370,13 +494,14 @@ var File_reprise_journal_v1_bounds_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_bounds_proto_rawDesc = "" +
 	"\n" +
-	"\x1freprise/journal/v1/bounds.proto\x12\x12reprise.journal.v1\"\xd4\x01\n" +
+	"\x1freprise/journal/v1/bounds.proto\x12\x12reprise.journal.v1\"\x8e\x02\n" +
 	"\n" +
 	"GridBounds\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\x03R\x04room\x12;\n" +
 	"\bfailures\x18\x02 \x03(\v2\x1f.reprise.journal.v1.GridFailureR\bfailures\x12;\n" +
 	"\baccounts\x18\x03 \x03(\v2\x1f.reprise.journal.v1.GridAccountR\baccounts\x128\n" +
-	"\achanges\x18\x04 \x03(\v2\x1e.reprise.journal.v1.GridChangeR\achanges\"K\n" +
+	"\achanges\x18\x04 \x03(\v2\x1e.reprise.journal.v1.GridChangeR\achanges\x128\n" +
+	"\bversions\x18F \x03(\v2\x1c.reprise.journal.v1.VersionsR\bversions\"K\n" +
 	"\vGridFailure\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x14\n" +
@@ -391,7 +516,14 @@ const file_reprise_journal_v1_bounds_proto_rawDesc = "" +
 	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x16\n" +
-	"\x06faults\x18\x04 \x03(\x04R\x06faults\"m\n" +
+	"\x06faults\x18\x04 \x03(\x04R\x06faults\"L\n" +
+	"\bVersions\x12\x16\n" +
+	"\x06target\x18\x01 \x01(\tR\x06target\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05marks\x18\x03 \x03(\x06R\x05marks\":\n" +
+	"\bStanding\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
+	"\x05marks\x18\x02 \x03(\x06R\x05marks\"m\n" +
 	"\n" +
 	"GridChange\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x12\n" +
@@ -412,25 +544,28 @@ func file_reprise_journal_v1_bounds_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_bounds_proto_rawDescData
 }
 
-var file_reprise_journal_v1_bounds_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_reprise_journal_v1_bounds_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_reprise_journal_v1_bounds_proto_goTypes = []any{
 	(*GridBounds)(nil),  // 0: reprise.journal.v1.GridBounds
 	(*GridFailure)(nil), // 1: reprise.journal.v1.GridFailure
 	(*GridAccount)(nil), // 2: reprise.journal.v1.GridAccount
 	(*GridCharge)(nil),  // 3: reprise.journal.v1.GridCharge
-	(*GridChange)(nil),  // 4: reprise.journal.v1.GridChange
+	(*Versions)(nil),    // 4: reprise.journal.v1.Versions
+	(*Standing)(nil),    // 5: reprise.journal.v1.Standing
+	(*GridChange)(nil),  // 6: reprise.journal.v1.GridChange
 }
 var file_reprise_journal_v1_bounds_proto_depIdxs = []int32{
 	1, // 0: reprise.journal.v1.GridBounds.failures:type_name -> reprise.journal.v1.GridFailure
 	2, // 1: reprise.journal.v1.GridBounds.accounts:type_name -> reprise.journal.v1.GridAccount
-	4, // 2: reprise.journal.v1.GridBounds.changes:type_name -> reprise.journal.v1.GridChange
-	3, // 3: reprise.journal.v1.GridAccount.leftovers:type_name -> reprise.journal.v1.GridCharge
-	3, // 4: reprise.journal.v1.GridAccount.freed:type_name -> reprise.journal.v1.GridCharge
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 2: reprise.journal.v1.GridBounds.changes:type_name -> reprise.journal.v1.GridChange
+	4, // 3: reprise.journal.v1.GridBounds.versions:type_name -> reprise.journal.v1.Versions
+	3, // 4: reprise.journal.v1.GridAccount.leftovers:type_name -> reprise.journal.v1.GridCharge
+	3, // 5: reprise.journal.v1.GridAccount.freed:type_name -> reprise.journal.v1.GridCharge
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_bounds_proto_init() }
@@ -444,7 +579,7 @@ func file_reprise_journal_v1_bounds_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_bounds_proto_rawDesc), len(file_reprise_journal_v1_bounds_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

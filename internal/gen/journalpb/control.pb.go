@@ -99,9 +99,12 @@ type Control struct {
 	Kind isControl_Kind `protobuf_oneof:"kind"`
 	// Set by an agent that keeps the rule of leases, in each of its inputs. Since semantics 3.
 	Leased bool `protobuf:"varint,50,opt,name=leased,proto3" json:"leased,omitempty"`
-	// For a quota or maintenance: the grid's epoch when the change was asked for. Of two
-	// changes to the same thing, the one that was asked for later stands. Since semantics 3.
-	SeenEpoch     uint64 `protobuf:"varint,51,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
+	// Semantics 3 only: the grid's epoch when a change to a quota or maintenance was asked for.
+	SeenEpoch uint64 `protobuf:"varint,51,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
+	// If set, such a change takes effect only if this version stands. Since semantics 4.
+	Replaces string `protobuf:"bytes,70,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// Set in every input that a gateway saves. Any other is the word of the node that is its source. Since semantics 4.
+	Author        *reprisev1.Author `protobuf:"bytes,71,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +329,20 @@ func (x *Control) GetSeenEpoch() uint64 {
 		return x.SeenEpoch
 	}
 	return 0
+}
+
+func (x *Control) GetReplaces() string {
+	if x != nil {
+		return x.Replaces
+	}
+	return ""
+}
+
+func (x *Control) GetAuthor() *reprisev1.Author {
+	if x != nil {
+		return x.Author
+	}
+	return nil
 }
 
 type isControl_Kind interface {
@@ -751,7 +768,9 @@ type Submit struct {
 	// Since semantics 2.
 	Loan *Loan `protobuf:"bytes,7,opt,name=loan,proto3" json:"loan,omitempty"`
 	// The grid sets this to the fault of a Loss that came while the submission waited for its turn. Since semantics 3.
-	Loss          uint64 `protobuf:"varint,60,opt,name=loss,proto3" json:"loss,omitempty"`
+	Loss uint64 `protobuf:"varint,60,opt,name=loss,proto3" json:"loss,omitempty"`
+	// The grid sets this to the author of its input. Since semantics 4.
+	Author        *reprisev1.Author `protobuf:"bytes,70,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -840,6 +859,13 @@ func (x *Submit) GetLoss() uint64 {
 		return x.Loss
 	}
 	return 0
+}
+
+func (x *Submit) GetAuthor() *reprisev1.Author {
+	if x != nil {
+		return x.Author
+	}
+	return nil
 }
 
 // Recorded outcomes that a new job takes in place of device time.
@@ -1801,7 +1827,7 @@ var File_reprise_journal_v1_control_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a\x16reprise/v1/types.proto\"\xaf\b\n" +
+	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a\x16reprise/v1/types.proto\"\xf7\b\n" +
 	"\aControl\x124\n" +
 	"\x06submit\x18\x01 \x01(\v2\x1a.reprise.journal.v1.SubmitH\x00R\x06submit\x12\x18\n" +
 	"\x06cancel\x18\x02 \x01(\x04H\x00R\x06cancel\x12\x18\n" +
@@ -1830,7 +1856,9 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x04loss\x18< \x01(\v2\x18.reprise.journal.v1.LossH\x00R\x04loss\x12\x16\n" +
 	"\x06leased\x182 \x01(\bR\x06leased\x12\x1d\n" +
 	"\n" +
-	"seen_epoch\x183 \x01(\x04R\tseenEpochB\x06\n" +
+	"seen_epoch\x183 \x01(\x04R\tseenEpoch\x12\x1a\n" +
+	"\breplaces\x18F \x01(\tR\breplaces\x12*\n" +
+	"\x06author\x18G \x01(\v2\x12.reprise.v1.AuthorR\x06authorB\x06\n" +
 	"\x04kind\"\xd4\x01\n" +
 	"\bOverload\x12@\n" +
 	"\bceilings\x18\x01 \x03(\v2$.reprise.journal.v1.Overload.CeilingR\bceilings\x12\x16\n" +
@@ -1853,7 +1881,7 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\aProgram\x12\x1a\n" +
 	"\bfilename\x18\x01 \x01(\tR\bfilename\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x1a\n" +
-	"\bbytecode\x18\x03 \x01(\fR\bbytecode\"\x9f\x02\n" +
+	"\bbytecode\x18\x03 \x01(\fR\bbytecode\"\xcb\x02\n" +
 	"\x06Submit\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1d\n" +
 	"\n" +
@@ -1863,7 +1891,8 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\aprogram\x18\x05 \x01(\v2\x1b.reprise.journal.v1.ProgramR\aprogram\x12\x1b\n" +
 	"\tnew_since\x18\x06 \x01(\x03R\bnewSince\x12,\n" +
 	"\x04loan\x18\a \x01(\v2\x18.reprise.journal.v1.LoanR\x04loan\x12\x12\n" +
-	"\x04loss\x18< \x01(\x04R\x04loss\"\x82\x04\n" +
+	"\x04loss\x18< \x01(\x04R\x04loss\x12*\n" +
+	"\x06author\x18F \x01(\v2\x12.reprise.v1.AuthorR\x06author\"\x82\x04\n" +
 	"\x04Loan\x12<\n" +
 	"\boutcomes\x18\x01 \x03(\v2 .reprise.journal.v1.Loan.OutcomeR\boutcomes\x12\x1a\n" +
 	"\bsettings\x18\x02 \x03(\tR\bsettings\x12 \n" +
@@ -1981,10 +2010,11 @@ var file_reprise_journal_v1_control_proto_goTypes = []any{
 	(*Overload_Ceiling)(nil),  // 19: reprise.journal.v1.Overload.Ceiling
 	(*Loan_Outcome)(nil),      // 20: reprise.journal.v1.Loan.Outcome
 	(*Heard)(nil),             // 21: reprise.journal.v1.Heard
-	(*reprisev1.JobSpec)(nil), // 22: reprise.v1.JobSpec
-	(*reprisev1.Device)(nil),  // 23: reprise.v1.Device
-	(reprisev1.Reason)(0),     // 24: reprise.v1.Reason
-	(reprisev1.Domain)(0),     // 25: reprise.v1.Domain
+	(*reprisev1.Author)(nil),  // 22: reprise.v1.Author
+	(*reprisev1.JobSpec)(nil), // 23: reprise.v1.JobSpec
+	(*reprisev1.Device)(nil),  // 24: reprise.v1.Device
+	(reprisev1.Reason)(0),     // 25: reprise.v1.Reason
+	(reprisev1.Domain)(0),     // 26: reprise.v1.Domain
 }
 var file_reprise_journal_v1_control_proto_depIdxs = []int32{
 	7,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
@@ -2002,22 +2032,24 @@ var file_reprise_journal_v1_control_proto_depIdxs = []int32{
 	2,  // 12: reprise.journal.v1.Control.overload:type_name -> reprise.journal.v1.Overload
 	4,  // 13: reprise.journal.v1.Control.steer:type_name -> reprise.journal.v1.Steer
 	3,  // 14: reprise.journal.v1.Control.loss:type_name -> reprise.journal.v1.Loss
-	19, // 15: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
-	22, // 16: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
-	6,  // 17: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
-	8,  // 18: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
-	20, // 19: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
-	23, // 20: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
-	24, // 21: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
-	15, // 22: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
-	0,  // 23: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
-	25, // 24: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
-	24, // 25: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	22, // 15: reprise.journal.v1.Control.author:type_name -> reprise.v1.Author
+	19, // 16: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
+	23, // 17: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
+	6,  // 18: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
+	8,  // 19: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
+	22, // 20: reprise.journal.v1.Submit.author:type_name -> reprise.v1.Author
+	20, // 21: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
+	24, // 22: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
+	25, // 23: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
+	15, // 24: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
+	0,  // 25: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
+	26, // 26: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
+	25, // 27: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_control_proto_init() }

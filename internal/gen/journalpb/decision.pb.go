@@ -1117,7 +1117,9 @@ type Decision struct {
 	//	*Decision_Missed
 	//	*Decision_Settle
 	//	*Decision_Slow
-	Kind          isDecision_Kind `protobuf_oneof:"kind"`
+	Kind isDecision_Kind `protobuf_oneof:"kind"`
+	// Who asked for a stop or a finish, if a client did. Since semantics 4.
+	Author        *reprisev1.Author `protobuf:"bytes,70,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1326,6 +1328,13 @@ func (x *Decision) GetSlow() *Slow {
 		if x, ok := x.Kind.(*Decision_Slow); ok {
 			return x.Slow
 		}
+	}
+	return nil
+}
+
+func (x *Decision) GetAuthor() *reprisev1.Author {
+	if x != nil {
+		return x.Author
 	}
 	return nil
 }
@@ -1581,8 +1590,10 @@ type Start struct {
 	// The shard is to keep the program for later starts, through the next checkpoint.
 	KeepProgram bool `protobuf:"varint,9,opt,name=keep_program,json=keepProgram,proto3" json:"keep_program,omitempty"`
 	// The start that brought the shard this program.
-	ProgramFrom   *StartRef `protobuf:"bytes,10,opt,name=program_from,json=programFrom,proto3" json:"program_from,omitempty"`
-	Loan          *Loan     `protobuf:"bytes,11,opt,name=loan,proto3" json:"loan,omitempty"`
+	ProgramFrom *StartRef `protobuf:"bytes,10,opt,name=program_from,json=programFrom,proto3" json:"program_from,omitempty"`
+	Loan        *Loan     `protobuf:"bytes,11,opt,name=loan,proto3" json:"loan,omitempty"`
+	// Since semantics 4.
+	Author        *reprisev1.Author `protobuf:"bytes,70,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1690,6 +1701,13 @@ func (x *Start) GetProgramFrom() *StartRef {
 func (x *Start) GetLoan() *Loan {
 	if x != nil {
 		return x.Loan
+	}
+	return nil
+}
+
+func (x *Start) GetAuthor() *reprisev1.Author {
+	if x != nil {
+		return x.Author
 	}
 	return nil
 }
@@ -2581,7 +2599,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x05state\x18\x01 \x01(\x0e2\x14.reprise.v1.JobStateR\x05state\x12+\n" +
 	"\x06result\x18\x02 \x01(\v2\x13.reprise.v1.PayloadR\x06result\"G\n" +
 	"\tDecisions\x12:\n" +
-	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\xa1\x06\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\xcd\x06\n" +
 	"\bDecision\x121\n" +
 	"\x05start\x18\x01 \x01(\v2\x19.reprise.journal.v1.StartH\x00R\x05start\x127\n" +
 	"\agranted\x18\x02 \x01(\v2\x1b.reprise.journal.v1.GrantedH\x00R\agranted\x127\n" +
@@ -2604,7 +2622,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"succession\x12\x18\n" +
 	"\x06missed\x18\x11 \x01(\x04H\x00R\x06missed\x12\x18\n" +
 	"\x06settle\x18\x12 \x01(\x03H\x00R\x06settle\x12.\n" +
-	"\x04slow\x18\x1e \x01(\v2\x18.reprise.journal.v1.SlowH\x00R\x04slowB\x06\n" +
+	"\x04slow\x18\x1e \x01(\v2\x18.reprise.journal.v1.SlowH\x00R\x04slow\x12*\n" +
+	"\x06author\x18F \x01(\v2\x12.reprise.v1.AuthorR\x06authorB\x06\n" +
 	"\x04kind\">\n" +
 	"\n" +
 	"Succession\x12\x1a\n" +
@@ -2614,7 +2633,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x1e\n" +
 	"\n" +
 	"millicores\x18\x02 \x01(\rR\n" +
-	"millicores\"\xaa\x03\n" +
+	"millicores\"\xd6\x03\n" +
 	"\x05Start\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.reprise.v1.JobSpecR\x04spec\x12!\n" +
@@ -2627,7 +2646,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\fkeep_program\x18\t \x01(\bR\vkeepProgram\x12?\n" +
 	"\fprogram_from\x18\n" +
 	" \x01(\v2\x1c.reprise.journal.v1.StartRefR\vprogramFrom\x12,\n" +
-	"\x04loan\x18\v \x01(\v2\x18.reprise.journal.v1.LoanR\x04loan\"4\n" +
+	"\x04loan\x18\v \x01(\v2\x18.reprise.journal.v1.LoanR\x04loan\x12*\n" +
+	"\x06author\x18F \x01(\v2\x12.reprise.v1.AuthorR\x06author\"4\n" +
 	"\bStartRef\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"X\n" +
@@ -2738,10 +2758,11 @@ var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(reprisev1.Reason)(0),     // 28: reprise.v1.Reason
 	(reprisev1.JobState)(0),   // 29: reprise.v1.JobState
 	(*reprisev1.Payload)(nil), // 30: reprise.v1.Payload
-	(*reprisev1.JobSpec)(nil), // 31: reprise.v1.JobSpec
-	(*Program)(nil),           // 32: reprise.journal.v1.Program
-	(*Loan)(nil),              // 33: reprise.journal.v1.Loan
-	(reprisev1.Action)(0),     // 34: reprise.v1.Action
+	(*reprisev1.Author)(nil),  // 31: reprise.v1.Author
+	(*reprisev1.JobSpec)(nil), // 32: reprise.v1.JobSpec
+	(*Program)(nil),           // 33: reprise.journal.v1.Program
+	(*Loan)(nil),              // 34: reprise.journal.v1.Loan
+	(reprisev1.Action)(0),     // 35: reprise.v1.Action
 }
 var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Requests.requests:type_name -> reprise.journal.v1.Request
@@ -2774,23 +2795,25 @@ var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	21, // 27: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
 	14, // 28: reprise.journal.v1.Decision.succession:type_name -> reprise.journal.v1.Succession
 	15, // 29: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
-	31, // 30: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
-	32, // 31: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
-	18, // 32: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
-	17, // 33: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
-	33, // 34: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
-	27, // 35: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
-	28, // 36: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
-	28, // 37: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
-	34, // 38: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
-	2,  // 39: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
-	25, // 40: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
-	25, // 41: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	31, // 30: reprise.journal.v1.Decision.author:type_name -> reprise.v1.Author
+	32, // 31: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
+	33, // 32: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
+	18, // 33: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
+	17, // 34: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
+	34, // 35: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
+	31, // 36: reprise.journal.v1.Start.author:type_name -> reprise.v1.Author
+	27, // 37: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
+	28, // 38: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
+	28, // 39: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
+	35, // 40: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
+	2,  // 41: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
+	25, // 42: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
+	25, // 43: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_decision_proto_init() }

@@ -44,6 +44,7 @@ type Query struct {
 	//	*Query_RequestIds
 	//	*Query_Cancelling
 	//	*Query_Agents
+	//	*Query_Standing
 	Kind isQuery_Kind `protobuf_oneof:"kind"`
 	// With tokens: an earlier answer's tokens_mark, for only those that have changed since. A host may give all the same.
 	TokensSince uint64 `protobuf:"fixed64,20,opt,name=tokens_since,json=tokensSince,proto3" json:"tokens_since,omitempty"`
@@ -232,6 +233,15 @@ func (x *Query) GetAgents() bool {
 	return false
 }
 
+func (x *Query) GetStanding() *Versions {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Standing); ok {
+			return x.Standing
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetTokensSince() uint64 {
 	if x != nil {
 		return x.TokensSince
@@ -319,6 +329,11 @@ type Query_Agents struct {
 	Agents bool `protobuf:"varint,60,opt,name=agents,proto3,oneof"`
 }
 
+type Query_Standing struct {
+	// The quota or maintenance with this target and name.
+	Standing *Versions `protobuf:"bytes,70,opt,name=standing,proto3,oneof"`
+}
+
 func (*Query_Job) isQuery_Kind() {}
 
 func (*Query_RequestId) isQuery_Kind() {}
@@ -348,6 +363,8 @@ func (*Query_RequestIds) isQuery_Kind() {}
 func (*Query_Cancelling) isQuery_Kind() {}
 
 func (*Query_Agents) isQuery_Kind() {}
+
+func (*Query_Standing) isQuery_Kind() {}
 
 type RequestNames struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -512,6 +529,7 @@ type Answer struct {
 	Cancelling    bool `protobuf:"varint,50,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
 	// The provider of each, or nothing for one that has been removed.
 	Agents        map[uint32]string `protobuf:"bytes,60,rep,name=agents,proto3" json:"agents,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Standing      *Standing         `protobuf:"bytes,70,opt,name=standing,proto3" json:"standing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,6 +669,13 @@ func (x *Answer) GetAgents() map[uint32]string {
 	return nil
 }
 
+func (x *Answer) GetStanding() *Standing {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
 type Usage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Quota         *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
@@ -715,7 +740,7 @@ var File_reprise_journal_v1_query_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\x9d\x06\n" +
+	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\xd9\x06\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06viewer\x18\x01 \x01(\tR\x06viewer\x12\x12\n" +
 	"\x03job\x18\x02 \x01(\x04H\x00R\x03job\x12\x1f\n" +
@@ -738,7 +763,8 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"cancelling\x182 \x01(\bH\x00R\n" +
 	"cancelling\x12\x18\n" +
-	"\x06agents\x18< \x01(\bH\x00R\x06agents\x12!\n" +
+	"\x06agents\x18< \x01(\bH\x00R\x06agents\x12:\n" +
+	"\bstanding\x18F \x01(\v2\x1c.reprise.journal.v1.VersionsH\x00R\bstanding\x12!\n" +
 	"\ftokens_since\x18\x14 \x01(\x06R\vtokensSince\x12\x19\n" +
 	"\btoken_id\x18\x15 \x01(\tR\atokenIdB\x06\n" +
 	"\x04kind\"E\n" +
@@ -749,7 +775,7 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\"\x1d\n" +
 	"\aJobList\x12\x12\n" +
-	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\x98\x05\n" +
+	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\xd2\x05\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\blast_job\x18\x02 \x01(\x04R\alastJob\x12#\n" +
@@ -769,7 +795,8 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"cancelling\x182 \x01(\bR\n" +
 	"cancelling\x12>\n" +
-	"\x06agents\x18< \x03(\v2&.reprise.journal.v1.Answer.AgentsEntryR\x06agents\x1a9\n" +
+	"\x06agents\x18< \x03(\v2&.reprise.journal.v1.Answer.AgentsEntryR\x06agents\x128\n" +
+	"\bstanding\x18F \x01(\v2\x1c.reprise.journal.v1.StandingR\bstanding\x1a9\n" +
 	"\vAgentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"k\n" +
@@ -804,12 +831,14 @@ var file_reprise_journal_v1_query_proto_goTypes = []any{
 	(*reprisev1.ListDevicesRequest)(nil), // 8: reprise.v1.ListDevicesRequest
 	(*reprisev1.ListReservationsRequest)(nil), // 9: reprise.v1.ListReservationsRequest
 	(*reprisev1.ListFaultsRequest)(nil),       // 10: reprise.v1.ListFaultsRequest
-	(*reprisev1.Job)(nil),                     // 11: reprise.v1.Job
-	(*reprisev1.Device)(nil),                  // 12: reprise.v1.Device
-	(*reprisev1.Reservation)(nil),             // 13: reprise.v1.Reservation
-	(*reprisev1.Fault)(nil),                   // 14: reprise.v1.Fault
-	(*Token)(nil),                             // 15: reprise.journal.v1.Token
-	(*Quota)(nil),                             // 16: reprise.journal.v1.Quota
+	(*Versions)(nil),                          // 11: reprise.journal.v1.Versions
+	(*reprisev1.Job)(nil),                     // 12: reprise.v1.Job
+	(*reprisev1.Device)(nil),                  // 13: reprise.v1.Device
+	(*reprisev1.Reservation)(nil),             // 14: reprise.v1.Reservation
+	(*reprisev1.Fault)(nil),                   // 15: reprise.v1.Fault
+	(*Token)(nil),                             // 16: reprise.journal.v1.Token
+	(*Standing)(nil),                          // 17: reprise.journal.v1.Standing
+	(*Quota)(nil),                             // 18: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_query_proto_depIdxs = []int32{
 	7,  // 0: reprise.journal.v1.Query.jobs:type_name -> reprise.v1.ListJobsRequest
@@ -820,21 +849,23 @@ var file_reprise_journal_v1_query_proto_depIdxs = []int32{
 	3,  // 5: reprise.journal.v1.Query.waiting_among:type_name -> reprise.journal.v1.JobList
 	3,  // 6: reprise.journal.v1.Query.owners_of:type_name -> reprise.journal.v1.JobList
 	1,  // 7: reprise.journal.v1.Query.request_ids:type_name -> reprise.journal.v1.RequestNames
-	2,  // 8: reprise.journal.v1.RequestNames.names:type_name -> reprise.journal.v1.RequestName
-	11, // 9: reprise.journal.v1.Answer.jobs:type_name -> reprise.v1.Job
-	12, // 10: reprise.journal.v1.Answer.devices:type_name -> reprise.v1.Device
-	13, // 11: reprise.journal.v1.Answer.reservations:type_name -> reprise.v1.Reservation
-	14, // 12: reprise.journal.v1.Answer.faults:type_name -> reprise.v1.Fault
-	15, // 13: reprise.journal.v1.Answer.tokens:type_name -> reprise.journal.v1.Token
-	5,  // 14: reprise.journal.v1.Answer.usage:type_name -> reprise.journal.v1.Usage
-	3,  // 15: reprise.journal.v1.Answer.ended:type_name -> reprise.journal.v1.JobList
-	6,  // 16: reprise.journal.v1.Answer.agents:type_name -> reprise.journal.v1.Answer.AgentsEntry
-	16, // 17: reprise.journal.v1.Usage.quota:type_name -> reprise.journal.v1.Quota
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 8: reprise.journal.v1.Query.standing:type_name -> reprise.journal.v1.Versions
+	2,  // 9: reprise.journal.v1.RequestNames.names:type_name -> reprise.journal.v1.RequestName
+	12, // 10: reprise.journal.v1.Answer.jobs:type_name -> reprise.v1.Job
+	13, // 11: reprise.journal.v1.Answer.devices:type_name -> reprise.v1.Device
+	14, // 12: reprise.journal.v1.Answer.reservations:type_name -> reprise.v1.Reservation
+	15, // 13: reprise.journal.v1.Answer.faults:type_name -> reprise.v1.Fault
+	16, // 14: reprise.journal.v1.Answer.tokens:type_name -> reprise.journal.v1.Token
+	5,  // 15: reprise.journal.v1.Answer.usage:type_name -> reprise.journal.v1.Usage
+	3,  // 16: reprise.journal.v1.Answer.ended:type_name -> reprise.journal.v1.JobList
+	6,  // 17: reprise.journal.v1.Answer.agents:type_name -> reprise.journal.v1.Answer.AgentsEntry
+	17, // 18: reprise.journal.v1.Answer.standing:type_name -> reprise.journal.v1.Standing
+	18, // 19: reprise.journal.v1.Usage.quota:type_name -> reprise.journal.v1.Quota
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_query_proto_init() }
@@ -842,6 +873,7 @@ func file_reprise_journal_v1_query_proto_init() {
 	if File_reprise_journal_v1_query_proto != nil {
 		return
 	}
+	file_reprise_journal_v1_bounds_proto_init()
 	file_reprise_journal_v1_control_proto_init()
 	file_reprise_journal_v1_query_proto_msgTypes[0].OneofWrappers = []any{
 		(*Query_Job)(nil),
@@ -859,6 +891,7 @@ func file_reprise_journal_v1_query_proto_init() {
 		(*Query_RequestIds)(nil),
 		(*Query_Cancelling)(nil),
 		(*Query_Agents)(nil),
+		(*Query_Standing)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

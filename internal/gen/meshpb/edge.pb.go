@@ -2195,7 +2195,9 @@ type DeviceControlled struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Error string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	// The answer to the action "describe". An agent that refuses that action has devices that do not say.
-	Target        *reprisev1.DeviceTarget `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	Target *reprisev1.DeviceTarget `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	// The answer to any other action.
+	Standing      *journalpb.Standing `protobuf:"bytes,3,opt,name=standing,proto3" json:"standing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2244,11 +2246,18 @@ func (x *DeviceControlled) GetTarget() *reprisev1.DeviceTarget {
 	return nil
 }
 
+func (x *DeviceControlled) GetStanding() *journalpb.Standing {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
 var File_reprise_mesh_v1_edge_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/mesh/v1/edge.proto\x12\x0freprise.mesh.v1\x1a!reprise/journal/v1/decision.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1ereprise/journal/v1/query.proto\x1a\x14reprise/v1/api.proto\x1a\x17reprise/v1/device.proto\x1a\x16reprise/v1/types.proto\"a\n" +
+	"\x1areprise/mesh/v1/edge.proto\x12\x0freprise.mesh.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a!reprise/journal/v1/decision.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1ereprise/journal/v1/query.proto\x1a\x14reprise/v1/api.proto\x1a\x17reprise/v1/device.proto\x1a\x16reprise/v1/types.proto\"a\n" +
 	"\x05Offer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06inputs\x18\x02 \x01(\fR\x06inputs\x12\x16\n" +
@@ -2407,10 +2416,11 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\vSetTopology\x128\n" +
 	"\btopology\x18\x01 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\"K\n" +
 	"\rControlDevice\x12:\n" +
-	"\arequest\x18\x01 \x01(\v2 .reprise.v1.ControlDeviceRequestR\arequest\"Z\n" +
+	"\arequest\x18\x01 \x01(\v2 .reprise.v1.ControlDeviceRequestR\arequest\"\x94\x01\n" +
 	"\x10DeviceControlled\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x120\n" +
-	"\x06target\x18\x02 \x01(\v2\x18.reprise.v1.DeviceTargetR\x06targetB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
+	"\x06target\x18\x02 \x01(\v2\x18.reprise.v1.DeviceTargetR\x06target\x128\n" +
+	"\bstanding\x18\x03 \x01(\v2\x1c.reprise.journal.v1.StandingR\bstandingB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 
 var (
 	file_reprise_mesh_v1_edge_proto_rawDescOnce sync.Once
@@ -2468,6 +2478,7 @@ var file_reprise_mesh_v1_edge_proto_goTypes = []any{
 	(*journalpb.Topology)(nil),             // 38: reprise.journal.v1.Topology
 	(*reprisev1.ControlDeviceRequest)(nil), // 39: reprise.v1.ControlDeviceRequest
 	(*reprisev1.DeviceTarget)(nil),         // 40: reprise.v1.DeviceTarget
+	(*journalpb.Standing)(nil),             // 41: reprise.journal.v1.Standing
 }
 var file_reprise_mesh_v1_edge_proto_depIdxs = []int32{
 	0,  // 0: reprise.mesh.v1.OfferReply.status:type_name -> reprise.mesh.v1.OfferReply.Status
@@ -2489,11 +2500,12 @@ var file_reprise_mesh_v1_edge_proto_depIdxs = []int32{
 	38, // 16: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
 	39, // 17: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
 	40, // 18: reprise.mesh.v1.DeviceControlled.target:type_name -> reprise.v1.DeviceTarget
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	41, // 19: reprise.mesh.v1.DeviceControlled.standing:type_name -> reprise.journal.v1.Standing
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_edge_proto_init() }

@@ -63,7 +63,7 @@ func (l *leader) heardCancelling(from model.NodeID, answer *journalpb.Answer) {
 }
 
 func isCancel(in *model.Input) bool {
-	const longest = 64 // Submissions are not worth decoding.
+	const longest = 640 // That has room for any author. Most submissions are longer, and not worth decoding.
 	var control journalpb.Control
 	return in.Kind == model.KindControl && len(in.Body) <= longest && proto.Unmarshal(in.Body, &control) == nil && control.GetCancel() != 0
 }

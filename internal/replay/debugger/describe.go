@@ -232,7 +232,7 @@ func describeJob(e *reprisev1.JobEvent) string {
 	case reprisev1.JobState_JOB_STATE_SUCCEEDED:
 		return text + "succeeded with " + payloadText(e.Result)
 	case reprisev1.JobState_JOB_STATE_CANCELLED:
-		return text + "was cancelled"
+		return with(text+"was cancelled", " by %s", format.Author(e.Author))
 	case reprisev1.JobState_JOB_STATE_TERMINATED:
 		text = with(text+"was terminated", " by fault %d", e.Fault)
 	default:

@@ -76,7 +76,7 @@ func essence(r *reprisev1.Record) []byte {
 	case *reprisev1.Escalation:
 		m.Fault = 0
 	case *reprisev1.JobEvent:
-		m.Job, m.Fault = 0, 0
+		m.Job, m.Fault, m.Author = 0, 0, nil
 	case *reprisev1.Sent:
 		if m.GetAddress() != 0 {
 			m.To = nil

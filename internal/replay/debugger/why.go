@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/cli/format"
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
@@ -128,7 +129,7 @@ func (w *walk) end(root string, epoch model.Epoch, kind, format string, args ...
 
 func (w *walk) submission(job *reprisev1.Job) move {
 	return func() (move, error) {
-		text := with(fmt.Sprintf("%s submitted job %d", job.Owner, job.Id), " (%s)", job.Spec.GetName())
+		text := with(fmt.Sprintf("%s submitted job %d", cmp.Or(format.Author(job.SubmittedBy), job.Owner), job.Id), " (%s)", job.Spec.GetName())
 		text = with(text, " with arguments %s", validText(job.Spec.GetArgsJson()))
 		if job.State == reprisev1.JobState_JOB_STATE_REFUSED {
 			text = because(text+", which was refused", job.Reason) + "\n" + job.Error

@@ -38,6 +38,8 @@ func (g *gridInput) sender() model.CellID {
 	return model.CellID(g.input.Source)
 }
 
+func (g *gridInput) author() string { return cmp.Or(format.Author(g.control.GetAuthor()), "a client") }
+
 // findGridInput returns the first wanted input of the latest epoch, up to the given one, that has any.
 func (w *walk) findGridInput(through model.Epoch, wanted func(*gridInput) bool) (found *gridInput, err error) {
 	consider := func(g gridInput) {
@@ -131,9 +133,9 @@ func (w *walk) gridInput(epoch model.Epoch, wanted func(*gridInput) bool) (move,
 	case g.request != nil:
 		return w.crossing(&g.input, g.epoch, g.item)
 	case g.control.GetCancel() != 0:
-		return w.end(rootInput, g.epoch, "cancel", "a client cancelled job %d", g.control.GetCancel())
+		return w.end(rootInput, g.epoch, "cancel", "%s cancelled job %d", g.author(), g.control.GetCancel())
 	case g.control.GetFinish() != 0:
-		return w.end(rootInput, g.epoch, "finish", "a client told job %d to finish", g.control.GetFinish())
+		return w.end(rootInput, g.epoch, "finish", "%s told job %d to finish", g.author(), g.control.GetFinish())
 	}
 	return w.end(rootInput, g.epoch, "devices_up", "%v brought back the device that the request had waited for", model.SourceNode(g.input.Source))
 }

@@ -11,11 +11,12 @@ from .past import Comparison, Counterfactual, Explanation, Inspection, RecordedC
 from .records import Record
 from .session import Batch, Command, Outcome, Session, Together, Window
 from .target import DeviceTarget, NativeInstruction
-from .views import Device, Divergence, Fault, Replay, Reservation, State, Status, Usage
+from .views import Author, Device, Divergence, Fault, Replay, Reservation, State, Status, Usage
 
 __all__ = [
     "Admin",
     "ApiError",
+    "Author",
     "Batch",
     "Client",
     "Command",

@@ -3,13 +3,13 @@
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterable, Iterator
-from itertools import chain, takewhile
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import takewhile
 from typing import TypeVar
 
 from ._fork import PerProcess
 from ._listener import Listener, Pushes
-from ._others import OtherLogs
+from ._others import OtherReplies
 from ._sender import Place, Sender
 from ._transport import Transport
 from ._wire import Deadline, Json, enum_name
@@ -20,6 +20,7 @@ from .views import Status
 T = TypeVar("T")
 Source = tuple[int, int]
 """The job and part that gave a reply. Each numbers its own."""
+Log = LogReader | OtherReplies
 Keep = Callable[[Json, int], None]
 """Stores a reply of an epoch. After KeyboardInterrupt it may be given the last one again."""
 
@@ -106,7 +107,7 @@ class Channel(PerProcess):
     one is taken only if it is the next. Gaps and silences are filled from the job's log.
     While ``only_own`` says so, a gap is passed over if the push says that it was all for others.
 
-    The part may pass an address on, so the same goes for each other part, and for each service that is called.
+    The part may pass an address on, so the same goes for each other part, service or job that is heard.
 
     KeyboardInterrupt can come at any line, so a reply is first stored, and only then counted as taken.
     """
@@ -120,6 +121,7 @@ class Channel(PerProcess):
         recovery: int,
         *,
         since_epoch: int = 0,
+        hear: Sequence[int] = (),
         only_own: Callable[[], bool],
         may_rest: bool = False,
         peek: Callable[[Json], None] | None = None,
@@ -127,13 +129,13 @@ class Channel(PerProcess):
         """One that ``may_rest`` can lose its stream while it is not in use. ``peek`` sees pushes out of order."""
         self._transport, self._job, self._part = transport, job, part
         self._status, self._may_rest, self._peek = status, may_rest, peek
-        self._only_own = only_own
+        self._only_own, self._hear = only_own, hear
         self._sender = Sender(transport, job, since_epoch)
         # A push says nothing of what other parts have sent, so their place in the log is kept apart.
         self._log = LogReader(transport, job, ["sent"])
         self._log.through_epoch = max(since_epoch - 1, 0)
-        self._others = OtherLogs(transport, job, self._log.through_epoch)
-        self._slow: set[LogReader] = set()
+        self._others = OtherReplies(transport, [job, *hear], self._log.through_epoch)
+        self._others_are_slow = False
         self._last_numbers: dict[Source, int] = {}
         self.recovery = recovery
         self.last_epoch = 0
@@ -147,6 +149,7 @@ class Channel(PerProcess):
         self._pushes = Pushes(self._peek)
         self._listener: Listener | None = None
         self._addresses: set[str] = set()
+        self._others.sessions = set()
 
     def close(self) -> None:
         """Stops listening, until the next message is sent."""
@@ -158,7 +161,9 @@ class Channel(PerProcess):
 
     def listen(self) -> str:
         """Makes sure that replies are pushed, and returns their address."""
-        address = self._open_listener().address()
+        listener = self._open_listener()
+        address = listener.address()
+        self._others.sessions.add(listener.session)
         self._addresses.add(address)
         return address
 
@@ -167,7 +172,9 @@ class Channel(PerProcess):
             listener = self._listener
             if listener is None or listener.stopped or listener.session != self._sender.session:
                 self.close()
-                self._listener = listener = Listener(self._transport, self._sender.session, self._pushes.add)
+                self._listener = listener = Listener(
+                    self._transport, self._sender.session, self._hear, self._pushes.add
+                )
                 if self._may_rest:
                     _rest_others(listener)
             listener.used_at = time.monotonic()
@@ -258,7 +265,7 @@ class Channel(PerProcess):
             source = source_of(reply)
             previous = _previous(reply) if skips else int(reply["number"]) - 1
             if previous > self._last_numbers.get(source, 0):
-                log = self._log if source == (self._job, self._part) else self._others.of(source[0])
+                log = self._log if source == (self._job, self._part) else self._others
                 through = max(int(reply["epoch"]), int(untaken[-1]["epoch"]))
                 if not fill_gaps or not self._await_log(keep, log, through, deadline):
                     return
@@ -270,9 +277,10 @@ class Channel(PerProcess):
         status = self._status(deadline)
         self.check_history()
         found_own = self._read_log(keep, self._log, self._log.blocks(deadline=deadline))
-        for log in self._others.each(status):
-            found_own |= self._look_at_other(keep, log, deadline)
-        logs = chain([self._log], self._others.each(status))
+        logs: list[Log] = [self._log]
+        if status.parts > 1 or status.links or self._hear:
+            found_own |= self._look_at_others(keep, deadline)
+            logs.append(self._others)
         if status.state.final and all(self._await_log(keep, log, status.end_epoch, deadline) for log in logs):
             return status
         if found_own and (listener := self._listener):
@@ -280,21 +288,22 @@ class Channel(PerProcess):
         self._looks.later()
         return None
 
-    def _look_at_other(self, keep: Keep, log: LogReader, deadline: Deadline) -> bool:
-        """That log may have to be derived, and no push is taken meanwhile. So it gets only the silence so far."""
-        if log in self._slow and self._looks.silent_s < _LAST_LOOK_S:
+    def _look_at_others(self, keep: Keep, deadline: Deadline) -> bool:
+        """Their logs may have to be derived, and no push is taken meanwhile. So they get only the silence so far."""
+        if self._others_are_slow and self._looks.silent_s < _LAST_LOOK_S:
             return False
+        log = self._others
         blocks = log.blocks(deadline=Deadline(deadline.remaining(self._looks.silent_s)), takes_s=0)
-        self._slow.discard(log)
+        self._others_are_slow = False
         try:
             return self._read_log(
                 keep, log, self._in_time(log, blocks, lambda: deadline.passed or self._pushes.untaken)
             )
         except TimeoutError:
-            self._slow.add(log)
+            self._others_are_slow = True
             return False
 
-    def _await_log(self, keep: Keep, log: LogReader, through_epoch: int, deadline: Deadline) -> bool:
+    def _await_log(self, keep: Keep, log: Log, through_epoch: int, deadline: Deadline) -> bool:
         """Reads through an epoch, unless it takes long to be verified. The caller has a deadline to watch."""
         blocks = log.blocks(through_epoch, deadline=Deadline(0), takes_s=0)
         try:
@@ -303,17 +312,16 @@ class Channel(PerProcess):
             return False
         return log is self._log or log.through_epoch >= through_epoch or not deadline.passed
 
-    def _in_time(self, log: LogReader, blocks: Iterator[Json], hurry: Callable[[], object]) -> Iterator[Json]:
+    def _in_time(self, log: Log, blocks: Iterator[Json], hurry: Callable[[], object]) -> Iterator[Json]:
         """Another's log may be unread for hours back, so in a hurry only some of it is read."""
         start = log.through_epoch
         return blocks if log is self._log else takewhile(lambda _: log.through_epoch == start or not hurry(), blocks)
 
-    def _read_log(self, keep: Keep, log: LogReader, blocks: Iterable[Json]) -> bool:
+    def _read_log(self, keep: Keep, log: Log, blocks: Iterable[Json]) -> bool:
         """Says whether it found a new reply that should have been pushed."""
         found_own = False
         for block in blocks:
             source = {"job": block["job"], "part": block.get("part", 0)}
-            self._others.note_calls(block)
             if (source_of(source) == (self._job, self._part)) == (log is self._log):
                 for reply in (record["sent"] for record in block["records"]):
                     if reply.get("address") and self._accept(keep, reply | source, int(block["epoch"])):

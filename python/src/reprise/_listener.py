@@ -8,7 +8,7 @@ import socket
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from queue import Empty, SimpleQueue
 
@@ -17,7 +17,7 @@ import httpx
 from ._http import break_off
 from ._transport import RETRYABLE, Attempts, Transport, read_frames
 from ._wire import Json
-from .errors import ApiError, RepriseError, Unavailable
+from .errors import RepriseError, Unavailable
 
 # A stream is silent until a job replies. After this long it is opened afresh, in case its node is gone.
 _SILENCE_S = 60.0
@@ -42,7 +42,10 @@ class Bell:
 class Listener:
     """Passes on the replies pushed to one session, each with its ``address``. It may miss some, and repeat some."""
 
-    def __init__(self, transport: Transport, session: str, take: Callable[[list[Json]], None]) -> None:
+    def __init__(
+        self, transport: Transport, session: str, jobs: Sequence[int], take: Callable[[list[Json]], None]
+    ) -> None:
+        self._request: Json = {"session": session, "jobs": jobs}
         self._transport = transport
         self._take = take
         self._pid = os.getpid()
@@ -95,22 +98,11 @@ class Listener:
         attempts = Attempts(self._transport, 0)
         while not self.stopped:
             try:
-                self._follow(attempts)
+                with self._transport.open_stream("Replies", self._request, attempts) as response:
+                    self._read(response, attempts)
             except RETRYABLE as error:
                 if not self.stopped:
                     attempts.failed(error)
-
-    def _follow(self, attempts: Attempts) -> None:
-        """Without tellWithheld, a node also pushes the replies of services that may never have been called."""
-        request: Json = {"session": self.session}
-        try:
-            with self._transport.open_stream("Replies", request | {"tellWithheld": True}, attempts) as response:
-                self._read(response, attempts)
-        except ApiError as error:
-            if "tellWithheld" not in str(error):  # A node of an earlier release refuses the field by name.
-                raise
-            with self._transport.open_stream("Replies", request, attempts) as response:
-                self._read(response, attempts)
 
     def _read(self, response: httpx.Response, attempts: Attempts) -> None:
         # The node has answered, so the short patience that applied until now can end.

@@ -7,17 +7,22 @@ from datetime import datetime
 from ._transport import Transport
 from ._wire import Json, Seconds, encode_duration, in_utc, seconds_of
 
+_KINDS = {"SetQuota": "quota", "SetMaintenance": "maintenance", "ControlDevice": "device"}
+
 
 class Admin:
-    """Shares out device time, and controls simulated devices. A ``device`` may be a whole provider."""
+    """Shares out device time, and controls simulated devices. A ``device`` may be a whole provider.
+
+    A change raises ApiError, and does nothing, if another change to the same thing overtakes it.
+    """
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
 
     def _change(self, method: str, request: Json) -> None:
-        """Names the cluster's present epoch, so that a slow attempt cannot undo a later change."""
-        epoch = self._transport.call("ListDevices", {}).get("epoch")
-        self._transport.call(method, request | ({"seenEpoch": epoch} if epoch else {}))
+        """Names the version that it replaces, so that a slow attempt cannot undo a later change."""
+        version = self._transport.call("GetVersion", {_KINDS[method]: request})["version"]
+        self._transport.call(method, request | {"replaces": version})
 
     def set_quota(self, project: str, allowance: Seconds, *, period: Seconds = 0, members: Sequence[str] = ()) -> None:
         """Sets the device time that a project may book in each period, or with no period, in all."""

@@ -2,7 +2,7 @@
 
 import base64
 import os
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any
 
 from ._line import JobLine
@@ -82,11 +82,15 @@ class Job(Replays, Portable):
         self._line.confirm()
         self._sender.send([value], part, key, tag, want_reply=False)
 
-    def connect(self, part: int = 0) -> Connection:
-        """Opens a two-way connection to one part."""
+    def connect(self, part: int = 0, *, hear: "Iterable[Job | int]" = ()) -> Connection:
+        """Opens a two-way connection to one part.
+
+        It gets the replies of this job, of those in ``hear``, and of the services that any of them has called.
+        """
+        named = tuple(job.id if isinstance(job, Job) else job for job in hear)
         # Nothing sent from now on is answered earlier, so an old job's log need not be read.
         since = int(self._transport.call("GetCluster", {}).get("verifiedEpoch", 0))
-        connection = Connection(self._transport, self.id, part, self._status_by, since, self._line.confirm())
+        connection = Connection(self._transport, self.id, part, self._status_by, since, self._line.confirm(), named)
         connection._channel.listen()
         return connection
 

@@ -30,14 +30,25 @@ class Connection(PerProcess, Portable):
     """
 
     def __init__(
-        self, transport: Transport, job: int, part: int, status: Callable[[Deadline], Status], since: int, recovery: int
+        self,
+        transport: Transport,
+        job: int,
+        part: int,
+        status: Callable[[Deadline], Status],
+        since: int,
+        recovery: int,
+        hear: tuple[int, ...] = (),
     ) -> None:
         self._transport, self._place = transport, (job, part, status)
-        self._channel = Channel(transport, job, part, status, recovery, since_epoch=since, only_own=lambda: True)
+        self._hear = hear
+        self._channel = Channel(
+            transport, job, part, status, recovery, since_epoch=since, hear=hear, only_own=lambda: True
+        )
         super().__init__()
 
     def _recipe(self) -> Recipe:
-        return Connection, (self._transport, *self._place, self._channel.read_through, self._channel.recovery)
+        channel = self._channel
+        return Connection, (self._transport, *self._place, channel.read_through, channel.recovery, self._hear)
 
     def _enter_process(self) -> None:
         self._asking = threading.RLock()

@@ -29,6 +29,22 @@ class State(StrEnum):
 
 
 @dataclass(frozen=True)
+class Author:
+    """Who sent a request. ``acting_for`` is the researcher in whose name an operator did so."""
+
+    user: str
+    operator: bool
+    token_id: str
+    acting_for: str | None
+
+    @classmethod
+    def _parse(cls, author: Json | None) -> Self | None:
+        if author is None:
+            return None
+        return cls(author["user"], author.get("operator", False), author["tokenId"], author.get("actingFor"))
+
+
+@dataclass(frozen=True)
 class Status:
     """A job at one moment. ``waiting_for`` says why it has no device time just now."""
 
@@ -50,6 +66,9 @@ class Status:
     """A fault in which a worker sent something to or for this job that no log shows. Its result may then be wrong."""
     parts: int = 1
     links: tuple[str, ...] = ()
+    submitted_by: Author | None = None
+    """None for a job from before semantics 4."""
+    cancelled_by: Author | None = None
 
     @classmethod
     def _parse(cls, job: Json) -> Self:
@@ -71,6 +90,8 @@ class Status:
             mismatch=int(job["mismatch"].get("fault", 0)) if "mismatch" in job else None,
             parts=job.get("spec", {}).get("parts", 1),
             links=tuple(job.get("spec", {}).get("links", ())),
+            submitted_by=Author._parse(job.get("submittedBy")),
+            cancelled_by=Author._parse(job.get("cancelledBy")),
         )
 
 

@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
+)
+
+// nodesOwn are the kinds of control input that no request causes. Their source names the node that sent them.
+var nodesOwn = []protoreflect.Name{
+	"agent_start", "devices_down", "devices_up", "heard", "divergence", "shed", "overload", "steer", "room", "removed_agents", "loss",
+}
+
+func TestEveryControlInputNamesWhoSentItAndForWhom(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	token := call(t, c.operator, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: "olga", Operator: true})
+	olga := c.client(token.Token, c.endpoints...)
+	ada, adasToken := c.researcher("ada")
+	byAda, byOlga := &reprisev1.Author{User: "ada", TokenId: adasToken.Info.Id}, &reprisev1.Author{User: "olga", Operator: true, TokenId: token.Info.Id}
+	forAda := &reprisev1.Author{User: "olga", Operator: true, TokenId: token.Info.Id, ActingFor: "ada"}
+
+	call(t, olga, client.API.SetQuota, &reprisev1.SetQuotaRequest{Quota: &reprisev1.Quota{Project: "p"}, Remove: true})
+	call(t, olga, client.API.SetMaintenance, &reprisev1.SetMaintenanceRequest{RequestId: "m", Device: "alpha"})
+	eve := call(t, olga, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: "eve"})
+	call(t, olga, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: eve.Info.Id})
+	inherited := pki.HashToken("inherited")
+	if err := c.gateways[0].Inherit(t.Context(), [][]byte{inherited[:]}); err != nil {
+		t.Fatal(err)
+	}
+	imposed, own := submit(t, olga.As("ada"), echoProgram).Id, submit(t, ada, echoProgram).Id
+	call(t, ada, client.API.Share, &reprisev1.ShareRequest{Job: own, With: []string{"eve"}})
+	call(t, ada, client.API.Finish, &reprisev1.FinishRequest{Job: imposed})
+	call(t, olga, client.API.Cancel, &reprisev1.CancelRequest{Job: own})
+
+	records := func(job, through uint64, kind string) (all []*reprisev1.Record) {
+		err := olga.Logs(t.Context(), &reprisev1.LogsRequest{Job: job, ThroughEpoch: through, Kinds: []string{kind}}, func(r *reprisev1.LogsResponse) error {
+			for _, block := range r.Blocks {
+				all = append(all, block.Records...)
+			}
+			return nil
+		})
+		return must(all, err)
+	}
+	var last uint64
+	for id, by := range map[uint64]struct{ submitted, ended, cancelled *reprisev1.Author }{imposed: {forAda, byAda, nil}, own: {byAda, byOlga, byOlga}} {
+		job := must(ada.Wait(t.Context(), id))
+		if last = max(last, job.EndEpoch); job.Owner != "ada" || !proto.Equal(job.SubmittedBy, by.submitted) || !proto.Equal(job.CancelledBy, by.cancelled) {
+			t.Errorf("the job is %v", job)
+		}
+		if log := records(id, 0, "job"); !proto.Equal(log[0].GetJob().Author, by.submitted) || !proto.Equal(log[1].GetJob().Author, by.ended) {
+			t.Errorf("its log is %v", log)
+		}
+	}
+	acts := records(0, last, "act")
+	logged := func(kind protoreflect.Name, author *reprisev1.Author) bool {
+		return slices.ContainsFunc(acts, func(r *reprisev1.Record) bool {
+			return r.GetAct().Kind == string(kind) && proto.Equal(r.GetAct().Author, author)
+		})
+	}
+	want := map[protoreflect.Name]*reprisev1.Author{
+		"submit": forAda, "cancel": byOlga, "finish": byAda, "share": byAda, "grant_token": byOlga, "revoke_token": byOlga, "quota": byOlga, "maintenance": byOlga,
+	}
+	kinds := new(journalpb.Control).ProtoReflect().Descriptor().Oneofs().ByName("kind").Fields()
+	for i := range kinds.Len() {
+		if kind := kinds.Get(i).Name(); !slices.Contains(nodesOwn, kind) && !logged(kind, want[kind]) {
+			t.Errorf("no %s is logged with its author; if the kind is new, cause one in this test", kind)
+		}
+	}
+	if !logged("grant_token", &reprisev1.Author{Node: "journal-1"}) {
+		t.Error("a node's own grant does not name it")
+	}
+}

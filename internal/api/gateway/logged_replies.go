@@ -1,0 +1,187 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
+	"github.com/reprise-grid/reprise/internal/history/records"
+)
+
+// parallelReplyLogs are read at once for one request.
+const parallelReplyLogs = 4
+
+// ReadReplies streams from the logs what some jobs and their services have replied to some sessions.
+func (g *Gateway) ReadReplies(ctx context.Context, r *connect.Request[reprisev1.ReadRepliesRequest], stream *connect.ServerStream[reprisev1.RepliesResponse]) error {
+	req, caller := r.Msg, access.CallerOf(ctx)
+	if err := firstInvalid(atMost("the number of sessions", len(req.Sessions), maxMessages), atMost("the number of jobs", len(req.Jobs), maxNames)); err != nil {
+		return err
+	}
+	reading := &replyReading{g: g, sessions: map[uint64]bool{}, through: req.ThroughEpoch, send: stream.Send}
+	for _, session := range req.Sessions {
+		address, err := sessionAddress(ctx, session)
+		if err != nil {
+			return err
+		}
+		reading.sessions[address] = true
+	}
+	if err := g.door.hold(caller, openLogs, 1); err != nil {
+		return err
+	}
+	defer g.door.release(caller, openLogs, 1)
+	named, err := reading.findLogs(ctx, req.Jobs)
+	if err != nil {
+		return err
+	}
+	reading.hearing = g.newHearing(named)
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(parallelReplyLogs)
+	for _, log := range reading.logs {
+		readers.Go(func() error { return reading.read(ctx, log) })
+	}
+	return readers.Wait()
+}
+
+// replyReading is one call of ReadReplies.
+type replyReading struct {
+	g        *Gateway
+	hearing  *hearing
+	sessions map[uint64]bool
+	through  uint64
+	logs     []*replyLog
+
+	// mu guards send, said, and how far each log has been read.
+	mu   sync.Mutex
+	send func(*reprisev1.RepliesResponse) error
+	said uint64
+}
+
+// replyLog is a job's log, which has been read through an epoch.
+type replyLog struct {
+	id, through uint64
+	job         *outline
+}
+
+// findLogs lists the jobs that the caller may see, which it returns, and then every service that links lead to from those.
+// Whether a service was called is asked only if it has replied.
+func (r *replyReading) findLogs(ctx context.Context, jobs []*reprisev1.ReadRepliesRequest_Job) (named []uint64, _ error) {
+	byID := map[uint64]*replyLog{}
+	var add func(context.Context, uint64, uint64) error
+	add = func(ctx context.Context, id, after uint64) error {
+		job, err := r.g.outline(ctx, id)
+		if err != nil {
+			return err
+		}
+		// What a service replied before its caller started is owed to some other job's client.
+		after = max(after, uint64(max(job.start, 1))-1)
+		if byID[id] == nil {
+			byID[id] = &replyLog{id: id, job: job}
+			r.logs = append(r.logs, byID[id])
+		} else if byID[id].through <= after {
+			return nil
+		}
+		byID[id].through = after
+		for i := 0; i < len(job.services) && err == nil; i++ {
+			err = add(access.SeeingAll(ctx), job.services[i], after)
+		}
+		return err
+	}
+	for _, job := range jobs {
+		if err := add(ctx, job.Id, job.AfterEpoch); err == nil {
+			named = append(named, job.Id)
+		} else if connect.CodeOf(err) != connect.CodeNotFound {
+			return nil, err
+		}
+	}
+	r.logs = slices.DeleteFunc(r.logs, func(log *replyLog) bool { return log.job.refused || r.through != 0 && log.through >= r.through })
+	if len(r.logs) == 0 {
+		return named, r.send(&reprisev1.RepliesResponse{ThroughEpoch: r.through})
+	}
+	return named, nil
+}
+
+func (r *replyReading) read(ctx context.Context, log *replyLog) error {
+	// found are consecutive replies to one session.
+	var (
+		found         []*reprisev1.Reply
+		session, size uint64
+	)
+	flush := func(through uint64) (err error) {
+		response := new(reprisev1.RepliesResponse)
+		if len(found) > 0 {
+			if response.Replies, err = r.hearing.sift(ctx, session, found); err != nil {
+				return err
+			}
+			response.Address, found, size = session, nil, 0
+		}
+		return r.respond(response, log, through)
+	}
+	return r.g.streamLogs(ctx, records.Query{
+		Request: &reprisev1.LogsRequest{FromEpoch: log.through + 1, ThroughEpoch: r.through, Kinds: []string{"sent"}},
+		Job: &reprisev1.Job{
+			Id: log.id, StartEpoch: uint64(log.job.start), Lanes: uint32(log.job.lanes), Spec: &reprisev1.JobSpec{Parts: uint32(log.job.parts)},
+		},
+		Raw: func(d model.CellDigest, block []byte) error {
+			return r.eachReply(block, func(sent *reprisev1.Sent) (err error) {
+				if sent.GetAddress() != session || size > responseBytes {
+					err = flush(0)
+				}
+				session, size = sent.GetAddress(), size+uint64(proto.Size(sent))
+				found = append(found, &reprisev1.Reply{
+					Job: log.id, Part: uint32(d.Cell.Part()), Number: sent.Number, Epoch: uint64(d.Epoch), Tag: sent.Tag, Payload: sent.Payload,
+				})
+				return err
+			})
+		},
+	}, func(progress *reprisev1.LogsResponse) error { return flush(progress.ThroughEpoch) })
+}
+
+// eachReply yields a block's replies to the sessions.
+func (r *replyReading) eachReply(block []byte, yield func(*reprisev1.Sent) error) error {
+	if len(r.sessions) == 1 { // Most of a busy service's blocks then need no decoding.
+		for session := range r.sessions {
+			if !bytes.Contains(block, binary.LittleEndian.AppendUint64(nil, session)) {
+				return nil
+			}
+		}
+	}
+	for packed := range record.All(block) {
+		if packed.Kind() != record.KindSent {
+			continue
+		}
+		decoded, err := packed.Decode()
+		if err == nil && r.sessions[decoded.GetSent().GetAddress()] {
+			err = yield(decoded.GetSent())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// respond sends a response, after which a log has been read through an epoch, unless it has nothing new to say.
+func (r *replyReading) respond(response *reprisev1.RepliesResponse, log *replyLog, through uint64) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	log.through = max(log.through, through)
+	response.ThroughEpoch = log.through
+	for _, other := range r.logs {
+		response.ThroughEpoch = min(response.ThroughEpoch, other.through)
+	}
+	if len(response.Replies) == 0 && response.ThroughEpoch <= r.said {
+		return nil
+	}
+	r.said = response.ThroughEpoch
+	return r.send(response)
+}

@@ -1,0 +1,45 @@
+package grid
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// recordAct logs who sent a control input of any kind, before it takes effect. One without an author is its source's own word.
+func (g *Grid) recordAct(in *input) {
+	if in.control.Author == nil || !g.Rules().NamesSenders() {
+		return
+	}
+	kind, subject := describeAct(in.control)
+	g.record(&reprisev1.Record{Kind: &reprisev1.Record_Act{Act: &reprisev1.Act{Input: in.ordinal, Kind: kind, Subject: subject, Author: in.control.Author}}})
+}
+
+// describeAct names the kinds that a request can cause.
+func describeAct(control *journalpb.Control) (name, subject string) {
+	switch kind := control.Kind.(type) {
+	case *journalpb.Control_Submit:
+		return "submit", "request " + kind.Submit.RequestId
+	case *journalpb.Control_Cancel:
+		return "cancel", fmt.Sprint("job ", kind.Cancel)
+	case *journalpb.Control_Finish:
+		return "finish", fmt.Sprint("job ", kind.Finish)
+	case *journalpb.Control_Share:
+		return "share", fmt.Sprintf("job %d with %s", kind.Share.Job, strings.Join(kind.Share.With, ", "))
+	case *journalpb.Control_GrantToken:
+		role := "researcher"
+		if kind.GrantToken.Operator {
+			role = "operator"
+		}
+		return "grant_token", fmt.Sprintf("token %s of %s %s", kind.GrantToken.Id, role, kind.GrantToken.User)
+	case *journalpb.Control_RevokeToken:
+		return "revoke_token", "token " + kind.RevokeToken
+	case *journalpb.Control_Quota:
+		return "quota", "project " + kind.Quota.Project
+	case *journalpb.Control_Maintenance:
+		return "maintenance", "window " + kind.Maintenance.RequestId + " of " + kind.Maintenance.Device
+	}
+	return "other", ""
+}

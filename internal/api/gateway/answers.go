@@ -12,7 +12,6 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
-	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/records"
 )
@@ -26,9 +25,6 @@ const (
 
 // saveAndAnswer saves messages, and waits for the reply to each question.
 func (g *Gateway) saveAndAnswer(ctx context.Context, req *reprisev1.SendRequest, inputs pieces, questions []uplink.Question) (*reprisev1.SendResponse, error) {
-	if inForce, err := rules.For(g.uplink.Topology().Semantics); err != nil || !inForce.RepliesToOwnAddresses() {
-		return nil, refuse(connect.CodeFailedPrecondition, "wait_ms needs semantics 2; ask an operator to finish the upgrade, or use Replies")
-	}
 	awaited := g.uplink.Await(questions, exchangeOf(ctx), uplink.PushedOrLogged)
 	saved, err := g.save(ctx, inputs)
 	if err == nil && saved.Repeated {

@@ -56,10 +56,8 @@ type testCluster struct {
 	operator *client.Client
 }
 
-func startCluster(t testing.TB) *testCluster { return startClusterUnder(t, model.Semantics) }
-
-func startClusterUnder(t testing.TB, semantics uint32) *testCluster {
-	c := &testCluster{t: t, ca: must(pki.NewAuthority()), token: pki.NewToken(), topology: &journalpb.Topology{Version: 1, Semantics: semantics}}
+func startCluster(t testing.TB) *testCluster {
+	c := &testCluster{t: t, ca: must(pki.NewAuthority()), token: pki.NewToken(), topology: &journalpb.Topology{Version: 1, Semantics: model.Semantics}}
 	var ids []uint32
 	var meshes, apis []net.Listener
 	for i := range 3 {

@@ -15,7 +15,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
@@ -24,12 +23,6 @@ import (
 
 // Continue starts a job that takes another's recorded outcomes as far as they match, and then books real time.
 func (g *Gateway) Continue(ctx context.Context, r *connect.Request[reprisev1.ContinueRequest], stream *connect.ServerStream[reprisev1.ContinueResponse]) error {
-	inForce, err := rules.For(g.uplink.Topology().Semantics)
-	if err != nil {
-		return err
-	} else if !inForce.KeepsLentDevices() {
-		return refuse(connect.CodeFailedPrecondition, "a job can continue another only under semantics 3; ask an operator to finish the upgrade")
-	}
 	recorder, program, err := g.prepareRerun(ctx, cmp.Or(r.Msg.Rerun, new(reprisev1.RerunRequest)))
 	if err != nil {
 		return err

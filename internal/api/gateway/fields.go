@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -19,24 +18,18 @@ func checkKnownFields(spec *reprisev1.JobSpec) error {
 	return nil
 }
 
-// specUnder returns a spec as the grid reads it under some rules, and the name of a field that those lack, if it has one.
-func specUnder(set rules.Set, spec *reprisev1.JobSpec) (_ *reprisev1.JobSpec, lacked protoreflect.Name) {
+// specUnder returns a spec as the grid read it under some rules. A retry may be of a job from before an upgrade.
+func specUnder(set rules.Set, spec *reprisev1.JobSpec) *reprisev1.JobSpec {
 	if set == rules.Latest() {
-		return spec, ""
+		return spec
 	}
 	known := proto.CloneOf(spec)
 	m := known.ProtoReflect()
 	m.Range(func(field protoreflect.FieldDescriptor, _ protoreflect.Value) bool {
 		if !set.Knows(string(m.Descriptor().FullName()), field.Number()) {
 			m.Clear(field)
-			lacked = max(lacked, field.Name())
 		}
 		return true
 	})
-	return known, lacked
-}
-
-func needsUpgrade(field protoreflect.Name, inForce rules.Set) error {
-	return refuse(connect.CodeFailedPrecondition, "%s is unknown to semantics %d, so no job was started; leave it out, or ask an operator to finish the upgrade",
-		field, inForce.Version())
+	return known
 }

@@ -25,7 +25,7 @@ func (g *Gateway) listed(ctx context.Context, query *journalpb.Query) (*journalp
 	return g.catalog(ctx, query, present)
 }
 
-// paged cuts a list to a page, since a catalog of the first release does not, and says where the next begins.
+// paged returns a page, and if it is full, where the next begins.
 func paged[T interface {
 	proto.Message
 	GetId() uint64

@@ -142,8 +142,8 @@ func differingField(submit *journalpb.Submit, job *reprisev1.Job, compiledUnder 
 	if job.State == reprisev1.JobState_JOB_STATE_REFUSED && job.Reason == reprisev1.Reason_REASON_LIMIT || proto.Equal(submit.Spec, job.Spec) {
 		return ""
 	}
-	asked, _ := specUnder(compiledUnder, plainSpec(submit.Spec))
-	has, _ := specUnder(compiledUnder, plainSpec(job.Spec))
+	asked := specUnder(compiledUnder, plainSpec(submit.Spec))
+	has := specUnder(compiledUnder, plainSpec(job.Spec))
 	if asked.Project == "" || asked.Project == submit.Owner || asked.Project == job.AskedProject || asked.Continues != 0 {
 		asked.Project = has.Project
 	}

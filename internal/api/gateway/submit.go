@@ -49,12 +49,7 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 	if err := g.door.spend(access.CallerOf(ctx), controls, 1, proto.Size(req)+proto.Size(loan)); err != nil {
 		return nil, err
 	}
-	// The seal that admits the job follows the record of this topology, so its rules are these or later ones.
-	inForce, err := rules.For(g.uplink.Topology().Semantics)
-	if err != nil {
-		return nil, err
-	}
-	p, err := g.programs.compile(ctx, inForce, req.Filename, req.Source)
+	p, err := g.programs.compile(ctx, rules.Latest(), req.Filename, req.Source)
 	if err != nil {
 		return nil, err
 	}
@@ -66,14 +61,10 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 	}
 	job, err := g.earlierJob(ctx, submit, newSince)
 	if job == nil && err == nil {
-		if _, lacked := specUnder(inForce, req.Spec); lacked == "" {
-			job, err = g.admitOnce(ctx, submit, p)
-		} else if job, err = g.admitted(ctx, submit); job == nil && err == nil { // An earlier release may have started it.
-			err = needsUpgrade(lacked, inForce)
-		}
+		job, err = g.admitOnce(ctx, submit, p)
 	}
 	if job, err = g.withArgs(ctx, job, err); err == nil {
-		compiledUnder, sameProgram := inForce, bytes.Equal(job.ProgramHash, p.hash)
+		compiledUnder, sameProgram := rules.Latest(), bytes.Equal(job.ProgramHash, p.hash)
 		if !sameProgram {
 			compiledUnder, sameProgram = g.programs.rulesOf(ctx, req.Filename, req.Source, job.ProgramHash)
 		}

@@ -100,6 +100,7 @@ func newRootCommand() *cobra.Command {
 		newDownCommand(),
 		newInitCommand(),
 		newRestoreCommand(),
+		newLineagesCommand(),
 		newNodeCommand(),
 		newAgentCommand(),
 		newTokenCommand(),

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -72,9 +73,14 @@ type Archiver struct {
 	// joinedEra is one in which takeBack has nothing more to do.
 	joinedEra uint64
 
-	mu      sync.Mutex
-	problem error
-	epoch   model.Epoch
+	// segments is the most that archived has been.
+	segments atomic.Uint64
+
+	mu                    sync.Mutex
+	problem, unrestorable error
+	// lost has the segments that the last patrol missed, until the next step.
+	lost  []uint64
+	epoch model.Epoch
 }
 
 // Epoch returns the epoch through which the archive is known to hold the lane.
@@ -93,8 +99,11 @@ func (a *Archiver) Problem() error {
 
 // Run works until the context ends, and retries after any failure.
 func (a *Archiver) Run(ctx context.Context) {
+	var patrolling sync.WaitGroup
+	defer patrolling.Wait()
+	patrolling.Go(func() { a.patrol(ctx) })
 	for ctx.Err() == nil {
-		busy, err := a.step(ctx)
+		busy, err := a.Step(ctx)
 		if ctx.Err() != nil {
 			return
 		}
@@ -122,10 +131,12 @@ func (a *Archiver) report(err error) {
 	a.problem = err
 }
 
-// step archives the next segment, if there is one, and compacts what it can.
-func (a *Archiver) step(ctx context.Context) (busy bool, err error) {
+// Step archives the next segment, if there is one, and compacts what it can. A simulator calls it in place of Run.
+func (a *Archiver) Step(ctx context.Context) (busy bool, err error) {
 	lane := a.Index
 	behind := a.noteReleased(ctx)
+	a.segments.Store(max(a.segments.Load(), a.archived))
+	a.retake()
 	// An index that is behind may be waiting for a new archive to say where the earlier segments are.
 	if !a.owned {
 		if err := a.checkOwner(ctx); errors.Is(err, history.ErrBehind) {

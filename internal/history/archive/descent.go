@@ -49,6 +49,10 @@ func (a *Archive) locate(ctx context.Context, origin *historypb.Origin) (*histor
 	for ancestor := origin; ancestor != nil; ancestor = ancestor.Before {
 		located.Archive, located.Lineage = cmp.Or(ancestor.Archive, located.Archive), cmp.Or(ancestor.Lineage, Root)
 		if found, err := locateIn(ctx, located); found || err != nil {
+			// What the parent had when the recovery was planned is read with the same forks.
+			if located.Lineage == origin.Lineage && slices.Equal(located.Forks, origin.Forks) {
+				located.Epoch, located.Extent = origin.Epoch, origin.Extent
+			}
 			return located, err
 		}
 	}
@@ -80,12 +84,9 @@ func locateIn(ctx context.Context, origin *historypb.Origin) (found bool, _ erro
 
 // leadingTo returns how many segments lead to a cut, and how many of the lane's forks are to be followed to find them.
 func (a *Archive) leadingTo(ctx context.Context, lane model.LaneID, cut *historypb.Position) (segments uint64, forks uint32, _ error) {
-	if cut.GetIndex() == 0 {
-		return 0, 0, nil
-	}
 	all, err := a.forksOf(ctx, lane, true)
-	if err != nil {
-		return 0, 0, err
+	if err != nil || cut.GetIndex() == 0 {
+		return 0, uint32(len(all)), err
 	}
 	for forks := len(all); forks >= 0; forks-- {
 		then, err := a.openParent(&historypb.Origin{Lineage: a.Lineage(), Forks: append(make([]uint32, lane), uint32(forks))})

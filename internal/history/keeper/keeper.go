@@ -196,13 +196,15 @@ func (k *Keeper) Problems() []string {
 			}
 		}
 		if r.archiver != nil {
-			if err := r.archiver.Problem(); err != nil {
-				problems = append(problems, fmt.Sprintf("%s: %v", k.config.Self, err))
+			for _, err := range []error{r.archiver.Problem(), r.archiver.Unrestorable()} {
+				if err != nil {
+					problems = append(problems, fmt.Sprintf("%s: %v", k.config.Self, err))
+				}
 			}
 		}
 	}
 	slices.Sort(problems)
-	return problems
+	return slices.Compact(problems)
 }
 
 // Archived returns the epoch through which this node knows the archive to hold a lane.

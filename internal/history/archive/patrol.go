@@ -1,0 +1,102 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/history"
+)
+
+// A restore needs every segment, and a running cluster reads few. So each replica lists its lane's now and then, or an
+// expiry rule or a slip would void the backup unnoticed.
+const (
+	patrolEvery = 10 * time.Second
+	// A long history takes long to list, so a patrol rests for this many times as long as it took. A store that
+	// was only slow must not put off the next for hours, so it rests for no more than a second for each segment.
+	patrolRest = 100
+)
+
+func (a *Archiver) patrol(ctx context.Context) {
+	for rest := patrolEvery; ; {
+		if history.Sleep(ctx, rest); ctx.Err() != nil {
+			return
+		}
+		began := time.Now()
+		if rest = patrolEvery; a.takeStock(ctx) != nil {
+			rest = retryAfter
+		}
+		rest = max(rest, min(patrolRest*time.Since(began), time.Duration(a.segments.Load())*time.Second))
+	}
+}
+
+// Unrestorable returns why the archive, when last listed, lacked some of what it has been given. It is nil if it lacked nothing.
+func (a *Archiver) Unrestorable() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.unrestorable
+}
+
+func (a *Archiver) takeStock(ctx context.Context) error {
+	lost, err := a.Archive.lostSegments(ctx, a.Index.Lane, a.segments.Load())
+	// Archiving reports an archive that is down or not mounted.
+	if err != nil && a.Cluster != nil {
+		if _, down := a.Archive.Belongs(ctx, a.Cluster); down != nil {
+			return down
+		}
+	}
+	if err != nil {
+		err = fmt.Errorf("the archive cannot be restored: %w", err)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.unrestorable, a.lost = err, lost
+	return err
+}
+
+// retake has the segments archived again that were found to be lost, if the log still holds them.
+func (a *Archiver) retake() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, number := range a.lost {
+		if number >= a.released {
+			a.archived = min(a.archived, number)
+		}
+	}
+	a.lost = nil
+}
+
+// lostSegments lists the lineage's own among a lane's first count segments that lack a receipt or an object. Its error names one, or one of an ancestor.
+func (a *Archive) lostSegments(ctx context.Context, lane model.LaneID, count uint64) (lost []uint64, _ error) {
+	if count == 0 {
+		return nil, nil
+	}
+	listed, err := a.listLane(ctx, lane)
+	if err != nil {
+		return nil, err
+	}
+	for number := listed.inherited; number < count; number++ {
+		if !listed.receipts[number] || !listed.objects[number] {
+			lost = append(lost, number)
+		}
+	}
+	lacks := func(key string) error {
+		return fmt.Errorf("%s lacks %s; put back what was deleted, and let no rule of the store expire objects", a.location, key)
+	}
+	if len(lost) > 0 {
+		return lost, lacks(fmt.Sprintf("%d of the segments of lane %d, from %s*", len(lost), lane, a.key(segmentID{lane, lost[0]}.stem())))
+	}
+	origin, parent := a.descent()
+	if origin == nil {
+		return nil, nil
+	}
+	if still, err := a.originOf(ctx, a.Lineage()); still == nil || err != nil {
+		return nil, cmp.Or(err, lacks(a.key(originKey)))
+	}
+	if parent != nil {
+		_, err = parent.lostSegments(ctx, lane, min(count, listed.inherited))
+	}
+	return nil, err
+}

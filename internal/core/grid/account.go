@@ -28,6 +28,8 @@ const (
 	// spanBytes is for a stretch of freed time.
 	spanBytes = 128
 	billBytes = 96
+	// stretchBytes is for each refunded stretch of a window that has many.
+	stretchBytes = 32
 
 	// defaultRoom holds until a journal node has said what it has.
 	defaultRoom = 2 << 30

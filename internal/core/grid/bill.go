@@ -12,7 +12,7 @@ import (
 // cell has said that it will ask for no more. Every refund for a window comes out of that one payment. Bills are blind state.
 
 // A cell is asked when its bills come to a power of two, of at least leastBills and one for every windowsPerBill
-// that it holds, since its answer takes a look at each of those. These values are part of the semantics.
+// that it holds, since its answer takes a look at each of those. It is also asked when a bill is large. These values are part of the semantics.
 const leastBills, windowsPerBill = 32, 8
 
 type bill struct {
@@ -27,7 +27,7 @@ func (g *Grid) keepBill(r *reservation) *bill {
 	}
 	p, b := r.part, &bill{r.payment, r.Span}
 	p.addBill(r.id, b)
-	if n := p.bills.Len(); n >= max(leastBills, p.held.Len()/windowsPerBill) && bits.OnesCount(uint(n)) == 1 {
+	if n := p.bills.Len(); n >= max(leastBills, p.held.Len()/windowsPerBill) && bits.OnesCount(uint(n)) == 1 || len(b.refunded) > fewRefunded {
 		g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Settle{Settle: int64(g.now())}}, p)
 	}
 	return b

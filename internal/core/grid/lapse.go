@@ -155,7 +155,7 @@ func (g *Grid) refundLapse(fault uint64, j *job, cell model.CellID, paid *paymen
 }
 
 func (g *Grid) refundLoss(fault uint64, j *job, paid *payment, lost spans.Span) {
-	paid.refundOnce(lost, paid.charged, func(due model.Time) int64 { return g.refundInName(fault, j, *paid, due) })
+	g.refundOnce(j, paid, lost, paid.charged, func(due model.Time) int64 { return g.refundInName(fault, j, *paid, due) })
 }
 
 // lapsed raises the fault of an agent that says it lacked news, if any window lost time by that.
@@ -203,15 +203,24 @@ func (g *Grid) starved(id uint64, p *part, s *journalpb.Starved) {
 		"a command did not reach %s in the last %d ms of its window; that time is refunded", device, lost/model.Time(time.Millisecond)))
 }
 
-// heldUp raises the fault of a window whose device was kept by an earlier command.
+// heldUp raises the fault of a window whose device was kept by an earlier command, or left idle by a stall.
 func (g *Grid) heldUp(id uint64, a *agent, h *journalpb.HeldUp) {
 	name, lost := windowName{model.CellID(h.Cell), h.Id}, min(max(model.Time(h.Lost), 0), MaxWindow)
 	j := g.job(name.cell.Job())
 	if d, paid := g.findWindow(a, name); d != nil && j != nil {
 		g.refundLapse(id, j, name.cell, paid, lost, min(cmp.Or(max(model.Time(h.End), 0), g.now()), g.now()))
+		if h.Stalled {
+			g.logStall(id, j, d.name, lost)
+			return
+		}
 		g.logLoss(id, reprisev1.Reason_REASON_DEVICE_TIMEOUT, j, d.name, fmt.Sprintf(
 			"a command of an earlier window kept %s for %d ms; that time is refunded", d.name, lost/model.Time(time.Millisecond)))
 	}
+}
+
+func (g *Grid) logStall(id uint64, j *job, device string, lost model.Time) {
+	g.logLoss(id, reprisev1.Reason_REASON_AGENT_SILENT, j, device, fmt.Sprintf(
+		"the cluster held up the job for %d ms of its window on %s; that time is refunded", lost/model.Time(time.Millisecond), device))
 }
 
 // findWindow returns the device and payment of one of an agent's windows that is held or lately over, or nil.

@@ -249,12 +249,14 @@ func (p *payment) loadRefunded(packed []byte) ([]byte, error) {
 		return nil, nil
 	}
 	var count [1]int64
-	var times [2 * maxRefunded]int64
-	if !readVarints(&packed, count[:]) || count[0] < 1 || count[0] > maxRefunded || !readVarints(&packed, times[:2*count[0]]) {
-		return nil, errors.New("a payment's refunds are malformed")
+	var times [2]int64
+	whole := readVarints(&packed, count[:]) && count[0] > 0
+	for ; whole && count[0] > 0; count[0]-- {
+		whole = readVarints(&packed, times[:])
+		p.refunded = append(p.refunded, spanBetween(times[0], times[0]+times[1]))
 	}
-	for i := range count[0] {
-		p.refunded = append(p.refunded, spanBetween(times[2*i], times[2*i]+times[2*i+1]))
+	if !whole {
+		return nil, errors.New("a payment's refunds are malformed")
 	}
 	return packed, nil
 }

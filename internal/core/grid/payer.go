@@ -16,15 +16,15 @@ type payment struct {
 	charged, chargedSince int64
 	// payer is that project's place among the job's payers.
 	payer uint32
-	// refunded has the disjoint stretches of past time that were refunded last, in that order. Copies share it, so it is never changed in place.
+	// refunded has the disjoint stretches of past time that were refunded, in that order. Copies share it, so it is never changed in place.
 	refunded []spans.Span
 }
 
-// maxRefunded is part of the semantics. A request that is held up through more losses than that has the first of them refunded twice.
-const maxRefunded = 32
+// fewRefunded is how many stretches a window's own price in the room covers. It is part of the semantics.
+const fewRefunded = 32
 
 // refundOnce takes some past time out of a payment, up to an amount, but not what it has refunded of that before. refund returns how much it gave back.
-func (p *payment) refundOnce(lost spans.Span, most int64, refund func(due model.Time) int64) {
+func (g *Grid) refundOnce(j *job, p *payment, lost spans.Span, most int64, refund func(due model.Time) int64) {
 	due, joined := lost.Length(), lost
 	var others []spans.Span
 	for _, old := range p.refunded {
@@ -34,10 +34,16 @@ func (p *payment) refundOnce(lost spans.Span, most int64, refund func(due model.
 			others = append(others, old)
 		}
 	}
-	if due = min(due, model.Time(most)); due > 0 {
-		p.charged -= refund(due)
-		p.refunded = append(others[max(len(others)+1-maxRefunded, 0):], joined)
+	if due = min(due, model.Time(most)); due <= 0 {
+		return
 	}
+	if !g.Rules().KeepsEveryRefund() {
+		others = others[max(len(others)+1-fewRefunded, 0):]
+	} else if len(others) >= fewRefunded {
+		g.leaveOver(g.accounts.of(j.info.Owner), stretchBytes, g.now()+MaxWindow)
+	}
+	p.charged -= refund(due)
+	p.refunded = append(others, joined)
 }
 
 // payment returns one by the job's present project.

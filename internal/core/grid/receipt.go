@@ -55,7 +55,7 @@ func (g *Grid) redeem(p *part, lost *journalpb.Lost) {
 	}
 	for _, id := range slices.Concat(lost.Ids, p.begunOf(model.Time(lost.AllAfter))) {
 		if paid, window := p.paymentFor(id); paid != nil {
-			g.refundPast(paid, window.After(window.Start+owed[id]), func(due model.Time) int64 { return g.refundInName(lost.Fault, p.job, *paid, due) })
+			g.refundPast(p.job, paid, window.After(window.Start+owed[id]), func(due model.Time) int64 { return g.refundInName(lost.Fault, p.job, *paid, due) })
 		}
 	}
 }
@@ -72,15 +72,15 @@ func (g *Grid) refundDelay(p *part, set *journalpb.ReservationSet) {
 	}
 	for _, id := range ids {
 		if paid, window := p.paymentFor(id); paid != nil && window.End > at {
-			g.refundPast(paid, window.After(at), func(due model.Time) int64 { return g.refund(p.job, *paid, due) })
+			g.refundPast(p.job, paid, window.After(at), func(due model.Time) int64 { return g.refund(p.job, *paid, due) })
 		}
 	}
 }
 
 // refundPast refunds the unused end of a window up to now, as far as that is still paid for.
-func (g *Grid) refundPast(paid *payment, unused spans.Span, refund func(due model.Time) int64) {
+func (g *Grid) refundPast(j *job, paid *payment, unused spans.Span, refund func(due model.Time) int64) {
 	past := spans.Span{Start: unused.Start, End: min(unused.End, g.now())}
-	paid.refundOnce(past, paid.charged-int64(unused.After(g.now()).Length()), refund)
+	g.refundOnce(j, paid, past, paid.charged-int64(unused.After(g.now()).Length()), refund)
 }
 
 // begunOf returns, of the windows that end after some time, at least those that have begun. The time 0 stands for none.

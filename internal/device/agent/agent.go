@@ -237,6 +237,9 @@ func (a *Agent) wakeAt(now, at model.Time) {
 }
 
 func (a *Agent) resultsSaved(w *Window, results int) {
+	if open := a.windows[w.id()]; open != nil && len(open.unsaved) == 0 && open.answeredAt != 0 {
+		a.reportStall(open, 0)
+	}
 	if a.listener != nil {
 		a.listener.Saved(a.now(), w, results)
 	}

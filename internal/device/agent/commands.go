@@ -72,6 +72,9 @@ func (a *Agent) receiveOutput(output *meshpb.Output) {
 	if w.queued == nil {
 		w.queued = map[uint64]*Command{}
 	}
+	if sent, known := a.lease.timeline.date(model.Epoch(output.GetEpoch())); known && number == w.nextCommand {
+		a.reportStall(w, sent)
+	}
 	w.queued[number] = command
 	a.pool.add(command, 1)
 	a.activate(d)

@@ -42,6 +42,8 @@ type lease struct {
 	lastEnd, accounted model.Time
 	// holdsUntil is the uptime at which it lets go of its devices, unless news comes. No step of logical time changes that.
 	holdsUntil time.Duration
+	// timeline tells how late a command has come.
+	timeline timeline
 	// startBy is currentUntil for the driver's goroutines, as of the last schedule that the devices have followed.
 	startBy atomic.Int64
 }

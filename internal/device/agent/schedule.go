@@ -36,6 +36,7 @@ func (a *Agent) updateSchedule(update *meshpb.ScheduleUpdate) {
 		a.due, a.changed, a.restUntil = true, true, 0
 	}
 	a.gridTime = model.Time(update.GetTime())
+	a.lease.timeline.add(model.Epoch(update.GetEpoch()), a.gridTime)
 	// The second case is a step back of logical time.
 	if a.wokeAt != 0 && (a.gridTime >= a.wokeAt || a.now() < a.wokeAt) {
 		a.wokeAt, a.due = 0, true

@@ -94,7 +94,7 @@ func (x *Heard) GetHeldUp() *HeldUp {
 	return nil
 }
 
-// A window's command has waited for a device that an earlier window's command had not let go of.
+// A window has lost time, by default because an earlier window's command had not let go of its device.
 type HeldUp struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -102,7 +102,9 @@ type HeldUp struct {
 	// In nanoseconds.
 	Lost int64 `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
 	// When that time ended. 0 stands for the time of this report's seal.
-	End           int64 `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	End int64 `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	// The device was free, and the cluster held up a command or the outcome before it. Since semantics 4.
+	Stalled       bool `protobuf:"varint,5,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +165,13 @@ func (x *HeldUp) GetEnd() int64 {
 		return x.End
 	}
 	return 0
+}
+
+func (x *HeldUp) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 // A span in which an agent lacked news. It opened no window then but those that are listed.
@@ -296,12 +305,13 @@ const file_reprise_journal_v1_agent_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\x05lapse\x18\x02 \x01(\v2\x19.reprise.journal.v1.LapseR\x05lapse\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x03R\athrough\x123\n" +
-	"\aheld_up\x18\x04 \x01(\v2\x1a.reprise.journal.v1.HeldUpR\x06heldUp\"R\n" +
+	"\aheld_up\x18\x04 \x01(\v2\x1a.reprise.journal.v1.HeldUpR\x06heldUp\"l\n" +
 	"\x06HeldUp\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\x03R\x04lost\x12\x10\n" +
-	"\x03end\x18\x04 \x01(\x03R\x03end\"\xab\x01\n" +
+	"\x03end\x18\x04 \x01(\x03R\x03end\x12\x18\n" +
+	"\astalled\x18\x05 \x01(\bR\astalled\"\xab\x01\n" +
 	"\x05Lapse\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x128\n" +

@@ -297,3 +297,20 @@ func TestARevokedWindowIsNotLostAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestNoTimeIsRefundedTwiceHoweverLongARequestIsHeldUp(t *testing.T) {
+	tellWithQuota(t, func(s *story) {
+		s.start("ada", "w = book('p/0', 200)\nsleep(30)\nrelease(w)"+stay, nil)
+		s.pass(29)
+		s.Lateness = 1
+		s.pass(2)
+		for range 50 {
+			s.pass(2)
+			s.lapse(1)
+		}
+		s.stall(2)
+		s.pass(1)
+		s.wantUsed(30)
+		clear(s.Faults) // to replay without each would take a minute
+	})
+}

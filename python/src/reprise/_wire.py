@@ -3,6 +3,7 @@
 import base64
 import json
 import math
+import re
 import time
 from datetime import UTC, datetime, timedelta
 from typing import Any
@@ -12,10 +13,17 @@ Seconds = float | timedelta
 
 MAX_PAYLOAD_BYTES = 4 << 20
 
+# In a payload, the floats that JSON lacks are these strings with a tab after them. The json module has its own words for them.
+_FLOAT_NAMES = {"NaN": '"NaN"\t', "Infinity": '"+Inf"\t', "-Infinity": '"-Inf"\t'}
+_STRING_OR_WORD = re.compile(r'"(?:[^"\\]++|\\.)*+"|NaN|-?Infinity')
 
-def encode_json(value: object) -> str:
+
+def encode_json(value: object, *, allow_nan: bool = False) -> str:
     """Encodes a value as programs read it. NumPy's arrays and numbers become plain ones."""
-    return json.dumps(value, separators=(",", ":"), ensure_ascii=False, allow_nan=False, default=plain)
+    text = json.dumps(value, separators=(",", ":"), ensure_ascii=False, allow_nan=allow_nan, default=plain)
+    if "NaN" in text or "Infinity" in text:
+        return _STRING_OR_WORD.sub(lambda found: _FLOAT_NAMES.get(found[0], found[0]), text)
+    return text
 
 
 def plain(value: object) -> object:
@@ -30,7 +38,7 @@ def parse_json(text: bytes | bytearray) -> Any:
 
 
 def encode_payload(value: object) -> dict[str, str]:
-    content = value if isinstance(value, bytes) else encode_json(value).encode()
+    content = value if isinstance(value, bytes) else encode_json(value, allow_nan=True).encode()
     if len(content) > MAX_PAYLOAD_BYTES:
         raise ValueError(f"a message of {len(content)} bytes is over the limit of {MAX_PAYLOAD_BYTES}; split it")
     return {"raw": base64.b64encode(content).decode()} if isinstance(value, bytes) else {"json": content.decode()}
@@ -39,6 +47,8 @@ def encode_payload(value: object) -> dict[str, str]:
 def decode_payload(payload: Json | None) -> Any:
     match payload:
         case {"json": text}:
+            for word, name in _FLOAT_NAMES.items():
+                text = text.replace(name, word)
             return json.loads(text)
         case {"raw": text}:
             return base64.b64decode(text)

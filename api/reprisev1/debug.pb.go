@@ -1841,7 +1841,7 @@ type ChangedJob struct {
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// The first epoch in which it differs.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Why it may differ: "affected", "joined", "heir" or "exposed". Empty is a breach.
+	// Why it may differ: "affected", "joined", "heir", "exposed", or "crowded" if it met the limit of the grid's room in either run. Empty is a breach.
 	Excuse string `protobuf:"bytes,4,opt,name=excuse,proto3" json:"excuse,omitempty"`
 	// Its state at the last epoch, with the fault and without it.
 	State         JobState `protobuf:"varint,5,opt,name=state,proto3,enum=reprise.v1.JobState" json:"state,omitempty"`

@@ -1262,8 +1262,10 @@ type Fault struct {
 	ExposedDevices []string `protobuf:"bytes,10,rep,name=exposed_devices,json=exposedDevices,proto3" json:"exposed_devices,omitempty"`
 	ExposedJobs    []uint64 `protobuf:"varint,11,rep,packed,name=exposed_jobs,json=exposedJobs,proto3" json:"exposed_jobs,omitempty"`
 	Revoked        uint32   `protobuf:"varint,12,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It ended jobs or windows, which can change who meets the limit of the grid's room. Since semantics 4.
+	FreedRoom     bool `protobuf:"varint,13,opt,name=freed_room,json=freedRoom,proto3" json:"freed_room,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fault) Reset() {
@@ -1378,6 +1380,13 @@ func (x *Fault) GetRevoked() uint32 {
 		return x.Revoked
 	}
 	return 0
+}
+
+func (x *Fault) GetFreedRoom() bool {
+	if x != nil {
+		return x.FreedRoom
+	}
+	return false
 }
 
 type Affected struct {
@@ -1541,7 +1550,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\x05start\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
 	"\x03end\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\x12\x1a\n" +
 	"\bborrowed\x18\a \x01(\bR\bborrowed\x12\x14\n" +
-	"\x05state\x18\b \x01(\tR\x05state\"\xfd\x02\n" +
+	"\x05state\x18\b \x01(\tR\x05state\"\x9c\x03\n" +
 	"\x05Fault\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
@@ -1555,7 +1564,9 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\x0fexposed_devices\x18\n" +
 	" \x03(\tR\x0eexposedDevices\x12!\n" +
 	"\fexposed_jobs\x18\v \x03(\x04R\vexposedJobs\x12\x18\n" +
-	"\arevoked\x18\f \x01(\rR\arevoked\"\x83\x01\n" +
+	"\arevoked\x18\f \x01(\rR\arevoked\x12\x1d\n" +
+	"\n" +
+	"freed_room\x18\r \x01(\bR\tfreedRoom\"\x83\x01\n" +
 	"\bAffected\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12*\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x12.reprise.v1.ActionR\x06action\x12\x18\n" +

@@ -13,7 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-const excuseExposed = "exposed"
+const excuseExposed, excuseCrowded = "exposed", "crowded"
 
 // channel is something that jobs share, through which one can change another's run.
 type channel struct{ kind, owner, name string }
@@ -143,6 +143,16 @@ func (e *exposure) noteRequests(in *model.Input) {
 func (e *exposure) noteArrival(in *model.Input) {
 	if p := (passage{model.CellID(in.Source).Job(), in.Cell.Job()}); p.from != p.to {
 		e.passages[p] = true
+	}
+}
+
+// noteCrowded takes the jobs that met the limit of the grid's room in either run. Each job that has been reached
+// may hold more or less of the room for that, so these are reached too.
+func (e *exposure) noteCrowded(jobs []model.JobID) {
+	for _, id := range jobs {
+		if len(e.reached) > 0 && e.reached[id] == "" {
+			e.reached[id] = excuseCrowded
+		}
 	}
 }
 

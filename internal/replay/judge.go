@@ -85,7 +85,7 @@ func (j *judge) noteArrival(in *model.Input) {
 }
 
 func (j *judge) excuse(id uint64, why string) {
-	if old := j.excuses[model.JobID(id)]; old == "" || old == excuseExposed {
+	if old := j.excuses[model.JobID(id)]; old == "" || old == excuseExposed || old == excuseCrowded {
 		j.excuses[model.JobID(id)] = why
 	}
 }
@@ -118,6 +118,7 @@ func (j *judge) endEpoch(epoch model.Epoch, actual, imagined *grid.Outcome, chan
 		}
 	}
 	if j.exposure != nil {
+		j.exposure.noteCrowded(slices.Concat(actual.Crowded, imagined.Crowded))
 		j.exposure.notePayers(slices.Concat(actual.Jobs, imagined.Jobs))
 		j.exposure.spread(slices.Concat(runs[0], runs[1]))
 	}

@@ -100,6 +100,9 @@ func describeFault(f *reprisev1.Fault) string {
 	t.detail("heirs", f.Heirs)
 	t.detail("exposed devices", f.ExposedDevices)
 	t.detail("exposed jobs", f.ExposedJobs)
+	if f.FreedRoom {
+		t.detail("freed room", "yes; `reprise whatif` names any job that this changed")
+	}
 	return t.String()
 }
 

@@ -24,7 +24,7 @@ func RedactFault(f *reprisev1.Fault, visible func(job uint64) bool) *reprisev1.F
 		return slices.DeleteFunc(slices.Clone(jobs), func(job uint64) bool { return !visible(job) })
 	}
 	shown := &reprisev1.Fault{
-		Id: f.Id, Epoch: f.Epoch, At: f.At, Reason: f.Reason, Devices: f.Devices, Revoked: f.Revoked,
+		Id: f.Id, Epoch: f.Epoch, At: f.At, Reason: f.Reason, Devices: f.Devices, Revoked: f.Revoked, FreedRoom: f.FreedRoom,
 		Joined: keep(f.Joined), Heirs: keep(f.Heirs), ExposedJobs: keep(f.ExposedJobs),
 	}
 	for _, a := range f.Affected {
@@ -56,7 +56,7 @@ func (g *Grid) share(s *journalpb.Share) reprisev1.Reason {
 	}
 	names := slices.Compact(slices.Sorted(slices.Values(slices.Concat(j.info.Spec.SharedWith, s.With))))
 	charge := priceOfNames(names) - priceOfNames(j.info.Spec.SharedWith)
-	if !namesFit(names) || charge > 0 && j.live() && !g.hasRoom(j.account, charge) {
+	if !namesFit(names) || charge > 0 && j.live() && !g.findRoom(j.id, j.account, charge) {
 		return reprisev1.Reason_REASON_LIMIT
 	}
 	if !slices.Equal(names, j.info.Spec.SharedWith) {

@@ -71,8 +71,13 @@ func (as *accounts) slack(a *account, charge int64) int64 {
 	return cmp.Or(as.room, defaultRoom) - as.sum.bytes - a.bytes - 2*charge
 }
 
-func (g *Grid) hasRoom(a *account, charge int64) bool {
-	return !g.Rules().CountsBytes() || g.accounts.slack(a, charge) >= 0
+// findRoom reports whether a charge for a job fits, and notes the job if not.
+func (g *Grid) findRoom(id model.JobID, a *account, charge int64) bool {
+	fits := !g.Rules().CountsBytes() || g.accounts.slack(a, charge) >= 0
+	if !fits {
+		g.out.crowded = append(g.out.crowded, id)
+	}
+	return fits
 }
 
 func (g *Grid) setRoom(bytes int64) reprisev1.Reason {
@@ -94,8 +99,9 @@ func priceOfNames(names []string) (bytes int64) {
 	return bytes
 }
 
+// checkRoom is for the job that has just been numbered.
 func (g *Grid) checkRoom(s *journalpb.Submit) *refusal {
-	if a := g.accounts.of(s.Owner); !g.hasRoom(a, priceOf(s.Spec)) {
+	if a := g.accounts.of(s.Owner); !g.findRoom(g.lastJob, a, priceOf(s.Spec)) {
 		return refuse(reprisev1.Reason_REASON_LIMIT, "the jobs and windows of %s fill their share of the grid's memory; "+
 			"submit again when some have ended, or ask for a higher node_memory_mib on the journal nodes", s.Owner)
 	}
@@ -149,6 +155,16 @@ func (g *Grid) noteFreed(j *job, fault uint64, bytes int64, until model.Time) {
 	last := a.freed[len(a.freed)-1]
 	last.Bytes, last.Until, last.Faults = last.Bytes+bytes, max(last.Until, int64(until)), withFault(last.Faults, fault)
 	a.addFreed(bytes)
+	if f, known := g.faults.Get(fault); known {
+		g.markFreedRoom(f)
+	}
+}
+
+func (g *Grid) markFreedRoom(f *fault) {
+	if g.Rules().TellsOfFreedRoom() && !f.info.FreedRoom {
+		f.info.FreedRoom = true
+		g.touchFault(f)
+	}
 }
 
 // withFault adds a fault, unless it is 0, to a sorted set.

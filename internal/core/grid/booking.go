@@ -83,7 +83,7 @@ func (g *Grid) check(r *reservation, book *journalpb.Book) reprisev1.Reason {
 	switch least := leastOf(book); {
 	case least <= 0 || least > length || at != 0 && r.movable:
 		return reprisev1.Reason_REASON_MALFORMED
-	case length > MaxWindow || at > g.now()+Horizon || r.part.held.Len() >= MaxHeld || !g.hasRoom(r.part.job.account, windowBytes):
+	case length > MaxWindow || at > g.now()+Horizon || r.part.held.Len() >= MaxHeld || !g.findRoom(r.part.job.id, r.part.job.account, windowBytes):
 		return reprisev1.Reason_REASON_LIMIT
 	case at != 0 && at < g.now()+r.lead():
 		return reprisev1.Reason_REASON_LATE

@@ -273,6 +273,7 @@ func (g *Grid) interrupt(f *fault, r *reservation, jobEnds bool) (news bool) {
 // the calendar until the parts forfeit them.
 func (g *Grid) terminate(f *fault, h *hit) {
 	j := h.job
+	g.markFreedRoom(f)
 	if g.preserveJob(j); !slices.Contains(j.terminatedBy, f.info.Id) {
 		j.terminatedBy = append(j.terminatedBy, f.info.Id)
 	}

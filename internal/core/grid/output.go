@@ -24,6 +24,8 @@ type Outcome struct {
 	Jobs          []*reprisev1.Job
 	Faults        []*reprisev1.Fault
 	TokensChanged bool
+	// Crowded are the jobs that were refused something for want of room.
+	Crowded []model.JobID
 	// Records is the grid's block. If it is empty, the epoch has no digest for the grid.
 	Records []byte
 }
@@ -41,6 +43,7 @@ type output struct {
 	faults        []*fault
 	draining      []*job
 	suspects      []suspect
+	crowded       []model.JobID
 	tokensChanged bool
 	// What the epoch has used of its budgets.
 	startBytes, answerBytes, cleared int
@@ -203,7 +206,7 @@ func (g *Grid) collectDecisions() []model.Input {
 // Report returns all that came of the epoch that Decide has just ended.
 func (g *Grid) Report() *Outcome {
 	out := &g.out
-	outcome := &Outcome{Decisions: out.decisions, Records: out.block(), TokensChanged: out.tokensChanged}
+	outcome := &Outcome{Decisions: out.decisions, Records: out.block(), TokensChanged: out.tokensChanged, Crowded: out.crowded}
 	for _, a := range out.agents {
 		outcome.Schedules = append(outcome.Schedules, a.takeChanges())
 	}
@@ -219,7 +222,7 @@ func (g *Grid) Report() *Outcome {
 	out.windowRecords, out.otherRecords, out.told = out.windowRecords[:0], emptied(out.otherRecords), emptied(out.told)
 	out.agents, out.jobs, out.faults, out.draining = emptied(out.agents), emptied(out.jobs), emptied(out.faults), emptied(out.draining)
 	out.decisions, out.tokensChanged, out.startBytes, out.answerBytes = nil, false, 0, 0
-	out.cleared = 0
+	out.cleared, out.crowded = 0, nil
 	return outcome
 }
 

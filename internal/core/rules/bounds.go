@@ -13,3 +13,6 @@ func (s Set) OrdersChanges() bool { return s.Version() >= 3 }
 
 // PacesSearches says that an owner's joint bookings together may try only so many holes in a second. Before, each had its own bound.
 func (s Set) PacesSearches() bool { return s.Version() >= 3 }
+
+// TellsOfFreedRoom says that a fault's record shows whether it has freed some of the grid's room, and so may have changed who meets its limit.
+func (s Set) TellsOfFreedRoom() bool { return s.Version() >= 4 }

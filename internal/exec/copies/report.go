@@ -133,6 +133,11 @@ func (f *Subscriber) acknowledged(m *meshpb.ReportAck) {
 	if m.Session != f.session {
 		return
 	}
+	if m.Again {
+		f.env.Log().Error("this copy and another disagree, and no third decides; starting again from a checkpoint", "lane", f.lane, "shard", f.shard)
+		f.Begin()
+		return
+	}
 	r := &f.reporter
 	r.acked, r.ackedAt, r.compared = model.Epoch(m.Have), f.env.Uptime(), max(r.compared, model.Epoch(m.Compared))
 	if m.Gap {

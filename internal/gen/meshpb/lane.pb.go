@@ -673,7 +673,9 @@ type ReportAck struct {
 	// The report did not follow on from have, and was dropped.
 	Gap bool `protobuf:"varint,3,opt,name=gap,proto3" json:"gap,omitempty"`
 	// The copy's digests are those that are agreed, through this epoch.
-	Compared      uint64 `protobuf:"varint,4,opt,name=compared,proto3" json:"compared,omitempty"`
+	Compared uint64 `protobuf:"varint,4,opt,name=compared,proto3" json:"compared,omitempty"`
+	// This run and another disagree, and no third decides, so the copy is to start again from its checkpoint.
+	Again         bool `protobuf:"varint,5,opt,name=again,proto3" json:"again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,6 +736,13 @@ func (x *ReportAck) GetCompared() uint64 {
 		return x.Compared
 	}
 	return 0
+}
+
+func (x *ReportAck) GetAgain() bool {
+	if x != nil {
+		return x.Again
+	}
+	return false
 }
 
 // From a worker to the control lane's leader.
@@ -1648,12 +1657,13 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\n" +
 	"millicores\x18\b \x01(\rR\n" +
 	"millicores\x12\x1c\n" +
-	"\tdelivered\x18\t \x01(\x04R\tdelivered\"g\n" +
+	"\tdelivered\x18\t \x01(\x04R\tdelivered\"}\n" +
 	"\tReportAck\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04have\x18\x02 \x01(\x04R\x04have\x12\x10\n" +
 	"\x03gap\x18\x03 \x01(\bR\x03gap\x12\x1a\n" +
-	"\bcompared\x18\x04 \x01(\x04R\bcompared\"\xa7\x01\n" +
+	"\bcompared\x18\x04 \x01(\x04R\bcompared\x12\x14\n" +
+	"\x05again\x18\x05 \x01(\bR\x05again\"\xa7\x01\n" +
 	"\x06Enlist\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12\x1f\n" +
 	"\vshare_bytes\x18\x02 \x01(\x04R\n" +

@@ -124,13 +124,10 @@ const lopsidedMillicores = 50
 
 func (d *dataDuties) describe(shard int) placement.Shard {
 	agreed := d.verifier.shards[shard]
-	s := placement.Shard{Copies: 2, Uploading: len(d.ledger.States[shard]) > 0, CaughtUp: func(node model.NodeID) bool {
+	s := placement.Shard{Disputed: agreed.Disputed != nil, Uploading: len(d.ledger.States[shard]) > 0, CaughtUp: func(node model.NodeID) bool {
 		run := agreed.Find(node)
 		return run != nil && run.Reported && run.Have+caughtUpEpochs >= d.epoch
 	}}
-	if agreed.Disputed != nil {
-		s.Copies = 3
-	}
 	measured := false
 	var loads []int
 	for _, node := range d.placement.Workers[shard] {

@@ -10,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/agreement"
+	"github.com/reprise-grid/reprise/internal/journal/lane/placement"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -53,7 +54,7 @@ func (l *Lane) quorum(of model.LaneID) int {
 	if of == model.ControlLane {
 		return min(2, len(l.Topology.Lanes[model.ControlLane].Replicas))
 	}
-	return 2
+	return placement.Quorum
 }
 
 func (l *leader) reported(from actor.Addr, m *meshpb.Report) {
@@ -70,7 +71,7 @@ func (l *leader) reported(from actor.Addr, m *meshpb.Report) {
 		l.evict(int(m.Shard), loss)
 	}
 	l.verifier.news = true
-	l.env.Send(from, &meshpb.ReportAck{Session: m.Session, Have: uint64(run.Have), Gap: !follows, Compared: uint64(run.Compared(shard))})
+	l.env.Send(from, &meshpb.ReportAck{Session: m.Session, Have: uint64(run.Have), Gap: !follows, Compared: uint64(run.Compared(shard)), Again: run.Again})
 }
 
 // evict journals that a copy was outvoted. The copy stops when its feed reaches

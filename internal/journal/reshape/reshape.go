@@ -167,7 +167,7 @@ func (p *plan) drain(drain *reprisev1.DrainNode) error {
 
 func (p *plan) drainWorker(id model.NodeID) error {
 	if others := workersBesides(p.status, id.String()); others < 2 && !slices.Contains(p.next.Drained, uint32(id)) {
-		return fmt.Errorf("every cell runs on two workers, and without %s there would be %d; start another first", id, others)
+		return fmt.Errorf("two workers must agree on all that a job does, and without %s there would be %d; start another first", id, others)
 	}
 	if n := copiesOn(p.status, id.String()); n > 0 {
 		p.await("%s still runs %d copies of shards", id, n)

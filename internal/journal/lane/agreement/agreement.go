@@ -1,6 +1,7 @@
 // Package agreement compares the digests that the copies of one shard report.
 // An epoch is agreed once two runs on different nodes match through it. Any run
-// that differs from what is agreed has lost.
+// that differs from what is agreed has lost. Runs that differ with no third to
+// decide start again in turn.
 package agreement
 
 import (
@@ -22,6 +23,7 @@ type Shard struct {
 	history []model.CellDigest // agreed, for base < epoch <= Agreed
 	base    model.Epoch
 	runs    []*Run
+	tie     tie
 }
 
 // Run is one copy's session.
@@ -36,6 +38,8 @@ type Run struct {
 	At         model.Epoch
 	Wake       model.Time
 	Millicores int
+	// Again says that the copy is to start again from its checkpoint. What this run has reported still counts.
+	Again bool
 
 	// The epochs after excused, through checked, have been compared.
 	excused, checked model.Epoch
@@ -57,7 +61,7 @@ func New(verified model.Epoch) *Shard { return &Shard{Agreed: verified, base: ve
 
 // Find returns a node's run, or nil if it has none that is in good standing.
 func (s *Shard) Find(node model.NodeID) *Run {
-	for _, r := range s.runs {
+	for _, r := range slices.Backward(s.runs) {
 		if r.Node == node && !r.lost {
 			return r
 		}
@@ -73,7 +77,7 @@ func (s *Shard) Lost(session uint64) bool {
 // Run returns the run of that session, which replaces any other on its node.
 // The run has no digests at or before oldest.
 func (s *Shard) Run(node model.NodeID, session uint64, oldest model.Epoch) *Run {
-	s.runs = slices.DeleteFunc(s.runs, func(r *Run) bool { return r.Node == node && r.Session != session && !r.lost })
+	s.runs = slices.DeleteFunc(s.runs, func(r *Run) bool { return r.Node == node && r.Session != session && !r.lost && !r.Again })
 	at := slices.IndexFunc(s.runs, func(r *Run) bool { return r.Node == node && r.Session == session })
 	if at < 0 {
 		at, s.runs = len(s.runs), append(s.runs, &Run{Node: node, Session: session})
@@ -151,7 +155,7 @@ func (s *Shard) extend(quorum int) bool {
 		}
 		// With a quorum of one, a run is paired with itself.
 		for _, b := range s.runs[i+quorum-1:] {
-			if !ahead(b) {
+			if !ahead(b) || a != b && a.Node == b.Node {
 				continue
 			}
 			through := min(a.Have, b.Have)
@@ -193,6 +197,7 @@ func (s *Shard) Age(limit int, journaled model.Epoch) {
 		}
 		return r.age > limit
 	})
+	s.breakTie()
 	if base+lateEpochs < journaled {
 		base = journaled - lateEpochs
 	}

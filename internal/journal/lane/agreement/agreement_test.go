@@ -7,9 +7,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-// report has a node report one digest for each epoch through that one. That of wrongAt differs by node.
-func report(s *Shard, node model.NodeID, through, wrongAt model.Epoch) []Loss {
-	var digests []model.CellDigest
+// digestsOf returns one digest for each epoch through that one. That of wrongAt differs by node.
+func digestsOf(node model.NodeID, through, wrongAt model.Epoch) (digests []model.CellDigest) {
 	for epoch := model.Epoch(1); epoch <= through; epoch++ {
 		d := model.CellDigest{Epoch: epoch, Cell: 7}
 		if epoch == wrongAt {
@@ -17,7 +16,11 @@ func report(s *Shard, node model.NodeID, through, wrongAt model.Epoch) []Loss {
 		}
 		digests = append(digests, d)
 	}
-	s.Run(node, uint64(node), 0).Add(0, through, digests)
+	return digests
+}
+
+func report(s *Shard, node model.NodeID, through, wrongAt model.Epoch) []Loss {
+	s.Run(node, uint64(node), 0).Add(0, through, digestsOf(node, through, wrongAt))
 	return s.Compare(2)
 }
 
@@ -62,5 +65,40 @@ func TestAMissingBlockIsADifference(t *testing.T) {
 	s.Run(2, 2, 0).Add(0, 3, []model.CellDigest{{Epoch: 1, Cell: 7}, {Epoch: 3, Cell: 7}})
 	if s.Compare(2); s.Agreed != 1 || s.Disputed == nil || s.Disputed.Epoch != 2 {
 		t.Errorf("agreed %d, disputed %v", s.Agreed, s.Disputed)
+	}
+}
+
+func TestTwoRunsThatDifferStartAgainInTurnUntilOneHasLost(t *testing.T) {
+	for wrong := model.NodeID(1); wrong <= 2; wrong++ {
+		s := New(0)
+		report(s, 1, 9, map[model.NodeID]model.Epoch{wrong: 5}[1])
+		report(s, 2, 9, map[model.NodeID]model.Epoch{wrong: 5}[2])
+		var losses []Loss
+		for tick := range uint64(4 * tieTicks) {
+			for node := model.NodeID(1); node <= 2; node++ {
+				if run := s.Find(node); run != nil && s.Run(node, run.Session, 0).Again {
+					s.Run(node, 100+tick, 0).Add(0, 9, digestsOf(node, 9, 0))
+				}
+			}
+			losses = append(losses, s.Compare(2)...)
+			s.Age(100, 0)
+		}
+		if !slices.Equal(losses, []Loss{{Node: wrong, Session: uint64(wrong), Epoch: 5, Cell: 7}}) || s.Agreed != 9 {
+			t.Errorf("with node %d wrong: losses %v, agreed %d", wrong, losses, s.Agreed)
+		}
+	}
+}
+
+func TestARunThatStartsAgainCannotSecondItself(t *testing.T) {
+	s := New(0)
+	for range tieTicks {
+		report(s, 1, 9, 5)
+		report(s, 2, 9, 0)
+		s.Age(100, 0)
+	}
+	again := s.Find(1).Again
+	s.Run(1, 99, 0).Add(0, 9, digestsOf(1, 9, 5))
+	if losses := s.Compare(2); !again || len(losses) > 0 || s.Agreed != 4 {
+		t.Errorf("told to start again: %t; losses %v, agreed %d", again, losses, s.Agreed)
 	}
 }

@@ -217,13 +217,13 @@ func (l *Lane) noteRestart(node model.NodeID) {
 // Judges reports whether a worker is heard and has no verdict, and the lane could do without it.
 func (l *Lane) Judges(node model.NodeID) bool {
 	sound, _ := l.Crew()
-	return slices.Contains(sound, node) && len(sound) >= perLane && l.member(node).silent <= heardTicks
+	return slices.Contains(sound, node) && len(sound) >= Copies && l.member(node).silent <= heardTicks
 }
 
 // Spares reports whether a worker is slow, and the lane has two that are not.
 func (l *Lane) Spares(node model.NodeID) bool {
 	sound, _ := l.Crew()
-	return l.slow(node) && len(sound) >= 2
+	return l.slow(node) && len(sound) >= Quorum
 }
 
 // Relieving reports whether a worker that hears late awaits its verdict, or some slow worker's copy is behind.
@@ -280,6 +280,7 @@ func (l *Lane) laggards(shard int) (nodes []model.NodeID) {
 }
 
 // relieve moves a shard away from a laggard. That one goes on until the others have caught up or passed it, so a wrong verdict delays nothing.
+// With no worker to spare it stays, since it may recover before another fails, but it no longer keeps the checkpoints.
 func (l *Lane) relieve(shard int, s *Shard) {
 	laggards := l.laggards(shard)
 	if len(laggards) == 0 {
@@ -287,15 +288,18 @@ func (l *Lane) relieve(shard int, s *Shard) {
 	}
 	to := l.lightest(shard)
 	spare := to != nil && !l.unwanted(shard, to) && !to.delayed
-	if len(laggards) > 1 && len(l.Workers[shard]) > s.Copies && spare {
+	if len(laggards) > 1 && len(l.Workers[shard]) > l.wanted[shard] && spare {
 		l.remove(shard, laggards[len(laggards)-1])
 		laggards = laggards[:len(laggards)-1]
 	}
-	if len(l.Workers[shard]) <= s.Copies && spare {
+	if len(l.Workers[shard]) <= l.wanted[shard] && spare {
 		l.add(shard, to, s.weight())
 	}
 	// A worker that is leaving must be let go, even if only a slow one can take its place.
-	if from := l.member(l.retiring[shard]); len(l.Workers[shard]) > s.Copies && (spare || from == nil || !from.leaving) {
+	if from := l.member(l.retiring[shard]); len(l.Workers[shard]) > l.wanted[shard] && (spare || from == nil || !from.leaving) {
 		l.retiring[shard] = laggards[len(laggards)-1]
+	}
+	if workers := l.Workers[shard]; slices.Contains(laggards, workers[0]) && len(laggards) < len(workers) {
+		l.Workers[shard] = slices.Concat(workers[1:], workers[:1])
 	}
 }

@@ -68,7 +68,7 @@ func TestSlowWorkersLoseTheirCopiesAndGetThemBackOnceWell(t *testing.T) {
 	for _, slow := range [][]model.NodeID{{1}, {1, 2}} {
 		r := newRace(1, 2, 3, 4, 5)
 		r.race(60, slowOn(slow...))
-		r.wantTwoCopies(t)
+		r.wantCopies(t, 3)
 		for _, node := range slow {
 			if shards := r.shardsOf(node); len(shards) > 0 {
 				t.Errorf("of the slow workers %v, %d still runs shards %v", slow, node, shards)
@@ -81,9 +81,9 @@ func TestSlowWorkersLoseTheirCopiesAndGetThemBackOnceWell(t *testing.T) {
 }
 
 func TestASlowWorkerIsTriedAgainAtOnceAfterARestart(t *testing.T) {
-	r := newRace(1, 2, 3)
+	r := newRace(1, 2, 3, 4)
 	r.race(60, slowOn(1))
-	r.alive = []model.NodeID{2, 3}
+	r.alive = []model.NodeID{2, 3, 4}
 	r.race(2*silenceLimit, slowOn())
 	r.alive = append(r.alive, 1)
 	if r.race(30, slowOn()); len(r.shardsOf(1)) == 0 {
@@ -92,8 +92,9 @@ func TestASlowWorkerIsTriedAgainAtOnceAfterARestart(t *testing.T) {
 }
 
 func TestASlowWorkerIsTriedLessAndLessOften(t *testing.T) {
-	r := newRace(1, 2, 3)
-	if r.race(36_000, slowOn(1)); r.started > 5*11 {
+	r := newRace(1, 2, 3, 4)
+	// Each of five trials moves its share of 12 copies there and away again.
+	if r.race(36_000, slowOn(1)); r.started > 5*2*12 {
 		t.Errorf("%d copies were started in an hour", r.started)
 	}
 }
@@ -112,10 +113,10 @@ func TestAShardThatIsBehindOnEveryCopyStays(t *testing.T) {
 }
 
 func TestALoadedMachineDoesNotKeepCopiesMoving(t *testing.T) {
-	r, random := newRace(1, 2, 3), rand.New(rand.NewPCG(1, 2))
+	r, random := newRace(1, 2, 3, 4), rand.New(rand.NewPCG(1, 2))
 	// Some worker is always starved, each for four seconds.
 	for range 900 {
-		r.race(40, slowOn(model.NodeID(1+random.IntN(3))))
+		r.race(40, slowOn(model.NodeID(1+random.IntN(4))))
 	}
 	if r.started > 200 {
 		t.Errorf("%d copies were started in an hour", r.started)
@@ -132,11 +133,11 @@ func TestACopyThatIsCatchingUpIsLeftAlone(t *testing.T) {
 }
 
 func TestAWorkerThatLeavesIsLetGoEvenToASlowOne(t *testing.T) {
-	r := newRace(1, 2, 3)
+	r := newRace(1, 2, 3, 4)
 	r.race(60, slowOn(1))
 	r.leaving = 2
 	r.race(400, func(_ int, node model.NodeID) model.Epoch {
-		return map[model.NodeID]model.Epoch{1: 11, 2: 100, 3: 100}[node]
+		return map[model.NodeID]model.Epoch{1: 11, 2: 100, 3: 100, 4: 100}[node]
 	})
 	if shards := r.shardsOf(2); len(shards) > 0 {
 		t.Errorf("it still runs shards %v", shards)
@@ -145,7 +146,7 @@ func TestAWorkerThatLeavesIsLetGoEvenToASlowOne(t *testing.T) {
 
 // Each worker has cores for half as much again as its copies need, and shares them unevenly.
 func TestWorkersThatAllCatchUpGetNoMoreCopies(t *testing.T) {
-	r := newRace(1, 2, 3)
+	r := newRace(1, 2, 3, 4)
 	r.epoch += 3000
 	r.NoteSurge()
 	for tick := range 900 {
@@ -158,7 +159,7 @@ func TestWorkersThatAllCatchUpGetNoMoreCopies(t *testing.T) {
 			}
 		}
 		r.race(1, func(shard int, node model.NodeID) model.Epoch {
-			if shards := lagging[node]; len(shards) > 0 && shard == shards[int(node-1)*(len(shards)-1)/2] {
+			if shards := lagging[node]; len(shards) > 0 && shard == shards[int(node-1)*(len(shards)-1)/3] {
 				return 10 + spare[node]/2
 			}
 			return 10
@@ -170,7 +171,7 @@ func TestWorkersThatAllCatchUpGetNoMoreCopies(t *testing.T) {
 }
 
 func TestASlowWorkerIsFoundWhileOthersCatchUp(t *testing.T) {
-	r := newRace(1, 2, 3)
+	r := newRace(1, 2, 3, 4)
 	r.epoch += 3000
 	r.NoteSurge()
 	r.race(300, slowOn(1))
@@ -187,7 +188,7 @@ func TestANewLeaderPrefersOtherCopiesToASlowWorkersOldOnes(t *testing.T) {
 		for _, node := range order {
 			l.Hello(node, false, []int{0})
 		}
-		if got := l.Workers[0]; !slices.Equal(got, []model.NodeID{3, 4, 1}) {
+		if got := l.Workers[0]; !slices.Equal(got, []model.NodeID{3, 4, 1, 2}) {
 			t.Errorf("after hellos from %v, the shard runs on %v", order, got)
 		}
 	}
@@ -222,5 +223,16 @@ func TestACopyThatOnlyJustMakesALapGetsNoWholeOther(t *testing.T) {
 	}
 	if !r.slow(1) {
 		t.Error("a worker that is over a lap and a third behind does not count as slow")
+	}
+}
+
+func TestASlowWorkerOfThreeKeepsItsCopiesButNotTheCheckpoints(t *testing.T) {
+	r := newRace(1, 2, 3)
+	r.race(600, slowOn(1))
+	r.wantCopies(t, 3)
+	for shard, workers := range r.Workers {
+		if workers[0] == 1 || r.started > 0 {
+			t.Fatalf("shard %d runs on %v, after %d new copies", shard, workers, r.started)
+		}
 	}
 }

@@ -14,7 +14,7 @@ const (
 	// It gives them back once its own would need under returnBelow each.
 	returnBelow = lendAbove / 2
 	// mostWorkers is one for each copy of a lane's shards.
-	mostWorkers = 2 * model.ShardsPerLane
+	mostWorkers = Copies * model.ShardsPerLane
 )
 
 // Loan gives a busy lane some workers beyond its even share. They go on serving their other lanes.
@@ -34,7 +34,7 @@ func (r *Roster) BestLoan(millicores []float64, drained []uint32) (best Loan) {
 	for i, used := range millicores {
 		serving := r.serving(uint32(i + 1))
 		for _, w := range serving {
-			each := 2 * used / float64(len(serving))
+			each := Copies * used / float64(len(serving))
 			if loads[w] += each; each > heaviest {
 				best.Lane, heaviest = uint32(i+1), each
 			}
@@ -76,7 +76,7 @@ func (r *Roster) setLent(lane uint32, workers int) {
 // NeedlessLoan returns a lane that can do without its loan, or 0.
 func (r *Roster) NeedlessLoan(millicores []float64) uint32 {
 	for i, used := range millicores {
-		if lane := uint32(i + 1); r.lent[lane] > 0 && 2*used < returnBelow*float64(max(1, len(r.serving(lane))-r.lent[lane])) {
+		if lane := uint32(i + 1); r.lent[lane] > 0 && Copies*used < returnBelow*float64(max(1, len(r.serving(lane))-r.lent[lane])) {
 			return lane
 		}
 	}

@@ -36,7 +36,7 @@ func TestWorkersAreLentOnlyIfTheBusiestGains(t *testing.T) {
 		"one is busy":        {[]float64{100, 9000, 100}, []int{3, 9, 3}},
 		"two are busy":       {[]float64{9000, 8000, 100}, []int{6, 3, 3}},
 		"all are":            {[]float64{9000, 7000, 7000}, []int{3, 3, 3}},
-		"nobody is hard put": {[]float64{1400, 0, 0}, []int{3, 3, 3}},
+		"nobody is hard put": {[]float64{930, 0, 0}, []int{3, 3, 3}},
 	} {
 		r := newRoster(9, 3)
 		if loan := r.BestLoan(c.millicores, nil); len(loan.Workers) > 0 {
@@ -47,7 +47,7 @@ func TestWorkersAreLentOnlyIfTheBusiestGains(t *testing.T) {
 }
 
 func TestALoanOutlivesItsLeaderButNotItsLoad(t *testing.T) {
-	busy, calm := []float64{9000, 100}, []float64{500, 100}
+	busy, calm := []float64{9000, 100}, []float64{330, 100}
 	before := newRoster(6, 2)
 	before.Lend(before.BestLoan(busy, nil))
 	successor := func(millicores []float64) *Roster {

@@ -28,7 +28,7 @@ func (l *Lane) notePaces(epoch model.Epoch, reached func(shard int, node model.N
 	}
 	for shard, workers := range l.Workers {
 		for _, p := range l.laps[shard] {
-			if at := reached(shard, p.node); len(workers) <= 2 && slices.Contains(workers, p.node) && p.at > 0 && at >= p.at {
+			if at := reached(shard, p.node); len(workers) <= l.wanted[shard] && slices.Contains(workers, p.node) && p.at > 0 && at >= p.at {
 				m := l.member(p.node)
 				m.gain += float64(at-p.at) - float64(epoch-l.epoch)
 				m.backlogged = m.backlogged || !p.finished

@@ -20,7 +20,7 @@ type rig struct {
 func newRig(workers ...model.NodeID) *rig {
 	r := &rig{alive: workers}
 	for i := range r.shards {
-		r.shards[i] = Shard{Copies: 2, CaughtUp: func(node model.NodeID) bool { return node != r.behind }}
+		r.shards[i] = Shard{CaughtUp: func(node model.NodeID) bool { return node != r.behind }}
 	}
 	r.run(20)
 	return r
@@ -44,10 +44,10 @@ func (r *rig) shardsOf(node model.NodeID) (shards []int) {
 	return shards
 }
 
-func (r *rig) wantTwoCopies(t *testing.T) {
+func (r *rig) wantCopies(t *testing.T, n int) {
 	t.Helper()
 	for shard, workers := range r.Workers {
-		if len(workers) != 2 || workers[0] == workers[1] {
+		if len(workers) != n || len(slices.Compact(slices.Sorted(slices.Values(workers)))) != n {
 			t.Fatalf("shard %d runs on %v", shard, workers)
 		}
 	}
@@ -57,41 +57,41 @@ func TestNewWorkersTakeAShare(t *testing.T) {
 	r := newRig(1, 2)
 	r.alive = append(r.alive, 3, 4)
 	r.run(20)
-	r.wantTwoCopies(t)
+	r.wantCopies(t, 3)
 	for _, node := range r.alive {
-		if n := len(r.shardsOf(node)); n < 7 || n > 9 {
-			t.Errorf("worker %d runs %d of 32 copies", node, n)
+		if n := len(r.shardsOf(node)); n < 11 || n > 13 {
+			t.Errorf("worker %d runs %d of 48 copies", node, n)
 		}
 	}
 }
 
 func TestADeadWorkersShardsGoElsewhere(t *testing.T) {
-	r := newRig(1, 2, 3)
+	r := newRig(1, 2, 3, 4)
 	r.alive = r.alive[1:]
 	r.run(silenceLimit + 1)
-	r.wantTwoCopies(t)
+	r.wantCopies(t, 3)
 	if left := r.shardsOf(1); len(left) > 0 {
 		t.Errorf("the dead worker still has shards %v", left)
 	}
 }
 
 func TestALeavingWorkerKeepsItsCopiesUntilTheNewOnesCatchUp(t *testing.T) {
-	r := newRig(1, 2)
-	r.alive, r.leaving, r.behind = []model.NodeID{1, 2, 3}, 1, 3
+	r := newRig(1, 2, 3)
+	r.alive, r.leaving, r.behind = []model.NodeID{1, 2, 3, 4}, 1, 4
 	r.run(20)
 	if n := len(r.shardsOf(1)); n != model.ShardsPerLane {
 		t.Fatalf("it gave up copies early, and has %d", n)
 	}
 	r.behind = 0
 	r.run(20)
-	r.wantTwoCopies(t)
+	r.wantCopies(t, 3)
 	if left := r.shardsOf(1); len(left) > 0 {
 		t.Errorf("it still has shards %v", left)
 	}
 }
 
 func TestHotShardsMoveApartButNotAtOnce(t *testing.T) {
-	r := newRig(1, 2, 3, 4)
+	r := newRig(1, 2, 3, 4, 5, 6)
 	hot := r.shardsOf(1)[:2]
 	for _, shard := range hot {
 		r.shards[shard].Millicores = 900
@@ -105,19 +105,19 @@ func TestHotShardsMoveApartButNotAtOnce(t *testing.T) {
 	if r.run(4 * patience); together() {
 		t.Errorf("the hot shards still share a worker: %v and %v", r.Workers[hot[0]], r.Workers[hot[1]])
 	}
-	r.wantTwoCopies(t)
+	r.wantCopies(t, 3)
 }
 
 func TestAWorkerBackFromAPauseSparesItsReplacement(t *testing.T) {
-	r := newRig(1, 2)
-	r.alive, r.behind = []model.NodeID{2, 3}, 3
+	r := newRig(1, 2, 3)
+	r.alive, r.behind = []model.NodeID{2, 3, 4}, 4
 	for i := range r.shards {
 		r.shards[i].Millicores = 100
 	}
 	r.run(silenceLimit + 1)
 	r.alive = append(r.alive, 1)
 	r.Hello(1, false, []int{0})
-	if r.run(1); !slices.Equal(slices.Sorted(slices.Values(r.Workers[0])), []model.NodeID{1, 2}) {
+	if r.run(1); !slices.Equal(slices.Sorted(slices.Values(r.Workers[0])), []model.NodeID{1, 2, 3}) {
 		t.Errorf("shard 0 runs on %v", r.Workers[0])
 	}
 }
@@ -140,7 +140,7 @@ func TestRosterGivesEachWorkerFewLanes(t *testing.T) {
 				serving[lane-1]++
 			}
 		}
-		if slices.Min(serving) < min(step.workers, perLane) || slices.Max(serving)-slices.Min(serving) > 1 {
+		if slices.Min(serving) < min(step.workers, Copies) || slices.Max(serving)-slices.Min(serving) > 1 {
 			t.Errorf("%+v: the lanes have %v workers", step, serving)
 		}
 		if changed := r.Balance(step.lanes, nil); len(changed) > 0 {
@@ -175,32 +175,32 @@ func (r *rig) withMemory(ticks int, room map[model.NodeID]int64, sizes *[model.S
 }
 
 func TestATakeoverGoesWhereThereIsRoom(t *testing.T) {
-	r := newRig(1, 2, 3, 4)
+	r := newRig(1, 2, 3, 4, 5, 6)
 	var sizes [model.ShardsPerLane]int64
 	for shard := range sizes {
 		sizes[shard] = 10 << 20
 	}
-	room := map[model.NodeID]int64{1: 1 << 30, 2: 110 << 20, 3: 1 << 30, 4: 1 << 30}
+	room := map[model.NodeID]int64{1: 1 << 30, 2: 110 << 20, 3: 1 << 30, 4: 1 << 30, 5: 1 << 30, 6: 1 << 30}
 	r.withMemory(20, room, &sizes)
 	before := len(r.shardsOf(2))
 	r.alive = r.alive[1:]
 	r.withMemory(500, room, &sizes)
-	if r.wantTwoCopies(t); len(r.shardsOf(2)) != before {
+	if r.wantCopies(t, 3); len(r.shardsOf(2)) != before {
 		t.Errorf("the full worker went from %d copies to %d", before, len(r.shardsOf(2)))
 	}
 }
 
 func TestLargeShardsLeaveACrowdedWorkerAndStayAway(t *testing.T) {
-	r := newRig(1, 2, 3, 4)
+	r := newRig(1, 2, 3, 4, 5, 6)
 	var sizes [model.ShardsPerLane]int64
 	for _, shard := range r.shardsOf(1)[:4] {
 		sizes[shard] = 100 << 20
 	}
-	room := map[model.NodeID]int64{1: 300 << 20, 2: 400 << 20, 3: 400 << 20, 4: 400 << 20}
+	room := map[model.NodeID]int64{1: 300 << 20, 2: 400 << 20, 3: 400 << 20, 4: 400 << 20, 5: 400 << 20, 6: 400 << 20}
 	r.withMemory(1000, room, &sizes)
 	settled := r.Workers
 	r.withMemory(1000, room, &sizes)
-	r.wantTwoCopies(t)
+	r.wantCopies(t, 3)
 	for _, node := range r.alive {
 		var used int64
 		for _, shard := range r.shardsOf(node) {
@@ -226,5 +226,38 @@ func TestAnUploaderStaysUntilItsCheckpointIsUploaded(t *testing.T) {
 	r.shards[0].Uploading = false
 	if r.run(1); slices.Contains(r.Workers[0], r.leaving) {
 		t.Error("the uploader stayed after it")
+	}
+}
+
+func TestTwoWorkersRunTwoCopiesAndAThirdCanLeave(t *testing.T) {
+	r := newRig(1, 2)
+	r.wantCopies(t, 2)
+	r.alive = append(r.alive, 3)
+	r.run(1)
+	r.wantCopies(t, 3)
+	r.leaving = 1
+	r.run(1)
+	if r.wantCopies(t, 2); len(r.shardsOf(1)) > 0 {
+		t.Fatalf("the worker that leaves still has shards %v", r.shardsOf(1))
+	}
+	r.shards[5].Disputed = true
+	if r.run(1); !slices.Equal(r.shardsOf(1), []int{5}) {
+		t.Errorf("to decide a dispute about shard 5, it runs shards %v", r.shardsOf(1))
+	}
+}
+
+func TestAWorkerThatKeepsLosingVotesRestsLongerEachTime(t *testing.T) {
+	r, losses := newRace(1, 2, 3), 0
+	r.Outvote(5, 1)
+	r.race(1, slowOn())
+	r.wantCopies(t, 3)
+	for range 36_000 {
+		if r.race(1, slowOn()); slices.Contains(r.Workers[5], 1) {
+			r.Outvote(5, 1)
+			losses++
+		}
+	}
+	if losses < 2 || losses > 5 {
+		t.Errorf("it lost %d more votes in an hour", losses)
 	}
 }

@@ -11,7 +11,7 @@ import (
 // Room returns how much the cells may hold, counting one copy of each, so that they
 // still fit when the largest worker is lost. There is no limit unless every worker has one.
 func (r *Roster) Room(drained []uint32) int64 {
-	var sum, largest, workers int64
+	var shares []int64
 	for _, w := range r.workers {
 		if slices.Contains(drained, uint32(w.Node)) {
 			continue
@@ -19,24 +19,28 @@ func (r *Roster) Room(drained []uint32) int64 {
 		if w.Share <= 0 || w.Share > math.MaxInt64>>16 {
 			return math.MaxInt64
 		}
-		sum, largest, workers = sum+w.Share, max(largest, w.Share), workers+1
+		shares = append(shares, w.Share)
 	}
-	switch workers {
-	case 0:
-		return math.MaxInt64
-	case 1:
-		return sum
+	if slices.Sort(shares); len(shares) > 1 {
+		shares = shares[:len(shares)-1]
 	}
-	// No worker runs two copies of one shard, so the last one left runs one of each.
-	return (sum - largest) / min(2, workers-1)
+	// A worker runs at most one copy of everything, however large it is. The smaller ones must hold the other copies.
+	room, sum := int64(math.MaxInt64), int64(0)
+	for i, share := range shares {
+		sum += share
+		if copies := min(Copies, len(shares)) - len(shares[i+1:]); copies > 0 {
+			room = min(room, sum/int64(copies))
+		}
+	}
+	return room
 }
 
-// Cores returns how many busy cells can run at once, in two copies each.
+// Cores returns how many busy cells can run at once, with all their copies.
 func (r *Roster) Cores() (cores int) {
 	for _, w := range r.workers {
 		cores += w.Cores
 	}
-	return cores / 2
+	return cores / min(Copies, max(Quorum, len(r.workers)))
 }
 
 // Crowding lists the owners whose busy jobs get too little of the cores of at least half of the workers. One slow worker does not count.

@@ -19,9 +19,10 @@ func TestRoomIsWhatFitsWithTheLargestWorkerLost(t *testing.T) {
 		{[]int64{100}, nil, 100},
 		{[]int64{100, 300}, nil, 100},
 		{[]int64{100, 100, 100}, nil, 100},
-		{[]int64{100, 100, 100, 100}, nil, 150},
-		{[]int64{100, 100, 100, 100}, first, 100},
-		{[]int64{900, 100, 100, 100, 100}, nil, 200},
+		{[]int64{100, 100, 100, 100}, nil, 100},
+		{[]int64{100, 200, 300}, nil, 100},
+		{[]int64{100, 100, 100, 100, 100}, first, 100},
+		{[]int64{900, 100, 100, 100, 100}, nil, 133},
 		{[]int64{0, 100, 100}, nil, math.MaxInt64},
 	} {
 		var r Roster

@@ -6,9 +6,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-// perLane workers give a lane two copies and a third run to decide between them.
-const perLane = 3
-
 // Roster decides which lanes each worker serves: as few as still gives every
 // lane enough workers, since a worker is fed every marker of each.
 type Roster struct {
@@ -104,7 +101,7 @@ func (r *Roster) Balance(lanes int, drained []uint32) (changed []*Enlisted) {
 
 // evenShare returns how many of the workers serve a lane, loans aside.
 func evenShare(lane, lanes, workers int) int {
-	seats := max(workers, lanes*min(workers, perLane))
+	seats := max(workers, lanes*min(workers, Copies))
 	return (seats + lanes - lane) / lanes
 }
 

@@ -10,10 +10,12 @@ import (
 )
 
 const (
+	// Copies of each shard run, so that the Quorum which must agree never waits for one slow or dead worker.
+	Copies, Quorum = 3, 2
 	// baseMillicores is what an idle shard counts as, so that idle ones spread out too.
 	baseMillicores = 20
 	// A move must narrow the gap between two workers by a share of the heavier's load.
-	worthwhileShare = 5
+	worthwhileShare = 8
 	// A shard that is not idle moves only after the gap has lasted patience ticks, and
 	// one at a time: a move replays part of the lane, which an overloaded cluster can ill afford.
 	patience = 50
@@ -23,8 +25,8 @@ const (
 
 // Shard is what placement needs to know of one shard.
 type Shard struct {
-	// Copies is how many should run: two, or three while they disagree.
-	Copies int
+	// Disputed says that two copies disagree, and no third has decided.
+	Disputed bool
 	// Millicores is what one copy uses.
 	Millicores int
 	// Lopsided says that one copy is far busier than another, which may be waiting for it.
@@ -41,8 +43,9 @@ type Lane struct {
 	Workers [model.ShardsPerLane][]model.NodeID
 	// retiring is the worker that a shard is moving away from, or 0.
 	retiring [model.ShardsPerLane]model.NodeID
-	// outvoted is the worker whose copy of a shard last diverged, or 0.
-	outvoted [model.ShardsPerLane]model.NodeID
+	// wanted is how many copies of each shard should run, as of the last Tick.
+	wanted   [model.ShardsPerLane]int
+	outvoted [model.ShardsPerLane]loser
 	// waited counts the ticks for which a finished move has waited for an upload.
 	waited [model.ShardsPerLane]int
 	// bytes is the memory that one copy of a shard takes.
@@ -65,6 +68,12 @@ type Lane struct {
 	tried    [model.ShardsPerLane]shunning
 }
 
+// loser is the worker whose copy of a shard last diverged. If that keeps happening, it rests from the shard like a slow worker.
+type loser struct {
+	node model.NodeID
+	shunning
+}
+
 type member struct {
 	node    model.NodeID
 	leaving bool
@@ -77,8 +86,8 @@ type member struct {
 	memory
 }
 
-// Hello notes that a worker is alive. A new one keeps what it already runs. If that makes three
-// copies, the latest to start goes once the other two have caught up.
+// Hello notes that a worker is alive. A new one keeps what it already runs. If that makes one copy
+// too many, the latest to start goes once the others have caught up.
 func (l *Lane) Hello(node model.NodeID, leaving bool, running []int) {
 	m := l.member(node)
 	if m == nil {
@@ -96,18 +105,18 @@ func (l *Lane) Hello(node model.NodeID, leaving bool, running []int) {
 // adopt puts slow workers last, since they may not have heard that an earlier leader has replaced them.
 func (l *Lane) adopt(shard int, node model.NodeID) {
 	workers := l.Workers[shard]
-	if slices.Contains(workers, node) || node == l.outvoted[shard] {
+	if slices.Contains(workers, node) || node == l.outvoted[shard].node {
 		return
 	}
 	sound := slices.DeleteFunc(slices.Clone(workers), l.slow)
 	slow := slices.DeleteFunc(slices.Clone(workers), func(n model.NodeID) bool { return !l.slow(n) })
 	if l.slow(node) {
 		slow = append(slow, node)
-	} else if len(sound) < 3 {
+	} else if len(sound) <= Copies {
 		sound = slices.Insert(sound, min(1, len(sound)), node)
 	}
-	if all := append(sound, slow...); slices.Index(all, node) >= 0 && slices.Index(all, node) < 3 {
-		l.Workers[shard], l.retiring[shard] = all[:min(3, len(all))], 0
+	if all := append(sound, slow...); slices.Index(all, node) >= 0 && slices.Index(all, node) <= Copies {
+		l.Workers[shard], l.retiring[shard] = all[:min(Copies+1, len(all))], 0
 	}
 }
 
@@ -122,8 +131,28 @@ func (l *Lane) member(node model.NodeID) *member {
 
 // Outvote takes a shard away from a worker, which gets it back only if nobody else can run it.
 func (l *Lane) Outvote(shard int, node model.NodeID) {
-	l.outvoted[shard] = node
+	rest := shunning{until: l.now, ticks: shunTicks / 4}
+	if last := l.outvoted[shard]; last.node == node && l.now <= last.until+longestShun {
+		rest.ticks = last.next(l.now)
+		rest.until += rest.ticks
+	}
+	l.outvoted[shard] = loser{node, rest}
 	l.remove(shard, node)
+}
+
+// excluded reports whether a worker runs a shard only if no two copies could agree without it.
+func (l *Lane) excluded(shard int, m *member) bool {
+	return m.leaving || m.node == l.outvoted[shard].node && l.now < l.outvoted[shard].until
+}
+
+func (l *Lane) copiesWanted(shard int, s *Shard) int {
+	able := 0
+	for _, m := range l.members {
+		if s.Disputed || !l.excluded(shard, m) {
+			able++
+		}
+	}
+	return min(Copies, max(Quorum, able))
 }
 
 func (l *Lane) remove(shard int, node model.NodeID) {
@@ -156,6 +185,7 @@ func (l *Lane) Tick(limit int, shards *[model.ShardsPerLane]Shard) {
 		return true
 	})
 	for shard := range shards {
+		l.wanted[shard] = l.copiesWanted(shard, &shards[shard])
 		l.finishMove(shard, &shards[shard])
 		for _, node := range l.Workers[shard] {
 			if node != l.retiring[shard] {
@@ -165,7 +195,7 @@ func (l *Lane) Tick(limit int, shards *[model.ShardsPerLane]Shard) {
 		}
 	}
 	for shard := range shards {
-		for len(l.Workers[shard]) < shards[shard].Copies {
+		for len(l.Workers[shard]) < l.wanted[shard] {
 			to := l.lightest(shard)
 			if to == nil {
 				break
@@ -187,15 +217,16 @@ func (l *Lane) cheap(shard int, s *Shard) bool { return s.idle() && l.bytes[shar
 
 func (l *Lane) finishMove(shard int, s *Shard) {
 	workers := l.Workers[shard]
-	if len(workers) <= s.Copies {
+	if len(workers) <= l.wanted[shard] {
 		return
 	}
 	if l.retiring[shard] == 0 {
 		l.retiring[shard] = workers[len(workers)-1]
+		if at := slices.IndexFunc(workers, func(n model.NodeID) bool { return l.excluded(shard, l.member(n)) }); at >= 0 {
+			l.retiring[shard] = workers[at]
+		}
 	}
-	if slices.ContainsFunc(workers, func(n model.NodeID) bool {
-		return n != l.retiring[shard] && !s.CaughtUp(n) && !l.passed(shard, l.retiring[shard], n)
-	}) {
+	if !l.replaced(shard, s) {
 		return
 	}
 	if l.retiring[shard] == workers[0] && s.Uploading && l.bytes[shard] > smallBytes && l.waited[shard] < uploadPatience &&
@@ -206,9 +237,20 @@ func (l *Lane) finishMove(shard int, s *Shard) {
 	l.remove(shard, l.retiring[shard])
 }
 
+// replaced reports whether the copies that stay can do without the one that retires. Two that have caught up wait for no laggard.
+func (l *Lane) replaced(shard int, s *Shard) bool {
+	awaited := slices.DeleteFunc(slices.Clone(l.Workers[shard]), func(n model.NodeID) bool {
+		return n == l.retiring[shard] || s.CaughtUp(n) || l.passed(shard, l.retiring[shard], n)
+	})
+	if len(l.Workers[shard])-len(awaited) > Quorum {
+		awaited = slices.DeleteFunc(awaited, func(n model.NodeID) bool { return slices.Contains(l.laggards(shard), n) })
+	}
+	return len(awaited) == 0
+}
+
 // unwanted reports whether a worker gets a copy of a shard only if nobody else can run it.
 func (l *Lane) unwanted(shard int, m *member) bool {
-	return m.leaving || m.node == l.outvoted[shard] || l.slow(m.node)
+	return m.leaving || m.node == l.outvoted[shard].node || l.slow(m.node)
 }
 
 // lightest returns the best worker for another copy of a shard, or nil.
@@ -221,6 +263,9 @@ func (l *Lane) lightest(shard int) *member {
 		if l.unwanted(shard, m) || m.delayed {
 			cost += lastResort
 		}
+		if l.excluded(shard, m) {
+			cost += lastResort
+		}
 		if !slices.Contains(l.Workers[shard], m.node) && (best == nil || cost < bestCost) {
 			best, bestCost = m, cost
 		}
@@ -231,7 +276,7 @@ func (l *Lane) lightest(shard int) *member {
 func (l *Lane) startMoves(shards *[model.ShardsPerLane]Shard) {
 	moving, wanted := false, false
 	for shard := range shards {
-		moving = moving || len(l.Workers[shard]) > 2 && !l.cheap(shard, &shards[shard])
+		moving = moving || len(l.Workers[shard]) > l.wanted[shard] && !l.cheap(shard, &shards[shard])
 	}
 	for shard := range shards {
 		s := &shards[shard]
@@ -256,12 +301,12 @@ func (l *Lane) startMoves(shards *[model.ShardsPerLane]Shard) {
 // bestMove returns the workers between which one copy of a shard is worth moving, or nil.
 func (l *Lane) bestMove(shard int, s *Shard) (from, to *member) {
 	to = l.lightest(shard)
-	if to == nil || to.leaving || to.node == l.outvoted[shard] || len(l.Workers[shard]) != 2 {
+	if to == nil || l.excluded(shard, to) || len(l.Workers[shard]) != l.wanted[shard] {
 		return nil, nil
 	}
 	for _, node := range l.Workers[shard] {
 		from = l.member(node)
-		if !from.leaving && (to.crowdingCost(l.bytes[shard]) > 0 || l.slow(to.node)) {
+		if !from.leaving && (to.crowdingCost(l.bytes[shard]) > 0 || l.unwanted(shard, to)) {
 			continue
 		}
 		if from.relievedOf(l.bytes[shard]) {

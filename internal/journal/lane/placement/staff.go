@@ -14,7 +14,7 @@ func (r *Roster) Staff(lane uint32, drained []uint32) []*Enlisted {
 		}
 	}
 	slices.SortStableFunc(b.workers, byLanes)
-	for _, w := range b.workers[:min(len(b.workers), max(0, perLane-len(b.serving[lane])))] {
+	for _, w := range b.workers[:min(len(b.workers), max(0, Copies-len(b.serving[lane])))] {
 		b.join(w, lane)
 	}
 	return b.changed

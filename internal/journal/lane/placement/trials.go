@@ -7,8 +7,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-// A shard that is behind on every copy may have a busy job, or two slow workers, or one that the other has to wait for.
-// Where nothing else tells these apart, a third copy does: a worker is slow if one that starts from the checkpoint passes it.
+// A shard that is behind on every copy may have a busy job, or slow workers for which a sound one has to wait.
+// Where nothing else tells these apart, one more copy does: a worker is slow if one that starts from the checkpoint passes it.
 
 // trial is that copy. A lane has one at a time, and none if node is 0.
 type trial struct {
@@ -47,10 +47,10 @@ func (l *Lane) stuck(node model.NodeID) (stuck bool) {
 // try begins a trial if one is due. A shard's trials are spaced like a slow worker's.
 func (l *Lane) try(shard int, s *Shard) {
 	workers := l.Workers[shard]
-	if l.trial.shard == shard && s.Copies != 2 {
-		l.trial = trial{} // A dispute needs the third copy, however slow.
+	if l.trial.shard == shard && s.Disputed {
+		l.trial = trial{} // Copies that wait for a vote are not slow.
 	}
-	if l.trial.node != 0 || len(workers) != 2 || s.Copies != 2 || l.now < l.tried[shard].until {
+	if l.trial.node != 0 || len(workers) != l.wanted[shard] || s.Disputed || l.now < l.tried[shard].until {
 		return
 	}
 	if slices.ContainsFunc(workers, func(node model.NodeID) bool {
@@ -72,12 +72,12 @@ func (l *Lane) try(shard int, s *Shard) {
 // endTrial follows the laps. It returns the worker that the trial has shown to be slow, or 0.
 func (l *Lane) endTrial() (slow model.NodeID) {
 	shard := l.trial.shard
-	third, last := l.lapOf(shard, l.trial.node), l.last(shard)
+	extra, last := l.lapOf(shard, l.trial.node), l.last(shard)
 	switch {
-	case third == nil || len(l.Workers[shard]) <= 2 || l.retiring[shard] != 0 && l.retiring[shard] != third.node:
-	case third.behind:
-		l.remove(shard, third.node)
-	case last != nil && third.at > last.at:
+	case extra == nil || len(l.Workers[shard]) <= l.wanted[shard] || l.retiring[shard] != 0 && l.retiring[shard] != extra.node:
+	case extra.behind:
+		l.remove(shard, extra.node)
+	case last != nil && extra.at > last.at:
 		slow, l.tried[shard].until = last.node, l.now
 	default:
 		return 0

@@ -10,7 +10,7 @@ import (
 // wideRace has a worker for each copy.
 func wideRace(t *testing.T) *race {
 	var workers []model.NodeID
-	for node := range model.NodeID(2 * model.ShardsPerLane) {
+	for node := range model.NodeID(Copies * model.ShardsPerLane) {
 		workers = append(workers, node+1)
 	}
 	r := newRace(workers...)
@@ -22,11 +22,11 @@ func wideRace(t *testing.T) *race {
 	return r
 }
 
-func TestAShardLeavesTwoSlowWorkersThatRunNothingElse(t *testing.T) {
+func TestAShardLeavesSlowWorkersThatRunNothingElse(t *testing.T) {
 	r := wideRace(t)
 	starved := r.Workers[5]
 	r.race(150, slowOn(starved...))
-	r.wantTwoCopies(t)
+	r.wantCopies(t, 3)
 	if slices.ContainsFunc(r.Workers[5], func(node model.NodeID) bool { return slices.Contains(starved, node) }) {
 		t.Errorf("the shard runs on %v, and %v are slow", r.Workers[5], starved)
 	}
@@ -62,7 +62,7 @@ func TestASlowWorkerThatKeepsUpWithIdleShardsIsFoundByItsWaitingTwin(t *testing.
 		limit := r.reached(5, starved) + 50
 		return limit - min(limit, r.reached(5, node))
 	})
-	if r.wantTwoCopies(t); slices.Contains(r.Workers[5], starved) {
+	if r.wantCopies(t, 3); slices.Contains(r.Workers[5], starved) {
 		t.Errorf("the shard still runs on %v", r.Workers[5])
 	}
 }

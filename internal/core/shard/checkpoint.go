@@ -12,7 +12,7 @@ import (
 type State struct {
 	// Stored holds the bytes for Load. Under a Governor it is nil if they came to more than it would keep.
 	Stored stored.Bytes
-	// CellBytes is the size of the cells' states, kept or not. Under a Governor, Sum is their hash.
+	// CellBytes is the size of the cells' states, kept or not. Under a Governor, Sum is what SumOf gives for Stored.
 	Sum       uint64
 	CellBytes int
 	// Unloadable names a cell whose state Load would refuse, if there is one.
@@ -70,7 +70,7 @@ type spread struct {
 
 // start opens a cut of those cells, which keeps up to room bytes.
 func (cp *checkpoints) start(at *marker, slots []*slot, room int) {
-	c := &cut{epoch: at.epoch, missing: len(slots), room: room}
+	c := &cut{State: State{Sum: term(stateVersion, uint64(at.epoch))}, epoch: at.epoch, missing: len(slots), room: room}
 	cp.cuts = append(cp.cuts, c)
 	for _, sl := range slots {
 		sl.owed = append(sl.owed, c)
@@ -98,7 +98,7 @@ func (sl *slot) pay(before model.Epoch, saved *image) {
 		if c.missing--; saved == nil {
 			continue
 		}
-		c.Sum, c.CellBytes = c.Sum+saved.hash, c.CellBytes+size
+		c.Sum, c.CellBytes = c.Sum+term(saved.hash, useOf(saved.bytecode).hash), c.CellBytes+size
 		if c.room -= size; c.room < 0 || saved.state == nil {
 			c.room, c.cells = -1, nil
 		} else {

@@ -68,6 +68,21 @@ func Read(b Bytes) ([]byte, error) {
 	return all, err
 }
 
+// Copy writes the bytes, without holding them all in memory.
+func Copy(to io.Writer, b Bytes) error {
+	window := make([]byte, min(b.Size(), 64<<10))
+	for at := int64(0); at < b.Size(); at += int64(len(window)) {
+		window = window[:min(int64(len(window)), b.Size()-at)]
+		if n, err := b.ReadAt(window, at); n < len(window) {
+			return err
+		}
+		if _, err := to.Write(window); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Join returns the pieces one after another, without a copy.
 func Join(pieces ...Bytes) Bytes {
 	j := &joined{pieces, make([]int64, 1, len(pieces)+1)}

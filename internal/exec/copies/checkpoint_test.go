@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/packs"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/actortest"
 )
@@ -64,12 +65,13 @@ func fetchCheckpoint(t *testing.T, file stored.File) {
 		_, _ = random.Read(piece)
 		pieces, state = append(pieces, piece), append(state, stored.Memory(piece))
 	}
-	saved := encode(stored.Join(state...), stored.Memory("outbox"))
+	saved, _ := stored.Read(packs.Encode(stored.Join(state...), stored.Memory("outbox")))
+	chunks := slices.Collect(slices.Chunk(saved, chunkBytes))
 
 	env, machine := actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Worker, 1)}), &restoredMachine{file: file, noRoom: errors.New("no room")}
 	f := New(env, 1, 0, replica.Node, machine, nil)
 	f.Receive(replica, &meshpb.FoundCheckpoint{
-		Session: f.session, Checkpoint: &journalpb.CheckpointRef{Epoch: 1, Source: 7, Indexes: make([]uint64, saved.chunks())},
+		Session: f.session, Checkpoint: &journalpb.CheckpointRef{Epoch: 1, Source: 7, Indexes: make([]uint64, len(chunks))},
 	})
 	if f.Tick(); len(actortest.Take[*meshpb.GetChunk](env)) > 0 {
 		t.Fatal("chunks are fetched without room")
@@ -78,8 +80,7 @@ func fetchCheckpoint(t *testing.T, file stored.File) {
 	f.Tick()
 	for asked := actortest.Take[*meshpb.GetChunk](env); len(asked) > 0; asked = actortest.Take[*meshpb.GetChunk](env) {
 		for _, get := range slices.Backward(slices.Repeat(asked, 2)) {
-			data, _ := saved.chunk(get.Seq - 1)
-			f.Receive(replica, &meshpb.GotChunk{Source: 7, Seq: get.Seq, Data: data})
+			f.Receive(replica, &meshpb.GotChunk{Source: 7, Seq: get.Seq, Data: chunks[get.Seq-1]})
 		}
 	}
 	if got := machine.checkpoint; !bytes.Equal(got.GetState(), bytes.Join(pieces, nil)) || string(got.Outbox) != "outbox" {

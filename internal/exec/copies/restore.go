@@ -180,7 +180,6 @@ func (f *Subscriber) found(from actor.Addr, m *meshpb.FoundCheckpoint) {
 		return
 	}
 	if f.setbacks.rejects(m.Checkpoint) {
-		// A store of an earlier release names the same one again.
 		if from != store {
 			f.env.Send(store, &meshpb.FindCheckpoint{Shard: uint32(f.shard), Session: f.session, Before: uint64(f.setbacks.earliest)})
 		}
@@ -198,7 +197,7 @@ func (f *Subscriber) found(from actor.Addr, m *meshpb.FoundCheckpoint) {
 	}
 	f.News = News{Verified: verified, VerifiedAtStart: verified, DeliveredAtStart: model.Epoch(m.DeliveredEpoch), Checkpoint: epoch, Origin: origin}
 	if m.Checkpoint == nil {
-		f.resume(0, 1, new(stored.Buffer))
+		f.resume(nil, new(stored.Buffer))
 		return
 	}
 	*f.restore = restore{ref: m.Checkpoint, pieces: slices.Collect(packs.Pieces(m.Checkpoint.Layout))}
@@ -230,7 +229,7 @@ func (f *Subscriber) take(number int, data []byte) {
 		f.askChunk()
 		return
 	}
-	f.resume(model.Epoch(r.ref.Epoch), r.ref.ResumeIndex, r.bytes)
+	f.resume(r.ref, r.bytes)
 }
 
 // unstage gives up a checkpoint that the disk has failed. The next Tick begins again.
@@ -239,10 +238,11 @@ func (f *Subscriber) unstage(err error) {
 	f.restore = &restore{}
 }
 
-func (f *Subscriber) resume(epoch model.Epoch, index uint64, saved stored.File) {
+func (f *Subscriber) resume(ref *journalpb.CheckpointRef, saved stored.File) {
+	epoch, index := model.Epoch(ref.GetEpoch()), max(1, ref.GetResumeIndex())
 	f.restore, f.epoch, f.next, f.setbacks.from = nil, epoch, index, epoch
 	f.reporter.start(epoch)
-	switch err := f.load(epoch, saved); {
+	switch err := f.load(ref, saved); {
 	case errors.Is(err, stored.ErrDamaged):
 		f.unstage(err)
 	case err != nil:
@@ -252,17 +252,20 @@ func (f *Subscriber) resume(epoch model.Epoch, index uint64, saved stored.File) 
 	}
 }
 
-func (f *Subscriber) load(epoch model.Epoch, saved stored.Bytes) error {
+func (f *Subscriber) load(ref *journalpb.CheckpointRef, saved stored.Bytes) error {
 	buffer, inMemory := saved.(*stored.Buffer)
 	if inMemory {
 		saved = buffer.Memory
 	}
-	state, outbox, err := decode(saved)
+	if err := packs.Check(f.lane, ref, saved); err != nil {
+		return err
+	}
+	state, outbox, err := packs.Decode(saved)
 	switch {
 	case err != nil:
 		return err
 	case inMemory:
-		return f.machine.Restore(epoch, &journalpb.ShardCheckpoint{State: state.(stored.Memory), Outbox: outbox.(stored.Memory)})
+		return f.machine.Restore(model.Epoch(ref.GetEpoch()), &journalpb.ShardCheckpoint{State: state.(stored.Memory), Outbox: outbox.(stored.Memory)})
 	}
 	return f.machine.(Spiller).RestoreStaged(state, outbox)
 }

@@ -3,12 +3,9 @@ package copies
 import (
 	"encoding/binary"
 	"errors"
-	"io"
 	"math"
 	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/stored"
@@ -22,13 +19,8 @@ import (
 const (
 	// A checkpoint of up to inlineBytes goes into the lane whole, since a file of its own would take more.
 	inlineBytes = 2 << 10
-	// chunkBytes is small enough that an input behind a chunk in a lane barely waits.
+	// chunkBytes is the most that one input holds of a checkpoint from semantics 1. Every copy keeps a checkpoint of up to that size.
 	chunkBytes = 64 << 10
-	// Chunks go out at uploadRate bytes a second, or faster where that would take longer than uploadWithin.
-	uploadRate   = 256 << 10
-	uploadWithin = 15 * time.Second
-	// unansweredChunks chunks may be unanswered.
-	unansweredChunks = 8
 	// An upload that makes no progress is resent, and in the end begun again
 	// under a new source, well within the time that a lane remembers it.
 	uploadResend  = time.Second
@@ -57,18 +49,18 @@ type checkpoint struct {
 	// previous is the epoch of the checkpoint before, if this copy saw it.
 	previous model.Epoch
 	digest   uint64
-	// worth is as in packs.Checkpoint, or 0 if the rules have the bytes go into the lane.
+	// worth is as in packs.Checkpoint.
 	worth  int64
 	period time.Duration
-	encoding
+	stored.Bytes
 }
 
 type upload struct {
 	checkpoint
-	source             uint64
-	total, sent, acked uint64
-	began, progressed  time.Duration
-	resendAt           time.Duration
+	source               uint64
+	progressed, resendAt time.Duration
+	// saved says that the lane has taken the offer.
+	saved bool
 	// packing says that the bytes are on their way to the replicas. The lane is then offered only their layout.
 	packing bool
 	layout  *journalpb.Layout
@@ -104,8 +96,8 @@ func (u *uploads) savedThrough() model.Epoch {
 
 // Outbox is the crossings that a checkpoint holds.
 type Outbox interface {
-	// Save gives the hash what the copies compare. If they are wanted, it returns the packed crossings, or nil if it cannot.
-	Save(hash io.Writer, wanted bool) stored.Bytes
+	// Save returns the sum of their packs.Term. If they are wanted, it also packs them, or returns nil if it cannot.
+	Save(wanted bool) (sum uint64, packed stored.Bytes)
 }
 
 // AddHashedCheckpoint takes the machine's state, and its hash, at the next epoch that asked for one.
@@ -113,17 +105,16 @@ type Outbox interface {
 func (f *Subscriber) AddHashedCheckpoint(state stored.Bytes, stateHash uint64, outbox Outbox) {
 	u := &f.uploads
 	c := u.cuts[0]
-	// Only accidents are looked for here, and the shard's cells wait, so a fast hash serves.
-	digest, hash := model.CellDigest{Epoch: c.epoch, Cell: StateCell}, xxhash.NewWithSeed(stateHash)
+	digest, sums := model.CellDigest{Epoch: c.epoch, Cell: StateCell}, packs.Sums{State: stateHash}
 	var crossings stored.Bytes = stored.Memory(nil)
 	if outbox != nil {
-		crossings = outbox.Save(hash, state != nil)
+		sums.Outbox, crossings = outbox.Save(state != nil)
 	}
-	c.digest = hash.Sum64()
+	c.digest = sums.Digest(uint32(f.shard), uint64(c.epoch), c.resumeIndex)
 	binary.BigEndian.PutUint64(digest.Digest[:], c.digest)
 	f.AddDigest(digest)
 	if u.cuts = u.cuts[1:]; state != nil && crossings != nil {
-		c.encoding = encode(state, crossings)
+		c.Bytes = packs.Encode(state, crossings)
 		u.saved = append(u.saved, c)
 	}
 	if len(u.saved) > ledger.HeldCheckpoints {
@@ -133,7 +124,7 @@ func (f *Subscriber) AddHashedCheckpoint(state stored.Bytes, stateHash uint64, o
 
 // StateOf returns what a report's digest of StateCell says about a shard.
 func StateOf(shard int, d model.CellDigest) *journalpb.StateDigest {
-	return &journalpb.StateDigest{Shard: uint32(shard), Epoch: uint64(d.Epoch), Digest: binary.BigEndian.Uint64(d.Digest[:])}
+	return &journalpb.StateDigest{Shard: uint32(shard), Epoch: uint64(d.Epoch), Digest: binary.BigEndian.Uint64(d.Digest[:]), Whole: true}
 }
 
 func (u *uploads) isAgreed(c checkpoint) bool {
@@ -147,16 +138,13 @@ func (f *Subscriber) Upload(uploader bool, safe model.Epoch) {
 	u := &f.uploads
 	u.saved = slices.DeleteFunc(u.saved, func(c checkpoint) bool { return c.epoch <= f.News.Checkpoint })
 	now := f.env.Uptime()
-	if a := u.active; a != nil && (!uploader || a.epoch <= f.News.Checkpoint || now > a.progressed+uploadRestart) {
+	if a := u.active; a != nil && (!uploader || a.epoch <= f.News.Checkpoint || !u.isAgreed(a.checkpoint) || now > a.progressed+uploadRestart) {
 		u.active = nil
 	}
 	if at := slices.IndexFunc(u.saved, u.isAgreed); u.active == nil && uploader && at >= 0 && u.saved[at].epoch <= safe {
-		u.active = &upload{
-			checkpoint: u.saved[at], source: model.SourceOf(f.env.Self().Node, f.env.Rand().Uint32()),
-			total: u.saved[at].chunks(), began: now, progressed: now,
-		}
-		if a := u.active; a.worth > 0 && a.Size() > inlineBytes {
-			a.packing, a.total = true, 1
+		u.active = &upload{checkpoint: u.saved[at], source: model.SourceOf(f.env.Self().Node, f.env.Rand().Uint32()), progressed: now}
+		if a := u.active; a.Size() > inlineBytes {
+			a.packing = true
 			packs.StartUpload(f.env, a.source, packs.Checkpoint{
 				Lane: f.lane, Shard: f.shard, Epoch: a.epoch, Bytes: a.Bytes, Worth: a.worth, Period: a.period, Known: u.known, Afresh: u.afresh,
 			}, f.replica)
@@ -170,7 +158,7 @@ func (f *Subscriber) Upload(uploader bool, safe model.Epoch) {
 	case a.layout.GetBaseEpoch() != 0 && f.News.Checkpoint > model.Epoch(a.layout.BaseEpoch):
 		u.active = nil // Another copy's upload came between.
 	default:
-		f.sendChunks(a, now)
+		f.offer(a, now)
 	}
 }
 
@@ -185,54 +173,37 @@ func (f *Subscriber) uploaded(m packs.Uploaded) {
 		}
 	default:
 		a.packing, a.layout, a.holders, u.known, u.afresh = false, m.Layout, m.Holders, m.Contents, false
-		f.sendChunks(a, f.env.Uptime())
+		f.offer(a, f.env.Uptime())
 	}
 }
 
-// body returns the upload's input with that number, counting from 0.
-func (a *upload) body(shard int, number uint64) (_ []byte, err error) {
-	chunk := &journalpb.Chunk{Shard: uint32(shard), Epoch: uint64(a.epoch), Total: uint32(a.total), ResumeIndex: a.resumeIndex, Layout: a.layout}
+// offer gives the lane the one input that names the checkpoint, and again after uploadResend.
+func (f *Subscriber) offer(a *upload, now time.Duration) {
+	if a.saved || now < a.resendAt {
+		return
+	}
+	a.resendAt = now + uploadResend
+	chunk := &journalpb.Chunk{Shard: uint32(f.shard), Epoch: uint64(a.epoch), Total: 1, ResumeIndex: a.resumeIndex, Layout: a.layout, Digest: a.digest}
 	if a.layout == nil {
-		chunk.Data, err = a.chunk(number)
-	}
-	return model.Marshal(chunk), err
-}
-
-func (f *Subscriber) sendChunks(a *upload, now time.Duration) {
-	if now >= a.resendAt {
-		a.sent, a.resendAt = a.acked, now+uploadResend
-	}
-	rate := max(uploadRate, float64(a.total*chunkBytes)/uploadWithin.Seconds())
-	due := 1 + uint64((now-a.began).Seconds()*rate/chunkBytes)
-	for ; a.sent < min(a.total, due, a.acked+unansweredChunks); a.sent++ {
-		body, err := a.body(f.shard, a.sent)
-		if err != nil {
+		var err error
+		if chunk.Data, err = stored.Read(a.Bytes); err != nil {
 			f.env.Log().Warn("a checkpoint cannot be read back from the disk, and is skipped", "lane", f.lane, "shard", f.shard, "error", err)
 			f.uploads.saved, f.uploads.active = nil, nil
 			return
 		}
-		in := model.Input{
-			Kind: model.KindChunk, Cell: model.CellID(f.lane), Source: a.source, Seq: a.sent + 1, Prev: a.acked,
-			Body: body,
-		}
-		f.leader(&meshpb.Offer{Id: a.source + in.Seq, Inputs: in.Append(nil), Holders: a.holders})
 	}
+	in := model.Input{Kind: model.KindChunk, Cell: model.CellID(f.lane), Source: a.source, Seq: 1, Body: model.Marshal(chunk)}
+	f.leader(&meshpb.Offer{Id: a.source, Inputs: in.Append(nil), Holders: a.holders})
 }
 
 func (f *Subscriber) chunkAnswered(m *meshpb.OfferReply) bool {
 	a := f.uploads.active
-	if a == nil || m.Id-a.source-1 >= a.total {
+	if a == nil || m.Id != a.source {
 		return false
 	}
 	if m.Status == meshpb.OfferReply_STATUS_INVALID && a.layout != nil {
 		f.uploads.active = nil // The lane has moved, so the packs go to its present replicas.
-		return true
 	}
-	// Chunks are saved in order, so one answer covers those before it.
-	if seq := m.Id - a.source; m.Status == meshpb.OfferReply_STATUS_SAVED && seq > a.acked {
-		a.acked, a.sent, a.progressed = seq, max(a.sent, seq), f.env.Uptime()
-		a.resendAt = a.progressed + uploadResend
-		f.sendChunks(a, a.progressed) // or a large state would get only unansweredChunks for each tick
-	}
+	a.saved = a.saved || m.Status == meshpb.OfferReply_STATUS_SAVED
 	return true
 }

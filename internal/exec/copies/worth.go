@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
 // A checkpoint is kept for good if it takes no more than the replay that it spares is worth: the bytes
@@ -16,7 +15,7 @@ const (
 	leastWorth         = 256 << 10
 )
 
-// worth measures what replaying a shard costs. It decides only which checkpoints are kept, and so need not be the same in both copies.
+// worth measures what replaying a shard costs. It decides only which checkpoints are kept, and so need not be the same in all copies.
 type worth struct {
 	millicores int
 	// earned is the cost, in bytes, of the time from since to now.
@@ -36,8 +35,6 @@ func (w *worth) pass(lane model.LaneID, seal model.Seal) {
 		return
 	}
 	switch {
-	case !rules.Of(seal).PacksCheckpoints():
-		w.ofCut = 0
 	case seal.Lasting || lane == model.ControlLane: // Any replay of the archive may need the grid.
 		w.ofCut = math.MaxInt64
 	default:

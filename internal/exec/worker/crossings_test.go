@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"io"
 	"slices"
 	"testing"
 
@@ -32,7 +31,8 @@ func TestARestoredEndStillWaitsForTheCellsOtherCrossings(t *testing.T) {
 	}...)
 	before.advance(model.Seal{Epoch: 1, Checkpoint: true})
 	c := newShardCopy(env, 1, 0, orders{}, nil, new(cell.Programs), nil, means{pool: budget.New(1<<30, nil), errands: newErrands(nil, 1)})
-	if err := c.Restore(1, &journalpb.ShardCheckpoint{Outbox: read(t, before.Save(io.Discard, true))}); err != nil {
+	_, saved := before.Save(true)
+	if err := c.Restore(1, &journalpb.ShardCheckpoint{Outbox: read(t, saved)}); err != nil {
 		t.Fatal(err)
 	}
 	var sent sentCrossings

@@ -25,7 +25,7 @@ func (c *shardCopy) restartIfLost() {
 		return
 	}
 	c.closeCells()
-	if _, isBug := errors.AsType[*copies.PanicError](err); isBug || errors.Is(err, errNoRoom) {
+	if _, isBug := errors.AsType[*copies.PanicError](err); isBug {
 		c.subscriber.Stall(err)
 	} else if errors.Is(err, stored.ErrDamaged) {
 		c.env.Log().Error("a part cannot be read back from the disk; starting its shard again from a checkpoint", "error", err)

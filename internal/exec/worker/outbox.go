@@ -4,20 +4,17 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"encoding/binary"
-	"errors"
 	"io"
-	"iter"
 	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/packs"
 )
 
 const (
@@ -25,14 +22,12 @@ const (
 	// That also bounds the decisions that the grid holds for those epochs.
 	maxUnsettled = 64 << 20
 	hoardBytes   = 256 << 10
-	// An outbox is read and written in windows of about this size.
+	// An outbox is written in windows of about this size.
 	windowBytes = 256 << 10
 )
 
-var errNoRoom = errors.New("the messages in its checkpoint fit neither in memory nor on the disk; free some of the worker's disk")
-
 // outbox keeps the crossings that a checkpoint must hold: those that its epoch's
-// marker does not yet call settled. That follows from the lane alone, so both
+// marker does not yet call settled. That follows from the lane alone, so all
 // copies save the same bytes.
 type outbox struct {
 	governor *governor
@@ -41,9 +36,7 @@ type outbox struct {
 	sent []kept
 	// onDisk counts those whose bodies are there.
 	onDisk int
-	// runs hold those that have left sent, where the copies compare every byte.
-	runs []run
-	// forgotten has, for each epoch, the sum of the marks of the crossings that were let go early.
+	// forgotten has, for each epoch, the sum of the terms of the crossings that were let go early.
 	forgotten map[model.Epoch]uint64
 	// cuts are the markers whose checkpoints are still being saved.
 	cuts   []model.Seal
@@ -85,8 +78,9 @@ func (o *outbox) add(in *model.Input) kept {
 		if k.shelved = o.governor.shelve(in.Body); k.shelved != nil {
 			k.Body = nil
 			o.onDisk++
-		} else if k.forgotten = rules.Of(o.oldest()).SumsOutboxes() || o.governor.pool.Endangered(); k.forgotten {
-			o.forgotten[k.Epoch] += k.Mark()
+		} else {
+			k.forgotten = true
+			o.forgotten[k.Epoch] += packs.Term(&k.Input)
 			return k
 		}
 	}
@@ -112,7 +106,6 @@ func (o *outbox) oldest() model.Seal {
 func (o *outbox) trim() {
 	floor := o.oldest().Settled
 	o.drop(func(k *kept) bool { return k.Epoch <= floor })
-	o.runs = slices.DeleteFunc(o.runs, func(r run) bool { return r.through <= floor })
 	maps.DeleteFunc(o.forgotten, func(epoch model.Epoch, _ uint64) bool { return epoch <= floor })
 }
 
@@ -138,7 +131,6 @@ func (o *outbox) drop(goes func(*kept) bool) {
 
 // forget lets go of the crossings that are settled by now, if they are many. A copy that catches up after an outage would
 // otherwise keep all that it sends, for a checkpoint that may lie among the markers ahead. It can then compare that one, but not keep it.
-// Where the copies compare every byte, it could do neither, so those go to the disk, and are forgotten only to save the worker.
 func (o *outbox) forget(settled model.Epoch) {
 	var size int64
 	for i := range o.sent {
@@ -147,14 +139,10 @@ func (o *outbox) forget(settled model.Epoch) {
 		}
 	}
 	overdrawn := size > o.governor.pool.Allowance() && o.purse.Overdrawn()
-	many := overdrawn || size > maxUnsettled
-	if !rules.Of(o.oldest()).SumsOutboxes() {
-		many = overdrawn && !o.shelveRun(settled) && o.governor.pool.Endangered()
-	}
-	if many {
+	if overdrawn || size > maxUnsettled {
 		o.drop(func(k *kept) bool {
 			if k.Epoch <= settled {
-				o.forgotten[k.Epoch] += k.Mark()
+				o.forgotten[k.Epoch] += packs.Term(&k.Input)
 			}
 			return k.Epoch <= settled
 		})
@@ -191,7 +179,7 @@ func (o *outbox) hoarders(settled model.Epoch) (cells []model.CellID) {
 }
 
 // Save implements copies.Outbox, for the oldest checkpoint that is still being saved.
-func (o *outbox) Save(hash io.Writer, wanted bool) stored.Bytes {
+func (o *outbox) Save(wanted bool) (sum uint64, packed stored.Bytes) {
 	o.trim()
 	cut := o.cuts[0]
 	o.cuts = o.cuts[1:]
@@ -199,50 +187,28 @@ func (o *outbox) Save(hash io.Writer, wanted bool) stored.Bytes {
 	var size int64
 	for i := range o.sent {
 		if k := &o.sent[i]; k.Epoch <= cut.Epoch {
-			due, size = append(due, k), size+k.bodyBytes()
+			due, size, sum = append(due, k), size+k.bodyBytes(), sum+packs.Term(&k.Input)
 		}
 	}
-	for _, r := range o.runs {
-		size += r.Size()
-	}
-	var sum uint64
 	whole := true
-	for epoch, marks := range o.forgotten {
+	for epoch, terms := range o.forgotten {
 		if epoch <= cut.Epoch {
-			sum, whole = sum+marks, false
+			sum, whole = sum+terms, false
 		}
 	}
 	slices.SortFunc(due, func(a, b *kept) int { return compareCrossings(&a.Input, &b.Input) })
-	all := func(yield func(*kept) bool) {
-		for k := range o.withRuns(due) {
-			if cut.Settled < k.Epoch && k.Epoch <= cut.Epoch && !yield(k) {
-				return
-			}
-		}
-	}
-	switch {
-	case rules.Of(cut).SumsOutboxes():
-		for k := range all {
-			sum += k.Mark()
-		}
-		_, _ = hash.Write(binary.LittleEndian.AppendUint64(nil, sum))
-	case whole:
-		_ = o.pack(hash, all) // a hash takes anything
-	default:
-		o.governor.lost = errNoRoom
-	}
 	if !wanted || !whole {
-		return nil
+		return sum, nil
 	}
 	var file stored.File = new(stored.Buffer)
 	var err error
 	if size > o.governor.pool.Allowance() {
 		file, err = o.governor.files.CreateBrief(size)
 	}
-	if err != nil || o.pack(file, all) != nil || o.governor.lost != nil {
-		return nil
+	if err != nil || o.pack(file, due) != nil || o.governor.lost != nil {
+		return sum, nil
 	}
-	return file
+	return sum, file
 }
 
 // compareCrossings is the order of a saved outbox.
@@ -251,9 +217,9 @@ func compareCrossings(a, b *model.Input) int {
 }
 
 // pack returns the writer's error. If a body cannot be read back, the copy starts again.
-func (o *outbox) pack(to io.Writer, crossings iter.Seq[*kept]) error {
+func (o *outbox) pack(to io.Writer, crossings []*kept) error {
 	w := bufio.NewWriterSize(to, windowBytes)
-	for k := range crossings {
+	for _, k := range crossings {
 		in, err := k.read()
 		if err != nil {
 			o.governor.Lost(model.CellID(k.Source), err)
@@ -269,14 +235,13 @@ func (o *outbox) pack(to io.Writer, crossings iter.Seq[*kept]) error {
 // unpack visits the crossings of a saved outbox. A cell's end must follow its other crossings, as it did when they were sent.
 func unpack(saved stored.Bytes, visit func(in *model.Input, last bool)) error {
 	for _, last := range []bool{false, true} {
-		for r := (packedReader{Bytes: saved, window: windowBytes}); r.more(); {
-			in, err := r.next()
+		for in, err := range packs.Crossings(saved) {
 			if err != nil {
 				return err
 			}
-			if endsCell(&in) == last {
+			if endsCell(in) == last {
 				in.Body = bytes.Clone(in.Body) // or it would keep its whole window
-				visit(&in, last)
+				visit(in, last)
 			}
 		}
 	}

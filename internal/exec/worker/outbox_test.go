@@ -4,11 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"strings"
 	"testing"
-	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -53,7 +49,7 @@ func TestResultsThatComeTogetherWaitOnTheDiskAndLeaveInOrder(t *testing.T) {
 		c.Crossing(numbered(job, cellOf(99), 1, each), false)
 		c.Crossing(numbered(job, cellOf(99), 2, 2), false)
 	}
-	saved := c.outbox.Save(xxhash.New(), true)
+	_, saved := c.outbox.Save(true)
 	if held := liveHeap() - before; held > memory/5 || saved.Size() < jobs*each {
 		t.Fatalf("the copy holds %d MiB, with %d MiB in its checkpoint", held>>20, saved.Size()>>20)
 	}
@@ -94,26 +90,22 @@ func TestResultsThatComeTogetherWaitOnTheDiskAndLeaveInOrder(t *testing.T) {
 
 func TestACopyThatCatchesUpForgetsWhatHasArrivedAndStillAgrees(t *testing.T) {
 	const epochs, each = 80, 1 << 20
-	for _, semantics := range []uint32{2, model.Semantics} {
-		var sums []uint64
-		for _, settledByNow := range []model.Epoch{0, epochs - 1} {
-			o, hash := outboxOf(t, 80<<20), xxhash.New()
-			o.advance(model.Seal{Epoch: epochs, Semantics: semantics, Checkpoint: true})
-			for epoch := range model.Epoch(epochs) {
-				o.add(numbered(1, cellOf(2), epoch+1, each))
-			}
-			o.forget(settledByNow)
-			forgets := semantics > 2 && settledByNow > 0
-			if held, saved := len(o.sent), o.Save(hash, true); forgets != (held == 1) || forgets != (saved == nil) {
-				t.Errorf("under semantics %d, with epoch %d settled, it holds %d crossings, and keeps the checkpoint: %v", semantics, settledByNow, held, saved != nil)
-			} else if semantics == 2 && hash.Sum64() != xxhash.Sum64(read(t, saved)) {
-				t.Error("a copy of an earlier release would have another digest")
-			}
-			sums = append(sums, hash.Sum64())
+	var sums []uint64
+	for _, settledByNow := range []model.Epoch{0, epochs - 1} {
+		o := outboxOf(t, 80<<20)
+		o.advance(model.Seal{Epoch: epochs, Checkpoint: true})
+		for epoch := range model.Epoch(epochs) {
+			o.add(numbered(1, cellOf(2), epoch+1, each))
 		}
-		if sums[0] != sums[1] {
-			t.Errorf("under semantics %d, the copies disagree", semantics)
+		o.forget(settledByNow)
+		forgets, held := settledByNow > 0, len(o.sent)
+		sum, saved := o.Save(true)
+		if sums = append(sums, sum); forgets != (held == 1) || forgets != (saved == nil) {
+			t.Errorf("with epoch %d settled, it holds %d crossings, and keeps the checkpoint: %v", settledByNow, held, saved != nil)
 		}
+	}
+	if sums[0] != sums[1] {
+		t.Error("the copies disagree")
 	}
 }
 
@@ -130,13 +122,9 @@ func TestManySmallSendersWaitOnceTheWorkerIsOverdrawn(t *testing.T) {
 }
 
 func TestWithAFullDiskCellsWaitUntilTheirResultsHaveArrived(t *testing.T) {
-	resultsMeetAFullDisk(t, model.Semantics)
-}
-
-func resultsMeetAFullDisk(t *testing.T, semantics uint32) {
 	const memory, each = 80 << 20, 1 << 20
 	c := fullDiskCopy(t, memory)
-	c.outbox.advance(model.Seal{Epoch: 1, Semantics: semantics})
+	c.outbox.advance(model.Seal{Epoch: 1})
 	mayGrow := func() bool {
 		account := c.governor.Open(cellOf(99))
 		defer account.Close()
@@ -218,67 +206,19 @@ func TestWithAFullDiskUnverifiedDigestsAreDroppedAndDerivedAgain(t *testing.T) {
 	}
 }
 
-func TestWithAFullDiskResultsStayWithinTheBudgetUnderEarlierSemantics(t *testing.T) {
-	resultsMeetAFullDisk(t, 2)
-}
-
-func TestACopyThatCatchesUpKeepsFewCrossingsUnderEarlierSemantics(t *testing.T) {
+func TestACopyThatCatchesUpKeepsFewCrossings(t *testing.T) {
 	const memory, epochs, each = 20 << 20, 1000, 100
-	for _, semantics := range []uint32{model.Semantics, 2} {
-		o := outboxOf(t, memory)
-		o.advance(model.Seal{Epoch: epochs, Semantics: semantics})
-		for epoch := range model.Epoch(epochs) {
-			for job := range each {
-				o.add(numbered(job+1, cellOf(1), epoch+1, 2))
-			}
-			if epoch%100 == 0 {
-				o.forget(epochs)
-			}
+	o := outboxOf(t, memory)
+	o.advance(model.Seal{Epoch: epochs})
+	for epoch := range model.Epoch(epochs) {
+		for job := range each {
+			o.add(numbered(job+1, cellOf(1), epoch+1, 2))
 		}
-		if held := len(o.sent) * crossingWeight; held > memory/4 {
-			t.Fatalf("under semantics %d, it holds %d MiB of crossings that have arrived", semantics, held>>20)
+		if epoch%100 == 0 {
+			o.forget(epochs)
 		}
 	}
-}
-
-// The cut's first and last epochs lie inside runs, and some bodies are too large for one.
-func TestCrossingsThatWentToTheDiskWholeAreSavedAsIfTheyHadNot(t *testing.T) {
-	const epochs = 300
-	for _, semantics := range []uint32{2, model.Semantics} {
-		var sums []uint64
-		var saved [][]byte
-		for _, memory := range []int64{1 << 30, 5 << 20} {
-			o, hash := outboxOf(t, memory), xxhash.New()
-			o.advance(model.Seal{Epoch: 1, Semantics: 2})
-			for epoch := model.Epoch(1); epoch <= epochs; epoch++ {
-				for job := range 50 {
-					size := map[int]int{0: 2 * runWindow, 1: runWindow, 2: 4 * crossingWeight}[(job+int(epoch))%100]
-					o.add(numbered(50-job, model.CellID(job%2), epoch, size+2))
-				}
-				o.forget(epoch - 1)
-			}
-			if shelved := len(o.runs) > 2; shelved != (memory < 1<<30) {
-				t.Fatalf("with %d MiB, there are %d runs", memory>>20, len(o.runs))
-			}
-			o.advance(model.Seal{Epoch: epochs - 70, Settled: 70, Semantics: semantics, Checkpoint: true})
-			saved, sums = append(saved, read(t, o.Save(hash, true))), append(sums, hash.Sum64())
-		}
-		if sums[0] != sums[1] || !bytes.Equal(saved[0], saved[1]) {
-			t.Errorf("under semantics %d, the digests are %x, and the outboxes have %d and %d bytes", semantics, sums, len(saved[0]), len(saved[1]))
-		}
-	}
-}
-
-func TestACopyThatHadToForgetWhatItMustHashReportsNoDigest(t *testing.T) {
-	c := fullDiskCopy(t, 5<<20)
-	c.feed(
-		model.Seal{Epoch: 1, Time: 1e7, Lanes: 1, Semantics: 2, Checkpoint: true}.Input(model.KindMarker),
-		model.Seal{Epoch: 2, Time: 2e7, Lanes: 1, Semantics: 2}.Input(model.KindMarker),
-	)
-	c.Crossing(numbered(1, model.Grid, 1, 1<<20), true)
-	c.env.Clock += time.Second
-	c.Flush()
-	if reports, told := actortest.Take[*meshpb.Report](c.env), c.trouble(); len(reports) > 0 || !strings.Contains(told, "free some of the worker's disk") {
-		t.Errorf("it sends %d reports, and says %q", len(reports), told)
+	if held := len(o.sent) * crossingWeight; held > memory/4 {
+		t.Fatalf("it holds %d MiB of crossings that have arrived", held>>20)
 	}
 }

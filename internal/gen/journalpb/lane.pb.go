@@ -710,12 +710,14 @@ func (x *Digests) GetDeliveredEpoch() uint64 {
 	return 0
 }
 
-// The XXH64 of a shard's checkpoint.
+// The digest of a shard's checkpoint.
 type StateDigest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Digest        uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch  uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Digest uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The digest covers all that a loader uses. Before semantics 4, digests left out programs and more, so no bytes are held against them.
+	Whole         bool `protobuf:"varint,4,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -769,6 +771,13 @@ func (x *StateDigest) GetDigest() uint64 {
 		return x.Digest
 	}
 	return 0
+}
+
+func (x *StateDigest) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
 }
 
 // The body of a hashes input: the chained hashes of consecutive epochs, 32 bytes each.
@@ -835,7 +844,9 @@ type Chunk struct {
 	ResumeIndex uint64 `protobuf:"varint,4,opt,name=resume_index,json=resumeIndex,proto3" json:"resume_index,omitempty"`
 	Data        []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
 	// From semantics 2, in place of data: where the bytes lie, outside the lane. The upload is then this one piece.
-	Layout        *Layout `protobuf:"bytes,6,opt,name=layout,proto3" json:"layout,omitempty"`
+	Layout *Layout `protobuf:"bytes,6,opt,name=layout,proto3" json:"layout,omitempty"`
+	// From semantics 4: the whole digest on which two copies agreed.
+	Digest        uint64 `protobuf:"fixed64,7,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -910,6 +921,13 @@ func (x *Chunk) GetLayout() *Layout {
 		return x.Layout
 	}
 	return nil
+}
+
+func (x *Chunk) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
 }
 
 // A checkpoint as ranges of packs, which a majority of the lane's replicas held when it was offered.
@@ -1118,8 +1136,10 @@ type CheckpointRef struct {
 	Total       uint32                 `protobuf:"varint,4,opt,name=total,proto3" json:"total,omitempty"`
 	ResumeIndex uint64                 `protobuf:"varint,5,opt,name=resume_index,json=resumeIndex,proto3" json:"resume_index,omitempty"`
 	// The entry that holds each chunk.
-	Indexes       []uint64 `protobuf:"varint,6,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
-	Layout        *Layout  `protobuf:"bytes,7,opt,name=layout,proto3" json:"layout,omitempty"`
+	Indexes []uint64 `protobuf:"varint,6,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	Layout  *Layout  `protobuf:"bytes,7,opt,name=layout,proto3" json:"layout,omitempty"`
+	// As in Chunk. The bytes count only if they match it.
+	Digest        uint64 `protobuf:"fixed64,8,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1201,6 +1221,13 @@ func (x *CheckpointRef) GetLayout() *Layout {
 		return x.Layout
 	}
 	return nil
+}
+
+func (x *CheckpointRef) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
 }
 
 // What a replica derives from a lane's entries, through index.
@@ -1787,22 +1814,24 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\x05cells\x18\x03 \x01(\fR\x05cells\x12\x12\n" +
 	"\x04sent\x18\x04 \x03(\x06R\x04sent\x127\n" +
 	"\x06states\x18\x05 \x03(\v2\x1f.reprise.journal.v1.StateDigestR\x06states\x12'\n" +
-	"\x0fdelivered_epoch\x18\x06 \x01(\x04R\x0edeliveredEpoch\"Q\n" +
+	"\x0fdelivered_epoch\x18\x06 \x01(\x04R\x0edeliveredEpoch\"g\n" +
 	"\vStateDigest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"?\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x14\n" +
+	"\x05whole\x18\x04 \x01(\bR\x05whole\"?\n" +
 	"\x06Hashes\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\x12\x16\n" +
-	"\x06hashes\x18\x02 \x01(\fR\x06hashes\"\xb4\x01\n" +
+	"\x06hashes\x18\x02 \x01(\fR\x06hashes\"\xcc\x01\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\rR\x05total\x12!\n" +
 	"\fresume_index\x18\x04 \x01(\x04R\vresumeIndex\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x122\n" +
-	"\x06layout\x18\x06 \x01(\v2\x1a.reprise.journal.v1.LayoutR\x06layout\"\x89\x01\n" +
+	"\x06layout\x18\x06 \x01(\v2\x1a.reprise.journal.v1.LayoutR\x06layout\x12\x16\n" +
+	"\x06digest\x18\a \x01(\x06R\x06digest\"\x89\x01\n" +
 	"\x06Layout\x12.\n" +
 	"\x05packs\x18\x01 \x03(\v2\x18.reprise.journal.v1.PackR\x05packs\x12\x16\n" +
 	"\x06ranges\x18\x02 \x03(\rR\x06ranges\x12\x1d\n" +
@@ -1816,7 +1845,7 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\x04size\x18\x04 \x01(\rR\x04size\"?\n" +
 	"\x0fShardCheckpoint\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x16\n" +
-	"\x06outbox\x18\x02 \x01(\fR\x06outbox\"\xda\x01\n" +
+	"\x06outbox\x18\x02 \x01(\fR\x06outbox\"\xf2\x01\n" +
 	"\rCheckpointRef\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1824,7 +1853,8 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\x05total\x18\x04 \x01(\rR\x05total\x12!\n" +
 	"\fresume_index\x18\x05 \x01(\x04R\vresumeIndex\x12\x18\n" +
 	"\aindexes\x18\x06 \x03(\x04R\aindexes\x122\n" +
-	"\x06layout\x18\a \x01(\v2\x1a.reprise.journal.v1.LayoutR\x06layout\"\x93\b\n" +
+	"\x06layout\x18\a \x01(\v2\x1a.reprise.journal.v1.LayoutR\x06layout\x12\x16\n" +
+	"\x06digest\x18\b \x01(\x06R\x06digest\"\x93\b\n" +
 	"\tLaneState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04seal\x18\x02 \x01(\fR\x04seal\x124\n" +

@@ -58,6 +58,9 @@ func (a *Archiver) compact(ctx context.Context) error {
 	if last == nil || !lane.Holds(lasting) {
 		return failure
 	}
+	if err := lane.Check(ctx, lasting...); err != nil {
+		return errors.Join(fmt.Errorf("the log is kept until a later checkpoint: %w", err), failure)
+	}
 	if err := a.spare(ctx, lasting); err != nil {
 		return errors.Join(err, failure)
 	}

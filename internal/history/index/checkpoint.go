@@ -17,7 +17,7 @@ import (
 // Checkpoint emits the pieces of a shard's latest checkpoint at or before an
 // epoch, each with the checkpoint's epoch. It emits nothing if there is none.
 func (l *Lane) Checkpoint(ctx context.Context, shard int, at model.Epoch, emit Emit) error {
-	ref, err := l.findUnlost(ctx, shard, at)
+	ref, err := l.findAgreed(ctx, shard, at)
 	if err != nil {
 		return err
 	}
@@ -29,7 +29,7 @@ func (l *Lane) Checkpoint(ctx context.Context, shard int, at model.Epoch, emit E
 
 // CellStates is Checkpoint with only some cells, and no outbox. It does not read the state of the others.
 func (l *Lane) CellStates(ctx context.Context, shard int, cells []uint64, at model.Epoch, emit Emit) error {
-	ref, err := l.findUnlost(ctx, shard, at)
+	ref, err := l.findAgreed(ctx, shard, at)
 	if err != nil || ref == nil {
 		return err
 	}
@@ -38,10 +38,10 @@ func (l *Lane) CellStates(ctx context.Context, shard int, cells []uint64, at mod
 		return err
 	}
 	const stateField = 1
-	states, err := stored.UnmarshalAround(whole, stateField, new(journalpb.ShardCheckpoint))
+	state, _, err := packs.Decode(whole)
 	var kept []byte
-	if err == nil && len(states) > 0 {
-		kept, err = history.KeepCells(states[len(states)-1], func(id model.CellID) bool { return slices.Contains(cells, uint64(id)) })
+	if err == nil {
+		kept, err = history.KeepCells(state, func(id model.CellID) bool { return slices.Contains(cells, uint64(id)) })
 	}
 	if err == nil {
 		err = emit(stored.FieldHead(stateField, int64(len(kept))), model.Epoch(ref.Epoch))

@@ -77,6 +77,7 @@ type Lane struct {
 	summaries *lru.Cache[uint64, *historypb.Summary]
 	presence  presence
 	lost      losses
+	verdicts  *verdicts
 	// imported counts the summaries taken from the archive, which move the index only once it has them all.
 	imported atomic.Uint64
 	// fetched belongs to Run.
@@ -106,7 +107,8 @@ const none = ^uint64(0)
 // New returns an index that answers nothing until Run has read the lane.
 func New(config Config) *Lane {
 	l := &Lane{
-		Config: config, open: newBuilder(0, ledger.New(config.Lane), nil),
+		verdicts: newVerdicts(),
+		Config:   config, open: newBuilder(0, ledger.New(config.Lane), nil),
 		changed: make(chan struct{}), wanted: make(chan struct{}, 1), rebuildFrom: none, interrupt: func() {},
 	}
 	// The only error is for a size that is not positive.

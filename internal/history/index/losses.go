@@ -10,7 +10,7 @@ import (
 // forgetLossesAfter the last one, since a replica that was down may have come back with the packs.
 const forgetLossesAfter = 10 * time.Minute
 
-// losses are the checkpoints whose packs could not be found. They are forgotten
+// losses are the checkpoints whose packs could not be found, or that failed their Check. They are forgotten
 // together, so that a reader who steps back through many never meets one again.
 type losses struct {
 	mu      sync.Mutex

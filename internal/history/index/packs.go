@@ -102,8 +102,7 @@ func (l *Lane) readPack(ctx context.Context, ref *journalpb.CheckpointRef, r pac
 	if !errors.Is(err, packs.ErrLost) && !errors.Is(err, packs.ErrOutOfReach) {
 		return data, err
 	}
-	l.Log.Warn("a checkpoint cannot be read; replay starts from an earlier one", "lane", l.Lane, "shard", ref.Shard, "epoch", ref.Epoch, "error", err)
-	l.lost.add(ref)
+	l.noteLost(ref, err)
 	// The reader is getting on, so it must not give up however many are lost.
 	return nil, fmt.Errorf("%w: %w", history.ErrBehind, err)
 }
@@ -121,20 +120,10 @@ func (l *Lane) eachPiece(ctx context.Context, ref *journalpb.CheckpointRef, visi
 	return nil
 }
 
-func (l *Lane) findUnlost(ctx context.Context, shard int, at model.Epoch) (*journalpb.CheckpointRef, error) {
-	for {
-		ref, err := l.FindCheckpoint(ctx, shard, at)
-		if ref == nil || !l.lost.has(ref) {
-			return ref, err
-		}
-		at = model.Epoch(ref.Epoch - 1)
-	}
-}
-
-// WholeCheckpoint is FindCheckpoint for the latest one whose packs can all be read.
+// WholeCheckpoint is FindCheckpoint for the latest one that passes its Check, and whose packs can all be read.
 func (l *Lane) WholeCheckpoint(ctx context.Context, shard int, at model.Epoch) (*journalpb.CheckpointRef, error) {
 	for {
-		ref, err := l.findUnlost(ctx, shard, at)
+		ref, err := l.findAgreed(ctx, shard, at)
 		if err == nil {
 			err = l.eachPiece(ctx, ref, func([]byte) error { return nil })
 		}

@@ -13,7 +13,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
-	"github.com/reprise-grid/reprise/internal/journal/packs"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -254,9 +253,7 @@ func (l *leader) permitted(node model.NodeID, in *model.Input) error {
 	case in.Kind == model.KindCrossing && (len(in.Body) == 0 || in.Check != model.Checksum(in.Body)):
 		return errors.New("a crossing does not match its hash")
 	case in.Kind == model.KindChunk:
-		if chunk, err := ledger.ReadChunk(in.Body); err != nil || int(chunk.Shard) >= l.ID.Shards() || !packs.WellFormed(chunk) {
-			return errors.New("a checkpoint's chunk is malformed")
-		}
+		return l.checkChunk(in)
 	}
 	return nil
 }

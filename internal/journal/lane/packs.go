@@ -1,12 +1,14 @@
 package lane
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/packs"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -56,9 +58,6 @@ type filling struct {
 
 // hasPacks is asked about a learner that has the log. The replica that it replaces may hold the last copy of a pack.
 func (l *Lane) hasPacks(node model.NodeID) bool {
-	if !rules.Of(l.ledger.Seal).PacksCheckpoints() {
-		return true
-	}
 	if l.leader == nil {
 		return false
 	}
@@ -73,6 +72,19 @@ func (l *Lane) hasPacks(node model.NodeID) bool {
 		l.env.Send(actor.Addr{Node: node, Port: actor.LanePort(l.ID)}, f.AwaitPacks)
 	}
 	return f.done
+}
+
+// checkChunk takes a checkpoint only under a digest that the lane has journaled. The ledger ignores one that is no later than the latest.
+func (l *Lane) checkChunk(in *model.Input) error {
+	c, err := ledger.ReadChunk(in.Body)
+	if err != nil || int(c.Shard) >= l.ID.Shards() || c.Total != 1 || !packs.WellFormed(c) {
+		return errors.New("a checkpoint's chunk is malformed")
+	}
+	agreed := func(s *journalpb.StateDigest) bool { return s.Epoch == c.Epoch && s.Digest == c.Digest }
+	if c.Epoch > l.ledger.Checkpoints[c.Shard].GetEpoch() && !slices.ContainsFunc(l.ledger.States[c.Shard], agreed) {
+		return errors.New("no two copies have agreed on this checkpoint")
+	}
+	return nil
 }
 
 // areAMajority is asked of those that hold an offered checkpoint. The offer may be older than a move, after which a leaver deletes its packs.

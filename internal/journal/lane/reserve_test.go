@@ -41,10 +41,11 @@ func fullLane(t *testing.T) (sim *simnet.Sim, grid actor.Env, lane *Lane) {
 	return sim, grid, lane
 }
 
-// offerCheckpoint offers a checkpoint of one chunk, and reports whether the lane took it.
+// offerCheckpoint offers an agreed checkpoint of one chunk, and reports whether the lane took it.
 func offerCheckpoint(sim *simnet.Sim, grid actor.Env, lane *Lane, epoch uint32, stateBytes int) bool {
 	self := model.NodeOf(model.Journal, 1)
-	chunk := &journalpb.Chunk{Epoch: uint64(epoch), Total: 1, Data: make([]byte, stateBytes)}
+	chunk := &journalpb.Chunk{Epoch: uint64(epoch), Total: 1, Data: make([]byte, stateBytes), Digest: 7}
+	lane.ledger.States[0] = []*journalpb.StateDigest{{Epoch: chunk.Epoch, Digest: chunk.Digest, Whole: true}}
 	in := model.Input{Kind: model.KindChunk, Cell: model.Grid, Source: model.SourceOf(self, epoch), Seq: 1, Body: model.Marshal(chunk)}
 	grid.Send(actor.Addr{Node: self, Port: actor.LanePort(0)}, &meshpb.Offer{Id: uint64(epoch), Inputs: in.Append(nil)})
 	sim.Run(time.Second)

@@ -5,7 +5,7 @@
 //
 // What must be durable before what: a layout is offered to the lane only once a majority of its replicas have
 // synced every pack. A log is compacted only behind lasting checkpoints that its own node holds whole, and only
-// past those whose packs are in the archive.
+// past those whose packs are in the archive. One copy supplies the bytes, so nothing loads or relies on them before Check.
 //
 // A layout takes packs only from the checkpoint just before it. So a pack that one checkpoint does without is
 // never needed by a later one, and the ledger alone says which packs may be deleted.

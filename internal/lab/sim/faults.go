@@ -2,10 +2,12 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/packs"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
@@ -35,6 +37,8 @@ var faults = []fault{
 	{"clock skew", (*world).skewClock},
 	{"clocks jump", (*world).jumpClocks},
 	{"bad memory", (*world).badMemory},
+	rotting(rotInCheckpoints),
+	{"bad memory in the grid's checkpoints", (*world).rotGridCheckpoints},
 }
 
 // scheduleFaults draws from a random subset of the kinds, so that some runs dwell on few.
@@ -54,7 +58,7 @@ func (w *world) scheduleFaults() {
 		w.hamperAWorkerForGood()
 		return
 	}
-	kinds := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.name == w.spared })
+	kinds := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return w.spared != "" && strings.HasPrefix(f.name, w.spared) })
 	w.rand.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	kinds = kinds[:1+w.rand.IntN(len(kinds))]
 	for range pick(w.rand, 1, 3, 6, 12) {
@@ -188,7 +192,7 @@ func (w *world) rollBack() (model.NodeID, func()) {
 
 func (w *world) flipBit() (model.NodeID, func()) {
 	n := w.forgetfulVictim()
-	n.Disk().FlipBit(pick(w.rand, "", wal.Dir))
+	n.Disk().FlipBit(pick(w.rand, "", wal.Dir, packs.Folder))
 	return n.ID(), pick(w.rand, func() {}, func() {
 		n.Kill()
 		n.Start()

@@ -97,7 +97,7 @@ func TestALaneWhoseWorkersAllFailItGetsOthers(t *testing.T) {
 					t.Errorf("a hash took %v; the dead leave the roster after 6 s", lag)
 				}
 				for _, shard := range w.laneStatus(1).Shards {
-					if len(shard.Workers) != 2 || slices.ContainsFunc(shard.Workers, func(worker string) bool { return slices.Contains(hampered, worker) }) {
+					if len(shard.Workers) != 3 || slices.ContainsFunc(shard.Workers, func(worker string) bool { return slices.Contains(hampered, worker) }) {
 						t.Fatalf("shard %d runs on %v, and %v are hampered", shard.Shard, shard.Workers, hampered)
 					}
 				}

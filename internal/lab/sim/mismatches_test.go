@@ -57,6 +57,7 @@ func newMisled(rest string) *misled {
 	m := &misled{world: newWorld(1, nil), bad: model.NodeOf(model.Worker, 2), told: map[model.JobID]bool{}}
 	// A referee that can read would make up for whatever the copies fail to do.
 	m.calm, m.linger, m.unreadable = true, 2*time.Second, true
+	m.crew = 5
 	program := compiled("misled.star", []byte(misledMain+rest))()
 	m.net.After(time.Second, func() {
 		for range jobs {

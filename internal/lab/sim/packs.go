@@ -27,8 +27,18 @@ func (p *past) readPacked(lane model.LaneID, chunk *journalpb.Chunk) {
 		}
 		return nil, packs.ErrLost
 	}))
-	if id := (shardID{lane, int(chunk.Shard)}); !errors.Is(err, packs.ErrLost) && !chunk.Layout.Passing {
-		p.checkpoints[id] = append(p.checkpoints[id], savedCheckpoint{model.Epoch(chunk.Epoch), data})
+	if !errors.Is(err, packs.ErrLost) && !chunk.Layout.Passing {
+		p.addCheckpoint(lane, chunk, data)
+	}
+}
+
+// addCheckpoint leaves out one that fails its check, as a node's index does. None may fail unless a bit has flipped.
+func (p *past) addCheckpoint(lane model.LaneID, c *journalpb.Chunk, data []byte) {
+	ref := &journalpb.CheckpointRef{Shard: c.Shard, Epoch: c.Epoch, ResumeIndex: c.ResumeIndex, Digest: c.Digest}
+	if id := (shardID{lane, int(c.Shard)}); packs.Check(lane, ref, stored.Memory(data)) == nil {
+		p.checkpoints[id] = append(p.checkpoints[id], savedCheckpoint{model.Epoch(c.Epoch), data})
+	} else if !p.world.corrupted {
+		p.world.violated(Replay, "the checkpoint of lane %d, shard %d, epoch %d does not match its digest", lane, c.Shard, c.Epoch)
 	}
 }
 

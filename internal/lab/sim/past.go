@@ -108,7 +108,6 @@ func (p *past) read(lane model.LaneID, entries [][]byte) {
 	if lane == model.ControlLane {
 		epoch = 1
 	}
-	uploads := map[uint64][]byte{}
 	for _, entry := range entries {
 		for in := range model.Inputs(entry) {
 			if in.Kind == model.KindMarker {
@@ -132,9 +131,8 @@ func (p *past) read(lane model.LaneID, entries [][]byte) {
 				}
 				if chunk.Layout != nil {
 					p.readPacked(lane, chunk)
-				} else if uploads[in.Source] = append(uploads[in.Source], chunk.Data...); in.Seq == uint64(chunk.Total) {
-					id := shardID{lane, int(chunk.Shard)}
-					p.checkpoints[id] = append(p.checkpoints[id], savedCheckpoint{model.Epoch(chunk.Epoch), uploads[in.Source]})
+				} else {
+					p.addCheckpoint(lane, chunk, chunk.Data)
 				}
 			default:
 			}

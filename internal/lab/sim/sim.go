@@ -60,6 +60,7 @@ type Coverage struct {
 	Outsiders    int `json:"outsiders_compared"`
 	Blocks       int `json:"blocks_queried"`
 	Divergences  int `json:"divergences_recorded"`
+	Flips        int `json:"bits_flipped"`
 	Packed       int `json:"checkpoints_packed"`
 	Spilled      int `json:"files_spilled"`
 	Held         int `json:"most_crossing_bytes_held"`
@@ -86,6 +87,7 @@ func (c *Coverage) Add(other Coverage) {
 	c.Outsiders += other.Outsiders
 	c.Blocks += other.Blocks
 	c.Divergences += other.Divergences
+	c.Flips += other.Flips
 	c.Packed += other.Packed
 	c.Spilled += other.Spilled
 	c.Held = max(c.Held, other.Held)

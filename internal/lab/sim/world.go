@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -64,7 +65,9 @@ type world struct {
 	rules rules.Set
 	// tune, if set, changes the settings that the seed has drawn.
 	tune func(*lane.Settings)
-	// spared names a kind of fault that is not drawn.
+	// crew, if set, is the number of workers.
+	crew int
+	// spared begins the names of the faults that are not drawn.
 	spared string
 	// faultsEnd is when the last fault runs out.
 	faultsEnd time.Duration
@@ -165,7 +168,7 @@ func (w *world) start() {
 		w.forgetful = append(w.forgetful, w.journals[i])
 	}
 	w.managers = map[model.NodeID]*worker.Manager{}
-	for i := range pick(w.rand, 3, 3, 4, 7) {
+	for i := range cmp.Or(w.crew, pick(w.rand, 3, 3, 4, 7)) {
 		w.workers = append(w.workers, w.net.Add(model.NodeOf(model.Worker, i+1), func(n *simnet.Node) {
 			n.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor { return witness.New(env, n.Disk(), w.latestTopology) })
 			n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {

@@ -117,12 +117,14 @@ func (r rerun) load(ref *journalpb.CheckpointRef) (*shard.Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	const stateField = 1
-	var state []byte
-	states, err := stored.UnmarshalAround(whole, stateField, new(journalpb.ShardCheckpoint))
-	if err == nil && len(states) > 0 {
-		state, err = history.KeepCells(states[len(states)-1], func(id model.CellID) bool { return r.cells[id] })
+	if err := packs.Check(r.log.lane, ref, whole); err != nil {
+		return nil, err
 	}
+	all, _, err := packs.Decode(whole)
+	if err != nil {
+		return nil, err
+	}
+	state, err := history.KeepCells(all, func(id model.CellID) bool { return r.cells[id] })
 	if err != nil {
 		return nil, err
 	}

@@ -14,8 +14,12 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-// HeldCheckpoints bounds those of a shard that wait to be uploaded.
-const HeldCheckpoints = 2
+const (
+	// HeldCheckpoints bounds those of a shard that wait to be uploaded.
+	HeldCheckpoints = 2
+	// heldDigests bounds a shard's whole digests. An upload is taken only while its own is held, and may outlast many later checkpoints.
+	heldDigests = 64
+)
 
 // Ledger is the state of one lane after some entry. Only Apply may change it.
 type Ledger struct {
@@ -253,8 +257,11 @@ func (l *Ledger) addStates(states []*journalpb.StateDigest) error {
 		if int(s.Shard) >= len(l.States) {
 			return fmt.Errorf("digest of shard %d, which does not exist", s.Shard)
 		}
-		held := l.States[s.Shard]
-		l.States[s.Shard] = append(slices.Clip(held[max(0, len(held)+1-HeldCheckpoints):]), s)
+		held, most := l.States[s.Shard], HeldCheckpoints
+		if s.Whole {
+			most = heldDigests
+		}
+		l.States[s.Shard] = append(slices.Clip(held[max(0, len(held)+1-most):]), s)
 	}
 	return nil
 }
@@ -293,7 +300,7 @@ func (l *Ledger) applyChunk(in *model.Input, c *journalpb.Chunk) error {
 	if at < 0 && in.Seq == 1 {
 		at = len(l.uploads)
 		l.uploads = append(l.uploads, &journalpb.CheckpointRef{
-			Shard: c.Shard, Epoch: c.Epoch, Source: in.Source, Total: c.Total, ResumeIndex: c.ResumeIndex, Layout: c.Layout,
+			Shard: c.Shard, Epoch: c.Epoch, Source: in.Source, Total: c.Total, ResumeIndex: c.ResumeIndex, Layout: c.Layout, Digest: c.Digest,
 		})
 	}
 	if at < 0 || in.Seq != uint64(len(l.uploads[at].Indexes))+1 {

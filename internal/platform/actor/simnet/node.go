@@ -149,6 +149,14 @@ func (n *Node) spawn(port actor.Port, start func(actor.Env) actor.Actor, at time
 	p.schedule()
 }
 
+// Actor returns the one at a port, or nil. It is for faults of memory, between the actor's turns.
+func (n *Node) Actor(port actor.Port) actor.Actor {
+	if n.boot == nil || n.boot.actors[port] == nil {
+		return nil
+	}
+	return n.boot.actors[port].actor
+}
+
 // Post sends a message from port 0 of the node, where no answer can arrive.
 func (n *Node) Post(to actor.Addr, msg any) {
 	if n.boot != nil {

@@ -81,6 +81,8 @@ type job struct {
 	program *Program
 	m       *vm.Machine
 	settings
+	// latestSettings are the last that any device has reported.
+	latestSettings vm.Value
 
 	overhead  int64      // fuel for the cell's own work outside the machine
 	allowance int64      // the value of spent up to which processes may run
@@ -314,6 +316,7 @@ func (c *Cell) countMemory(census *vm.Census) {
 	for _, s := range c.supervisors {
 		census.Bytes(s.bytes())
 	}
+	countSettings(census, c.latestSettings)
 	census.Bytes(int64(c.calls.len()+c.outgoingCalls()+c.shared.Len())*entryBytes + 8*int64(len(c.listeners)))
 	if c.rules.KeepsMailApart() {
 		census.Excuse(c.mailBytes + c.openCallBytes())

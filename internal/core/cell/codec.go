@@ -13,6 +13,8 @@ type codec struct {
 	encoder *vm.Encoder
 	decoder *vm.Decoder
 	invalid bool
+	// hasSettings says that the program sees devices' settings.
+	hasSettings bool
 }
 
 func (k *codec) loading() bool { return k.decoder != nil }

@@ -134,7 +134,7 @@ func (c *Cell) failCommands(r *reservation, reason reprisev1.Reason) {
 
 func (c *Cell) takeResult(agent model.NodeID, item *model.Item) {
 	if id, ok := item.Settings(); ok {
-		c.logSettings(agent, id, item.Payload)
+		c.takeSettings(agent, id, item.Payload)
 		return
 	}
 	if model.IsShared(item.Reservation) {
@@ -179,7 +179,7 @@ func (c *Cell) takeResult(agent model.NodeID, item *model.Item) {
 			break
 		}
 		cmd := r.commands[i]
-		if m.command = cmd.id; c.rules.BooksTogether() && c.processes.get(r.holder) == nil {
+		if m.command, m.settings = cmd.id, r.settings; c.rules.BooksTogether() && c.processes.get(r.holder) == nil {
 			holder = cmd.process // one process may book for several others, and end
 		}
 		if item.Flags&(model.FlagLast|model.FlagError) != 0 {

@@ -45,6 +45,8 @@ type dueResults struct {
 	reservation *reservation
 	command     *command
 	items       []byte
+	// settings are those under which the lender got them.
+	settings string
 	lentRole
 	// cause is that of the step which sent the command.
 	cause *Cause
@@ -291,7 +293,7 @@ func (c *Cell) lend(r *reservation, device string, cmd *command, index int) {
 	}
 	c.log(&reprisev1.Record{Kind: &reprisev1.Record_Borrowed{Borrowed: borrowed}})
 	at := sort.Search(len(c.loan.due), func(i int) bool { return c.loan.due[i].rank > o.rank })
-	c.loan.due = slices.Insert(c.loan.due, at, dueResults{r, cmd, o.items, o.lentRole, c.cause})
+	c.loan.due = slices.Insert(c.loan.due, at, dueResults{r, cmd, o.items, borrowed.Settings.GetJson(), o.lentRole, c.cause})
 }
 
 // rejectBorrowed ends the borrowed commands whose reservations the cell has forgotten, when it ends before it has taken their results.
@@ -331,6 +333,7 @@ func (c *Cell) takeBorrowed() {
 	}
 	item.Reservation, item.Tag = r.id, int64(cmd.id)
 	m, format := c.resultMessage(lender, &item)
+	m.settings = c.settingsValue(due.settings)
 	if c.loan.roles && err == nil {
 		m.unread = bytes.NewBuffer(slices.Clone(due.items[:size]))
 	}
@@ -368,14 +371,5 @@ func (l *loan) walk(k *codec) {
 		numbers(k, &l.next)
 		numbers(k, &l.print)
 		numbers(k, &l.deadline)
-	}
-}
-
-// logSettings notes under which settings a window's next results are produced.
-func (c *Cell) logSettings(agent model.NodeID, id uint64, json []byte) {
-	if r := c.current(id); r != nil && r.state >= granted && r.window.agent == agent && c.rules.LogsSettings() {
-		c.log(&reprisev1.Record{Kind: &reprisev1.Record_Settings{Settings: &reprisev1.DeviceSettings{
-			Reservation: id, Device: r.window.device, Value: jsonPayload(string(json)),
-		}}})
 	}
 }

@@ -30,7 +30,9 @@ const (
 type message struct {
 	next  *message
 	value vm.Value
-	cause *Cause
+	// settings are those of a command's result, or the zero value.
+	settings vm.Value
+	cause    *Cause
 	// unread, if set, has packed borrowed results in place of value.
 	unread *bytes.Buffer
 
@@ -60,6 +62,7 @@ func (m *message) bytes() int64 {
 func (m *message) count(census *vm.Census) {
 	census.Bytes(m.bytes())
 	census.Value(m.value)
+	countSettings(census, m.settings)
 }
 
 // unasked reports whether outsiders decide how many such messages come.
@@ -97,7 +100,7 @@ func (c *Cell) recycle(m *message) {
 	c.mailBytes -= m.size
 	c.unaskedBytes -= m.unaskedSize()
 	if len(c.env.messages) < pooledMessages {
-		m.value, m.cause, m.unread = vm.Value{}, nil, nil
+		m.value, m.settings, m.cause, m.unread = vm.Value{}, vm.Value{}, nil, nil
 		c.env.messages = append(c.env.messages, m)
 	}
 }

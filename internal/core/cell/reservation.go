@@ -39,6 +39,8 @@ type reservation struct {
 
 	commands   []*command // without an outcome, oldest first
 	dispatched uint64
+	// settings are the latest that its device has reported, or the zero value.
+	settings vm.Value
 	// busySince is the time since when it has always had a command at its agent, or has had results without one, or 0.
 	busySince model.Time
 
@@ -108,6 +110,7 @@ func (r *reservation) bytes() int64 {
 
 func (r *reservation) count(census *vm.Census) {
 	census.Bytes(r.bytes())
+	countSettings(census, r.settings)
 	for _, cmd := range r.commands {
 		census.Bytes(cmd.bytes())
 	}

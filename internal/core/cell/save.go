@@ -120,6 +120,8 @@ func (c *Cell) load(program *Program, state []byte) error {
 
 // walkShared covers what comes before the processes.
 func (c *Cell) walkShared(k *codec) {
+	k.hasSettings = c.showsSettings()
+	k.settings(&c.latestSettings)
 	c.walkPartsAndAgents(k)
 	bounded(k, &c.lanes, 1, model.MaxLanes)
 	c.walkPace(k)
@@ -230,6 +232,7 @@ func (c *Cell) walkReservation(k *codec, r *reservation) {
 	numbers(k, &r.window.agent)
 	numbers(k, &r.want.duration, &r.want.atLeast, &r.want.at, &r.window.start, &r.window.end)
 	k.flags(&r.blocking, &r.want.patient, &r.want.movable, &r.want.spread, &r.window.borrowed)
+	k.settings(&r.settings)
 	pointers(k, &r.commands, func(cmd *command) { cmd.walk(k) })
 }
 
@@ -318,6 +321,7 @@ func (m *message) walk(k *codec) {
 	numbers(k, &m.tag, &m.key, &m.origin, &m.size)
 	k.flags(&m.noisy, &m.last)
 	k.values(&m.value)
+	k.settings(&m.settings)
 }
 
 // walkSchedule covers the ready queue and the step, which only a throttled cell has.

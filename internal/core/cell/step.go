@@ -107,6 +107,8 @@ func (c *Cell) wake(p *process) {
 		}
 		if p.wait == waitMessage {
 			c.resumeWithMessage(p.thread, m)
+		} else if p.wait == waitOutcome && c.showsSettings() {
+			c.m.Resume(p.thread, c.ranValue(m))
 		} else {
 			c.m.Resume(p.thread, c.outcomeValue(m.reason, m.value, m.noisy))
 		}

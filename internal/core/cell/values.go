@@ -16,6 +16,8 @@ var (
 	resultShape      = vm.NewShape("kind", "value", "tag", "key", "origin", "sender", "noisy", "error", "command", "last")
 	movedShape       = vm.NewShape("kind", "value", "tag", "key", "origin", "sender", "noisy", "error", "command", "last", "window")
 	outcomeShape     = vm.NewShape("ok", "error", "value", "noisy")
+	tracedShape      = vm.NewShape("kind", "value", "tag", "key", "origin", "sender", "noisy", "error", "command", "last", "settings")
+	ranShape         = vm.NewShape("ok", "error", "value", "noisy", "settings")
 	reservationShape = vm.NewShape("ok", "error", "id", "part", "device", "start", "end")
 	faultShape       = vm.NewShape("id", "devices", "revoked")
 )
@@ -58,6 +60,8 @@ func (c *Cell) resumeWithMessage(t *vm.Thread, m *message) {
 	}
 	if r := c.unseenWindow(m); r != nil {
 		c.m.ResumeWithStruct(t, movedShape, append(fields[:], c.reservationValue(r, noReason))...)
+	} else if m.command != 0 && c.showsSettings() {
+		c.m.ResumeWithStruct(t, tracedShape, append(fields[:], m.settings)...)
 	} else if m.command != 0 {
 		c.m.ResumeWithStruct(t, resultShape, fields[:]...)
 	} else {
@@ -79,6 +83,12 @@ func (c *Cell) unseenWindow(m *message) *reservation {
 func (c *Cell) outcomeValue(reason reprisev1.Reason, value vm.Value, noisy bool) vm.Value {
 	value, failure := c.explain(reason, value)
 	return c.m.Struct(outcomeShape, vm.Bool(reason == noReason), failure, value, vm.Bool(noisy))
+}
+
+// ranValue is what run returns in a language that shows settings.
+func (c *Cell) ranValue(m *message) vm.Value {
+	value, failure := c.explain(m.reason, m.value)
+	return c.m.Struct(ranShape, vm.Bool(m.reason == noReason), failure, value, vm.Bool(m.noisy), m.settings)
 }
 
 func (c *Cell) reservationValue(r *reservation, reason reprisev1.Reason) vm.Value {

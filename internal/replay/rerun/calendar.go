@@ -25,6 +25,17 @@ type window struct {
 	lengthened bool
 	// standsFor is the recorded window whose device it has, or 0.
 	standsFor uint64
+	// settings are the device's, as the cell last heard them.
+	settings string
+}
+
+// appendSettings tells the cell those under which a recorded command ran, if they are news to its window.
+func (w *window) appendSettings(items []byte, id uint64, c *command) []byte {
+	if w == nil || c == nil || w.settings == c.settings {
+		return items
+	}
+	w.settings = c.settings
+	return model.SettingsItem(id, []byte(c.settings)).Append(items)
 }
 
 // calendar is the windows of one part of a rerun.

@@ -143,9 +143,9 @@ func (p *part) command(out *meshpb.Output) {
 			return
 		}
 		p.reach(asked.process, c.endedAt)
-		p.answer(asked, w, slices.Concat(c.streamed, c.outcome))
+		p.answer(asked, w, c, slices.Concat(c.streamed, c.outcome))
 		if cut && c.failure == reprisev1.Reason_REASON_WINDOW_ENDED {
-			p.answer(asked, w, (&model.Item{Flags: model.FlagClosed}).Append(nil))
+			p.answer(asked, w, c, (&model.Item{Flags: model.FlagClosed}).Append(nil))
 		}
 	}
 	p.use(c)
@@ -191,8 +191,9 @@ func (p *part) counterpart(asked *command, w *window) *command {
 }
 
 // answer gives a command recorded results, at once.
-func (p *part) answer(asked *command, w *window, items []byte) {
+func (p *part) answer(asked *command, w *window, recorded *command, items []byte) {
 	in := model.Input{Kind: model.KindResults, Cell: p.id, Source: model.SourceOf(model.NodeID(w.granted.Agent), 0)}
+	in.Body = w.appendSettings(nil, asked.reservation, recorded)
 	for item := range model.Items(items) {
 		item.Reservation, item.Command, item.Tag = asked.reservation, asked.number, int64(asked.id)
 		in.Body = item.Append(in.Body)

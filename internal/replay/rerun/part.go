@@ -95,6 +95,7 @@ func (p *part) takeInput(in model.Input) (rest []byte) {
 			if rest != nil || len(in.Body) > 0 && item.Flags&model.FlagClosed != 0 && p.anyLeftIn(item.Reservation) {
 				rest = item.Append(rest)
 			} else if p.wants(item) {
+				in.Body = p.windows[item.Reservation].appendSettings(in.Body, item.Reservation, p.recorded.bySlot[slot{item.Reservation, item.Command}])
 				in.Body = item.Append(in.Body)
 			}
 		}

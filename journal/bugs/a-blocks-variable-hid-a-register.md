@@ -6,8 +6,6 @@
 
 **Cause.** Qiskit's exporter lets an inner name hide an outer one.
 
-**Fix.** Such a circuit is refused, with the name to change.
+**Fix.** Every variable and register is [given a name of its own](../circuits-carry-no-names.md).
 
 **Test.** `test_a_blocks_variable_hides_no_register`.
-
-**Cost.** A block that was given that register's bits and never used them is refused too.

@@ -167,6 +167,4 @@ def test_a_blocks_variable_hides_no_register(counts_of, kind):
         circuit.measure(1, 1)
         return circuit
 
-    assert counts_of(with_variable("n")) == {"1 1": 200}
-    with pytest.raises(CannotRun, match="variable 'm' has the name"):
-        counts_of(with_variable("m"))
+    assert counts_of(with_variable("m")) == counts_of(with_variable("n")) == {"1 1": 200}

@@ -103,6 +103,8 @@ type compiler struct {
 	lister *lister
 
 	globals, scope *scope
+	// outer is the latest definitionScope, until a global hides a constant.
+	outer *scope
 	// Gates are looked up in the gate being expanded, the circuit, then the library.
 	callees, gates, library map[string]*gate
 	loop                    *loop // the innermost one

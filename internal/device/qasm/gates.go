@@ -14,6 +14,7 @@ type gate struct {
 	// meant at the definition, which rules out recursion.
 	definition gateDefinition
 	callees    map[string]*gate
+	outer      *scope
 	depth      int
 	// usesParams is false for a defined gate whose body ignores its arguments.
 	usesParams bool
@@ -48,7 +49,7 @@ func (c *compiler) defineGate(line int, d gateDefinition) error {
 		c.gates[d.name] = c.library["delay"]
 		return nil
 	}
-	g := &gate{params: len(d.params), qubits: len(d.qubits), definition: d, callees: map[string]*gate{}}
+	g := &gate{params: len(d.params), qubits: len(d.qubits), definition: d, callees: map[string]*gate{}, outer: c.definitionScope()}
 	for _, s := range d.body {
 		switch node := s.node.(type) {
 		case reset, idle: // Qiskit's version 2 export of initialize resets inside a gate
@@ -211,7 +212,7 @@ func (c *compiler) apply(line int, g *gate, args []float64, qubits []int) error 
 	if len(g.definition.body) == 0 {
 		return nil
 	}
-	local := &scope{parent: c.globals, symbols: map[string]symbol{}}
+	local := &scope{parent: g.outer, symbols: map[string]symbol{}}
 	for i, name := range g.definition.params {
 		local.symbols[name] = constantSymbol(floatValue(args[i]))
 	}

@@ -65,6 +65,10 @@ type hiddenName struct {
 
 // declared notes what a name stands for until the end of its scope, and returns it.
 func (p *parser) declared(name string, isDuration bool) string {
+	// Exporters write these constants even beside a variable of the same name, so no use of one could be trusted.
+	if name == "pi" || !p.version2 && (name == "true" || name == "false") {
+		p.fail("%q is a constant, and cannot name anything else: rename this", name)
+	}
 	if p.durations[name] != isDuration {
 		p.hidden, p.durations[name] = append(p.hidden, hiddenName{name, !isDuration}), isDuration
 	}
@@ -356,8 +360,10 @@ func (p *parser) parameter() declaration {
 
 func (p *parser) gateDefinition() any {
 	d := gateDefinition{opaque: p.advance().text == "opaque", name: p.name()}
-	d.params = parenthesised(p, p.name)
-	d.qubits = list(p, p.name, "{", ";")
+	defer p.scope()()
+	own := func() string { return p.declared(p.name(), false) }
+	d.params = parenthesised(p, own)
+	d.qubits = list(p, own, "{", ";")
 	if d.opaque {
 		return p.terminated(d)
 	}

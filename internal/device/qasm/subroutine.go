@@ -32,6 +32,7 @@ func (c *compiler) defineSubroutine(line int, s subroutine) error {
 	case c.subroutines[s.name] != nil || c.gates[s.name] != nil:
 		return errorAt(line, "%q is already defined", s.name)
 	}
+	s.outer = c.definitionScope()
 	c.subroutines[s.name] = &s
 	return nil
 }
@@ -70,7 +71,7 @@ func (c *compiler) call(line int, s *subroutine, args []*expr) (*frame, error) {
 	defer func() { c.calls-- }()
 	caller, callees, loop, frames, nextCell, before := c.scope, c.callees, c.loop, c.frames, c.nextCell, len(c.ops)
 	defer func() { c.scope, c.callees, c.loop, c.frames, c.nextCell = caller, callees, loop, frames, nextCell }()
-	local, f := &scope{parent: c.globals}, &frame{definition: s}
+	local, f := &scope{parent: s.outer}, &frame{definition: s}
 	if c.scope = local; s.returns != nil {
 		kind, width, err := c.resolveType(line, *s.returns)
 		if err != nil {

@@ -32,7 +32,23 @@ func (c *compiler) define(line int, name string, s symbol) error {
 		c.scope.symbols = map[string]symbol{}
 	}
 	c.scope.symbols[name] = s
+	if _, hides := constants[name]; hides && c.scope == c.globals {
+		c.outer = nil
+	}
 	return nil
+}
+
+// definitionScope is what a gate or subroutine that is defined now will see. A later global cannot hide a constant from it.
+func (c *compiler) definitionScope() *scope {
+	if c.outer == nil {
+		c.outer = &scope{parent: c.globals, symbols: map[string]symbol{}}
+		for name, v := range constants {
+			if _, hidden := c.globals.symbols[name]; !hidden {
+				c.outer.symbols[name] = constantSymbol(v)
+			}
+		}
+	}
+	return c.outer
 }
 
 func (c *compiler) lookUp(line int, name string) (symbol, error) {

@@ -68,6 +68,7 @@ type (
 		params  []declaration
 		returns *typeSpec
 		body    []statement
+		outer   *scope // set in the compiler's copy
 	}
 	// subroutineExit is a return; its result may be nil.
 	subroutineExit struct{ result *expr }

@@ -1,11 +1,13 @@
 """Writes out the passes of a loop whose variable Qiskit's exporter would get wrong."""
 
 import re
+from uuid import uuid4
 
 from qiskit import QuantumCircuit
 from qiskit.circuit import (
     BreakLoopOp,
     CircuitInstruction,
+    ContinueLoopOp,
     ForLoopOp,
     IfElseOp,
     Parameter,
@@ -38,18 +40,20 @@ def _misprinted(instruction: CircuitInstruction, variable: Parameter) -> bool:
     return not instruction.is_control_flow() and any(
         isinstance(angle, ParameterExpression)
         and variable in angle.parameters
-        and (not instruction.is_standard_gate() or _needs_brackets(str(angle)))
+        and (not instruction.is_standard_gate() or _needs_brackets(angle))
         for angle in instruction.params
     )
 
 
-def _needs_brackets(angle: str) -> bool:
-    return bool(_NEEDS_BRACKETS.search(angle)) and not _PLAIN_POWER.fullmatch(angle)
+def _needs_brackets(angle: ParameterExpression) -> bool:
+    """A variable's own name could read as a number or an operator."""
+    text = str(angle.subs({each: Parameter(f"v{each.uuid.hex}") for each in angle.parameters}))
+    return bool(_NEEDS_BRACKETS.search(text)) and not _PLAIN_POWER.fullmatch(text)
 
 
 def _jumps(body: QuantumCircuit) -> set[str]:
     """Which of `break_loop` and `continue_loop` a loop's body has, apart from those of inner loops."""
-    jumps = {"break_loop", "continue_loop"} & set(body.count_ops())
+    jumps = {each.name for each in body.data if isinstance(each.operation, BreakLoopOp | ContinueLoopOp)}
     for instruction in body.data:
         if instruction.is_control_flow() and instruction.name not in ("for_loop", "while_loop"):
             jumps = jumps.union(*map(_jumps, instruction.operation.blocks))
@@ -69,7 +73,7 @@ def _unrolled(loop: ForLoopOp) -> ForLoopOp:
     # A provider's backend takes no variables, so passes that need no loop of their own share one, which `break` ends.
     shared = jumps == {"break_loop"} and not body.num_declared_vars and not body.num_declared_stretches
     counted = "break_loop" in jumps and not shared
-    begun = passes.add_var("reprise_begun", expr.lift(0, types.Uint(2))) if counted else None
+    begun = passes.add_var(uuid4().hex, expr.lift(0, types.Uint(2))) if counted else None
     for index in indices:
         one = bindable(body).assign_parameters({variable: index})
         if shared:

@@ -2,22 +2,22 @@
 
 import re
 
-from qiskit import QuantumCircuit, qasm3
+from qiskit import QuantumCircuit
 from qiskit.circuit import Clbit, ControlFlowOp, ForLoopOp, IfElseOp, Store, SwitchCaseOp, WhileLoopOp
 from qiskit.circuit.classical import expr
 
-from .errors import CannotRun
 from .expressions import exportable_expression, exportable_store
 from .loops import exportable_loop
+from .names import anonymous_text
 
 _INT_BITS = 63
 
 
 def dumps(circuit: QuantumCircuit) -> str:
     switched = [0]
-    text: str = qasm3.dumps(_exportable(circuit, circuit.clbits, circuit, switched), allow_aliasing=True)
-    if max(switched) > _INT_BITS:  # A switch's value goes through a plain int.
-        text = re.sub(r"^(\s*)int (switch_dummy\w*);$", rf"\1uint[{max(switched)}] \2;", text, flags=re.MULTILINE)
+    text = anonymous_text(_exportable(circuit, circuit.clbits, circuit, switched))
+    if max(switched) > _INT_BITS:  # A switch's value goes through a plain int, which nothing else is declared as.
+        text = re.sub(r"^int (\w+);$", rf"uint[{max(switched)}] \1;", text, flags=re.MULTILINE)
     return text
 
 
@@ -36,7 +36,6 @@ def _exportable(block: QuantumCircuit, bits: list[Clbit], whole: QuantumCircuit,
         operation = instruction.operation
         if isinstance(operation, ControlFlowOp):
             inner = [places[bit] for bit in instruction.clbits]
-            _check_names(operation, {each.name for bit in inner for each, _ in whole.find_bit(bit).registers})
             operation = operation.replace_blocks([_exportable(b, inner, whole, switched) for b in operation.blocks])
         if isinstance(operation, ForLoopOp):
             operation = exportable_loop(operation)
@@ -49,16 +48,3 @@ def _exportable(block: QuantumCircuit, bits: list[Clbit], whole: QuantumCircuit,
             operation = exportable_store(operation, moved)
         fixed.append(instruction.replace(operation=operation))
     return fixed
-
-
-def _check_names(operation: ControlFlowOp, registers: set[str]) -> None:
-    """The exporter lets a block's own variable hide a register or variable that the block uses."""
-    for block in operation.blocks:
-        own = set(block.iter_declared_vars())
-        if isinstance(operation, ForLoopOp) and operation.params[1] is not None:
-            own.add(operation.params[1])
-        outer = registers | {each.name for each in block.iter_captures() if each not in own}
-        if hidden := sorted(each.name for each in own if each.name in outer):
-            raise CannotRun(
-                f"a block's variable {hidden[0]!r} has the name of a register or variable outside; rename it"
-            )

@@ -1,0 +1,62 @@
+"""Exports a circuit without any name that its author chose, so that no such name can mean something else.
+
+Qiskit's exporter keeps names, though `pi` or `true` then hides a constant, and a block's variable hides a register.
+It has no public way to choose them, so this extends its table of symbols.
+"""
+
+import io
+from collections import Counter
+from typing import Any
+
+from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister
+from qiskit.circuit import Clbit, Gate, Qubit
+from qiskit.qasm3.exporter import QASM3Builder, SymbolTable
+from qiskit.qasm3.printer import BasicPrinter
+
+
+def anonymous_text(circuit: QuantumCircuit) -> str:
+    """Qubits are named q, q1, q2 and so on, bits c, variables v, and gates that are not standard g."""
+    builder = QASM3Builder(circuit, ["stdgates.inc"], ["U"], disable_constants=False, allow_aliasing=True)
+    builder.symbols = _Numbered()
+    text = io.StringIO()
+    BasicPrinter(text, indent="  ").visit(builder.build_program())
+    return text.getvalue()
+
+
+class _Numbered(SymbolTable):
+    def __init__(self) -> None:
+        super().__init__()
+        self._used: Counter[str] = Counter()
+        self._first_of_name: dict[str, tuple[Gate, Any]] = {}
+
+    def _next(self, letter: str) -> str:
+        self._used[letter] += 1
+        return f"{letter}{self._used[letter] - 1 or ''}"
+
+    def new_context(self) -> "_Numbered":
+        """A gate's body has variables of its own, and shares the gates."""
+        inner = _Numbered()
+        vars(inner).update(vars(super().new_context()), _first_of_name=self._first_of_name)
+        return inner
+
+    def register_variable(self, name: str, variable: object, *, allow_rename: bool, **options: bool) -> Any:
+        if allow_rename:  # or else it is a physical qubit
+            is_qubits, is_bits = (
+                isinstance(variable, Qubit | QuantumRegister),
+                isinstance(variable, Clbit | ClassicalRegister),
+            )
+            name = self._next("q" if is_qubits else "c" if is_bits else "v")
+        return super().register_variable(name, variable, allow_rename=allow_rename, **options)
+
+    def register_gate(self, name: str, source: Gate, *definition: object) -> Any:
+        if source._standard_gate is not None:  # A device knows its native gates by these names.
+            return super().register_gate(name, source, *definition)
+        identifier = super().register_gate(f"g{len(self.user_gate_idents) or ''}", source, *definition)
+        self._first_of_name.setdefault(name, (source, identifier))
+        return identifier
+
+    def get_gate(self, gate: Gate) -> Any:
+        if gate._standard_gate is not None:
+            return super().get_gate(gate)
+        first, identifier = self._first_of_name.get(gate.name, (None, None))
+        return self.user_gate_idents.get(id(gate)) or (identifier if first == gate else None)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"strconv"
 	"sync"
 	"time"
@@ -42,6 +43,8 @@ type Command struct {
 	Deadline time.Time
 	// Fence is new each time that an agent starts. Equipment that several can reach should refuse one that it has seen replaced.
 	Fence uint64
+	// Seed is 63 random bits, new for each command. A simulator that draws its shots from them never repeats any, however it is restarted.
+	Seed uint64
 
 	task    *runner.Task
 	circuit func() (*Circuit, error)
@@ -142,7 +145,7 @@ func (dev *device) execute(t *runner.Task) (outcome []byte, err error) {
 	c := &Command{
 		ID:      fmt.Sprintf("%d.%d.%d", window.Cell.Job(), window.Cell.Part(), t.Command.Tag),
 		Program: r.Program, Shots: r.Shots, Inputs: r.Inputs, Stream: r.Stream,
-		Deadline: time.Now().Add(t.Left()), Fence: window.Fence,
+		Deadline: time.Now().Add(t.Left()), Fence: window.Fence, Seed: rand.Uint64() >> 1,
 		task: t, together: r.Shots, circuit: sync.OnceValues(func() (*Circuit, error) { return dev.read(t, r) }),
 	}
 	if r.Stream && dev.Streams {

@@ -104,6 +104,35 @@ func TestAModuleOfItsOwnServesADevice(t *testing.T) {
 	}
 }
 
+func TestEachCommandHasASeedOfItsOwn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs a cluster")
+	}
+	c := newCluster(t)
+	c.Start(c.Nodes()...)
+	served := make(chan error)
+	go func() {
+		served <- provider.Serve(t.Context(), provider.Config{Cluster: c.Path(), Node: "agent-7"}, provider.Device{
+			Name: "die", Domain: reprisev1.Domain_DOMAIN_ANALOG, Size: 1,
+			Run: func(_ context.Context, command *provider.Command) (any, error) { return command.Seed, nil },
+		})
+	}()
+	t.Cleanup(func() { <-served })
+	awaitDevice(t, c)
+	job := c.Wait(c.Submit(`
+def seeds():
+    window = book("mint/die", 30.0)
+    return len(set([run(window, {}).value for _ in range(20)]))
+
+def main(args):
+    spawn(seeds, domain = "analog", watch = True)
+    return recv(kind = "exit").value
+`, nil))
+	if got := job.Result.GetJson(); got != "20" {
+		t.Errorf("20 commands had %s seeds", got)
+	}
+}
+
 func TestMistakesAreNamed(t *testing.T) {
 	c := newCluster(t)
 	good := provider.Device{

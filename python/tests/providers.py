@@ -79,6 +79,8 @@ class Scripted(provider.Device):
                 raise ValueError(f"shots that fit: {n}")
             key, element, length = program["repeated"]
             command.shot(**{key: [element] * length})
+        if "seed" in program:
+            return command.seed
         if "flat" in program:
             return {"samples": [1] * program["flat"]}
         if "rows" in program:

@@ -53,3 +53,23 @@ print(Apart(lambda: None, run).run({"id": 1}, abandoned, print))
 def test_a_simulator_that_has_heard_of_its_windows_end_and_computes_on_is_killed():
     done = subprocess.run([sys.executable, "-c", HEEDLESS], capture_output=True, text=True, timeout=120)
     assert "process ended" in done.stderr and not done.stdout
+
+
+# It makes its generators before it serves, and each of its workers is killed after one command.
+FORGETFUL = """
+import random, threading
+import numpy as np
+from reprise._apart import Apart
+
+generators = [random, random.Random(), random.Random(1), random.SystemRandom(), np.random, np.random.RandomState(1)]
+generators += [np.random.default_rng(), np.random.default_rng(1), np.random.Generator(np.random.Philox(1))]
+apart = Apart(lambda: None, lambda *_: " ".join(str(each.random()) for each in generators).encode())
+for _ in range(3):
+    print(apart.run({"id": 1}, threading.Event(), print).decode())
+    apart._replace_worker()
+"""
+
+
+def test_generators_made_before_serving_repeat_nothing_in_a_new_process():
+    drawn = subprocess.run([sys.executable, "-c", FORGETFUL], stdout=subprocess.PIPE, timeout=120, check=True).stdout
+    assert len(set(drawn.split())) == 27

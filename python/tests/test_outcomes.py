@@ -252,3 +252,8 @@ def test_qiskit_passes_over_what_else_a_device_says(backend):
 
 def test_an_estimate_is_over_the_shots_that_the_device_kept(backend):
     assert Estimator(backend("sifted")).run([(QuantumCircuit(1), "Z")], precision=0.1).result(60)[0].data.evs == -1
+
+
+def test_each_command_has_a_seed_of_its_own(run):
+    seeds = {run("scripted", {"seed": True}, 1).value for _ in range(3)}
+    assert len(seeds) == 3 and all(0 <= seed < 2**63 for seed in seeds)

@@ -45,6 +45,7 @@ type command struct {
 	Inputs  map[string]float64 `json:"inputs"`
 	Stream  bool               `json:"stream"`
 	Fence   uint64             `json:"fence"`
+	Seed    uint64             `json:"seed"`
 	// Deadline is in seconds since 1970.
 	Deadline float64 `json:"deadline"`
 	// LongestShot is in seconds.
@@ -212,7 +213,7 @@ func (r *remote) check(ctx context.Context) (provider.Status, error) {
 
 func (r *remote) run(ctx context.Context, c *provider.Command) (any, error) {
 	sent := &command{
-		Command: c.ID, Program: string(c.Program), Shots: c.Shots, Inputs: c.Inputs, Stream: c.Stream, Fence: c.Fence,
+		Command: c.ID, Program: string(c.Program), Shots: c.Shots, Inputs: c.Inputs, Stream: c.Stream, Fence: c.Fence, Seed: c.Seed,
 		Deadline: float64(c.Deadline.UnixNano()) / float64(time.Second), LongestShot: c.LongestShot(),
 	}
 	if r.domain == reprisev1.Domain_DOMAIN_QUANTUM {

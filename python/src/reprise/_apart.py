@@ -19,6 +19,7 @@ from contextlib import suppress
 from multiprocessing.connection import Connection
 from typing import NoReturn
 
+from ._reseed import reseed_generators
 from ._wire import Json
 from .errors import RepriseError
 
@@ -178,9 +179,7 @@ def _work(server: Connection, pulse: socket.socket, run: Run) -> None:
     signal.set_wakeup_fd(pulse.fileno(), warn_on_full_buffer=False)
     signal.signal(signal.SIGURG, lambda *_: None)
     signal.siginterrupt(signal.SIGURG, False)
-    # Simulators draw their seeds from NumPy's generator, of which every worker inherits the same state.
-    if numpy_random := sys.modules.get("numpy.random"):
-        numpy_random.seed()
+    reseed_generators()
     writing = threading.Lock()
 
     def tell(kind: str, content: object) -> None:

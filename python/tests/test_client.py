@@ -9,8 +9,8 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import pyarrow.parquet
 import numpy as np
+import pyarrow.parquet
 import pytest
 from cluster import ROOT, Cluster, eventually
 from programs import ECHO

@@ -66,3 +66,14 @@ def test_a_host_is_exempt_however_httpx_lets_that_be_written(cluster, tunnels, m
     monkeypatch.setenv("no_proxy", exempt.format(port=cluster.config.endpoints[0].rpartition(":")[2]))
     with reprise.connect(cluster.config) as client:
         assert client.devices() and not tunnels
+
+
+def test_a_proxy_that_fails_is_named_without_its_password(cluster, monkeypatch):
+    with socket.socket() as refusing:
+        refusing.bind(("127.0.0.1", 0))
+        place = f"127.0.0.1:{refusing.getsockname()[1]}"
+        monkeypatch.setenv("https_proxy", f"http://ada:secret@{place}")
+        monkeypatch.setenv("no_proxy", "")
+        with reprise.connect(cluster.config) as client, pytest.raises(reprise.Unavailable) as raised:
+            client.devices()
+    assert f"proxy http://{place}, which NO_PROXY=127.0.0.1" in str(raised.value)

@@ -66,8 +66,11 @@ class _Pool(httpx.BaseTransport):
         connection = _take(idle) or self._connect(sent.url.origin)
         try:
             response = _on_the_wire(lambda: connection.handle_request(sent))
-        except BaseException:
+        except BaseException as error:
             connection.close()
+            if isinstance(error, httpx.TransportError) and (proxy := _proxy(url.host, sent.url.origin.port)):
+                way = f"through the proxy {proxy.url.origin}, which NO_PROXY={url.host} would avoid"
+                raise type(error)(f"{error}, {way}") from error
             raise
         stream = response.extensions["network_stream"].get_extra_info("socket")
         self._sockets[id(stream)] = stream

@@ -1372,7 +1372,7 @@ func (x *DiffResponse) GetComparison() *Comparison {
 
 type Comparison struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// How the two submissions differ.
+	// How the two submissions differ, and then up to 10 entries in which their devices' settings first did.
 	Settings []*Setting `protobuf:"bytes,1,rep,name=settings,proto3" json:"settings,omitempty"`
 	// The first difference in each thread of activity, earliest first.
 	Differences []*Difference `protobuf:"bytes,2,rep,name=differences,proto3" json:"differences,omitempty"`

@@ -17,8 +17,8 @@ func newDiffCommand() *cobra.Command {
 		Use:   "diff JOB JOB",
 		Short: "Find where two runs first differ",
 		Long: "Find where two runs first differ. Each process, each reservation and each part's replies are compared\n" +
-			"on their own, so the way in which they interleave does not count. Nor do epochs, times, or the ids of\n" +
-			"jobs, faults and sessions. The exit code is 0 whether or not the runs differ.\n\n" + placeHelp,
+			"on their own, so the way in which they interleave does not count. Nor do epochs, times, the queue for a\n" +
+			"window, or the ids of jobs, faults and sessions. The exit code is 0 whether or not the runs differ.\n\n" + placeHelp,
 		Example: "  reprise diff 7 8\n  reprise diff 7 8 --kind telemetry --json",
 		Args:    cobra.ExactArgs(2),
 	}, forJob(func(ctx context.Context, r remote, job uint64, rest []string) (err error) {
@@ -42,7 +42,7 @@ func describeComparison(c *reprisev1.Comparison, job, other uint64) string {
 	var out strings.Builder
 	labels := [2]string{fmt.Sprintf("job %d", job), fmt.Sprintf("job %d", other)}
 	if len(c.Settings) > 0 {
-		settings := newTable("SUBMITTED WITH", strings.ToUpper(labels[0]), strings.ToUpper(labels[1]))
+		settings := newTable("SETTING", strings.ToUpper(labels[0]), strings.ToUpper(labels[1]))
 		for _, s := range c.Settings {
 			settings.add(s.Name, s.Value, s.OtherValue)
 		}

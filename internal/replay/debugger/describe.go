@@ -190,7 +190,7 @@ func describeReservation(e *reprisev1.ReservationEvent) string {
 	case reprisev1.ReservationEvent_KIND_GRANTED:
 		text += fmt.Sprintf(" was granted for %v", time.Duration(e.End-e.Start))
 		if e.Borrowed {
-			text += " of borrowed time"
+			text += " of freed time"
 		}
 	case reprisev1.ReservationEvent_KIND_STAND_IN:
 		text += " got a stand-in, for borrowed outcomes"

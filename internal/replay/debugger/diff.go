@@ -25,7 +25,7 @@ const (
 )
 
 // thread is a sequence of records whose order does not depend on how a run's
-// processes interleave: those of one process, one reservation, or a part's replies or states.
+// processes interleave: those of one process, one reservation, its device's settings, or a part's replies or states.
 type thread struct {
 	kind string
 	part int
@@ -38,6 +38,8 @@ func (t thread) String() string {
 		return "process " + ProcessName(t.id)
 	case "calls":
 		return fmt.Sprintf("the calls and answers of part %d", t.part)
+	case "settings":
+		return fmt.Sprintf("the device's settings in reservation %d of part %d", t.id, t.part)
 	case "reservation":
 		return fmt.Sprintf("reservation %d of part %d", t.id, t.part)
 	}
@@ -45,9 +47,16 @@ func (t thread) String() string {
 }
 
 // threadOf is false for a crossing, since what one gathers depends on timing. Its messages count where they arrive, or in compareMail.
+// It is false too for a window's place in the queue, which is only timing.
 func threadOf(at spot, r *reprisev1.Record) (thread, bool) {
 	part := at.cell.Part()
-	if pid, ok := processOf(r); ok {
+	switch r.GetReservation().GetKind() {
+	case reprisev1.ReservationEvent_KIND_WAITING, reprisev1.ReservationEvent_KIND_OFFERED, reprisev1.ReservationEvent_KIND_MOVED:
+		return thread{}, false
+	}
+	if s := r.GetSettings(); s != nil {
+		return thread{"settings", part, s.Reservation}, true
+	} else if pid, ok := processOf(r); ok {
 		return thread{"process", part, pid}, true
 	} else if id := reservationOf(r); id != 0 {
 		return thread{"reservation", part, id}, true
@@ -72,7 +81,7 @@ func essence(r *reprisev1.Record) []byte {
 	case *reprisev1.Rejection:
 		m.Sender = sender(m.Kind, m.Sender)
 	case *reprisev1.ReservationEvent:
-		m.Job, m.Fault, m.Start, m.End = 0, 0, 0, m.End-m.Start
+		m.Job, m.Fault, m.Borrowed, m.Start, m.End = 0, 0, false, 0, m.End-m.Start
 	case *reprisev1.Escalation:
 		m.Fault = 0
 	case *reprisev1.JobEvent:
@@ -213,7 +222,7 @@ func (s *Session) Diff(ctx context.Context, job, other *reprisev1.Job, request *
 		return cmp.Or(cmp.Compare(a.position(), b.position()), cmp.Compare(a.thread().String(), b.thread().String()))
 	})
 	result := &reprisev1.Comparison{
-		Settings: settings(job, other), Differing: uint64(len(differing)), Matched: c.matched, Complete: over[0] && over[1] && allMail,
+		Settings: append(settings(job, other), deviceSettings(differing)...), Differing: uint64(len(differing)), Matched: c.matched, Complete: over[0] && over[1] && allMail,
 	}
 	for _, p := range differing[:min(len(differing), int(min(cmp.Or(request.Limit, defaultDifferences), maxDifferences)))] {
 		d, err := s.difference(ctx, p)

@@ -8,7 +8,7 @@
 
 **Fix.** With a request id, the command reads the job's log from the message's delivery up to the reply that came, and prints the first in it (`Session.FirstReply`).
 
-**Tests.** `TestARepeatedSendPrintsTheFirstOfManyReplies`, `TestTheFirstReplyIsSoughtNoFurtherBackThanItsMessage`, `TestAServicesFirstReplyIsSoughtNoFurtherBackThanTheMessage`.
+**Tests.** `TestARepeatedSendPrintsTheFirstOfManyReplies`, `TestTheFirstReplyIsSoughtNoFurtherBackThanItsMessage`.
 
 **Cost.** With a request id, the reply is printed only once its epoch is verified, which takes two workers.
 

@@ -15,7 +15,7 @@ no later than one that the client saw before the recovery. To end them always wo
 
 Nodes of earlier releases name no recovery. There a session ends only if a part's latest number comes again with another epoch.
 
-**Tests.** `TestAClientTakesNoJobForAnotherThatHadItsIDBeforeARecovery`, `TestNoStreamIsResumedAfterARecovery`, `TestASessionDropsNoNewReplyAfterHistoryWentBack`.
+**Tests.** `TestAClientTakesNoJobForAnotherThatHadItsIDBeforeARecovery`, `TestNoStreamIsResumedAfterARecovery`.
 
 **Cost.** Sessions and streams end even if nothing of theirs was lost. A client's first wait, and an idle client's first message in a session, take one more round trip.
 

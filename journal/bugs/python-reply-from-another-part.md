@@ -9,9 +9,8 @@
 - **Test.** `test_a_services_replies_come_once_and_in_order_whichever_are_pushed`, `TestAServicesReplyThatBothStreamsMissedIsReadFromItsLog`, `test_each_parts_replies_come_once_and_in_order_whichever_are_pushed`, `test_a_services_reply_hides_none_of_the_jobs`.
 - **Cost.** For a job of several parts or with links, a silence costs a connection a second read of the log, and one of each service's. A service's reply behind a gap waits until its epoch is verified. `Status` has `parts` and `links`.
   A Go session that has lost both streams also reads each job that it has asked, and if that has links, its log from the first question until all have been called.
-- **What remains.** An address can also travel up, in a service's answer, or outside the cluster, in another job's arguments. That job's reply is lost if no later one is pushed, and
-  `test_a_callers_reply_to_its_services_client_comes_though_it_is_not_pushed` is expected to fail. To follow answers too, a client of a service would read the logs of all its callers at each silence, and would still miss the other way.
-  Another researcher's job that the client has not written to is not pushed to it, by design: any program may name any address. A shared service that an asked job leads to [is heard](a-shared-service-is-not-heard.md).
+- **Found last.** An address can also travel up, in a service's answer, or outside the cluster, in another job's arguments. Such a job's reply was pushed if the client's user owned it, and was lost in silence if the push was.
+  A client now [hears a fixed set of jobs](../who-is-heard.md), by push and by log alike, and can name such a job: `test_a_callers_reply_to_its_services_client_comes_exactly_if_the_caller_is_named`. The gateway works that set out, so the clients no longer search for services.
 - **What failed.** No record shows where an address has gone: a `sent` record has no payload unless it is a reply, and a person can copy an address anywhere. So the only whole fix reads the log of each of the owner's jobs that has run meanwhile.
   A connection that did so at each silence got a reply whose address had gone by another job's arguments, with every push dropped. But it slowed ordinary use, with nothing lost. With 1,000 idle jobs, a reply that takes 1.0 s took a median of 3.8 s
   for one connection, and 32 s for each of 20 in one process (three questions each, on four cores). It was dropped.

@@ -9,6 +9,6 @@ Also, a service that was shared after a connection had first tried its log staye
 
 **Fix.** Such a log gets as long as the silence has lasted, and at least a second. One that did not answer is tried again only after 2 s of silence. A refusal is not remembered.
 
-**Tests.** `test_a_services_log_that_is_slow_to_derive_holds_up_no_pushed_reply`, `test_a_service_that_is_shared_later_is_read_from_then_on`.
+**Tests.** `test_a_services_log_that_is_slow_to_derive_holds_up_no_pushed_reply`, `test_a_called_service_is_heard_though_it_is_not_shared`.
 
 **Cost.** While that log is slow, a reply that takes over 2 s can still take about twice as long, and one that was not pushed comes after more tries. A closed log costs a refused request at each look.

@@ -6,8 +6,8 @@
 
 **Cause.** Replies were passed on by address alone.
 
-**Fix.** A stream passes on the replies of its user's own jobs, and of those that the session has written to. Checking that the user may see the job was not enough, since anyone can share a job with anyone. The gateway asks the lane with an offer that can only be a repeat or a gap, which earlier releases answer too.
+**Fix.** A stream passes on only the replies of jobs that its session [hears](../who-is-heard.md). Checking that the user may see the job was not enough, since anyone can share a job with anyone.
 
 **Tests.** `TestOnlyJobsThatASessionHasWrittenToCanReplyToIt`.
 
-**Cost.** The first reply from another's job waits one commit longer. Under semantics 1, where lanes forget sessions, any job that the user may see can reply.
+**Cost.** A job's first reply waits one commit longer at a node that did not take the message.

@@ -31,14 +31,17 @@ const (
 	probeWait = time.Second
 )
 
-// heardJobs remembers an epoch from which a session is known to hear a job. That never ends.
+// heardJobs remembers what searches have shown, by session and job.
 type heardJobs struct {
-	mu   sync.Mutex
+	mu sync.Mutex
+	// from has an epoch from which the job is heard. That never ends.
 	from *uplink.Recent[uplink.Question, model.Epoch]
+	// unheard keeps the searches that have found nothing yet, so that the next goes on from there.
+	unheard *uplink.Recent[uplink.Question, *search]
 }
 
 func newHeardJobs() *heardJobs {
-	return &heardJobs{from: uplink.NewRecent[uplink.Question, model.Epoch](1 << 16)}
+	return &heardJobs{from: uplink.NewRecent[uplink.Question, model.Epoch](1 << 16), unheard: uplink.NewRecent[uplink.Question, *search](256)}
 }
 
 func (h *heardJobs) note(session, job uint64, from model.Epoch) {
@@ -57,19 +60,33 @@ func (h *heardJobs) has(session, job uint64, epoch model.Epoch) bool {
 	return known && from <= epoch
 }
 
-// hearing decides whom the sessions of one request hear. It is safe for concurrent use, except on one pair of a session and a job.
+// resume takes a search, for its caller alone.
+func (h *heardJobs) resume(session, job uint64) *search {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	pair := uplink.Question{Job: job, Address: session}
+	if s, begun := h.unheard.Get(pair); begun {
+		h.unheard.Delete(pair)
+		return s
+	}
+	return &search{session: session, job: job, trails: map[uint64]*trail{}}
+}
+
+func (h *heardJobs) suspend(s *search) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.unheard.Put(uplink.Question{Job: s.job, Address: s.session}, s)
+}
+
+// hearing decides whom the sessions of one request hear. It is safe for concurrent use.
 type hearing struct {
 	g     *Gateway
 	named map[uint64]bool
 	tapes *semaphore.Weighted
-
-	mu sync.Mutex
-	// unheard keeps the searches that have found nothing, so that no input is read twice for one job.
-	unheard *uplink.Recent[uplink.Question, *search]
 }
 
 func (g *Gateway) newHearing(named []uint64) *hearing {
-	h := &hearing{g: g, named: map[uint64]bool{}, tapes: semaphore.NewWeighted(parallelTapes), unheard: uplink.NewRecent[uplink.Question, *search](64)}
+	h := &hearing{g: g, named: map[uint64]bool{}, tapes: semaphore.NewWeighted(parallelTapes)}
 	for _, job := range named {
 		h.named[job] = true
 	}
@@ -83,17 +100,12 @@ func (h *hearing) knows(session, job uint64, epoch model.Epoch) bool {
 
 // sift returns those of one job's replies that a session hears, in their order.
 func (h *hearing) sift(ctx context.Context, session uint64, replies []*reprisev1.Reply) (heard []*reprisev1.Reply, err error) {
-	pair, first, last := uplink.Question{Job: replies[0].Job, Address: session}, replies[0].Epoch, replies[0].Epoch
+	first, last := replies[0].Epoch, replies[0].Epoch
 	for _, reply := range replies {
 		first, last = min(first, reply.Epoch), max(last, reply.Epoch)
 	}
-	h.mu.Lock()
-	s, resumed := h.unheard.Get(pair)
-	h.unheard.Delete(pair)
-	h.mu.Unlock()
-	if !resumed {
-		s = &search{hearing: h, session: session, job: pair.Job, trails: map[uint64]*trail{}}
-	}
+	s := h.g.heard.resume(session, replies[0].Job)
+	s.hearing = h
 	hears := func(later int) (yes bool) {
 		if err == nil {
 			yes, err = s.hears(ctx, model.Epoch(first)+model.Epoch(later))
@@ -103,9 +115,7 @@ func (h *hearing) sift(ctx context.Context, session uint64, replies []*reprisev1
 	if hears(0) {
 		return replies, nil
 	} else if !hears(int(last - first)) {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		h.unheard.Put(pair, s)
+		h.g.heard.suspend(s)
 		return nil, err
 	}
 	called := first + uint64(sort.Search(int(last-first), hears))

@@ -23,7 +23,7 @@ type sendOptions struct {
 	raw       bool
 	timeout   time.Duration
 	requestID string
-	hear      []uint
+	hear      []string
 }
 
 func newSendCommand() *cobra.Command {
@@ -44,7 +44,7 @@ func newSendCommand() *cobra.Command {
 	// Passes bytes on unchanged. Off, so that a mistake in JSON is refused here: set it for a program that expects bytes. Gain not
 	// measured, and no journal entry covers it.
 	flags.BoolVar(&o.raw, "raw", false, "send the value as bytes, not as JSON")
-	flags.UintSliceVar(&o.hear, "hear", nil, "other `JOBS` that may give the reply, besides the services that this one calls")
+	flags.StringSliceVar(&o.hear, "hear", nil, "other `JOBS` that may give the reply, besides the services that this one calls")
 	flags.Uint32Var(&o.message.Part, "part", 0, "the part of the job to send to")
 	flags.Uint64Var(&o.message.Key, "key", 0, "picks one of the part's listening processes")
 	flags.Int64Var(&o.message.Tag, "tag", 0, "a number that is logged with the delivery")
@@ -76,9 +76,11 @@ func (o *sendOptions) run(ctx context.Context, r remote, id uint64, values []str
 			}
 		}
 	}
-	var hear []uint64
-	for _, other := range o.hear {
-		hear = append(hear, uint64(other))
+	hear := make([]uint64, len(o.hear))
+	for i, other := range o.hear {
+		if hear[i], err = parseID("job", other); err != nil {
+			return err
+		}
 	}
 	var session *client.Session
 	if o.requestID == "" {

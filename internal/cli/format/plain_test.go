@@ -31,7 +31,7 @@ func TestMessagesReadPlainly(t *testing.T) {
 			t.Errorf("got  %s, %v\nwant %s", got, err, want)
 		}
 	}
-	const want = `{"job":0,"state":null,"reason":null,"result":null,"fault":0}`
+	const want = `{"job":0,"state":null,"reason":null,"result":null,"fault":0,"author":null}`
 	if got := Text(Message(&reprisev1.JobEvent{})); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}

@@ -128,8 +128,10 @@ func (l *Lane) Run(ctx context.Context) {
 		l.rebuildFrom, l.interrupt, l.caughtUpAt = none, interrupt, time.Time{}
 		l.mu.Unlock()
 		err := l.resume(attempt, keep)
-		for err == nil {
-			err = l.advance(attempt)
+		for caughtUp := false; err == nil; {
+			if caughtUp, err = l.advance(attempt); caughtUp {
+				l.rest(attempt)
+			}
 		}
 		if attempt.Err() == nil && l.fail(err) {
 			l.Log.Warn("indexing has stopped and will be retried; other replicas answer meanwhile", "lane", l.Lane, "error", err)
@@ -140,6 +142,19 @@ func (l *Lane) Run(ctx context.Context) {
 	if l.rows != nil {
 		l.rows.Close()
 	}
+}
+
+// CatchUp indexes the lane through a committed entry. A simulator calls it in place of Run.
+func (l *Lane) CatchUp(ctx context.Context, index uint64) (err error) {
+	if keep := l.rebuildFrom; l.rows == nil || l.failure != nil || keep != none {
+		l.rebuildFrom = none
+		err = l.resume(ctx, keep)
+	}
+	for err == nil && l.open.books.Index < index {
+		_, err = l.advance(ctx)
+	}
+	l.failure = err
+	return err
 }
 
 // fail records why the indexer stopped, and reports whether that is news.
@@ -267,22 +282,22 @@ func (l *Lane) matchLog(ctx context.Context, s *historypb.Summary) error {
 }
 
 // advance indexes the next run of committed entries, waiting for one if need be.
-func (l *Lane) advance(ctx context.Context) error {
+func (l *Lane) advance(ctx context.Context) (caughtUp bool, _ error) {
 	next := l.open.books.Index + 1
 	committed, err := l.Journal.Await(ctx, l.Lane, next)
 	if err != nil {
-		return err
+		return false, err
 	}
 	if first := l.Journal.First(l.Lane); next < first && l.Archive == nil {
-		return l.skipGap(first)
+		return false, l.skipGap(first)
 	} else if next < first {
-		return l.importSegments(ctx, first)
+		return false, l.importSegments(ctx, first)
 	}
 	entries, err := l.Journal.Entries(l.Lane, next, committed+1, readBytes)
 	if err != nil {
-		return err
+		return false, err
 	}
-	caughtUp := next+uint64(len(entries)) > committed
+	caughtUp = next+uint64(len(entries)) > committed
 	for len(entries) > 0 {
 		l.update(func() {
 			for ; err == nil && len(entries) > 0 && !l.open.endsBefore(entries[0]); entries = entries[1:] {
@@ -297,13 +312,10 @@ func (l *Lane) advance(ctx context.Context) error {
 			err = l.closeSegment()
 		}
 		if err != nil {
-			return err
+			return false, err
 		}
 	}
-	if caughtUp {
-		l.rest(ctx)
-	}
-	return ctx.Err()
+	return caughtUp, ctx.Err()
 }
 
 func (l *Lane) closeSegment() error {

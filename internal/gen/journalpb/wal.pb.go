@@ -80,9 +80,11 @@ func (Absence_Stage) EnumDescriptor() ([]byte, []int) {
 
 // The replicas of a lane, each list sorted.
 type Members struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Voters        []uint32               `protobuf:"varint,1,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	Learners      []uint32               `protobuf:"varint,2,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Voters   []uint32               `protobuf:"varint,1,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Learners []uint32               `protobuf:"varint,2,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	// If this entry changed the voters, those before it. A replica may count by them until the next entry of members is committed.
+	FormerVoters  []uint32 `protobuf:"varint,3,rep,packed,name=former_voters,json=formerVoters,proto3" json:"former_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +129,13 @@ func (x *Members) GetVoters() []uint32 {
 func (x *Members) GetLearners() []uint32 {
 	if x != nil {
 		return x.Learners
+	}
+	return nil
+}
+
+func (x *Members) GetFormerVoters() []uint32 {
+	if x != nil {
+		return x.FormerVoters
 	}
 	return nil
 }
@@ -677,10 +686,11 @@ var File_reprise_journal_v1_wal_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_wal_proto_rawDesc = "" +
 	"\n" +
-	"\x1creprise/journal/v1/wal.proto\x12\x12reprise.journal.v1\"=\n" +
+	"\x1creprise/journal/v1/wal.proto\x12\x12reprise.journal.v1\"b\n" +
 	"\aMembers\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\rR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x02 \x03(\rR\blearners\"G\n" +
+	"\blearners\x18\x02 \x03(\rR\blearners\x12#\n" +
+	"\rformer_voters\x18\x03 \x03(\rR\fformerVoters\"G\n" +
 	"\fLogDirectory\x127\n" +
 	"\x05lanes\x18\x01 \x03(\v2!.reprise.journal.v1.LaneDirectoryR\x05lanes\"\xa6\x02\n" +
 	"\rLaneDirectory\x12\x12\n" +

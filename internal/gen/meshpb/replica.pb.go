@@ -664,7 +664,9 @@ type ReplicaReport struct {
 	Absence      *journalpb.Absence `protobuf:"bytes,9,opt,name=absence,proto3" json:"absence,omitempty"`
 	SavedAbsence *journalpb.Absence `protobuf:"bytes,10,opt,name=saved_absence,json=savedAbsence,proto3" json:"saved_absence,omitempty"`
 	// The founders that the lane began without.
-	Latecomers    []uint32 `protobuf:"varint,11,rep,packed,name=latecomers,proto3" json:"latecomers,omitempty"`
+	Latecomers []uint32 `protobuf:"varint,11,rep,packed,name=latecomers,proto3" json:"latecomers,omitempty"`
+	// The voters as of last_index.
+	LastVoters    []uint32 `protobuf:"varint,12,rep,packed,name=last_voters,json=lastVoters,proto3" json:"last_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -772,6 +774,13 @@ func (x *ReplicaReport) GetSavedAbsence() *journalpb.Absence {
 func (x *ReplicaReport) GetLatecomers() []uint32 {
 	if x != nil {
 		return x.Latecomers
+	}
+	return nil
+}
+
+func (x *ReplicaReport) GetLastVoters() []uint32 {
+	if x != nil {
+		return x.LastVoters
 	}
 	return nil
 }
@@ -1067,7 +1076,7 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x125\n" +
 	"\amembers\x18\x04 \x01(\v2\x1b.reprise.journal.v1.MembersR\amembers\"E\n" +
 	"\fReplicaProbe\x125\n" +
-	"\aabsence\x18\x01 \x01(\v2\x1b.reprise.journal.v1.AbsenceR\aabsence\"\xab\x03\n" +
+	"\aabsence\x18\x01 \x01(\v2\x1b.reprise.journal.v1.AbsenceR\aabsence\"\xcc\x03\n" +
 	"\rReplicaReport\x12\x1f\n" +
 	"\vprobe_stamp\x18\x01 \x01(\x03R\n" +
 	"probeStamp\x12\x1b\n" +
@@ -1085,7 +1094,9 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	" \x01(\v2\x1b.reprise.journal.v1.AbsenceR\fsavedAbsence\x12\x1e\n" +
 	"\n" +
 	"latecomers\x18\v \x03(\rR\n" +
-	"latecomers\"%\n" +
+	"latecomers\x12\x1f\n" +
+	"\vlast_voters\x18\f \x03(\rR\n" +
+	"lastVoters\"%\n" +
 	"\rRepairRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\xbb\x01\n" +
 	"\x06Repair\x124\n" +

@@ -27,7 +27,9 @@ type Attest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *journalpb.LaneRecord  `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	// If set, the witness answers with a Testimony for this run of the replica.
-	Run           uint64 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	Run uint64 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	// The replica's uptime.
+	Stamp         int64 `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -76,13 +78,22 @@ func (x *Attest) GetRun() uint64 {
 	return 0
 }
 
+func (x *Attest) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
 type Testimony struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
 	// Unset if the witness knows nothing of the lane.
 	Record *journalpb.LaneRecord `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
 	// The witness has failed to save it.
-	Unsaved       bool `protobuf:"varint,3,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
+	Unsaved bool `protobuf:"varint,3,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
+	// The stamp of the question.
+	Stamp         int64 `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,6 +147,13 @@ func (x *Testimony) GetUnsaved() bool {
 		return x.Unsaved
 	}
 	return false
+}
+
+func (x *Testimony) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
 }
 
 // To a journal node's relay, which tells its lanes: an operator says that these nodes are gone for good.
@@ -224,14 +242,16 @@ var File_reprise_mesh_v1_witness_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_witness_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/mesh/v1/witness.proto\x12\x0freprise.mesh.v1\x1a reprise/journal/v1/witness.proto\"R\n" +
+	"\x1dreprise/mesh/v1/witness.proto\x12\x0freprise.mesh.v1\x1a reprise/journal/v1/witness.proto\"h\n" +
 	"\x06Attest\x126\n" +
 	"\x06record\x18\x01 \x01(\v2\x1e.reprise.journal.v1.LaneRecordR\x06record\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\"o\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x14\n" +
+	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\"\x85\x01\n" +
 	"\tTestimony\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x126\n" +
 	"\x06record\x18\x02 \x01(\v2\x1e.reprise.journal.v1.LaneRecordR\x06record\x12\x18\n" +
-	"\aunsaved\x18\x03 \x01(\bR\aunsaved\"!\n" +
+	"\aunsaved\x18\x03 \x01(\bR\aunsaved\x12\x14\n" +
+	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\"!\n" +
 	"\tNodesLost\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\x10\n" +
 	"\x0eWitnessPresentB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"

@@ -39,6 +39,8 @@ type absence struct {
 	// known is the newest that this replica has heard of, and saved the newest on its disk.
 	known, saved   *journalpb.Absence
 	movedAt, askAt time.Duration
+	// allSavedAt is when every other voter had said that it has saved the end, or 0.
+	allSavedAt time.Duration
 }
 
 // opening is a leader's work on an absence.
@@ -61,7 +63,9 @@ func (g *Group) learnAbsence(a *journalpb.Absence) {
 	if a = witness.LaterAbsence(g.absence.known, a); a == g.absence.known {
 		return
 	}
-	g.absence.known, g.absence.movedAt, g.absence.askAt, g.writes.state.Absence = a, g.now, 0, a
+	g.absence.known, g.writes.state.Absence = a, a
+	g.absence.movedAt, g.absence.askAt, g.absence.allSavedAt = g.now, 0, 0
+	g.beginCensus()
 	g.write(new(wal.Write), nil)
 	if a.Stage == journalpb.Absence_STAGE_SETTLED && !g.shunsAbsent(g.self) {
 		g.logger.Warn("the other replicas can now restart without these", "absent", names(convert(a.Absent, nodeID)))
@@ -102,20 +106,33 @@ func (g *Group) allSaved(stage journalpb.Absence_Stage, since time.Duration) boo
 	})
 }
 
-func (g *Group) witnessesThatSaved(stage journalpb.Absence_Stage) (count int) {
+// allHeldTheEnd reports whether the other voters all had the absence's end on their disks at one moment. Each says so
+// twice, with no restart between. Otherwise each in turn could forget it, and hear only of others that do not have it yet.
+func (g *Group) allHeldTheEnd() bool {
+	const ending = journalpb.Absence_STAGE_ENDING
+	if g.absence.allSavedAt > g.guard.censusSince {
+		return g.allSaved(ending, g.absence.allSavedAt)
+	}
+	if g.allSaved(ending, g.guard.censusSince) {
+		g.absence.allSavedAt, g.absence.askAt = g.now, 0
+	}
+	return false
+}
+
+func (g *Group) witnessesThatSaved(stage journalpb.Absence_Stage, since time.Duration) (count int) {
 	for _, node := range g.absence.known.Witnesses {
-		if m := g.roll.answers[model.NodeID(node)]; !m.GetUnsaved() && hasReached(m.GetRecord().GetAbsence(), g.absence.known, stage) {
+		if hasReached(g.savedBy(model.NodeID(node), since).GetAbsence(), g.absence.known, stage) {
 			count++
 		}
 	}
 	return count
 }
 
-// excused reports whether a census needs none of the voters that it has not heard.
-func (g *Group) excused(c census) bool {
+// excuses reports whether a census needs none of the voters that it has not heard.
+func (g *Group) excuses(c census) bool {
 	a := g.absence.known // which any word of an end has moved on
 	return a.GetStage() == journalpb.Absence_STAGE_SETTLED && slices.Equal(a.Voters, c.members.GetVoters()) && c.lost < majority(c.members) &&
-		g.witnessesThatSaved(journalpb.Absence_STAGE_OPEN) == len(a.Witnesses) &&
+		g.witnessesThatSaved(journalpb.Absence_STAGE_OPEN, g.guard.censusSince) == len(a.Witnesses) &&
 		!slices.ContainsFunc(c.unheard, func(node model.NodeID) bool { return !slices.Contains(a.Absent, uint32(node)) })
 }
 
@@ -123,7 +140,7 @@ func (g *Group) excused(c census) bool {
 func (g *Group) checkAbsence() {
 	switch a := g.absence.known; {
 	case a.GetStage() == journalpb.Absence_STAGE_ENDING:
-		if g.allSaved(a.Stage, 0) || g.witnessesThatSaved(a.Stage) >= endingWitnesses {
+		if g.allHeldTheEnd() || g.witnessesThatSaved(a.Stage, 0) >= endingWitnesses {
 			g.moveAbsence(journalpb.Absence_STAGE_OVER)
 		} else {
 			g.spreadAbsence(endingInterval)
@@ -162,7 +179,7 @@ func (g *Group) settleAbsence() {
 			g.moveAbsence(journalpb.Absence_STAGE_SETTLED)
 			g.spreadAbsence(probeInterval)
 		}
-	case g.allSaved(a.Stage, o.since) && g.witnessesThatSaved(a.Stage) == len(a.Witnesses):
+	case g.allSaved(a.Stage, o.since) && g.witnessesThatSaved(a.Stage, 0) == len(a.Witnesses):
 		o.through = g.last.index
 	default:
 		g.spreadAbsence(endingInterval)
@@ -224,7 +241,7 @@ func (g *Group) fitWitnesses() (fit []uint32) {
 
 func (g *Group) lostAWitness() bool {
 	a := g.absence.known
-	return g.witnessesThatSaved(journalpb.Absence_STAGE_OPEN) < len(a.Witnesses) ||
+	return g.witnessesThatSaved(journalpb.Absence_STAGE_OPEN, 0) < len(a.Witnesses) ||
 		slices.ContainsFunc(a.Witnesses, func(node uint32) bool { return g.now-g.roll.answeredAt[model.NodeID(node)] > witnessLostAfter })
 }
 

@@ -324,7 +324,9 @@ func (g *Group) Propose(data []byte) (index uint64, err error) {
 // Compact replaces the entries through an applied index with the machine's state at that index,
 // which a replica that is further behind gets through Restore. The data must fit in a message.
 func (g *Group) Compact(index uint64, data []byte) {
-	if index >= g.store.first && index <= g.applied {
+	// Raft's snapshots cannot carry former voters, so none is taken where those still matter.
+	fresh := len(g.members.GetFormerVoters()) > 0 && len(g.membersAt(index).GetFormerVoters()) > 0
+	if index >= g.store.first && index <= g.applied && !fresh {
 		if at := g.durable(index); at.term != 0 {
 			g.write(&wal.Write{Snapshot: &wal.Snapshot{Index: index, Term: at.term, Members: g.membersAt(index), Data: data}}, nil)
 		}

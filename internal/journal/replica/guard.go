@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -46,6 +47,8 @@ const (
 
 type guard struct {
 	started, probeAt time.Duration
+	censusSince      time.Duration      // when its census last began again
+	members          *journalpb.Members // whom that census is of
 	fenced, proven   bool
 	floor            floor
 	overridden       bool
@@ -62,6 +65,13 @@ type floor struct {
 	commit uint64
 }
 
+func (f floor) raisedTo(other floor) floor {
+	if f.log.before(other.log) {
+		f.log = other.log
+	}
+	return floor{term: max(f.term, other.term), log: f.log, commit: max(f.commit, other.commit)}
+}
+
 func (gd *guard) admits(m *meshpb.RaftMessage) bool {
 	kind := raftpb.MessageType(m.GetType())
 	if kind != raftpb.MsgVote && kind != raftpb.MsgPreVote || !gd.fenced {
@@ -73,75 +83,14 @@ func (gd *guard) admits(m *meshpb.RaftMessage) bool {
 	return gd.proven || !(position{m.GetLogTerm(), m.GetIndex()}).before(gd.floor.log)
 }
 
-// census sums up the voters' reports, this replica's own among them.
-type census struct {
-	members  *journalpb.Members
-	floor    floor
-	unheard  []model.NodeID
-	gone     int  // unheard, and declared lost
-	unproven int  // heard, and possibly stale
-	lost     int  // heard, and known to be stale
-	led      bool // the leader of the highest term was heard
-}
-
-// newestMembers returns the latest membership that any replica or witness has reported, as this one's own may be stale.
-func (g *Group) newestMembers() *journalpb.Members {
-	members, at := g.membersAt(g.committed.index), g.committed
-	for _, p := range g.peers {
-		if p.report.GetCommittedIndex() > at.index {
-			members, at = p.report.GetReport().GetMembers(), position{p.report.GetCommittedTerm(), p.report.GetCommittedIndex()}
-		}
-	}
-	if at.before(g.witnessed()) {
-		return g.roll.record.Members
-	}
-	return members
-}
-
-func (g *Group) takeCensus(since time.Duration) census {
-	c := census{members: g.newestMembers()}
-	var reports []*meshpb.ReplicaMessage
-	var heard, latecomers []uint32
-	for _, voter := range c.members.GetVoters() {
-		if node := model.NodeID(voter); node == g.self {
-			reports, heard = append(reports, g.report(0)), append(heard, voter)
-		} else if m := g.peer(node).reportedSince(since); m != nil {
-			reports, heard = append(reports, m), append(heard, voter)
-		} else if c.unheard = append(c.unheard, node); g.peer(node).lost {
-			c.gone++
-		}
-	}
-	for _, m := range reports {
-		latecomers = append(latecomers, m.GetReport().GetLatecomers()...)
-		c.floor.term, c.floor.commit = max(c.floor.term, m.GetTerm()), max(c.floor.commit, m.GetCommittedIndex())
-		if last := (position{m.GetReport().GetLastTerm(), m.GetReport().GetLastIndex()}); c.floor.log.before(last) {
-			c.floor.log = last
-		}
-	}
-	for i, m := range reports {
-		c.led = c.led || m.GetReport().GetLeader() && m.GetTerm() == c.floor.term
-		if !m.GetProven() {
-			c.unproven++
-			wiped := m.GetReport().GetLastIndex() == 0 && !m.GetFounded() && c.floor.commit > 0 && !slices.Contains(latecomers, heard[i])
-			if wiped || m.GetReport().GetDamaged() {
-				c.lost++
-			}
-		}
-	}
-	return c
-}
-
-// coversEveryMajority reports whether no majority can consist only of unheard and stale voters.
-func (c census) coversEveryMajority() bool {
-	quorum := majority(c.members)
-	stale := max(c.lost, min(c.unproven, quorum-1-c.gone))
-	return len(c.unheard)+stale < quorum
-}
-
 func (g *Group) checkGuard() {
 	gd := &g.guard
 	if gd.proven {
 		return
+	}
+	if members := g.newestMembers(); !proto.Equal(members, gd.members) {
+		gd.members = members
+		g.beginCensus()
 	}
 	if g.now >= gd.probeAt {
 		g.probeForFloor()
@@ -150,20 +99,11 @@ func (g *Group) checkGuard() {
 
 	if g.config.Elder {
 		g.beginAsElder()
-	} else if c := g.takeCensus(0); len(c.unheard) > 0 && g.excused(c) && g.doubt(c) == "" {
-		g.fence(c.floor)
-	} else if len(c.unheard) == 0 && c.coversEveryMajority() && !g.sawOnlyLeavers(c) && g.doubt(c) == "" {
-		if c.floor.log.index > 0 || g.found(c) {
-			g.fence(c.floor)
-		}
+	} else {
+		g.heed(g.takeCensus(gd.censusSince))
 	}
-	// An unheard voter may still be collecting a majority that counts a promise of the previous run. A vote
-	// expires, so reports made after that tell of any election it won. An acknowledgement does not,
-	// so the newest leader must itself report how far its log goes.
-	if settled := gd.started + voteLifetime; g.now >= settled {
-		if c := g.takeCensus(settled); (c.led || c.gone > 0 && c.gone == len(c.unheard) && !g.sawOnlyLeavers(c)) && c.coversEveryMajority() && g.doubt(c) == "" {
-			g.fence(c.floor)
-		}
+	if expiry := gd.started + voteLifetime; g.now >= expiry {
+		g.heed(g.takeCensus(max(expiry, gd.censusSince)))
 	}
 	if g.config.AcceptLoss {
 		g.override()
@@ -171,6 +111,16 @@ func (g *Group) checkGuard() {
 	durable := g.durable(g.config.Log.Last(g.config.Lane))
 	if gd.fenced && !durable.before(gd.floor.log) && g.config.Log.State(g.config.Lane).Term >= gd.floor.term && g.absence.saved == g.absence.known {
 		g.prove()
+	}
+}
+
+// heed takes a floor from a census, if that has heard enough.
+func (g *Group) heed(c census) {
+	if _, lacking := c.lacking(); lacking || g.sawOnlyLeavers(c) || g.doubt(c) != "" {
+		return
+	}
+	if c.floor.log.index > 0 || c.silent > 0 || g.found(c) {
+		g.fence(c.floor)
 	}
 }
 
@@ -314,10 +264,11 @@ func (g *Group) Waiting() string {
 	if g.guard.fenced {
 		return fmt.Sprintf("catching up with its peers: at entry %d of %d", g.applied, g.guard.floor.log.index)
 	}
-	c := g.takeCensus(0)
-	if doubt := g.doubt(c); doubt != "" && (len(c.unheard) == c.gone || g.excused(c)) {
+	c := g.takeCensus(g.guard.censusSince)
+	if doubt := g.doubt(c); doubt != "" && (c.silent == c.gone || c.excused) {
 		return doubt
 	}
+	c, _ = c.lacking()
 	if len(c.unheard) == 0 && g.sawOnlyLeavers(c) {
 		c.lost = len(c.members.GetVoters())
 	}

@@ -53,8 +53,8 @@ type leadership struct {
 
 	couriers couriers
 
-	// leavers are removed, but still needed after a power cut.
-	leavers []model.NodeID
+	// formerVoters are those that the entry of members before the last one named.
+	formerVoters []uint32
 
 	successor  model.NodeID
 	handoverBy time.Duration
@@ -107,7 +107,7 @@ func (g *Group) Peers() (peers []Peer) {
 		}
 		peers = append(peers, view)
 	})
-	for _, node := range g.lead.leavers {
+	for _, node := range g.leavers() {
 		peers = append(peers, Peer{Node: node})
 	}
 	slices.SortFunc(peers, func(a, b Peer) int { return cmp.Compare(a.Node, b.Node) })

@@ -17,6 +17,7 @@ func (g *Group) DeclareLost(nodes []model.NodeID) {
 	for _, node := range nodes {
 		if p := g.peer(node); node != g.self && !p.lost && (p.run == 0 || g.env.Uptime()-p.heardAt > absentAfter) {
 			p.lost = true
+			g.beginCensus()
 			g.logger.Warn("an operator says that this node is gone for good", "lost", node)
 		}
 	}

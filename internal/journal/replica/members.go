@@ -37,9 +37,18 @@ func (g *Group) Advise(better, unfit model.NodeID) {
 // Members returns the voters and learners as of the applied index, in order. A leader
 // also lists a replica that it has removed, until the others can restart without that one.
 func (g *Group) Members() []model.NodeID {
-	all := slices.Concat(convert(g.members.GetVoters(), nodeID), convert(g.members.GetLearners(), nodeID), g.lead.leavers)
+	all := slices.Concat(convert(g.members.GetVoters(), nodeID), convert(g.members.GetLearners(), nodeID), g.leavers())
 	slices.Sort(all)
 	return all
+}
+
+// leavers returns the replicas that a leader has removed, but that the others would wait for after a power cut.
+func (g *Group) leavers() []model.NodeID {
+	if g.role != raft.StateLeader {
+		return nil
+	}
+	former := convert(slices.Concat(g.members.GetFormerVoters(), g.lead.formerVoters), nodeID)
+	return slices.DeleteFunc(former, func(node model.NodeID) bool { return isMember(g.members, node) })
 }
 
 func nodeID(node uint32) model.NodeID { return model.NodeID(node) }
@@ -110,9 +119,10 @@ func (g *Group) adopt(members *journalpb.Members) {
 	for _, id := range gone {
 		g.reconfigure(raftpb.ConfChangeRemoveNode, id)
 	}
+	former := g.members.GetFormerVoters()
 	g.members = members
 	if g.observe(); g.role == raft.StateLeader {
-		g.lead.leavers = convert(gone, func(id uint64) model.NodeID { return model.NodeID(id) })
+		g.lead.formerVoters = former
 	}
 }
 
@@ -185,10 +195,10 @@ func (g *Group) allWantedVote() bool {
 
 // nextMembers returns the members after one more change, or nil if none is due or would leave a working majority.
 func (g *Group) nextMembers(keepingUp map[model.NodeID]bool) *journalpb.Members {
-	// After a power cut, replicas wait for a leaver unless some disk knows that its removal is committed. Any
-	// disk that holds a later change does, so the same members are committed once more before it is let go.
-	if len(g.lead.leavers) > 0 {
-		return g.members
+	// Two entries follow a change of voters. Once the first is committed, nobody can count by the former voters.
+	// A disk that holds the second knows that, so no census waits for them after a power cut.
+	if len(g.members.GetFormerVoters())+len(g.lead.formerVoters) > 0 {
+		return &journalpb.Members{Voters: g.members.GetVoters(), Learners: g.members.GetLearners()}
 	}
 	var options []*journalpb.Members
 	for _, node := range g.wanted {
@@ -210,9 +220,13 @@ func (g *Group) nextMembers(keepingUp map[model.NodeID]bool) *journalpb.Members 
 		return keepingUp[p.node] || outOfRoom && p.full && !p.exhausted && p.proven && g.following(p)
 	}
 	for _, next := range options {
-		if g.quorum(next, works) {
-			return next
+		if !g.quorum(next, works) {
+			continue
 		}
+		if !slices.Equal(next.Voters, g.members.GetVoters()) {
+			next.FormerVoters = g.members.GetVoters()
+		}
+		return next
 	}
 	return nil
 }

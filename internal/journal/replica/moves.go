@@ -30,10 +30,10 @@ func (g *Group) noteLeader() {
 	if m.term = g.term; first {
 		return
 	}
-	count := 1
+	count, short := 1, shortReign
 	handed := g.vote.deliberate == g.term && g.speed.takeoverTerm != g.term
 	if g.leader == g.config.Preferred && handed {
-		count = 0
+		count, short = 0, moveMemory // losing it again so soon shows that the return did not help
 	} else if g.now < m.shortUntil {
 		count = futileMoves
 	}
@@ -42,7 +42,7 @@ func (g *Group) noteLeader() {
 			m.handed.note(g.now, moveMemory)
 		}
 	}
-	m.shortUntil, m.wasHanded = g.now+shortReign, handed && count > 0
+	m.shortUntil, m.wasHanded = g.now+short, handed && count > 0
 }
 
 // wary lengthens a wait by as much as the lead has lately moved.

@@ -140,7 +140,7 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 			g.forgetProgress(p.node)
 		}
 		p.run, p.runSince, p.unfitAt, p.held = m.GetFromRun(), g.now, g.now, position{}
-		g.guard.probeAt = 0
+		g.beginCensus()
 	}
 	p.heardAt, p.stamp, p.founded, p.lost = g.now, time.Duration(m.GetStamp()), m.GetFounded(), false
 	p.lateness, p.full, p.proven = time.Duration(m.GetLateness()), m.GetDiskFull(), m.GetProven()
@@ -308,7 +308,8 @@ func (g *Group) report(probeStamp int64) *meshpb.ReplicaMessage {
 	m := &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Report{Report: &meshpb.ReplicaReport{
 		ProbeStamp: probeStamp, LastTerm: last.term, LastIndex: last.index, Members: g.membersAt(g.committed.index),
 		Damaged: g.writes.state.Damaged || g.lostSuffix(), Leader: g.role == raft.StateLeader, LeaderSlow: g.findsLeaderSlow(),
-		Topology: g.roll.topology, Absence: g.absence.known, SavedAbsence: g.absence.saved, Latecomers: g.writes.state.Latecomers.GetVoters(),
+		LastVoters: g.membersAt(last.index).GetVoters(),
+		Topology:   g.roll.topology, Absence: g.absence.known, SavedAbsence: g.absence.saved, Latecomers: g.writes.state.Latecomers.GetVoters(),
 	}}}
 	g.describe(m)
 	return m

@@ -47,6 +47,7 @@ func (g *Group) SetWitnesses(nodes []model.NodeID, topology uint64) {
 }
 
 func (g *Group) toWitness(node model.NodeID, m *meshpb.Attest) {
+	m.Stamp = int64(g.now)
 	g.env.Send(actor.Addr{Node: node, Port: actor.PortWitness}, m)
 }
 
@@ -75,13 +76,21 @@ func (g *Group) callRoll() {
 		}
 	}
 	for _, node := range convert(g.absence.known.GetWitnesses(), nodeID) {
-		if inForce(g.absence.known) && (!slices.Contains(g.roll.witnesses, node) || g.roll.answers[node].GetUnsaved()) {
+		if inForce(g.absence.known) && g.savedBy(node, g.guard.censusSince) == nil {
 			g.toWitness(node, &meshpb.Attest{Run: g.run})
 		}
 	}
 	if p := g.betterInformed(); p != nil {
 		g.askTopology(p.node)
 	}
+}
+
+// savedBy returns what a witness has on its disk, if it has said so in answer to a question of that time or later.
+func (g *Group) savedBy(node model.NodeID, since time.Duration) *journalpb.LaneRecord {
+	if m := g.roll.answers[node]; !m.GetUnsaved() && time.Duration(m.GetStamp()) >= since {
+		return m.GetRecord()
+	}
+	return nil
 }
 
 func (g *Group) askTopology(node model.NodeID) {

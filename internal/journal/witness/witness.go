@@ -96,8 +96,9 @@ type Witness struct {
 }
 
 type question struct {
-	from actor.Addr
-	run  uint64
+	from  actor.Addr
+	run   uint64
+	stamp int64
 }
 
 type tick struct{}
@@ -166,7 +167,7 @@ func (w *Witness) Receive(from actor.Addr, msg any) {
 		if lane, ok := from.Port.Lane(); ok && from.Node.Role() == model.Journal {
 			w.note(uint32(lane), m.Record)
 			if m.Run != 0 {
-				w.asked = append(w.asked, question{from, m.Run})
+				w.asked = append(w.asked, question{from, m.Run, m.Stamp})
 			}
 		}
 	case tick:
@@ -212,7 +213,7 @@ func (w *Witness) Flush() {
 	}
 	for _, q := range w.asked {
 		lane, _ := q.from.Port.Lane()
-		w.env.Send(q.from, &meshpb.Testimony{Run: q.run, Record: Merge(w.lanes[uint32(lane)], w.logged(lane)), Unsaved: w.unsaved})
+		w.env.Send(q.from, &meshpb.Testimony{Run: q.run, Stamp: q.stamp, Record: Merge(w.lanes[uint32(lane)], w.logged(lane)), Unsaved: w.unsaved})
 	}
 	w.asked = nil
 }

@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+)
+
+// This searches every state of a model of the guard (model_steps_test.go).
+
+func TestTheGuardsModelForgetsNoPromise(t *testing.T) {
+	for name, lane := range map[string]modelLane{
+		"three":                           {before: 3, after: 3},
+		"four":                            {before: 4, after: 4},
+		"five":                            {before: 5, after: 5},
+		"six":                             {before: 6, after: 6},
+		"three grow":                      {before: 3, after: 4},
+		"four shrink":                     {before: 4, after: 3},
+		"four grow":                       {before: 4, after: 5},
+		"five shrink":                     {before: 5, after: 4},
+		"five grow":                       {before: 5, after: 6},
+		"six shrink":                      {before: 6, after: 5},
+		"one of three absent":             {before: 3, after: 3, absent: 1, witnesses: 3},
+		"one of three absent, two see it": {before: 3, after: 3, absent: 1, witnesses: 2},
+		"one of five absent":              {before: 5, after: 5, absent: 1, witnesses: 2},
+		"two of five absent":              {before: 5, after: 5, absent: 2, witnesses: 2},
+		"three grow, with one absent":     {before: 3, after: 4, absent: 1, witnesses: 2},
+		"four shrink, with one absent":    {before: 4, after: 3, absent: 1, witnesses: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			states, broken := lane.search()
+			if t.Logf("%d states", states); broken != nil {
+				t.Fatalf("a replica takes part without a promise that was counted:\n%+v", *broken)
+			}
+		})
+	}
+}
+
+func TestTheGuardsModelNeedsEachRule(t *testing.T) {
+	for _, lane := range []modelLane{
+		{flaw: keepsReportsAfterRestart, before: 5, after: 5},
+		{flaw: keepsReportsAfterRestart, before: 3, after: 3},
+		{flaw: keepsReportsAfterLoss, before: 5, after: 5},
+		{flaw: keepsReportsAfterChange, before: 4, after: 3},
+		{flaw: ignoresFormerVoters, before: 4, after: 3},
+		{flaw: ignoresFormerVoters, before: 3, after: 4},
+		{flaw: ignoresLastVoters, before: 3, after: 4},
+		{flaw: awaitsNoExpiry, before: 5, after: 5},
+		{flaw: needsNoLeader, before: 5, after: 5},
+		{flaw: asksAMajority, before: 3, after: 3},
+		{flaw: keepsReportsAfterAbsence, before: 5, after: 5, absent: 1, witnesses: 2},
+		{flaw: keepsTestimony, before: 5, after: 5, absent: 2, witnesses: 2},
+		{flaw: asksNoWitness, before: 3, after: 3, absent: 1, witnesses: 3},
+		{flaw: excusesUnsettled, before: 3, after: 3, absent: 1, witnesses: 3},
+		{flaw: oneWitnessEnds, before: 3, after: 3, absent: 1, witnesses: 3},
+		{flaw: twoStaleWitnesses, before: 3, after: 3, absent: 1, witnesses: 3},
+	} {
+		t.Run(fmt.Sprintf("%s, from %d to %d", lane.flaw, lane.before, lane.after), func(t *testing.T) {
+			t.Parallel()
+			if states, broken := lane.search(); broken == nil {
+				t.Fatalf("it does no harm in %d states", states)
+			}
+		})
+	}
+}
+
+// search returns how many states it met, and one that breaks the guard's duty, if any does.
+func (l *modelLane) search() (states int, broken *world) {
+	seen := map[world]struct{}{}
+	var stack []world
+	visit := func(w world) {
+		// Replicas have no names, and neither have witnesses, so their order tells nothing.
+		slices.SortFunc(w.replicas[:l.size()], func(a, b modelReplica) int { return a.rank() - b.rank() })
+		slices.Sort(w.witnesses[:l.witnesses])
+		if _, known := seen[w]; !known {
+			seen[w], stack = struct{}{}, append(stack, w)
+		}
+	}
+	l.beginnings(visit)
+	for len(stack) > 0 {
+		w := stack[len(stack)-1]
+		if stack = stack[:len(stack)-1]; l.forgetful(&w) {
+			return len(seen), new(w)
+		}
+		l.steps(w, visit)
+	}
+	return len(seen), nil
+}

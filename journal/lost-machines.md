@@ -44,20 +44,8 @@ stale too, after A came back in C's place and left again. `TestAbsentReplicaStan
 that takes the loss of one. Ending by one witness would avoid it, and the model below shows what that gives up.
 A release that knows nothing of absences would break one by going back in, so they begin with semantics 2.
 
-**Model.** `internal/journal/replica/model/check.sh` checks three replicas and one absence with spin, taking Raft as given.
-
-| Rules, with two restarts and one stale disk at a time | Result | States |
-|---|---|---|
-| As built, with three witnesses, one of them stale | holds | 21.4 million |
-| With two witnesses | holds | 4.6 million |
-| The census asks no witness | a promise is lost | |
-| An absence counts before it is settled | a promise is lost | |
-| One witness can end it | a promise is lost | |
-| Two witnesses are stale | a promise is lost | |
-
-It does not cover five replicas, a second absence or a change of members. 1,000 seeds of `TestChaosWithAbsences`, which has them, pass. But 100 of its seeds
-noticed none of three bugs planted in these rules, so the directed tests carry the weight. The model's
-first counterexample was its own fault: it rolled a disk back to a stage that the disk had never held.
+**Model.** [The guard's model](census.md#the-model) covers absences, and loses a promise if the census asks no witness, an absence counts before it is settled,
+one witness can end it, or two witnesses are stale. 1,000 seeds of `TestChaosWithAbsences` pass, but 100 of its seeds noticed none of three bugs planted in these rules.
 
 ## When nothing was arranged
 

@@ -142,4 +142,4 @@ Two mistakes were found by `TestGrownLaneIsNotForkedByItsFounders`. A node of th
 counts as having nothing to say. At first one old message and one new counted, and the second came just ahead of the warning. And a newcomer's
 witness knew only what leaders had told it, though the log lay on the same disk; it now reads that too.
 
-[Lost machines](lost-machines.md) says how replicas start when a voter never answers.
+[The census](census.md) says which reports may be counted together. [Lost machines](lost-machines.md) says how replicas start when a voter never answers.

@@ -28,6 +28,9 @@ func TestTheGuardsModelForgetsNoPromise(t *testing.T) {
 		"four shrink, with one absent":    {before: 4, after: 3, absent: 1, witnesses: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if testing.Short() && lane.before+lane.after == 11 {
+				t.Skip("it has millions of states")
+			}
 			t.Parallel()
 			states, broken := lane.search()
 			if t.Logf("%d states", states); broken != nil {

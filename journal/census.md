@@ -1,0 +1,50 @@
+# A census of one moment
+
+## Problem
+
+A replica that starts [takes a census](stale-disks.md) to find the promises that its disk may have forgotten. The argument for it counted voters, as if all reports were made at once
+and the voters never changed. Neither holds, and each gap [lost committed entries](bugs/a-census-missed-a-promise.md) inside the fault model. Thousands of random seeds had found none of them.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Narrow the fault model, so that silent and stale voters together are a minority | Breaks the promise that any nodes may be down while a minority has old disks. |
+| Put every peer's run on every vote and acknowledgement, and let the counter drop outdated ones | Not built. It adds to the commit path, and what a voter knows of runs must itself survive its restart. |
+| Drop the reports from before a voter's restart | Five lines, and ends the first loss. The model still loses a promise in four other ways. |
+| Make every leaver a learner first, and hear all learners | Not built. A newcomer that dies while it fills would then hold up every start. |
+| Forbid a leaver to stand | Not built. If only the leaver has its removal, it has the best log, and a majority that is up elects nobody. |
+| **Begin again at any news of whom to hear, and count the adjacent voters too** | Chosen. It costs a round trip at a start, and two empty entries after a change of voters. |
+
+**One moment.** All answers are to questions asked after the last news of a restart, a loss, a change of members or a step of an absence. So there is a moment at which every
+reporting run existed, and each report shows that moment or a later one. Whoever counts a promise then either answers from the same run, or had finished before that moment. In the second case a majority had promised by then, and
+one of its heard members is sound.
+
+**Adjacent voters.** etcd's Raft changes voters when an entry is applied, so for a while some replicas count by the old set and some by the new. A change now names the former voters, and a second entry clears them. Once
+that is committed, a candidate that has not applied the change cannot win. A third entry tells a majority's disks so, and only then is a leaver let go. A report gives the voters at the end of its log, for a change that nobody heard knows to be committed.
+
+**Ending an absence** by all other voters had the same flaw, since each could save the end and forget it in turn. They now say so twice, with no restart between. This was found by reasoning; no test plays it, as it takes four rollbacks.
+
+## The model
+
+`model_test.go` in `internal/journal/replica` searches all states, in the ordinary tests. It follows one decision and one census a message at a time, and lets the other replicas restart, forget and recover without limit.
+It asks the product's own `tally` whether enough have been heard.
+
+| Voters | Absent | States | Result |
+|---|---|---|---|
+| 3, 4, 5 or 6 | | under 150,000 | holds |
+| 3 to 4, 4 to 5, and back | | under 70,000 | holds |
+| 5 to 6, and back | | 4 to 5 million | holds |
+| 3 or 5 | 1 or 2 | under 2 million | holds |
+| 3 to 4, and back | 1 | under 2 million | holds |
+
+Each of 14 planted bugs breaks it. It takes Raft as given, and takes other decisions and censuses to be right, which is an induction on the first failure. It has one absence and one change, opens an absence in one step, and leaves out founding, damaged logs
+and [disks from before several changes](stale-disks.md#members-that-the-disks-misremember).
+
+## What failed
+
+- The first model followed every replica's census, for two restarts. Three voters with an absence took 4.3 million states, and five did not finish. An earlier one, for spin, had only three voters, and ran in no test.
+- We had reasoned that an absence needs only fresh witnesses. The model showed that reports from before it settled must go too.
+- At first a leaver's log counted in the floor. It can be the longest while the leaver can no longer stand, so no replica ever reached the floor: 4 of 10 seeds of `TestALaneOutlivesACrashOfItsLeaderAsALeaverIsRemoved`.
+- The extra probes shifted the random stream, and `TestMovesThatDoNotHelpDieDown` saw 5 moves against its bound of 4. Over 40 seeds, the code before the change broke that bound in 11, with up to 7. The lead went back to the preferred replica and was taken again, too slowly
+  to count as futile. It now counts so for 15 s after a return, and all 40 seeds keep the bound.

@@ -6,5 +6,4 @@
 //   - catalog remembers every job and fault.
 //   - cluster is the Source that routes each call to a replica, and the service that it calls.
 //   - keeper runs all of these on a journal node.
-//   - referee answers a lane's audit from the records, if no copy can.
 package history

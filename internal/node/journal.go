@@ -18,14 +18,12 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
-	"github.com/reprise-grid/reprise/internal/history/referee"
 	"github.com/reprise-grid/reprise/internal/journal/server"
 	"github.com/reprise-grid/reprise/internal/node/monitor"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
-	"github.com/reprise-grid/reprise/internal/replay"
 )
 
 // callersWithin is how long a node that needs no other waits before it serves. If its disk is from before the cluster
@@ -126,7 +124,6 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	beside.Go(func() { health.scrub(ctx, cmp.Or(o.Cluster.ScrubEvery.Duration, defaultScrubEvery), o.Log) })
 	beside.Go(func() { recovery.Watch(ctx) })
 	beside.Go(func() { o.markRun(ctx, journal) })
-	beside.Go(func() { referee.Serve(replay.WithRoom(ctx, replayRoom(memory)), mesh, history.Source(), o.Log) })
 	beside.Go(func() { o.inheritTokens(ctx, api) })
 	beside.Go(func() { o.repeatRevocations(ctx, api, told) })
 	beside.Go(func() {

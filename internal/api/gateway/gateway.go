@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -83,8 +82,6 @@ type Gateway struct {
 	saving   savingControls
 	lookUps  *lookUps
 	heard    *heardJobs
-	// askVerifiedAt is when a stream of replies next asks how far epochs are verified.
-	askVerifiedAt atomic.Pointer[time.Time]
 	// begun is the latest epoch that a lane or the grid is known to have begun.
 	begun highest
 

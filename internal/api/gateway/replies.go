@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -10,9 +9,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
-
-// verifiedEvery paces the question how far epochs are verified, while replies flow.
-const verifiedEvery = 2 * time.Second
 
 // Replies pushes the replies that a session hears.
 func (g *Gateway) Replies(ctx context.Context, r *connect.Request[reprisev1.RepliesRequest], stream *connect.ServerStream[reprisev1.RepliesResponse]) error {
@@ -50,7 +46,6 @@ func (g *Gateway) Replies(ctx context.Context, r *connect.Request[reprisev1.Repl
 			replies, err = sieve.pass(replies)
 		}
 		if err == nil && len(replies) > 0 {
-			g.learnVerified(ctx)
 			err = inBatches(replies, func(some []*reprisev1.Reply, last bool) error {
 				response := &reprisev1.RepliesResponse{Replies: some}
 				if last {
@@ -63,18 +58,4 @@ func (g *Gateway) Replies(ctx context.Context, r *connect.Request[reprisev1.Repl
 			return err
 		}
 	}
-}
-
-func (g *Gateway) learnVerified(ctx context.Context) {
-	at := g.askVerifiedAt.Load()
-	if at != nil && time.Now().Before(*at) || !g.askVerifiedAt.CompareAndSwap(at, new(time.Now().Add(verifiedEvery))) {
-		return
-	}
-	go func() {
-		ctx, cancel := context.WithTimeout(ctx, verifiedEvery)
-		defer cancel()
-		if head, err := g.history.Await(ctx, 0); err == nil { // Without it, clients only remember more.
-			g.uplink.Verified(head.Chained)
-		}
-	}()
 }

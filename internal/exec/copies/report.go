@@ -40,7 +40,7 @@ type reporter struct {
 	shelf   shelf              // near < epoch <= through
 
 	oldest, near, through model.Epoch
-	sent, acked, compared model.Epoch
+	sent, acked           model.Epoch
 	sentAt, ackedAt       time.Duration
 }
 
@@ -65,8 +65,8 @@ func (f *Subscriber) AddCrossing(in *model.Input) {
 type Status struct {
 	// Complete is the epoch through which every digest has been added.
 	Complete model.Epoch
-	// Delivered is the epoch through which the shard's replies are known to be delivered.
-	Delivered  model.Epoch
+	// Coverage is for the gate. The grid has none.
+	Coverage   *meshpb.Coverage
 	Wake       model.Time
 	Millicores int
 }
@@ -106,7 +106,7 @@ func (f *Subscriber) Report(status Status) {
 	f.leader(&meshpb.Report{
 		Shard: uint32(f.shard), Session: f.session, After: uint64(from), Through: uint64(r.sent), Oldest: uint64(r.oldest),
 		Digests: model.AppendDigests(nil, unsent[:model.DigestsThrough(unsent, r.sent)]...),
-		Wake:    int64(status.Wake), Millicores: uint32(status.Millicores), Delivered: uint64(status.Delivered),
+		Wake:    int64(status.Wake), Millicores: uint32(status.Millicores), Coverage: status.Coverage,
 	})
 }
 
@@ -139,11 +139,8 @@ func (f *Subscriber) acknowledged(m *meshpb.ReportAck) {
 		return
 	}
 	r := &f.reporter
-	r.acked, r.ackedAt, r.compared = model.Epoch(m.Have), f.env.Uptime(), max(r.compared, model.Epoch(m.Compared))
+	r.acked, r.ackedAt = model.Epoch(m.Have), f.env.Uptime()
 	if m.Gap {
 		r.sent = r.acked
 	}
 }
-
-// Compared returns the epoch through which a leader has found this run of the copy to agree with another.
-func (f *Subscriber) Compared() model.Epoch { return f.reporter.compared }

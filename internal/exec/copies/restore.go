@@ -175,8 +175,8 @@ func (f *Subscriber) gotPiece(from model.NodeID, m *meshpb.GotPiece) {
 }
 
 func (f *Subscriber) found(from actor.Addr, m *meshpb.FoundCheckpoint) {
-	store, goesBack := actor.Addr{Node: from.Node, Port: actor.PacksPort(f.lane)}, f.Restored()
-	if m.Session != f.session || goesBack && (from != store || !f.recalled(m)) || f.restore.ref != nil {
+	store := actor.Addr{Node: from.Node, Port: actor.PacksPort(f.lane)}
+	if m.Session != f.session || f.Restored() || f.restore.ref != nil {
 		return
 	}
 	if f.setbacks.rejects(m.Checkpoint) {
@@ -191,11 +191,7 @@ func (f *Subscriber) found(from actor.Addr, m *meshpb.FoundCheckpoint) {
 		return
 	}
 	verified, epoch := model.Epoch(m.VerifiedEpoch), model.Epoch(m.Checkpoint.GetEpoch())
-	origin := epoch
-	if goesBack {
-		verified, origin = max(verified, f.News.Verified), f.News.Origin
-	}
-	f.News = News{Verified: verified, VerifiedAtStart: verified, DeliveredAtStart: model.Epoch(m.DeliveredEpoch), Checkpoint: epoch, Origin: origin}
+	f.News = News{Verified: verified, VerifiedAtStart: verified, Delivered: model.Epoch(m.DeliveredEpoch), Checkpoint: epoch, Origin: epoch}
 	if m.Checkpoint == nil {
 		f.resume(nil, new(stored.Buffer))
 		return

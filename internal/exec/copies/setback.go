@@ -23,7 +23,6 @@ type setbacks struct {
 	// The copy asks for no checkpoint before retryAt. It was last stalled in the epoch stalledIn.
 	retryAt   time.Duration
 	stalledIn model.Epoch
-	recall    recall
 }
 
 func (s *setbacks) rejects(ref *journalpb.CheckpointRef) bool {

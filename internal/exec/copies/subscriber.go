@@ -46,7 +46,6 @@ type Subscriber struct {
 	leader func(msg any)
 
 	replica model.NodeID
-	standby bool
 	session uint64
 	restore *restore // until the machine has its checkpoint
 
@@ -54,8 +53,6 @@ type Subscriber struct {
 	received, limit  uint64
 	renewAt, rewound time.Duration
 
-	ahead ahead
-	stale stale
 	epoch model.Epoch
 	// cutPending says that the latest marker asked for a checkpoint.
 	cutPending bool
@@ -74,12 +71,11 @@ type Subscriber struct {
 // News is the state of the lane, which may be far ahead of the copy.
 type News struct {
 	Verified, Checkpoint, Settled model.Epoch
-	// VerifiedAtStart was Verified when this copy began. Other copies have
-	// already sent everything that the epochs through it produce.
+	// VerifiedAtStart was Verified when this copy began. Other copies have run the epochs through it.
 	VerifiedAtStart model.Epoch
-	// DeliveredAtStart is the epoch through which the lane then knew the replies to be delivered.
-	DeliveredAtStart model.Epoch
-	// Origin is the epoch of the checkpoint that this copy began from. Going back for an audit does not change it.
+	// Delivered is the epoch through which the lane knows the replies to be delivered.
+	Delivered model.Epoch
+	// Origin is the epoch of the checkpoint that this copy began from.
 	Origin model.Epoch
 }
 
@@ -93,7 +89,7 @@ func New(env actor.Env, lane model.LaneID, shard int, replica model.NodeID, mach
 // Begin starts a new session from the latest checkpoint.
 func (f *Subscriber) Begin() {
 	f.session = f.env.Rand().Uint64()
-	f.restore, f.reporter, f.uploads, f.ahead, f.cutPending = &restore{}, reporter{}, uploads{}, ahead{}, false
+	f.restore, f.reporter, f.uploads, f.cutPending = &restore{}, reporter{}, uploads{}, false
 	f.deciding = false
 	f.askRestore()
 }
@@ -126,15 +122,6 @@ func (f *Subscriber) SetReplica(replica model.NodeID) {
 	}
 }
 
-// SetStandby says whether the feed may come in larger, later batches.
-func (f *Subscriber) SetStandby(standby bool) {
-	if standby != f.standby {
-		if f.standby = standby; f.Restored() {
-			f.subscribe()
-		}
-	}
-}
-
 // Receive handles msg and returns true if it is the subscriber's.
 func (f *Subscriber) Receive(from actor.Addr, msg any) bool {
 	if m, ok := msg.(packs.Uploaded); ok {
@@ -147,7 +134,7 @@ func (f *Subscriber) Receive(from actor.Addr, msg any) bool {
 	var err error
 	switch m := msg.(type) {
 	case *meshpb.Feed:
-		err = f.receiveFeed(m)
+		err = f.feed(m)
 	case *meshpb.FoundCheckpoint:
 		f.found(from, m)
 	case *meshpb.GotChunk:
@@ -194,7 +181,6 @@ func (f *Subscriber) allowed() uint64 {
 
 func (f *Subscriber) rewind() {
 	f.attempt++
-	f.stale.held = nil
 	f.received, f.limit, f.rewound = 0, 0, f.env.Uptime()
 	f.subscribe()
 }
@@ -203,27 +189,11 @@ func (f *Subscriber) subscribe() {
 	f.limit, f.renewAt = max(f.limit, f.allowed()), f.env.Uptime()+renewEvery
 	f.env.Send(actor.Addr{Node: f.replica, Port: actor.LanePort(f.lane)}, &meshpb.Subscribe{
 		Shard: uint32(f.shard), Session: f.session, Attempt: f.attempt, Next: f.next, Limit: f.limit, Received: f.received,
-		Standby: f.standby,
 	})
 }
 
 func (f *Subscriber) expects(m *meshpb.Feed) bool {
 	return m.Session == f.session && m.Attempt == f.attempt && f.Restored()
-}
-
-func (f *Subscriber) receiveFeed(m *meshpb.Feed) error {
-	if !f.expects(m) {
-		return nil
-	}
-	for _, ready := range f.stale.sift(m, f.env.Uptime()) {
-		if err := f.feed(ready); err != nil {
-			return err
-		}
-	}
-	if len(f.stale.held) > 0 && f.expects(m) && m.CommittedTerm == f.ahead.Term {
-		f.ahead.confirm(m.Committed)
-	}
-	return nil
 }
 
 func (f *Subscriber) feed(m *meshpb.Feed) error {
@@ -233,16 +203,13 @@ func (f *Subscriber) feed(m *meshpb.Feed) error {
 	f.News.Verified = max(f.News.Verified, model.Epoch(m.VerifiedEpoch))
 	f.News.Checkpoint = max(f.News.Checkpoint, model.Epoch(m.CheckpointEpoch))
 	f.News.Settled = max(f.News.Settled, model.Epoch(m.SettledEpoch))
+	f.News.Delivered = max(f.News.Delivered, model.Epoch(m.DeliveredEpoch))
 	if len(m.States) > 0 {
 		f.uploads.agreed = m.States
 	}
 	switch {
 	case m.Gone:
 		f.gone()
-		return nil
-	case f.ahead.lost(m):
-		f.env.Log().Warn("this copy ran entries that the lane has lost; starting again from a checkpoint", "lane", f.lane, "shard", f.shard)
-		f.Begin()
 		return nil
 	case m.From > f.next && f.env.Uptime() >= f.rewound+rewindGap:
 		f.rewind()
@@ -251,7 +218,6 @@ func (f *Subscriber) feed(m *meshpb.Feed) error {
 		return nil
 	}
 	f.next = m.Next
-	f.ahead.take(m)
 	f.received += uint64(len(m.Inputs))
 	f.uploads.worth.earned += float64(len(m.Inputs))
 	indexes, unread := m.SealIndexes, m.Inputs
@@ -300,6 +266,5 @@ func (f *Subscriber) advance(in *model.Input, index uint64) error {
 		f.uploads.cut(seal.Epoch, index)
 	}
 	f.epoch, f.cutPending = seal.Epoch, seal.Checkpoint
-	f.ahead.passMarker(index, seal.Epoch)
 	return f.machine.Advance(seal, in)
 }

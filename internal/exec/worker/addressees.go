@@ -15,11 +15,8 @@ type addressees struct {
 	latest map[correspondents]uint64
 }
 
-// note takes every output of the copy's cells, whether or not it is sent.
+// note takes every reply of the copy's cells, whether or not it is sent.
 func (a *addressees) note(out *meshpb.Output) {
-	if out.Reservation != 0 {
-		return
-	}
 	if a.before == nil || len(a.before)+len(a.latest) >= maxAddressees {
 		a.before, a.latest = map[uint64]uint64{}, map[correspondents]uint64{}
 	}

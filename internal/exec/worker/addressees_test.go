@@ -13,7 +13,6 @@ func TestAReplySaysHowManyBeforeItWereOthers(t *testing.T) {
 	// The copy has begun after reply 10.
 	for i, c := range []struct{ to, others uint64 }{{ada, 0}, {ada, 0}, {bob, 2}, {model.OwnAddress(ada, 0, 1), 0}, {ada, 2}, {bob, 2}} {
 		a.note(&meshpb.Output{Cell: 2, Address: c.to, Number: uint64(1 + i)})
-		a.note(&meshpb.Output{Cell: 1, Address: c.to, Number: 1, Reservation: 1})
 		out := &meshpb.Output{Cell: 1, Address: c.to, Number: uint64(11 + i)}
 		if a.note(out); out.OthersBefore != c.others {
 			t.Errorf("reply %d follows %d to others, not %d", out.Number, c.others, out.OthersBefore)

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// A window whose first open command has had no outcome for resendAfter is sent resendBytes again, in case neither
-	// copy's relay delivered them. It is more likely that the device is at work, so a larger command waits longer each time.
+	// A window whose first open command has had no outcome for resendAfter is sent resendBytes again, in case they were
+	// lost on the way. It is more likely that the device is at work, so a larger command waits longer each time.
 	resendAfter = 500 * time.Millisecond
 	resendBytes = 256 << 10
 	// lookEvery is the most logical time between two looks at the flights. An idle cluster's marker does not wait for a tick.
@@ -36,7 +36,7 @@ type commandSender struct {
 }
 
 // stranded goes from a copy to the manager, with commands that their lane may be unable to pass on.
-type stranded struct{ *meshpb.Outputs }
+type stranded struct{ *meshpb.Vouch }
 
 type windowKey struct{ cell, reservation uint64 }
 
@@ -68,11 +68,8 @@ func (s *commandSender) noteSilence(lag time.Duration) {
 	s.silent = silent
 }
 
-// note records that an output is being sent.
+// note records that a command is being sent.
 func (s *commandSender) note(out *meshpb.Output, now time.Duration) {
-	if out.Reservation == 0 {
-		return
-	}
 	if w := s.of(out, now); out.Number == w.last+1 {
 		w.last++
 	}
@@ -133,35 +130,20 @@ func (c *shardCopy) sendCommands() {
 	now := c.env.Uptime()
 	lag := c.commands.lag(now)
 	c.commands.noteSilence(lag)
-	var agreed, uncompared []*meshpb.Output
+	var due [][]byte
 	for _, command := range c.commands.look(c.cells.Flights(lag), now) {
-		if model.CellID(command.Cell) == c.orders.quarantined {
-			continue
-		}
-		c.ready.outputs = append(c.ready.outputs, command)
-		// One that rests on committed entries and on two copies can do without the lane. The relays can see to the second.
-		switch epoch := model.Epoch(command.Epoch); {
-		case !c.commands.silent:
-		case epoch <= c.subscriber.Compared():
-			agreed = append(agreed, command)
-		case epoch <= c.complete():
-			uncompared = append(uncompared, command)
-		}
+		due = append(due, model.Marshal(command))
 	}
-	c.strand(agreed, false)
-	c.strand(uncompared, true)
-}
-
-func (c *shardCopy) strand(commands []*meshpb.Output, uncompared bool) {
-	for m := range c.replies.Batches(commands) {
-		m.Stranded, m.Uncompared = true, uncompared
-		c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain}, stranded{m})
+	if c.outputs.commands = append(c.outputs.commands, due...); c.commands.silent {
+		for _, m := range c.vouches(nil, due) {
+			c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain}, stranded{m})
+		}
 	}
 }
 
 // relayStranded uses the control lane's nodes, of which most are up whenever an agent may start a command.
 func (m *Manager) relayStranded(commands stranded) {
 	for _, node := range m.producer.Topology().Lanes[model.ControlLane].Replicas {
-		m.env.Send(actor.Addr{Node: model.NodeID(node), Port: actor.PortMain}, commands.Outputs)
+		m.env.Send(actor.Addr{Node: model.NodeID(node), Port: actor.PortMain}, commands.Vouch)
 	}
 }

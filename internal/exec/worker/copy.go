@@ -11,10 +11,10 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/shard"
 	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/exec/copies"
+	"github.com/reprise-grid/reprise/internal/exec/worker/vouch"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/history/cache"
-	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -22,17 +22,15 @@ const (
 	// sliceFuel is about half a millisecond: the longest that an output or a new
 	// input waits for the cells that are running.
 	sliceFuel = 500_000
-	// keptCrossings is the most room that a copy makes for its next batch, by the size of the last.
-	keptCrossings = 1024
 	// loadPeriod is the time over which a copy's share of a core is measured.
 	loadPeriod = 2 * time.Second
 )
 
 // orders tell a copy its part, and are sent again when they change.
 type orders struct {
-	leader, replica   model.NodeID
-	uploader, standby bool
-	quarantined       model.CellID
+	leader, replica model.NodeID
+	term            uint64
+	uploader, terse bool
 }
 
 type (
@@ -47,6 +45,7 @@ type (
 type shardCopy struct {
 	env        actor.Env
 	lane       model.LaneID
+	shard      int
 	orders     orders
 	placed     *placedCopy // only a name for the manager; never read here
 	programs   *cell.Programs
@@ -55,41 +54,32 @@ type shardCopy struct {
 
 	cells    *shard.Governed
 	outbox   outbox
-	parked   parked
 	errands  *errands
 	governor governor
-	// What the cells have sent since the last Flush, and what quarantine holds back.
-	ready, held      sent
-	unsure           unsure
-	replies          *replies.Sender
-	undelivered      undelivered
-	questions        questions
-	addressees       addressees
-	running, leaving bool
 
-	commands commandSender
-	twinning twinning
+	outputs    outputs
+	commands   commandSender
+	questions  questions
+	addressees addressees
+	// running and reviewing say that a runMore or a reviewOutputs is to come.
+	running, reviewing, leaving bool
 
 	loadSince, busy time.Duration
 	millicores      int
 }
 
-type sent struct {
-	crossings []crossing
-	outputs   []*meshpb.Output
-}
-
 func newShardCopy(env actor.Env, lane model.LaneID, index int, o orders, placed *placedCopy,
 	programs *cell.Programs, writer *cache.Writer, means means,
 ) *shardCopy {
-	c := &shardCopy{env: env, lane: lane, orders: o, placed: placed, programs: programs, telemetry: writer, loadSince: env.Uptime()}
-	c.subscriber = copies.New(env, lane, index, o.replica, c, func(msg any) {
-		env.Send(actor.Addr{Node: c.orders.leader, Port: actor.LanePort(lane)}, msg)
-	})
-	c.subscriber.SetStandby(o.standby)
+	c := &shardCopy{env: env, lane: lane, shard: index, orders: o, placed: placed, programs: programs, telemetry: writer, loadSince: env.Uptime()}
+	c.subscriber = copies.New(env, lane, index, o.replica, c, c.toLeader)
 	c.startGoverning(means)
 	actor.OnBeat(env, copies.TickEvery, copyTick{})
 	return c
+}
+
+func (c *shardCopy) toLeader(msg any) {
+	c.env.Send(actor.Addr{Node: c.orders.leader, Port: actor.LanePort(c.lane)}, msg)
 }
 
 func (c *shardCopy) Receive(from actor.Addr, msg any) {
@@ -112,38 +102,23 @@ func (c *shardCopy) receive(from actor.Addr, msg any) {
 	case retryHeld:
 		if c.governor.retrying = false; c.subscriber.Restored() {
 			c.cells.Retry()
-			c.unpark()
 		}
 	case *meshpb.GetProgress:
 		c.tellProgress(from, msg)
-	case *meshpb.OutputsTaken:
-		c.confirmReplies(from, msg)
-	case *meshpb.Delivered:
-		c.deliveredElsewhere(msg)
-	case refusal:
-		c.refused(msg)
-	case throttle:
-		c.governor.unstamped = msg
-		c.throttle()
+	case *meshpb.Passed:
+		c.hearGate(from, msg)
+	case reviewOutputs:
+		c.reviewOutputs()
 	case copyTick:
 		actor.OnBeat(c.env, copies.TickEvery, copyTick{})
 		c.tick()
 	case orders:
-		if msg.quarantined != c.orders.quarantined {
-			c.ready.crossings = append(c.ready.crossings, c.held.crossings...)
-			c.ready.outputs = append(c.ready.outputs, c.held.outputs...)
-			c.held = sent{}
-		}
-		c.orders = msg
-		c.setReplica(msg.replica)
-		c.subscriber.SetStandby(msg.standby)
+		c.follow(msg)
 	case dismiss:
 		c.leaving = true
 		c.closeCells()
 		c.governor.pool.Release(&c.governor)
 		c.telemetry.Flush(c.env)
-	default:
-		c.receiveAboutTwins(from, msg)
 	}
 }
 
@@ -175,21 +150,16 @@ func (c *shardCopy) flush() {
 	}
 	c.govern()
 
-	complete := c.complete()
-	report := c.subscriber.ReportDue(complete)
-	c.ready.crossings = c.twinning.siftCrossings(c.ready.crossings, c.env.Uptime())
-	c.ready.crossings = c.unsure.sift(c.ready.crossings, c.lane, c.subscriber)
-	if report || len(c.ready.crossings) > 0 {
-		c.handOver(complete)
-	}
 	if c.commands.due() {
 		c.sendCommands()
 	}
-	c.holdOutputs()
-	c.sendOutputs()
-	if report {
+	if c.sendOutputs(); c.governor.lost != nil {
+		return
+	}
+	if complete := c.cells.Complete(); c.subscriber.ReportDue(complete) {
+		c.tellManager()
 		c.telemetry.Flush(c.env)
-		c.subscriber.Report(copies.Status{Complete: c.reportable(complete), Delivered: c.undelivered.delivered(), Wake: c.cells.Wake(), Millicores: c.millicores})
+		c.subscriber.Report(copies.Status{Complete: complete, Coverage: c.outputs.coverage, Wake: c.cells.Wake(), Millicores: c.millicores})
 		c.subscriber.Upload(c.orders.uploader, complete)
 	}
 	c.subscriber.Flush()
@@ -202,28 +172,9 @@ func (c *shardCopy) runSoon() {
 	}
 }
 
-// complete returns the epoch through which the cells are done, on committed entries alone.
-func (c *shardCopy) complete() model.Epoch { return c.subscriber.Confirmed(c.cells.Complete()) }
-
 // Brief implements actor.Brief. Loading a checkpoint takes long, and a copy with a backlog, or with crossings on the disk, needs a thread of its own.
 func (c *shardCopy) Brief() bool {
 	return c.subscriber.Restored() && !c.running && c.outbox.onDisk == 0
-}
-
-func (c *shardCopy) handOver(complete model.Epoch) {
-	complete = c.twinning.complete(c.parked.complete(complete))
-	for i := range c.held.crossings {
-		complete = min(complete, c.held.crossings[i].Epoch-1)
-	}
-	for i := range c.unsure {
-		complete = min(complete, c.unsure[i].Epoch-1)
-	}
-	c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain},
-		&crossings{
-			of: c.placed, lane: c.lane, session: c.subscriber.Session(), basis: c.subscriber.Basis(),
-			batch: c.ready.crossings, complete: complete, bytes: c.governor.bytes,
-		})
-	c.ready.crossings = make([]crossing, 0, min(len(c.ready.crossings)*5/4, keptCrossings))
 }
 
 func (c *shardCopy) tick() {
@@ -231,16 +182,10 @@ func (c *shardCopy) tick() {
 	if !c.subscriber.Restored() {
 		return
 	}
-	if c.outbox.trim(); len(c.parked.jamming) > 0 {
-		c.parked.jamming = nil
-		c.throttle()
-	}
-	if c.replies.Waiting() {
-		c.probeReplies()
-	}
+	c.outbox.trim()
 	c.review()
-	c.reviewReplies()
-	c.subscriber.Upload(c.orders.uploader, c.complete())
+	c.tellManager()
+	c.subscriber.Upload(c.orders.uploader, c.cells.Complete())
 	now := c.env.Uptime()
 	c.sendCommands()
 	if elapsed := now - c.loadSince; elapsed >= loadPeriod {
@@ -254,9 +199,11 @@ func (c *shardCopy) Restore(_ model.Epoch, checkpoint *journalpb.ShardCheckpoint
 
 func (c *shardCopy) RestoreStaged(state, outboxed stored.Bytes) (err error) {
 	c.closeCells()
-	c.inheritReplies()
 	c.questions, c.addressees = questions{}, addressees{}
-	c.replies = replies.NewSender(c.env, false) // The last one's may rest on entries that are lost.
+	news := c.subscriber.News
+	c.outputs.book = vouch.New(c.outbox.purse, c.orders.term, news.Origin)
+	c.outputs.book.Forget(news.Settled, news.Delivered)
+	_, c.outputs.coverage = c.outputs.book.Progress(0)
 	c.governor.bytes = state.Size()
 	defer c.governor.pool.Release(&c.governor)
 	var cells *shard.Set
@@ -264,7 +211,7 @@ func (c *shardCopy) RestoreStaged(state, outboxed stored.Bytes) (err error) {
 		return cmp.Or(bug, err)
 	}
 	cells.PaceCommands()
-	c.commands, c.twinning = commandSender{freshAt: c.env.Uptime()}, twinning{}
+	c.commands = commandSender{freshAt: c.env.Uptime()}
 	c.cells = cells.Govern(&c.governor)
 	c.throttle()
 	return unpack(outboxed, c.Crossing)
@@ -272,8 +219,6 @@ func (c *shardCopy) RestoreStaged(state, outboxed stored.Bytes) (err error) {
 
 func (c *shardCopy) Advance(marker model.Seal, in *model.Input) error {
 	c.outbox.advance(marker)
-	c.undelivered.advance(marker)
-	c.twinning.advance(marker)
 	c.questions.epoch = marker.Epoch
 	c.commands.markedAt, c.commands.freshAt = marker.Time, c.env.Uptime()
 	return c.cells.Push(in)
@@ -287,25 +232,8 @@ func (c *shardCopy) Push(in *model.Input) error {
 	return c.cells.Push(in)
 }
 
-// destination returns where something that a cell sends should go.
-func (c *shardCopy) destination(from model.CellID) *sent {
-	if from == c.orders.quarantined {
-		return &c.held
-	}
-	return &c.ready
-}
-
-func (c *shardCopy) Output(out *meshpb.Output) {
-	if c.addressees.note(out); c.sends(out) {
-		to := c.destination(model.CellID(out.Cell))
-		to.outputs = append(to.outputs, out)
-		c.commands.note(out, c.env.Uptime())
-	}
-}
-
 func (c *shardCopy) Block(d model.CellDigest, records []byte) {
 	c.subscriber.AddDigest(d)
-	c.twinning.testimony.note(d, records)
 	if c.orders.uploader {
 		c.telemetry.Add(c.env, d, records)
 	}

@@ -119,7 +119,7 @@ func (c *shardCopy) Shelve(data []byte) stored.Bytes {
 func (c *shardCopy) govern() {
 	g := &c.governor
 	c.sendLoads()
-	if evicted := c.cells.Evict(g.pool.Leaving(g)); (evicted || c.cells.Held() || len(c.parked.waiting) > 0) && !g.retrying {
+	if evicted := c.cells.Evict(g.pool.Leaving(g)); (evicted || c.cells.Held()) && !g.retrying {
 		g.retrying = true
 		c.env.After(retryEvery, retryHeld{})
 	}
@@ -149,7 +149,7 @@ func (c *shardCopy) review() {
 
 func (c *shardCopy) throttle() {
 	if c.subscriber.Restored() {
-		c.cells.Throttle(slices.Concat(c.governor.unstamped, c.governor.unsettled, c.twinning.throttled, c.parked.jamming))
+		c.cells.Throttle(slices.Concat(c.governor.unstamped, c.governor.unsettled))
 	}
 }
 
@@ -177,7 +177,7 @@ func (m *Manager) roomFor(lane *servedLane) int64 {
 	for _, other := range m.lanes {
 		for _, c := range other.copies {
 			if c != nil && other != lane {
-				room -= c.bytes
+				room -= c.standing.bytes
 			}
 		}
 	}

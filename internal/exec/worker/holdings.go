@@ -56,7 +56,7 @@ func (m *Manager) countHoldings() (list []*meshpb.Holding) {
 	for _, lane := range m.lanes {
 		for _, c := range lane.copies {
 			if c != nil {
-				held, total = append(held, c.census.portions...), total+c.bytes
+				held, total = append(held, c.census.portions...), total+c.standing.bytes
 			}
 		}
 	}

@@ -85,10 +85,18 @@ type servedLane struct {
 
 // placedCopy is the manager's view of a copy.
 type placedCopy struct {
-	orders orders
-	sent   sentCrossings
-	bytes  int64
-	census census
+	orders   orders
+	standing standing
+	census   census
+}
+
+// standing goes from a copy to the manager.
+type standing struct {
+	of *placedCopy
+	// stamped is the epoch through which every crossing of the copy is.
+	stamped model.Epoch
+	// bytes is about how much memory its cells take, and crossingBytes its unstamped crossings.
+	bytes, crossingBytes int64
 }
 
 type helloTick struct{}
@@ -110,7 +118,6 @@ func New(env actor.Env, cfg Config) *Manager {
 			files: spill.New(cfg.Disk, min(cfg.MemoryBytes, diskReserve), env.Log()),
 		},
 	}
-	m.producer.Refused = m.refused
 	return m
 }
 
@@ -120,9 +127,9 @@ func (m *Manager) Receive(from actor.Addr, msg any) {
 		return
 	}
 	switch msg := msg.(type) {
-	case *crossings:
-		msg.of.sent.add(m.producer, msg)
-		msg.of.bytes, m.news = msg.bytes, true
+	case standing:
+		m.news = m.news || msg.stamped != msg.of.standing.stamped
+		msg.of.standing = msg
 	case stranded:
 		m.relayStranded(msg)
 	case census:
@@ -159,18 +166,9 @@ func (m *Manager) Receive(from actor.Addr, msg any) {
 
 // Flush implements actor.Actor.
 func (m *Manager) Flush() {
-	now, jammed := m.env.Uptime(), m.means.pool.Jammed()
 	for _, lane := range m.lanes {
 		if m.producer.Term(lane.id) != lane.greeted {
-			m.hello(lane) // a new leader lets no copy run ahead until it has heard from the workers
-		}
-		for shard, c := range lane.copies {
-			if c == nil {
-				continue
-			}
-			if cells, changed := c.sent.recount(now, jammed); changed {
-				m.env.Send(actor.Addr{Node: m.env.Self().Node, Port: actor.ShardPort(lane.id, shard)}, cells)
-			}
+			m.hello(lane) // the answer turns the copies to the new leader's gate
 		}
 	}
 	m.planShares()
@@ -186,8 +184,8 @@ func (m *Manager) CrossingBytes() int64 {
 	held := m.means.pool.Kept()
 	for _, lane := range m.lanes {
 		for _, c := range lane.copies {
-			for i := 0; c != nil && i < len(c.sent.unstamped); i++ {
-				held += int64(len(c.sent.unstamped[i].Body))
+			if c != nil {
+				held += c.standing.crossingBytes
 			}
 		}
 	}
@@ -245,13 +243,6 @@ func (m *Manager) tick() {
 		}
 		m.hello(lane)
 	}
-	m.producer.KeepTentative(m.usesWay)
-}
-
-func (m *Manager) usesWay(way *producer.Producer) bool {
-	return slices.ContainsFunc(m.lanes, func(lane *servedLane) bool {
-		return slices.ContainsFunc(lane.copies[:], func(c *placedCopy) bool { return c != nil && c.sent.way == way })
-	})
 }
 
 func (m *Manager) hello(lane *servedLane) {
@@ -259,7 +250,7 @@ func (m *Manager) hello(lane *servedLane) {
 	for shard, c := range lane.copies {
 		if c != nil {
 			hello.Running = append(hello.Running, &meshpb.Running{
-				Shard: uint32(shard), Settled: uint64(c.sent.settle()), Bytes: uint64(c.bytes), Cells: uint32(c.census.cells),
+				Shard: uint32(shard), Settled: uint64(c.standing.stamped), Bytes: uint64(c.standing.bytes), Cells: uint32(c.census.cells),
 			})
 		}
 	}
@@ -317,9 +308,7 @@ func (m *Manager) place(lane *servedLane, shard int, leader model.NodeID, a *mes
 		}
 		return
 	}
-	next := orders{
-		leader: leader, replica: model.NodeID(a.Replica), uploader: a.Keeper, standby: a.Standby, quarantined: model.CellID(a.Quarantined),
-	}
+	next := orders{leader: leader, term: lane.term, replica: model.NodeID(a.Replica), uploader: a.Keeper, terse: a.Terse}
 	switch {
 	case slices.Contains(m.closing, addr.Port):
 		return // the next hello is answered with the same assignment

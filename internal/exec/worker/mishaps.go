@@ -44,6 +44,5 @@ func (c *shardCopy) closeCells() {
 		}
 	}
 	c.outbox.purse.Close()
-	c.outbox, c.parked = newOutbox(&c.governor), parked{from: map[uint64]bool{}}
-	c.ready, c.held, c.unsure = sent{}, sent{}, nil
+	c.outbox, c.outputs, c.governor.unstamped = newOutbox(&c.governor), outputs{}, nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
+	"github.com/reprise-grid/reprise/internal/exec/worker/vouch"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/packs"
 )
@@ -24,6 +25,8 @@ const (
 	hoardBytes   = 256 << 10
 	// An outbox is written in windows of about this size.
 	windowBytes = 256 << 10
+	// An outbox that has shrunk keeps room for a few times keptCrossings.
+	keptCrossings = 1024
 )
 
 // outbox keeps the crossings that a checkpoint must hold: those that its epoch's
@@ -58,7 +61,7 @@ func (k *kept) bodyBytes() int64 {
 	return int64(len(k.Body))
 }
 
-func (k *kept) memory() int64 { return int64(crossingWeight + len(k.Body)) }
+func (k *kept) memory() int64 { return int64(vouch.CrossingWeight + len(k.Body)) }
 
 func (k *kept) read() (in model.Input, err error) {
 	if in = k.Input; k.shelved != nil {
@@ -74,7 +77,7 @@ func newOutbox(g *governor) outbox {
 func (o *outbox) add(in *model.Input) kept {
 	k := kept{Input: *in}
 	// Its place on the disk takes about as much memory as the smallest bodies do.
-	if len(in.Body) > crossingWeight && !o.purse.Fits(k.memory()) {
+	if len(in.Body) > vouch.CrossingWeight && !o.purse.Fits(k.memory()) {
 		if k.shelved = o.governor.shelve(in.Body); k.shelved != nil {
 			k.Body = nil
 			o.onDisk++
@@ -135,7 +138,7 @@ func (o *outbox) forget(settled model.Epoch) {
 	var size int64
 	for i := range o.sent {
 		if k := &o.sent[i]; k.Epoch <= settled {
-			size += crossingWeight + k.bodyBytes()
+			size += vouch.CrossingWeight + k.bodyBytes()
 		}
 	}
 	overdrawn := size > o.governor.pool.Allowance() && o.purse.Overdrawn()
@@ -155,7 +158,7 @@ func (o *outbox) hoarders(settled model.Epoch) (cells []model.CellID) {
 		if k.Epoch <= settled {
 			return 0
 		}
-		return crossingWeight + k.bodyBytes()
+		return vouch.CrossingWeight + k.bodyBytes()
 	}
 	var total int64
 	for i := range o.sent {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -12,8 +13,10 @@ import (
 	"github.com/reprise-grid/reprise/internal/exec/copies"
 	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
 	"github.com/reprise-grid/reprise/internal/exec/worker/spill"
+	"github.com/reprise-grid/reprise/internal/exec/worker/vouch"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/actortest"
 )
@@ -38,12 +41,8 @@ func numbered(job int, to model.CellID, epoch model.Epoch, size int) *model.Inpu
 
 func TestResultsThatComeTogetherWaitOnTheDiskAndLeaveInOrder(t *testing.T) {
 	const memory, jobs, each = 80 << 20, 64, 1 << 20
-	env := actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Worker, 1)})
 	before := liveHeap()
-	c := newShardCopy(env, 1, 0, orders{}, nil, new(cell.Programs), nil, meansOf(t, memory))
-	if err := c.Restore(0, new(journalpb.ShardCheckpoint)); err != nil {
-		t.Fatal(err)
-	}
+	c := restoredCopy(t, meansOf(t, memory), nil)
 	c.outbox.advance(model.Seal{Epoch: 2, Checkpoint: true})
 	for job := 1; job <= jobs; job++ {
 		c.Crossing(numbered(job, cellOf(99), 1, each), false)
@@ -53,11 +52,14 @@ func TestResultsThatComeTogetherWaitOnTheDiskAndLeaveInOrder(t *testing.T) {
 	if held := liveHeap() - before; held > memory/5 || saved.Size() < jobs*each {
 		t.Fatalf("the copy holds %d MiB, with %d MiB in its checkpoint", held>>20, saved.Size()>>20)
 	}
-	if c.Crossing(numbered(jobs+1, model.Grid, 1, each), true); c.ready.crossings[len(c.ready.crossings)-1].Cell != model.Grid {
+	first := gate.New(0, 0)
+	exchange(c, first)
+	c.Crossing(numbered(jobs+1, model.Grid, 1, each), true)
+	if exchange(c, first); !slices.ContainsFunc(exchange(c, first), func(in model.Input) bool { return in.Cell == model.Grid }) {
 		t.Fatal("a crossing to another lane waits too")
 	}
-	if c.parked.complete(2) != 0 {
-		t.Fatal("the epoch counts as handed over while its crossings wait")
+	if stamped, _ := c.outputs.book.Progress(2); stamped != 0 {
+		t.Fatal("the epoch counts as stamped while its crossings wait")
 	}
 
 	for _, restored := range []bool{false, true} {
@@ -67,20 +69,22 @@ func TestResultsThatComeTogetherWaitOnTheDiskAndLeaveInOrder(t *testing.T) {
 			}
 		}
 		var last [jobs + 2]uint64
-		for ; len(c.ready.crossings) > 0; c.unpark() {
+		c.follow(orders{term: c.orders.term + 1})
+		g, passed := gate.New(c.orders.term, 0), map[model.LaneID]uint64{}
+		for range 2 * jobs {
+			c.env.Clock += time.Second
+			c.reviewOutputs()
 			if held := liveHeap() - before; held > memory/5 {
 				t.Fatalf("the copy holds %d MiB", held>>20)
 			}
-			for _, sent := range c.ready.crossings {
+			for _, sent := range exchange(c, g) {
+				passed[sent.Cell.Lane()]++
+				g.Stamped(sent.Cell.Lane(), passed[sent.Cell.Lane()])
 				job := model.CellID(sent.Source).Job()
 				if last[job]++; sent.Seq != last[job] || model.Checksum(sent.Body) != sent.Check {
 					t.Fatalf("crossing %d of job %d is out of order, or changed", sent.Seq, job)
 				}
-				if sent.purse != nil {
-					sent.purse.Arrived(sent.Cell.Lane(), int64(len(sent.Body)))
-				}
 			}
-			c.ready.crossings = nil
 		}
 		if slices.ContainsFunc(last[1:jobs+1], func(seq uint64) bool { return seq != 2 }) {
 			t.Errorf("the jobs got through %v", last)
@@ -135,11 +139,9 @@ func TestWithAFullDiskCellsWaitUntilTheirResultsHaveArrived(t *testing.T) {
 			t.Fatalf("%d results are in memory", job)
 		}
 	}
-	for _, sent := range c.ready.crossings {
-		if sent.purse != nil {
-			sent.purse.Arrived(sent.Cell.Lane(), int64(len(sent.Body)))
-		}
-	}
+	g := gate.New(0, 0)
+	g.Stamped(model.ControlLane, uint64(len(exchange(c, g))))
+	exchange(c, g)
 	if !mayGrow() {
 		t.Error("cells wait for an epoch that cannot settle without them")
 	}
@@ -167,12 +169,10 @@ func TestCopiesWhoseCellsWaitShareOneBoundOnTheirInputs(t *testing.T) {
 	}
 }
 
-// fullDiskCopy has no room on its disk, and counts its memory as nearly gone.
 func fullDiskCopy(t *testing.T, memory int64) *fedCopy {
-	c := newFedCopy(t)
-	c.governor.pool, c.governor.files = budget.New(memory, nil), spill.New(&faultyDisk{FS: tempDisk(t), full: true}, 0, quiet)
-	c.outbox = newOutbox(&c.governor)
-	return c
+	m := meansOf(t, memory)
+	m.files = spill.New(&faultyDisk{FS: tempDisk(t), full: true}, 0, quiet)
+	return restoredCopy(t, m, nil)
 }
 
 func TestWithAFullDiskUnverifiedDigestsAreDroppedAndDerivedAgain(t *testing.T) {
@@ -218,7 +218,7 @@ func TestACopyThatCatchesUpKeepsFewCrossings(t *testing.T) {
 			o.forget(epochs)
 		}
 	}
-	if held := len(o.sent) * crossingWeight; held > memory/4 {
+	if held := len(o.sent) * vouch.CrossingWeight; held > memory/4 {
 		t.Fatalf("it holds %d MiB of crossings that have arrived", held>>20)
 	}
 }

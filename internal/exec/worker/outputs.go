@@ -1,40 +1,159 @@
 package worker
 
 import (
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/exec/worker/vouch"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
+const (
+	// reviewEvery paces the look for outputs to repeat, while any is open.
+	reviewEvery = 50 * time.Millisecond
+	// vouchBytes closes one message to the gate.
+	vouchBytes = 1 << 20
+)
+
+type reviewOutputs struct{}
+
+// outputs is all that the cells have sent and the gate may still need. Nothing leaves a copy in any other way.
+type outputs struct {
+	book *vouch.Book
+	// coverage is the book's, as of the last report.
+	coverage *meshpb.Coverage
+	// commands are encoded, and go with the next flush.
+	commands [][]byte
+}
+
+// Crossing implements shard.Sink.
+func (c *shardCopy) Crossing(in *model.Input, last bool) {
+	k := c.outbox.add(in)
+	c.subscriber.AddCrossing(in)
+	c.outputs.book.AddCrossing(vouch.Crossing{Input: *in, Shelved: k.shelved, Last: last, Unkept: k.forgotten})
+	// A cell that catches up would send much more before the next flush.
+	if k.forgotten && !slices.Contains(c.governor.unstamped, model.CellID(in.Source)) {
+		c.limitOutputs()
+	}
+}
+
+// Output implements shard.Sink.
+func (c *shardCopy) Output(out *meshpb.Output) {
+	if out.Reservation == 0 {
+		c.addressees.note(out)
+		c.questions.mark(out)
+		c.outputs.book.AddReply(out)
+	} else if model.Epoch(out.Epoch) > c.subscriber.News.VerifiedAtStart {
+		c.commands.note(out, c.env.Uptime())
+		c.outputs.commands = append(c.outputs.commands, model.Marshal(out))
+	}
+}
+
+// follow takes the manager's orders. A new leader's gate knows nothing, and the last one's relay may have died with commands in hand.
+func (c *shardCopy) follow(next orders) {
+	elected := next.term != c.orders.term
+	c.orders = next
+	if c.subscriber.SetReplica(next.replica); elected && c.subscriber.Restored() {
+		c.outputs.book.SetTerm(next.term)
+		c.tellManager()
+		c.commands.windows = nil
+		c.sendCommands()
+	}
+}
+
+func (c *shardCopy) hearGate(from actor.Addr, m *meshpb.Passed) {
+	switch {
+	case from.Node != c.orders.leader || !c.subscriber.Restored():
+	case m.Refusal != "":
+		c.giveUp(errors.New(m.Refusal))
+	default:
+		c.outputs.book.Hear(m, c.env.Uptime())
+	}
+}
+
+// giveUp is for an output that cannot pass. Either a copy is damaged or its cell has met a bug, so this one derives its outputs anew.
+func (c *shardCopy) giveUp(cause error) {
+	c.env.Log().Error("a shard will start again from a checkpoint", "lane", c.lane, "shard", c.shard, "reason", cause)
+	c.closeCells()
+	c.subscriber.Stall(cause)
+}
+
+func (c *shardCopy) reviewOutputs() {
+	if c.reviewing = false; !c.subscriber.Restored() {
+		return
+	}
+	news := c.subscriber.News
+	c.outputs.book.Forget(news.Settled, news.Delivered)
+	if open, err := c.outputs.book.Review(c.env.Uptime(), news.Verified); err != nil {
+		c.giveUp(err)
+	} else if open {
+		c.reviewSoon()
+	}
+}
+
+func (c *shardCopy) reviewSoon() {
+	if !c.reviewing {
+		c.reviewing = true
+		actor.OnBeat(c.env, reviewEvery, reviewOutputs{})
+	}
+}
+
 func (c *shardCopy) sendOutputs() {
-	for m := range c.replies.Batches(c.ready.outputs) {
-		c.relay(m)
+	o := &c.outputs
+	runs, err := o.book.Runs(c.env.Uptime(), c.orders.terse)
+	if err != nil {
+		c.governor.lost = err
+		return
 	}
-	c.ready.outputs = nil
+	for _, m := range c.vouches(runs, o.commands) {
+		c.toLeader(m)
+	}
+	if o.commands = nil; len(runs) > 0 {
+		c.reviewSoon()
+	}
+	c.limitOutputs()
 }
 
-// relay sends outputs to the replica's relay, by way of its lane if they must wait for a commit.
-func (c *shardCopy) relay(messages ...*meshpb.Outputs) {
-	replica, basis := c.subscriber.Replica(), c.subscriber.Basis()
-	for _, m := range messages {
-		if m.ComparedEpoch = uint64(c.subscriber.Compared()); basis.Term == 0 {
-			c.env.Send(actor.Addr{Node: replica, Port: actor.PortMain}, m)
-		} else {
-			c.env.Send(actor.Addr{Node: replica, Port: actor.LanePort(c.lane)}, &meshpb.Tentative{Term: basis.Term, Index: basis.Index, Outputs: m})
+// vouches cuts runs and commands into messages, since all of a shard's may be more than the mesh carries in one.
+func (c *shardCopy) vouches(runs []*meshpb.Run, commands [][]byte) (messages []*meshpb.Vouch) {
+	size := vouchBytes
+	roomFor := func(bytes int) *meshpb.Vouch {
+		if size >= vouchBytes {
+			messages, size = append(messages, &meshpb.Vouch{Shard: uint32(c.shard), Coverage: c.outputs.coverage}), 0
 		}
+		size += bytes
+		return messages[len(messages)-1]
+	}
+	for _, command := range commands {
+		m := roomFor(len(command))
+		m.Commands = append(m.Commands, command)
+	}
+	for _, run := range runs {
+		m := roomFor(proto.Size(run))
+		m.Runs = append(m.Runs, run)
+	}
+	return messages
+}
+
+// limitOutputs has the cells wait that have too much on its way.
+func (c *shardCopy) limitOutputs() {
+	if cells := c.outputs.book.Throttled(c.governor.pool.Jammed()); !slices.Equal(cells, c.governor.unstamped) {
+		c.governor.unstamped = cells
+		c.throttle()
+		c.runSoon()
 	}
 }
 
-func (c *shardCopy) confirmReplies(from actor.Addr, m *meshpb.OutputsTaken) {
-	if from.Node == c.subscriber.Replica() && c.subscriber.Restored() {
-		c.relay(c.replies.Confirm(m)...)
-	}
-}
-
-// setReplica moves the feed. The last relay may have died with replies in hand.
-func (c *shardCopy) setReplica(replica model.NodeID) {
-	moved := replica != c.subscriber.Replica()
-	if c.subscriber.SetReplica(replica); moved && c.subscriber.Restored() {
-		c.relay(c.replies.Unconfirmed()...)
-	}
+// tellManager brings the coverage up to date, and gives the manager what its next hello says of this copy.
+func (c *shardCopy) tellManager() {
+	o, news := &c.outputs, c.subscriber.News
+	o.book.Forget(news.Settled, news.Delivered)
+	s := standing{of: c.placed, bytes: c.governor.bytes, crossingBytes: int64(o.book.CrossingBytes())}
+	s.stamped, o.coverage = o.book.Progress(c.cells.Complete())
+	c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain}, s)
 }

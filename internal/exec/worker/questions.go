@@ -34,14 +34,12 @@ func (qs *questions) note(in *model.Input, verified model.Epoch) {
 	qs.open[correspondents{uint64(in.Cell), item.Reservation}] = qs.epoch
 }
 
-// mark takes outputs in their cells' order. Within an epoch, the part that was asked comes first. After
+// mark takes replies in their cells' order. Within an epoch, the part that was asked comes first. After
 // the question's, another part may have learnt the address: from a message, a service, a device or a client.
-func (qs *questions) mark(outputs []*meshpb.Output) {
-	for _, out := range outputs {
-		if pair := (correspondents{out.Cell, out.Address}); model.IsOwnAddress(out.Address) {
-			askedIn, open := qs.open[pair]
-			out.Doubtful = !open || out.Siblings && askedIn < model.Epoch(out.Epoch)
-			delete(qs.open, pair)
-		}
+func (qs *questions) mark(out *meshpb.Output) {
+	if pair := (correspondents{out.Cell, out.Address}); model.IsOwnAddress(out.Address) {
+		askedIn, open := qs.open[pair]
+		out.Doubtful = !open || out.Siblings && askedIn < model.Epoch(out.Epoch)
+		delete(qs.open, pair)
 	}
 }

@@ -26,7 +26,8 @@ func TestOnlyAReplyThatMustBeTheFirstIsSure(t *testing.T) {
 		qs.note(&model.Input{Kind: model.KindClient, Cell: part, Body: (&model.Item{Reservation: address}).Append(nil)}, c.verified)
 		first := &meshpb.Output{Address: address, Cell: uint64(c.from), Epoch: uint64(c.repliedIn), Siblings: c.siblings}
 		second := &meshpb.Output{Address: address, Cell: uint64(c.from), Epoch: uint64(c.repliedIn), Siblings: c.siblings}
-		if qs.mark([]*meshpb.Output{first, second}); first.Doubtful == c.sure || !second.Doubtful {
+		qs.mark(first)
+		if qs.mark(second); first.Doubtful == c.sure || !second.Doubtful {
 			t.Errorf("%s: the first is doubtful: %v; the second: %v", name, first.Doubtful, second.Doubtful)
 		}
 	}

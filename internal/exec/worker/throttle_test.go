@@ -5,11 +5,7 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/journal/producer"
-	"github.com/reprise-grid/reprise/internal/platform/actor"
-	"github.com/reprise-grid/reprise/internal/platform/actor/actortest"
+	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 )
 
 func crossingOf(job int, to model.CellID, epoch model.Epoch, bytes int) model.Input {
@@ -17,27 +13,18 @@ func crossingOf(job int, to model.CellID, epoch model.Epoch, bytes int) model.In
 }
 
 func TestOnlyCellsPastTheirLimitWaitAndOnlyUntilTheirStamps(t *testing.T) {
-	journal := model.NodeOf(model.Journal, 1)
-	replicas := &journalpb.LaneConfig{Replicas: []uint32{uint32(journal)}}
-	env := actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Worker, 1)})
-	p := producer.New(env, &journalpb.Topology{Lanes: []*journalpb.LaneConfig{replicas, replicas}})
-	var sent sentCrossings
-	sent.add(p, &crossings{batch: []crossing{
-		{Input: crossingOf(1, cellOf(9), 1, cellInFlight)},
-		{Input: crossingOf(2, cellOf(9), 1, cellInFlight/gridWeight)},
-		{Input: crossingOf(3, model.Grid, 1, cellInFlight/gridWeight)},
-	}})
-	if cells, changed := sent.recount(0, false); !changed || !slices.Equal(cells, throttle{cellOf(1), cellOf(3)}) {
-		t.Fatalf("cells %v wait", cells)
+	const limit, gridLimit = 2 << 20, 32 << 10
+	c, g := restoredCopy(t, meansOf(t, 1<<40), nil), gate.New(0, 0)
+	c.Crossing(numbered(1, cellOf(9), 1, limit), false)
+	c.Crossing(numbered(2, cellOf(9), 1, gridLimit), false)
+	c.Crossing(numbered(3, model.Grid, 1, gridLimit), false)
+	if exchange(c, g); !slices.Equal(c.governor.unstamped, []model.CellID{cellOf(1), cellOf(3)}) {
+		t.Fatalf("cells %v wait", c.governor.unstamped)
 	}
-	p.Flush()
-	for _, offer := range actortest.Take[*meshpb.Offer](env) {
-		for in := range model.Inputs(offer.Inputs) {
-			p.Receive(actor.Addr{Node: journal, Port: actor.LanePort(in.Cell.Lane())}, &meshpb.OfferReply{Id: offer.Id})
-		}
-	}
-	if cells, changed := sent.recount(0, false); !changed || len(cells) > 0 || sent.weight != 0 {
-		t.Errorf("cells %v still wait, with a weight of %d", cells, sent.weight)
+	g.Stamped(1, 2)
+	g.Stamped(model.ControlLane, 1)
+	if exchange(c, g); len(c.governor.unstamped) > 0 || c.outputs.book.CrossingBytes() != 0 {
+		t.Errorf("cells %v still wait, with %d bytes", c.governor.unstamped, c.outputs.book.CrossingBytes())
 	}
 }
 

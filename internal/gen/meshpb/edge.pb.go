@@ -175,7 +175,6 @@ type OfferReply struct {
 	// With STATUS_SAVED: the nanoseconds that the sender is to leave between its offers.
 	Gap int64 `protobuf:"varint,12,opt,name=gap,proto3" json:"gap,omitempty"`
 	// With STATUS_INVALID: only the results for this cell are refused. The sender may offer their numbers again without them.
-	// For a worker, it is the cell that sent the crossing that is refused.
 	RefusedCell   uint64 `protobuf:"varint,22,opt,name=refused_cell,json=refusedCell,proto3" json:"refused_cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -861,109 +860,20 @@ func (*Detour_Listening) isDetour_Kind() {}
 
 func (*Detour_Outputs) isDetour_Kind() {}
 
-// From a copy to the relay beside its lane's leader: each reply of the shard through that epoch has reached
-// its listener, or its loss will be told. The answer to one with no epoch has the latest that any copy has named.
-type Delivered struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 only asks.
-	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// In the answer: within the last second, a copy has named an epoch, or has asked with an earlier answers_from. So more may follow.
-	Ongoing bool `protobuf:"varint,2,opt,name=ongoing,proto3" json:"ongoing,omitempty"`
-	// From a relay that speaks for a copy, which may be gone: that copy's port. More may follow, and epoch may be 0.
-	Port uint32 `protobuf:"varint,3,opt,name=port,proto3" json:"port,omitempty"`
-	// From such a relay, and in the answer: a relay has the replies through this epoch, or the notice of their loss, and will speak for them.
-	Held uint64 `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
-	// In a question, unless 0: the copy has yet to answer for the verified past, and can send its replies from this epoch on.
-	AnswersFrom   uint64 `protobuf:"varint,5,opt,name=answers_from,json=answersFrom,proto3" json:"answers_from,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Delivered) Reset() {
-	*x = Delivered{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Delivered) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Delivered) ProtoMessage() {}
-
-func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
-func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *Delivered) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Delivered) GetOngoing() bool {
-	if x != nil {
-		return x.Ongoing
-	}
-	return false
-}
-
-func (x *Delivered) GetPort() uint32 {
-	if x != nil {
-		return x.Port
-	}
-	return 0
-}
-
-func (x *Delivered) GetHeld() uint64 {
-	if x != nil {
-		return x.Held
-	}
-	return 0
-}
-
-func (x *Delivered) GetAnswersFrom() uint64 {
-	if x != nil {
-		return x.AnswersFrom
-	}
-	return 0
-}
-
-// From a worker to a relay, and from there to listeners.
+// From a relay to a listener.
 // Those with replies are numbered, and kept until they are confirmed. One with a number and no outputs
 // is a probe: it names the latest, and is answered with OutputsTaken.
 type Outputs struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Outputs []*Output              `protobuf:"bytes,1,rep,name=outputs,proto3" json:"outputs,omitempty"`
-	Batch   *Batch                 `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
-	// These are commands whose lane is silent. They go on without it, if their copy has agreed with another on their epochs.
-	Stranded bool `protobuf:"varint,4,opt,name=stranded,proto3" json:"stranded,omitempty"`
-	// With stranded: their epochs are committed, but not compared. A relay passes on only those that two workers have sent.
-	Uncompared bool `protobuf:"varint,5,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
-	// From a copy: a leader has found nothing wrong with it through this epoch.
-	ComparedEpoch uint64 `protobuf:"varint,6,opt,name=compared_epoch,json=comparedEpoch,proto3" json:"compared_epoch,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Outputs       []*Output              `protobuf:"bytes,1,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	Batch         *Batch                 `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outputs) Reset() {
 	*x = Outputs{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +885,7 @@ func (x *Outputs) String() string {
 func (*Outputs) ProtoMessage() {}
 
 func (x *Outputs) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +898,7 @@ func (x *Outputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outputs.ProtoReflect.Descriptor instead.
 func (*Outputs) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{12}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Outputs) GetOutputs() []*Output {
@@ -1005,27 +915,6 @@ func (x *Outputs) GetBatch() *Batch {
 	return nil
 }
 
-func (x *Outputs) GetStranded() bool {
-	if x != nil {
-		return x.Stranded
-	}
-	return false
-}
-
-func (x *Outputs) GetUncompared() bool {
-	if x != nil {
-		return x.Uncompared
-	}
-	return false
-}
-
-func (x *Outputs) GetComparedEpoch() uint64 {
-	if x != nil {
-		return x.ComparedEpoch
-	}
-	return 0
-}
-
 type Batch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stream uint64                 `protobuf:"fixed64,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -1036,7 +925,7 @@ type Batch struct {
 	Dropped uint64 `protobuf:"varint,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	// The relay may have dropped replies before it began this stream.
 	Late bool `protobuf:"varint,5,opt,name=late,proto3" json:"late,omitempty"`
-	// Where the sender is, since a lane may pass this on.
+	// Where the sender is, since another relay may pass this on.
 	Node uint32 `protobuf:"varint,6,opt,name=node,proto3" json:"node,omitempty"`
 	Port uint32 `protobuf:"varint,7,opt,name=port,proto3" json:"port,omitempty"`
 	// How often it has sent its batches again.
@@ -1046,18 +935,14 @@ type Batch struct {
 	// Those losses were of replies that were sent at least so many nanoseconds ago.
 	LossAge int64 `protobuf:"varint,10,opt,name=loss_age,json=lossAge,proto3" json:"loss_age,omitempty"`
 	// Unless 0, they were of no later epoch than this.
-	LossEpoch uint64 `protobuf:"varint,11,opt,name=loss_epoch,json=lossEpoch,proto3" json:"loss_epoch,omitempty"`
-	// In a copy's probe, unless 0: once the batches through number are delivered, so is each
-	// reply of the shard through this epoch. The relay is then to tell the one beside that leader.
-	Covers        uint64 `protobuf:"varint,20,opt,name=covers,proto3" json:"covers,omitempty"`
-	Leader        uint32 `protobuf:"varint,21,opt,name=leader,proto3" json:"leader,omitempty"`
+	LossEpoch     uint64 `protobuf:"varint,11,opt,name=loss_epoch,json=lossEpoch,proto3" json:"loss_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +954,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +967,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{13}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Batch) GetStream() uint64 {
@@ -1162,20 +1047,6 @@ func (x *Batch) GetLossEpoch() uint64 {
 	return 0
 }
 
-func (x *Batch) GetCovers() uint64 {
-	if x != nil {
-		return x.Covers
-	}
-	return 0
-}
-
-func (x *Batch) GetLeader() uint32 {
-	if x != nil {
-		return x.Leader
-	}
-	return 0
-}
-
 // The stream's batches through taken have come. If that is less than the number probed, the rest must be sent again.
 type OutputsTaken struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1183,17 +1054,15 @@ type OutputsTaken struct {
 	Taken  uint64                 `protobuf:"varint,2,opt,name=taken,proto3" json:"taken,omitempty"`
 	Probed uint64                 `protobuf:"varint,3,opt,name=probed,proto3" json:"probed,omitempty"`
 	// As in the probe.
-	Round  uint64 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
-	Losses uint64 `protobuf:"varint,5,opt,name=losses,proto3" json:"losses,omitempty"`
-	// So many of the latest that were taken are still on their way to a listener. The sender keeps them, in case this relay dies.
-	InTransit     uint64 `protobuf:"varint,6,opt,name=in_transit,json=inTransit,proto3" json:"in_transit,omitempty"`
+	Round         uint64 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
+	Losses        uint64 `protobuf:"varint,5,opt,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutputsTaken) Reset() {
 	*x = OutputsTaken{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[14]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1074,7 @@ func (x *OutputsTaken) String() string {
 func (*OutputsTaken) ProtoMessage() {}
 
 func (x *OutputsTaken) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[14]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1087,7 @@ func (x *OutputsTaken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputsTaken.ProtoReflect.Descriptor instead.
 func (*OutputsTaken) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{14}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OutputsTaken) GetStream() uint64 {
@@ -1256,13 +1125,6 @@ func (x *OutputsTaken) GetLosses() uint64 {
 	return 0
 }
 
-func (x *OutputsTaken) GetInTransit() uint64 {
-	if x != nil {
-		return x.InTransit
-	}
-	return 0
-}
-
 type Output struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address uint64                 `protobuf:"fixed64,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -1286,7 +1148,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[15]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1160,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[15]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1173,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{15}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Output) GetAddress() uint64 {
@@ -1395,7 +1257,7 @@ type WatchSchedule struct {
 
 func (x *WatchSchedule) Reset() {
 	*x = WatchSchedule{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[16]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1269,7 @@ func (x *WatchSchedule) String() string {
 func (*WatchSchedule) ProtoMessage() {}
 
 func (x *WatchSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[16]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1282,7 @@ func (x *WatchSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSchedule.ProtoReflect.Descriptor instead.
 func (*WatchSchedule) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{16}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchSchedule) GetEpoch() uint64 {
@@ -1449,7 +1311,7 @@ type ScheduleUpdate struct {
 
 func (x *ScheduleUpdate) Reset() {
 	*x = ScheduleUpdate{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[17]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1323,7 @@ func (x *ScheduleUpdate) String() string {
 func (*ScheduleUpdate) ProtoMessage() {}
 
 func (x *ScheduleUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[17]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1336,7 @@ func (x *ScheduleUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleUpdate.ProtoReflect.Descriptor instead.
 func (*ScheduleUpdate) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{17}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScheduleUpdate) GetEpoch() uint64 {
@@ -1529,7 +1391,7 @@ type GridQuery struct {
 
 func (x *GridQuery) Reset() {
 	*x = GridQuery{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[18]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1403,7 @@ func (x *GridQuery) String() string {
 func (*GridQuery) ProtoMessage() {}
 
 func (x *GridQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[18]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1416,7 @@ func (x *GridQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridQuery.ProtoReflect.Descriptor instead.
 func (*GridQuery) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{18}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GridQuery) GetQuery() *journalpb.Query {
@@ -1573,7 +1435,7 @@ type GridAnswer struct {
 
 func (x *GridAnswer) Reset() {
 	*x = GridAnswer{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[19]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1447,7 @@ func (x *GridAnswer) String() string {
 func (*GridAnswer) ProtoMessage() {}
 
 func (x *GridAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[19]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1460,7 @@ func (x *GridAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridAnswer.ProtoReflect.Descriptor instead.
 func (*GridAnswer) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{19}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GridAnswer) GetAnswer() *journalpb.Answer {
@@ -1621,7 +1483,7 @@ type WatchGrid struct {
 
 func (x *WatchGrid) Reset() {
 	*x = WatchGrid{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[20]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1495,7 @@ func (x *WatchGrid) String() string {
 func (*WatchGrid) ProtoMessage() {}
 
 func (x *WatchGrid) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[20]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1508,7 @@ func (x *WatchGrid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchGrid.ProtoReflect.Descriptor instead.
 func (*WatchGrid) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{20}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchGrid) GetEpoch() uint64 {
@@ -1680,7 +1542,7 @@ type GridUpdate struct {
 
 func (x *GridUpdate) Reset() {
 	*x = GridUpdate{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[21]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1554,7 @@ func (x *GridUpdate) String() string {
 func (*GridUpdate) ProtoMessage() {}
 
 func (x *GridUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[21]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1567,7 @@ func (x *GridUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridUpdate.ProtoReflect.Descriptor instead.
 func (*GridUpdate) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{21}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GridUpdate) GetSince() uint64 {
@@ -1752,7 +1614,7 @@ type GetLaneStatus struct {
 
 func (x *GetLaneStatus) Reset() {
 	*x = GetLaneStatus{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[22]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1626,7 @@ func (x *GetLaneStatus) String() string {
 func (*GetLaneStatus) ProtoMessage() {}
 
 func (x *GetLaneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[22]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1639,7 @@ func (x *GetLaneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLaneStatus.ProtoReflect.Descriptor instead.
 func (*GetLaneStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{22}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{21}
 }
 
 // To the control lane. Its leader answers with a Sealed, and other replicas with a Leader.
@@ -1789,7 +1651,7 @@ type TakeCheckpoint struct {
 
 func (x *TakeCheckpoint) Reset() {
 	*x = TakeCheckpoint{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[23]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1663,7 @@ func (x *TakeCheckpoint) String() string {
 func (*TakeCheckpoint) ProtoMessage() {}
 
 func (x *TakeCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[23]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1676,7 @@ func (x *TakeCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeCheckpoint.ProtoReflect.Descriptor instead.
 func (*TakeCheckpoint) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{23}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{22}
 }
 
 // To the control lane, answered like TakeCheckpoint.
@@ -1826,7 +1688,7 @@ type GetSealed struct {
 
 func (x *GetSealed) Reset() {
 	*x = GetSealed{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[24]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1700,7 @@ func (x *GetSealed) String() string {
 func (*GetSealed) ProtoMessage() {}
 
 func (x *GetSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[24]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1713,7 @@ func (x *GetSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSealed.ProtoReflect.Descriptor instead.
 func (*GetSealed) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{24}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{23}
 }
 
 type Sealed struct {
@@ -1870,7 +1732,7 @@ type Sealed struct {
 
 func (x *Sealed) Reset() {
 	*x = Sealed{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[25]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1744,7 @@ func (x *Sealed) String() string {
 func (*Sealed) ProtoMessage() {}
 
 func (x *Sealed) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[25]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1757,7 @@ func (x *Sealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
 func (*Sealed) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{25}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Sealed) GetEpoch() uint64 {
@@ -1951,7 +1813,7 @@ type WrongClock struct {
 
 func (x *WrongClock) Reset() {
 	*x = WrongClock{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[26]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +1825,7 @@ func (x *WrongClock) String() string {
 func (*WrongClock) ProtoMessage() {}
 
 func (x *WrongClock) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[26]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +1838,7 @@ func (x *WrongClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongClock.ProtoReflect.Descriptor instead.
 func (*WrongClock) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{26}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WrongClock) GetNode() uint32 {
@@ -2005,7 +1867,7 @@ type GetTime struct {
 
 func (x *GetTime) Reset() {
 	*x = GetTime{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[27]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +1879,7 @@ func (x *GetTime) String() string {
 func (*GetTime) ProtoMessage() {}
 
 func (x *GetTime) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[27]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +1892,7 @@ func (x *GetTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTime.ProtoReflect.Descriptor instead.
 func (*GetTime) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{27}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetTime) GetIncarnation() uint64 {
@@ -2058,7 +1920,7 @@ type Time struct {
 
 func (x *Time) Reset() {
 	*x = Time{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[28]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +1932,7 @@ func (x *Time) String() string {
 func (*Time) ProtoMessage() {}
 
 func (x *Time) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[28]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +1945,7 @@ func (x *Time) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Time.ProtoReflect.Descriptor instead.
 func (*Time) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{28}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Time) GetQuestion() *GetTime {
@@ -2111,7 +1973,7 @@ type SetTopology struct {
 
 func (x *SetTopology) Reset() {
 	*x = SetTopology{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[29]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +1985,7 @@ func (x *SetTopology) String() string {
 func (*SetTopology) ProtoMessage() {}
 
 func (x *SetTopology) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[29]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +1998,7 @@ func (x *SetTopology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTopology.ProtoReflect.Descriptor instead.
 func (*SetTopology) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{29}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetTopology) GetTopology() *journalpb.Topology {
@@ -2156,7 +2018,7 @@ type ControlDevice struct {
 
 func (x *ControlDevice) Reset() {
 	*x = ControlDevice{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[30]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2030,7 @@ func (x *ControlDevice) String() string {
 func (*ControlDevice) ProtoMessage() {}
 
 func (x *ControlDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[30]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2043,7 @@ func (x *ControlDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDevice.ProtoReflect.Descriptor instead.
 func (*ControlDevice) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{30}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ControlDevice) GetRequest() *reprisev1.ControlDeviceRequest {
@@ -2204,7 +2066,7 @@ type DeviceControlled struct {
 
 func (x *DeviceControlled) Reset() {
 	*x = DeviceControlled{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[31]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2078,7 @@ func (x *DeviceControlled) String() string {
 func (*DeviceControlled) ProtoMessage() {}
 
 func (x *DeviceControlled) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[31]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2091,7 @@ func (x *DeviceControlled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceControlled.ProtoReflect.Descriptor instead.
 func (*DeviceControlled) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{31}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeviceControlled) GetError() string {
@@ -2318,21 +2180,10 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x05taken\x18\x05 \x01(\v2\x1d.reprise.mesh.v1.OutputsTakenH\x00R\x05taken\x12:\n" +
 	"\tlistening\x18\x06 \x01(\v2\x1a.reprise.mesh.v1.ListeningH\x00R\tlistening\x124\n" +
 	"\aoutputs\x18\a \x01(\v2\x18.reprise.mesh.v1.OutputsH\x00R\aoutputsB\x06\n" +
-	"\x04kind\"\x86\x01\n" +
-	"\tDelivered\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aongoing\x18\x02 \x01(\bR\aongoing\x12\x12\n" +
-	"\x04port\x18\x03 \x01(\rR\x04port\x12\x12\n" +
-	"\x04held\x18\x04 \x01(\x04R\x04held\x12!\n" +
-	"\fanswers_from\x18\x05 \x01(\x04R\vanswersFrom\"\xd3\x01\n" +
+	"\x04kind\"p\n" +
 	"\aOutputs\x121\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x17.reprise.mesh.v1.OutputR\aoutputs\x12,\n" +
-	"\x05batch\x18\x03 \x01(\v2\x16.reprise.mesh.v1.BatchR\x05batch\x12\x1a\n" +
-	"\bstranded\x18\x04 \x01(\bR\bstranded\x12\x1e\n" +
-	"\n" +
-	"uncompared\x18\x05 \x01(\bR\n" +
-	"uncompared\x12%\n" +
-	"\x0ecompared_epoch\x18\x06 \x01(\x04R\rcomparedEpochJ\x04\b\x02\x10\x03\"\xbb\x02\n" +
+	"\x05batch\x18\x03 \x01(\v2\x16.reprise.mesh.v1.BatchR\x05batchJ\x04\b\x02\x10\x03\"\x8b\x02\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -2346,17 +2197,13 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\bloss_age\x18\n" +
 	" \x01(\x03R\alossAge\x12\x1d\n" +
 	"\n" +
-	"loss_epoch\x18\v \x01(\x04R\tlossEpoch\x12\x16\n" +
-	"\x06covers\x18\x14 \x01(\x04R\x06covers\x12\x16\n" +
-	"\x06leader\x18\x15 \x01(\rR\x06leader\"\xa1\x01\n" +
+	"loss_epoch\x18\v \x01(\x04R\tlossEpoch\"\x82\x01\n" +
 	"\fOutputsTaken\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x14\n" +
 	"\x05taken\x18\x02 \x01(\x04R\x05taken\x12\x16\n" +
 	"\x06probed\x18\x03 \x01(\x04R\x06probed\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06losses\x18\x05 \x01(\x04R\x06losses\x12\x1d\n" +
-	"\n" +
-	"in_transit\x18\x06 \x01(\x04R\tinTransit\"\xa4\x02\n" +
+	"\x06losses\x18\x05 \x01(\x04R\x06losses\"\xa4\x02\n" +
 	"\x06Output\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +
@@ -2435,7 +2282,7 @@ func file_reprise_mesh_v1_edge_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_mesh_v1_edge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_mesh_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_reprise_mesh_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_reprise_mesh_v1_edge_proto_goTypes = []any{
 	(OfferReply_Status)(0),                 // 0: reprise.mesh.v1.OfferReply.Status
 	(*Offer)(nil),                          // 1: reprise.mesh.v1.Offer
@@ -2449,58 +2296,57 @@ var file_reprise_mesh_v1_edge_proto_goTypes = []any{
 	(*Listen)(nil),                         // 9: reprise.mesh.v1.Listen
 	(*Listening)(nil),                      // 10: reprise.mesh.v1.Listening
 	(*Detour)(nil),                         // 11: reprise.mesh.v1.Detour
-	(*Delivered)(nil),                      // 12: reprise.mesh.v1.Delivered
-	(*Outputs)(nil),                        // 13: reprise.mesh.v1.Outputs
-	(*Batch)(nil),                          // 14: reprise.mesh.v1.Batch
-	(*OutputsTaken)(nil),                   // 15: reprise.mesh.v1.OutputsTaken
-	(*Output)(nil),                         // 16: reprise.mesh.v1.Output
-	(*WatchSchedule)(nil),                  // 17: reprise.mesh.v1.WatchSchedule
-	(*ScheduleUpdate)(nil),                 // 18: reprise.mesh.v1.ScheduleUpdate
-	(*GridQuery)(nil),                      // 19: reprise.mesh.v1.GridQuery
-	(*GridAnswer)(nil),                     // 20: reprise.mesh.v1.GridAnswer
-	(*WatchGrid)(nil),                      // 21: reprise.mesh.v1.WatchGrid
-	(*GridUpdate)(nil),                     // 22: reprise.mesh.v1.GridUpdate
-	(*GetLaneStatus)(nil),                  // 23: reprise.mesh.v1.GetLaneStatus
-	(*TakeCheckpoint)(nil),                 // 24: reprise.mesh.v1.TakeCheckpoint
-	(*GetSealed)(nil),                      // 25: reprise.mesh.v1.GetSealed
-	(*Sealed)(nil),                         // 26: reprise.mesh.v1.Sealed
-	(*WrongClock)(nil),                     // 27: reprise.mesh.v1.WrongClock
-	(*GetTime)(nil),                        // 28: reprise.mesh.v1.GetTime
-	(*Time)(nil),                           // 29: reprise.mesh.v1.Time
-	(*SetTopology)(nil),                    // 30: reprise.mesh.v1.SetTopology
-	(*ControlDevice)(nil),                  // 31: reprise.mesh.v1.ControlDevice
-	(*DeviceControlled)(nil),               // 32: reprise.mesh.v1.DeviceControlled
-	(*reprisev1.Payload)(nil),              // 33: reprise.v1.Payload
-	(*journalpb.Schedule)(nil),             // 34: reprise.journal.v1.Schedule
-	(*journalpb.Query)(nil),                // 35: reprise.journal.v1.Query
-	(*journalpb.Answer)(nil),               // 36: reprise.journal.v1.Answer
-	(*reprisev1.Job)(nil),                  // 37: reprise.v1.Job
-	(*journalpb.Topology)(nil),             // 38: reprise.journal.v1.Topology
-	(*reprisev1.ControlDeviceRequest)(nil), // 39: reprise.v1.ControlDeviceRequest
-	(*reprisev1.DeviceTarget)(nil),         // 40: reprise.v1.DeviceTarget
-	(*journalpb.Standing)(nil),             // 41: reprise.journal.v1.Standing
+	(*Outputs)(nil),                        // 12: reprise.mesh.v1.Outputs
+	(*Batch)(nil),                          // 13: reprise.mesh.v1.Batch
+	(*OutputsTaken)(nil),                   // 14: reprise.mesh.v1.OutputsTaken
+	(*Output)(nil),                         // 15: reprise.mesh.v1.Output
+	(*WatchSchedule)(nil),                  // 16: reprise.mesh.v1.WatchSchedule
+	(*ScheduleUpdate)(nil),                 // 17: reprise.mesh.v1.ScheduleUpdate
+	(*GridQuery)(nil),                      // 18: reprise.mesh.v1.GridQuery
+	(*GridAnswer)(nil),                     // 19: reprise.mesh.v1.GridAnswer
+	(*WatchGrid)(nil),                      // 20: reprise.mesh.v1.WatchGrid
+	(*GridUpdate)(nil),                     // 21: reprise.mesh.v1.GridUpdate
+	(*GetLaneStatus)(nil),                  // 22: reprise.mesh.v1.GetLaneStatus
+	(*TakeCheckpoint)(nil),                 // 23: reprise.mesh.v1.TakeCheckpoint
+	(*GetSealed)(nil),                      // 24: reprise.mesh.v1.GetSealed
+	(*Sealed)(nil),                         // 25: reprise.mesh.v1.Sealed
+	(*WrongClock)(nil),                     // 26: reprise.mesh.v1.WrongClock
+	(*GetTime)(nil),                        // 27: reprise.mesh.v1.GetTime
+	(*Time)(nil),                           // 28: reprise.mesh.v1.Time
+	(*SetTopology)(nil),                    // 29: reprise.mesh.v1.SetTopology
+	(*ControlDevice)(nil),                  // 30: reprise.mesh.v1.ControlDevice
+	(*DeviceControlled)(nil),               // 31: reprise.mesh.v1.DeviceControlled
+	(*reprisev1.Payload)(nil),              // 32: reprise.v1.Payload
+	(*journalpb.Schedule)(nil),             // 33: reprise.journal.v1.Schedule
+	(*journalpb.Query)(nil),                // 34: reprise.journal.v1.Query
+	(*journalpb.Answer)(nil),               // 35: reprise.journal.v1.Answer
+	(*reprisev1.Job)(nil),                  // 36: reprise.v1.Job
+	(*journalpb.Topology)(nil),             // 37: reprise.journal.v1.Topology
+	(*reprisev1.ControlDeviceRequest)(nil), // 38: reprise.v1.ControlDeviceRequest
+	(*reprisev1.DeviceTarget)(nil),         // 39: reprise.v1.DeviceTarget
+	(*journalpb.Standing)(nil),             // 40: reprise.journal.v1.Standing
 }
 var file_reprise_mesh_v1_edge_proto_depIdxs = []int32{
 	0,  // 0: reprise.mesh.v1.OfferReply.status:type_name -> reprise.mesh.v1.OfferReply.Status
-	13, // 1: reprise.mesh.v1.Listening.probe:type_name -> reprise.mesh.v1.Outputs
+	12, // 1: reprise.mesh.v1.Listening.probe:type_name -> reprise.mesh.v1.Outputs
 	9,  // 2: reprise.mesh.v1.Detour.listen:type_name -> reprise.mesh.v1.Listen
-	15, // 3: reprise.mesh.v1.Detour.taken:type_name -> reprise.mesh.v1.OutputsTaken
+	14, // 3: reprise.mesh.v1.Detour.taken:type_name -> reprise.mesh.v1.OutputsTaken
 	10, // 4: reprise.mesh.v1.Detour.listening:type_name -> reprise.mesh.v1.Listening
-	13, // 5: reprise.mesh.v1.Detour.outputs:type_name -> reprise.mesh.v1.Outputs
-	16, // 6: reprise.mesh.v1.Outputs.outputs:type_name -> reprise.mesh.v1.Output
-	14, // 7: reprise.mesh.v1.Outputs.batch:type_name -> reprise.mesh.v1.Batch
-	33, // 8: reprise.mesh.v1.Output.payload:type_name -> reprise.v1.Payload
-	34, // 9: reprise.mesh.v1.ScheduleUpdate.schedule:type_name -> reprise.journal.v1.Schedule
-	35, // 10: reprise.mesh.v1.GridQuery.query:type_name -> reprise.journal.v1.Query
-	36, // 11: reprise.mesh.v1.GridAnswer.answer:type_name -> reprise.journal.v1.Answer
-	37, // 12: reprise.mesh.v1.GridUpdate.jobs:type_name -> reprise.v1.Job
-	38, // 13: reprise.mesh.v1.Sealed.topology:type_name -> reprise.journal.v1.Topology
-	27, // 14: reprise.mesh.v1.Sealed.wrong_clocks:type_name -> reprise.mesh.v1.WrongClock
-	28, // 15: reprise.mesh.v1.Time.question:type_name -> reprise.mesh.v1.GetTime
-	38, // 16: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
-	39, // 17: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
-	40, // 18: reprise.mesh.v1.DeviceControlled.target:type_name -> reprise.v1.DeviceTarget
-	41, // 19: reprise.mesh.v1.DeviceControlled.standing:type_name -> reprise.journal.v1.Standing
+	12, // 5: reprise.mesh.v1.Detour.outputs:type_name -> reprise.mesh.v1.Outputs
+	15, // 6: reprise.mesh.v1.Outputs.outputs:type_name -> reprise.mesh.v1.Output
+	13, // 7: reprise.mesh.v1.Outputs.batch:type_name -> reprise.mesh.v1.Batch
+	32, // 8: reprise.mesh.v1.Output.payload:type_name -> reprise.v1.Payload
+	33, // 9: reprise.mesh.v1.ScheduleUpdate.schedule:type_name -> reprise.journal.v1.Schedule
+	34, // 10: reprise.mesh.v1.GridQuery.query:type_name -> reprise.journal.v1.Query
+	35, // 11: reprise.mesh.v1.GridAnswer.answer:type_name -> reprise.journal.v1.Answer
+	36, // 12: reprise.mesh.v1.GridUpdate.jobs:type_name -> reprise.v1.Job
+	37, // 13: reprise.mesh.v1.Sealed.topology:type_name -> reprise.journal.v1.Topology
+	26, // 14: reprise.mesh.v1.Sealed.wrong_clocks:type_name -> reprise.mesh.v1.WrongClock
+	27, // 15: reprise.mesh.v1.Time.question:type_name -> reprise.mesh.v1.GetTime
+	37, // 16: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
+	38, // 17: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
+	39, // 18: reprise.mesh.v1.DeviceControlled.target:type_name -> reprise.v1.DeviceTarget
+	40, // 19: reprise.mesh.v1.DeviceControlled.standing:type_name -> reprise.journal.v1.Standing
 	20, // [20:20] is the sub-list for method output_type
 	20, // [20:20] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
@@ -2525,7 +2371,7 @@ func file_reprise_mesh_v1_edge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_edge_proto_rawDesc), len(file_reprise_mesh_v1_edge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

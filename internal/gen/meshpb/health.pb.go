@@ -74,51 +74,6 @@ func (x *Trouble) GetCause() string {
 	return ""
 }
 
-// From a worker to the leaders of the lanes that it does reach, each second: no replica of these answers it.
-type LanesUnreached struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lanes         []uint32               `protobuf:"varint,1,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LanesUnreached) Reset() {
-	*x = LanesUnreached{}
-	mi := &file_reprise_mesh_v1_health_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LanesUnreached) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LanesUnreached) ProtoMessage() {}
-
-func (x *LanesUnreached) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_health_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LanesUnreached.ProtoReflect.Descriptor instead.
-func (*LanesUnreached) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_health_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *LanesUnreached) GetLanes() []uint32 {
-	if x != nil {
-		return x.Lanes
-	}
-	return nil
-}
-
 // The workers that a data lane's leader hears.
 type Crew struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -133,7 +88,7 @@ type Crew struct {
 
 func (x *Crew) Reset() {
 	*x = Crew{}
-	mi := &file_reprise_mesh_v1_health_proto_msgTypes[2]
+	mi := &file_reprise_mesh_v1_health_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -145,7 +100,7 @@ func (x *Crew) String() string {
 func (*Crew) ProtoMessage() {}
 
 func (x *Crew) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_health_proto_msgTypes[2]
+	mi := &file_reprise_mesh_v1_health_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -158,7 +113,7 @@ func (x *Crew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Crew.ProtoReflect.Descriptor instead.
 func (*Crew) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_health_proto_rawDescGZIP(), []int{2}
+	return file_reprise_mesh_v1_health_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Crew) GetSound() []uint32 {
@@ -192,7 +147,7 @@ type SlowWorkers struct {
 
 func (x *SlowWorkers) Reset() {
 	*x = SlowWorkers{}
-	mi := &file_reprise_mesh_v1_health_proto_msgTypes[3]
+	mi := &file_reprise_mesh_v1_health_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +159,7 @@ func (x *SlowWorkers) String() string {
 func (*SlowWorkers) ProtoMessage() {}
 
 func (x *SlowWorkers) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_health_proto_msgTypes[3]
+	mi := &file_reprise_mesh_v1_health_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +172,7 @@ func (x *SlowWorkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowWorkers.ProtoReflect.Descriptor instead.
 func (*SlowWorkers) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_health_proto_rawDescGZIP(), []int{3}
+	return file_reprise_mesh_v1_health_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SlowWorkers) GetWorkers() []*SlowWorkers_Worker {
@@ -240,7 +195,7 @@ type Heeded struct {
 
 func (x *Heeded) Reset() {
 	*x = Heeded{}
-	mi := &file_reprise_mesh_v1_health_proto_msgTypes[4]
+	mi := &file_reprise_mesh_v1_health_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +207,7 @@ func (x *Heeded) String() string {
 func (*Heeded) ProtoMessage() {}
 
 func (x *Heeded) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_health_proto_msgTypes[4]
+	mi := &file_reprise_mesh_v1_health_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -265,7 +220,7 @@ func (x *Heeded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heeded.ProtoReflect.Descriptor instead.
 func (*Heeded) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_health_proto_rawDescGZIP(), []int{4}
+	return file_reprise_mesh_v1_health_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Heeded) GetNode() uint32 {
@@ -301,7 +256,7 @@ type SlowWorkers_Worker struct {
 
 func (x *SlowWorkers_Worker) Reset() {
 	*x = SlowWorkers_Worker{}
-	mi := &file_reprise_mesh_v1_health_proto_msgTypes[5]
+	mi := &file_reprise_mesh_v1_health_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +268,7 @@ func (x *SlowWorkers_Worker) String() string {
 func (*SlowWorkers_Worker) ProtoMessage() {}
 
 func (x *SlowWorkers_Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_health_proto_msgTypes[5]
+	mi := &file_reprise_mesh_v1_health_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +281,7 @@ func (x *SlowWorkers_Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowWorkers_Worker.ProtoReflect.Descriptor instead.
 func (*SlowWorkers_Worker) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_health_proto_rawDescGZIP(), []int{3, 0}
+	return file_reprise_mesh_v1_health_proto_rawDescGZIP(), []int{2, 0}
 }
 
 func (x *SlowWorkers_Worker) GetNode() uint32 {
@@ -357,9 +312,7 @@ const file_reprise_mesh_v1_health_proto_rawDesc = "" +
 	"\x1creprise/mesh/v1/health.proto\x12\x0freprise.mesh.v1\"5\n" +
 	"\aTrouble\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05cause\x18\x02 \x01(\tR\x05cause\"&\n" +
-	"\x0eLanesUnreached\x12\x14\n" +
-	"\x05lanes\x18\x01 \x03(\rR\x05lanes\"J\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\"J\n" +
 	"\x04Crew\x12\x14\n" +
 	"\x05sound\x18\x01 \x03(\rR\x05sound\x12\x12\n" +
 	"\x04slow\x18\x02 \x03(\rR\x04slow\x12\x18\n" +
@@ -387,17 +340,16 @@ func file_reprise_mesh_v1_health_proto_rawDescGZIP() []byte {
 	return file_reprise_mesh_v1_health_proto_rawDescData
 }
 
-var file_reprise_mesh_v1_health_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_reprise_mesh_v1_health_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_reprise_mesh_v1_health_proto_goTypes = []any{
 	(*Trouble)(nil),            // 0: reprise.mesh.v1.Trouble
-	(*LanesUnreached)(nil),     // 1: reprise.mesh.v1.LanesUnreached
-	(*Crew)(nil),               // 2: reprise.mesh.v1.Crew
-	(*SlowWorkers)(nil),        // 3: reprise.mesh.v1.SlowWorkers
-	(*Heeded)(nil),             // 4: reprise.mesh.v1.Heeded
-	(*SlowWorkers_Worker)(nil), // 5: reprise.mesh.v1.SlowWorkers.Worker
+	(*Crew)(nil),               // 1: reprise.mesh.v1.Crew
+	(*SlowWorkers)(nil),        // 2: reprise.mesh.v1.SlowWorkers
+	(*Heeded)(nil),             // 3: reprise.mesh.v1.Heeded
+	(*SlowWorkers_Worker)(nil), // 4: reprise.mesh.v1.SlowWorkers.Worker
 }
 var file_reprise_mesh_v1_health_proto_depIdxs = []int32{
-	5, // 0: reprise.mesh.v1.SlowWorkers.workers:type_name -> reprise.mesh.v1.SlowWorkers.Worker
+	4, // 0: reprise.mesh.v1.SlowWorkers.workers:type_name -> reprise.mesh.v1.SlowWorkers.Worker
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -416,7 +368,7 @@ func file_reprise_mesh_v1_health_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_health_proto_rawDesc), len(file_reprise_mesh_v1_health_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -295,9 +295,7 @@ type Subscribe struct {
 	// Stop after this many bytes in this attempt.
 	Limit uint64 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The bytes of this attempt that have come so far.
-	Received uint64 `protobuf:"varint,6,opt,name=received,proto3" json:"received,omitempty"`
-	// As in the copy's Assignment.
-	Standby       bool `protobuf:"varint,7,opt,name=standby,proto3" json:"standby,omitempty"`
+	Received      uint64 `protobuf:"varint,6,opt,name=received,proto3" json:"received,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,13 +372,6 @@ func (x *Subscribe) GetReceived() uint64 {
 	return 0
 }
 
-func (x *Subscribe) GetStandby() bool {
-	if x != nil {
-		return x.Standby
-	}
-	return false
-}
-
 // The inputs of one shard in the entries from..next-1. There may be none.
 type Feed struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -399,16 +390,10 @@ type Feed struct {
 	Attempt uint64 `protobuf:"varint,10,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// The shard's checkpoints that are agreed and not yet uploaded. They are sent when there is a new one, and on renewals.
 	States []*journalpb.StateDigest `protobuf:"bytes,11,rep,name=states,proto3" json:"states,omitempty"`
-	// Set by a leader that feeds this copy its entries as it proposes them: its term.
-	AheadTerm uint64 `protobuf:"varint,12,opt,name=ahead_term,json=aheadTerm,proto3" json:"ahead_term,omitempty"`
-	// The last entry that the replica has applied, and the term of entry from-1 if it has applied that.
-	Committed     uint64 `protobuf:"varint,13,opt,name=committed,proto3" json:"committed,omitempty"`
-	CommittedTerm uint64 `protobuf:"varint,14,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
-	FromTerm      uint64 `protobuf:"varint,15,opt,name=from_term,json=fromTerm,proto3" json:"from_term,omitempty"`
-	// With ahead_term: the leader's uptime, less the time by which its oldest open commit is overdue.
-	HealthyAt     int64 `protobuf:"varint,16,opt,name=healthy_at,json=healthyAt,proto3" json:"healthy_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The replies through this epoch are delivered, or their loss is told.
+	DeliveredEpoch uint64 `protobuf:"varint,17,opt,name=delivered_epoch,json=deliveredEpoch,proto3" json:"delivered_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Feed) Reset() {
@@ -518,37 +503,9 @@ func (x *Feed) GetStates() []*journalpb.StateDigest {
 	return nil
 }
 
-func (x *Feed) GetAheadTerm() uint64 {
+func (x *Feed) GetDeliveredEpoch() uint64 {
 	if x != nil {
-		return x.AheadTerm
-	}
-	return 0
-}
-
-func (x *Feed) GetCommitted() uint64 {
-	if x != nil {
-		return x.Committed
-	}
-	return 0
-}
-
-func (x *Feed) GetCommittedTerm() uint64 {
-	if x != nil {
-		return x.CommittedTerm
-	}
-	return 0
-}
-
-func (x *Feed) GetFromTerm() uint64 {
-	if x != nil {
-		return x.FromTerm
-	}
-	return 0
-}
-
-func (x *Feed) GetHealthyAt() int64 {
-	if x != nil {
-		return x.HealthyAt
+		return x.DeliveredEpoch
 	}
 	return 0
 }
@@ -566,8 +523,8 @@ type Report struct {
 	// When a cell next needs a marker; 0 if none does.
 	Wake       int64  `protobuf:"varint,7,opt,name=wake,proto3" json:"wake,omitempty"`
 	Millicores uint32 `protobuf:"varint,8,opt,name=millicores,proto3" json:"millicores,omitempty"`
-	// The shard's replies through this epoch are delivered, or their loss is told.
-	Delivered     uint64 `protobuf:"varint,9,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	// Unset for the grid.
+	Coverage      *Coverage `protobuf:"bytes,20,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -658,11 +615,11 @@ func (x *Report) GetMillicores() uint32 {
 	return 0
 }
 
-func (x *Report) GetDelivered() uint64 {
+func (x *Report) GetCoverage() *Coverage {
 	if x != nil {
-		return x.Delivered
+		return x.Coverage
 	}
-	return 0
+	return nil
 }
 
 type ReportAck struct {
@@ -672,8 +629,6 @@ type ReportAck struct {
 	Have uint64 `protobuf:"varint,2,opt,name=have,proto3" json:"have,omitempty"`
 	// The report did not follow on from have, and was dropped.
 	Gap bool `protobuf:"varint,3,opt,name=gap,proto3" json:"gap,omitempty"`
-	// The copy's digests are those that are agreed, through this epoch.
-	Compared uint64 `protobuf:"varint,4,opt,name=compared,proto3" json:"compared,omitempty"`
 	// This run and another disagree, and no third decides, so the copy is to start again from its checkpoint.
 	Again         bool `protobuf:"varint,5,opt,name=again,proto3" json:"again,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -729,13 +684,6 @@ func (x *ReportAck) GetGap() bool {
 		return x.Gap
 	}
 	return false
-}
-
-func (x *ReportAck) GetCompared() uint64 {
-	if x != nil {
-		return x.Compared
-	}
-	return 0
 }
 
 func (x *ReportAck) GetAgain() bool {
@@ -1159,10 +1107,8 @@ type Assignment struct {
 	Replica uint32 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
 	// This copy stores the shard's telemetry and uploads its checkpoints.
 	Keeper bool `protobuf:"varint,3,opt,name=keeper,proto3" json:"keeper,omitempty"`
-	// Hold back what this cell sends: the copies disagree about it. 0 is none.
-	Quarantined uint64 `protobuf:"varint,4,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
-	// The other copy runs ahead and keeps up, so this one is fed in larger, later batches.
-	Standby       bool `protobuf:"varint,5,opt,name=standby,proto3" json:"standby,omitempty"`
+	// Two other copies send the gate their bodies, so this one sends only marks.
+	Terse         bool `protobuf:"varint,6,opt,name=terse,proto3" json:"terse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1218,16 +1164,9 @@ func (x *Assignment) GetKeeper() bool {
 	return false
 }
 
-func (x *Assignment) GetQuarantined() uint64 {
+func (x *Assignment) GetTerse() bool {
 	if x != nil {
-		return x.Quarantined
-	}
-	return 0
-}
-
-func (x *Assignment) GetStandby() bool {
-	if x != nil {
-		return x.Standby
+		return x.Terse
 	}
 	return false
 }
@@ -1239,8 +1178,7 @@ type WatchMarkers struct {
 	After uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	// Start again at after, even if later markers have been pushed.
 	Rewind bool `protobuf:"varint,3,opt,name=rewind,proto3" json:"rewind,omitempty"`
-	// The leader can take an epoch in pieces, and has the decisions of the epoch after `after` for the cells before from_cell.
-	TakesPieces   bool   `protobuf:"varint,4,opt,name=takes_pieces,json=takesPieces,proto3" json:"takes_pieces,omitempty"`
+	// The leader has the decisions of the epoch after `after` for the cells before from_cell.
 	FromCell      uint64 `protobuf:"varint,5,opt,name=from_cell,json=fromCell,proto3" json:"from_cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1293,13 +1231,6 @@ func (x *WatchMarkers) GetAfter() uint64 {
 func (x *WatchMarkers) GetRewind() bool {
 	if x != nil {
 		return x.Rewind
-	}
-	return false
-}
-
-func (x *WatchMarkers) GetTakesPieces() bool {
-	if x != nil {
-		return x.TakesPieces
 	}
 	return false
 }
@@ -1394,9 +1325,11 @@ type LaneReport struct {
 	Millicores uint32 `protobuf:"varint,42,opt,name=millicores,proto3" json:"millicores,omitempty"`
 	Cells      uint32 `protobuf:"varint,43,opt,name=cells,proto3" json:"cells,omitempty"`
 	// Unset while the leader is too new to know.
-	Crew          *Crew `protobuf:"bytes,44,opt,name=crew,proto3" json:"crew,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Crew *Crew `protobuf:"bytes,44,opt,name=crew,proto3" json:"crew,omitempty"`
+	// As in Feed.
+	DeliveredEpoch uint64 `protobuf:"varint,45,opt,name=delivered_epoch,json=deliveredEpoch,proto3" json:"delivered_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LaneReport) Reset() {
@@ -1520,6 +1453,13 @@ func (x *LaneReport) GetCrew() *Crew {
 	return nil
 }
 
+func (x *LaneReport) GetDeliveredEpoch() uint64 {
+	if x != nil {
+		return x.DeliveredEpoch
+	}
+	return 0
+}
+
 // To the control lane's replicas: from each of them every second, and from other nodes with their status.
 type ClockSample struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1597,7 +1537,7 @@ var File_reprise_mesh_v1_lane_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/mesh/v1/lane.proto\x12\x0freprise.mesh.v1\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1creprise/mesh/v1/health.proto\"X\n" +
+	"\x1areprise/mesh/v1/lane.proto\x12\x0freprise.mesh.v1\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1areprise/mesh/v1/gate.proto\x1a\x1creprise/mesh/v1/health.proto\"X\n" +
 	"\x0eFindCheckpoint\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -1617,15 +1557,14 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\bGotChunk\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x04R\x06source\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xb5\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x9b\x01\n" +
 	"\tSubscribe\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\x04R\x04next\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\x04R\x05limit\x12\x1a\n" +
-	"\breceived\x18\x06 \x01(\x04R\breceived\x12\x18\n" +
-	"\astandby\x18\a \x01(\bR\astandby\"\x81\x04\n" +
+	"\breceived\x18\x06 \x01(\x04R\breceived\"\x8a\x03\n" +
 	"\x04Feed\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
@@ -1638,14 +1577,8 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x04gone\x18\t \x01(\bR\x04gone\x12\x18\n" +
 	"\aattempt\x18\n" +
 	" \x01(\x04R\aattempt\x127\n" +
-	"\x06states\x18\v \x03(\v2\x1f.reprise.journal.v1.StateDigestR\x06states\x12\x1d\n" +
-	"\n" +
-	"ahead_term\x18\f \x01(\x04R\taheadTerm\x12\x1c\n" +
-	"\tcommitted\x18\r \x01(\x04R\tcommitted\x12%\n" +
-	"\x0ecommitted_term\x18\x0e \x01(\x04R\rcommittedTerm\x12\x1b\n" +
-	"\tfrom_term\x18\x0f \x01(\x04R\bfromTerm\x12\x1d\n" +
-	"\n" +
-	"healthy_at\x18\x10 \x01(\x03R\thealthyAt\"\xec\x01\n" +
+	"\x06states\x18\v \x03(\v2\x1f.reprise.journal.v1.StateDigestR\x06states\x12'\n" +
+	"\x0fdelivered_epoch\x18\x11 \x01(\x04R\x0edeliveredEpoch\"\x85\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
@@ -1656,13 +1589,12 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x04wake\x18\a \x01(\x03R\x04wake\x12\x1e\n" +
 	"\n" +
 	"millicores\x18\b \x01(\rR\n" +
-	"millicores\x12\x1c\n" +
-	"\tdelivered\x18\t \x01(\x04R\tdelivered\"}\n" +
+	"millicores\x125\n" +
+	"\bcoverage\x18\x14 \x01(\v2\x19.reprise.mesh.v1.CoverageR\bcoverage\"a\n" +
 	"\tReportAck\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04have\x18\x02 \x01(\x04R\x04have\x12\x10\n" +
-	"\x03gap\x18\x03 \x01(\bR\x03gap\x12\x1a\n" +
-	"\bcompared\x18\x04 \x01(\x04R\bcompared\x12\x14\n" +
+	"\x03gap\x18\x03 \x01(\bR\x03gap\x12\x14\n" +
 	"\x05again\x18\x05 \x01(\bR\x05again\"\xa7\x01\n" +
 	"\x06Enlist\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12\x1f\n" +
@@ -1696,24 +1628,22 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\vAssignments\x123\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1b.reprise.mesh.v1.AssignmentR\x06shards\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05stamp\x18\b \x01(\x03R\x05stamp\"\x90\x01\n" +
+	"\x05stamp\x18\b \x01(\x03R\x05stamp\"j\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x16\n" +
-	"\x06keeper\x18\x03 \x01(\bR\x06keeper\x12 \n" +
-	"\vquarantined\x18\x04 \x01(\x04R\vquarantined\x12\x18\n" +
-	"\astandby\x18\x05 \x01(\bR\astandby\"\x90\x01\n" +
+	"\x06keeper\x18\x03 \x01(\bR\x06keeper\x12\x14\n" +
+	"\x05terse\x18\x06 \x01(\bR\x05terse\"m\n" +
 	"\fWatchMarkers\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +
-	"\x06rewind\x18\x03 \x01(\bR\x06rewind\x12!\n" +
-	"\ftakes_pieces\x18\x04 \x01(\bR\vtakesPieces\x12\x1b\n" +
+	"\x06rewind\x18\x03 \x01(\bR\x06rewind\x12\x1b\n" +
 	"\tfrom_cell\x18\x05 \x01(\x04R\bfromCell\"V\n" +
 	"\aMarkers\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12\x1b\n" +
-	"\tfrom_cell\x18\x03 \x01(\x04R\bfromCell\"\xaa\x03\n" +
+	"\tfrom_cell\x18\x03 \x01(\x04R\bfromCell\"\xd3\x03\n" +
 	"\n" +
 	"LaneReport\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
@@ -1731,7 +1661,8 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"millicores\x18* \x01(\rR\n" +
 	"millicores\x12\x14\n" +
 	"\x05cells\x18+ \x01(\rR\x05cells\x12)\n" +
-	"\x04crew\x18, \x01(\v2\x15.reprise.mesh.v1.CrewR\x04crew\"n\n" +
+	"\x04crew\x18, \x01(\v2\x15.reprise.mesh.v1.CrewR\x04crew\x12'\n" +
+	"\x0fdelivered_epoch\x18- \x01(\x04R\x0edeliveredEpoch\"n\n" +
 	"\vClockSample\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x18\n" +
 	"\alogical\x18\x02 \x01(\x03R\alogical\x12\x18\n" +
@@ -1773,22 +1704,24 @@ var file_reprise_mesh_v1_lane_proto_goTypes = []any{
 	(*ClockSample)(nil),             // 18: reprise.mesh.v1.ClockSample
 	(*journalpb.CheckpointRef)(nil), // 19: reprise.journal.v1.CheckpointRef
 	(*journalpb.StateDigest)(nil),   // 20: reprise.journal.v1.StateDigest
-	(*journalpb.Divergence)(nil),    // 21: reprise.journal.v1.Divergence
-	(*Crew)(nil),                    // 22: reprise.mesh.v1.Crew
+	(*Coverage)(nil),                // 21: reprise.mesh.v1.Coverage
+	(*journalpb.Divergence)(nil),    // 22: reprise.journal.v1.Divergence
+	(*Crew)(nil),                    // 23: reprise.mesh.v1.Crew
 }
 var file_reprise_mesh_v1_lane_proto_depIdxs = []int32{
 	19, // 0: reprise.mesh.v1.FoundCheckpoint.checkpoint:type_name -> reprise.journal.v1.CheckpointRef
 	20, // 1: reprise.mesh.v1.Feed.states:type_name -> reprise.journal.v1.StateDigest
-	9,  // 2: reprise.mesh.v1.Enlist.holdings:type_name -> reprise.mesh.v1.Holding
-	12, // 3: reprise.mesh.v1.Hello.running:type_name -> reprise.mesh.v1.Running
-	14, // 4: reprise.mesh.v1.Assignments.shards:type_name -> reprise.mesh.v1.Assignment
-	21, // 5: reprise.mesh.v1.LaneReport.divergences:type_name -> reprise.journal.v1.Divergence
-	22, // 6: reprise.mesh.v1.LaneReport.crew:type_name -> reprise.mesh.v1.Crew
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	21, // 2: reprise.mesh.v1.Report.coverage:type_name -> reprise.mesh.v1.Coverage
+	9,  // 3: reprise.mesh.v1.Enlist.holdings:type_name -> reprise.mesh.v1.Holding
+	12, // 4: reprise.mesh.v1.Hello.running:type_name -> reprise.mesh.v1.Running
+	14, // 5: reprise.mesh.v1.Assignments.shards:type_name -> reprise.mesh.v1.Assignment
+	22, // 6: reprise.mesh.v1.LaneReport.divergences:type_name -> reprise.journal.v1.Divergence
+	23, // 7: reprise.mesh.v1.LaneReport.crew:type_name -> reprise.mesh.v1.Crew
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_lane_proto_init() }
@@ -1796,6 +1729,7 @@ func file_reprise_mesh_v1_lane_proto_init() {
 	if File_reprise_mesh_v1_lane_proto != nil {
 		return
 	}
+	file_reprise_mesh_v1_gate_proto_init()
 	file_reprise_mesh_v1_health_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -68,12 +68,12 @@ func (l *leader) offered(from actor.Addr, offer *meshpb.Offer) {
 		return
 	}
 	refuse := func(status meshpb.OfferReply_Status, detail string) {
-		l.env.Send(from, &meshpb.OfferReply{Id: offer.Id, Status: status, Detail: detail})
+		l.reply(from, &meshpb.OfferReply{Id: offer.Id, Status: status, Detail: detail})
 	}
-	epoch, sender, err := l.inspect(from.Node, offer.Inputs)
+	epoch, err := l.inspect(from.Node, offer.Inputs)
 	switch shortage := l.noRoomFor(offer.Inputs); {
 	case err != nil:
-		l.env.Send(from, &meshpb.OfferReply{Id: offer.Id, Status: meshpb.OfferReply_STATUS_INVALID, Detail: err.Error(), RefusedCell: uint64(sender)})
+		refuse(meshpb.OfferReply_STATUS_INVALID, err.Error())
 	case !l.raft.Writable() && !l.mayUseReserve(offer.Inputs):
 		refuse(meshpb.OfferReply_STATUS_BUSY, "the journal's disks are full or failing; free some space. Jobs can still be cancelled")
 	case l.raft.PendingBytes() > maxPendingBytes || l.held.bytes > maxHeldBytes && (l.ID == model.ControlLane || epoch > l.epoch || !l.admitting() || slices.Contains(l.held.ordered, from)):
@@ -81,7 +81,7 @@ func (l *leader) offered(from actor.Addr, offer *meshpb.Offer) {
 	case l.congested && submissionIn(offer.Inputs) != nil:
 		refuse(meshpb.OfferReply_STATUS_BUSY, "no job can start until every lane has a majority and two workers again; `reprise cluster` names what is missing")
 	case shortage != "":
-		l.env.Send(from, &meshpb.OfferReply{Id: offer.Id, Status: meshpb.OfferReply_STATUS_BUSY, NoRoom: true, Detail: shortage})
+		l.reply(from, &meshpb.OfferReply{Id: offer.Id, Status: meshpb.OfferReply_STATUS_BUSY, NoRoom: true, Detail: shortage})
 	default:
 		l.announceCancel(offer.Inputs)
 		l.noteRushes(from.Node, offer.Inputs)
@@ -109,7 +109,8 @@ func submissionIn(inputs []byte) *journalpb.Submit {
 
 func (l *leader) admitOrHold(h heldOffer) {
 	// A gateway's offers belong to different clients, so they do not queue behind each other.
-	ordered := h.from.Node.Role() != model.Journal
+	_, ofLane := h.from.Port.Lane()
+	ordered := ofLane || h.from.Node.Role() != model.Journal
 	if h.epoch <= l.epoch && l.admitting() && (!ordered || !slices.Contains(l.held.ordered, h.from)) && !l.spent(h.queue, h.offer.Inputs) {
 		delete(l.held.unordered, offerName{h.from, h.offer.Id})
 		if !l.takeRoom(h) {
@@ -159,26 +160,26 @@ func (l *leader) admit(from actor.Addr, offer *meshpb.Offer, queue queue) (rest 
 			repeated = true
 			continue
 		case ledger.Gap:
-			l.env.Send(from, &meshpb.OfferReply{
+			l.reply(from, &meshpb.OfferReply{
 				Id: offer.Id, Status: meshpb.OfferReply_STATUS_GAP,
 				Detail: fmt.Sprintf("input %d for %s came before the one that it follows", in.Seq, in.Cell),
 			})
 			return nil
 		case ledger.Forgotten:
 			epoch, before := l.streams.Horizon(in.Cell)
-			l.env.Send(from, &meshpb.OfferReply{
+			l.reply(from, &meshpb.OfferReply{
 				Id: offer.Id, Status: meshpb.OfferReply_STATUS_FORGOTTEN, Epoch: uint64(epoch), ForgottenCell: uint64(in.Cell), ForgottenTime: int64(before),
 			})
 			return nil
 		case ledger.Foreign:
-			l.env.Send(from, &meshpb.OfferReply{
+			l.reply(from, &meshpb.OfferReply{
 				Id: offer.Id, Status: meshpb.OfferReply_STATUS_INVALID, Detail: fmt.Sprintf("%s never had a window for %s", from.Node, in.Cell),
 				RefusedCell: uint64(in.Cell),
 			})
 			return nil
 		case ledger.Next:
 			if !l.streams.HasRoom(in) {
-				l.env.Send(from, &meshpb.OfferReply{
+				l.reply(from, &meshpb.OfferReply{
 					Id: offer.Id, Status: meshpb.OfferReply_STATUS_BUSY,
 					Detail: fmt.Sprintf("job %d has had too many new sessions in ten minutes; keep one session for many messages", in.Cell.Job()),
 				})
@@ -204,8 +205,7 @@ func (l *leader) admit(from actor.Addr, offer *meshpb.Offer, queue queue) (rest 
 }
 
 // inspect checks that a node may offer these inputs, and returns the epoch that they must wait for.
-// If it refuses a crossing, it returns the cell that sent it.
-func (l *leader) inspect(node model.NodeID, inputs []byte) (epoch model.Epoch, sender model.CellID, _ error) {
+func (l *leader) inspect(node model.NodeID, inputs []byte) (epoch model.Epoch, _ error) {
 	epoch = l.afterEpoch() + 1
 	var in model.Input
 	for len(inputs) > 0 {
@@ -214,14 +214,11 @@ func (l *leader) inspect(node model.NodeID, inputs []byte) (epoch model.Epoch, s
 			err = l.permitted(node, &in)
 		}
 		if err != nil {
-			if in.Kind == model.KindCrossing && node.Role() == model.Worker {
-				sender = model.CellID(in.Source)
-			}
-			return 0, sender, err
+			return 0, err
 		}
 		epoch, inputs = max(epoch, in.Epoch), inputs[n:]
 	}
-	return epoch, 0, nil
+	return epoch, nil
 }
 
 func (l *leader) permitted(node model.NodeID, in *model.Input) error {
@@ -234,26 +231,38 @@ func (l *leader) permitted(node model.NodeID, in *model.Input) error {
 	case model.KindClient:
 		allowed = !control && role == model.Journal
 	case model.KindControl:
-		allowed = control && own
+		allowed = control && own && (role != model.Worker || onlySlows(in))
 	case model.KindCrossing:
-		allowed = role == model.Worker
+		allowed = role == model.Journal
 	case model.KindChunk:
 		allowed = role == l.copyRole() && own
 	default:
 	}
-	switch {
-	case !allowed:
+	if !allowed {
 		return fmt.Errorf("%s may not offer lane %d an input of kind %d from source %x", node, l.ID, in.Kind, in.Source)
-	case in.Cell.Lane() != l.ID || control && in.Cell != model.Grid:
-		return fmt.Errorf("%s is not in lane %d", in.Cell, l.ID)
+	}
+	if err := wellFormed(l.ID, in); err != nil || in.Kind != model.KindChunk {
+		return err
+	}
+	return l.checkChunk(in)
+}
+
+// onlySlows reports whether a control input is one that a worker may cause alone. It ends no job and changes no answer.
+func onlySlows(in *model.Input) bool {
+	var control journalpb.Control
+	return proto.Unmarshal(in.Body, &control) == nil && control.GetOverload() != nil
+}
+
+func wellFormed(lane model.LaneID, in *model.Input) error {
+	switch {
+	case in.Cell.Lane() != lane || lane == model.ControlLane && in.Cell != model.Grid:
+		return fmt.Errorf("%s is not in lane %d", in.Cell, lane)
 	case len(in.Body) > model.MaxBody:
 		return fmt.Errorf("an input of %d bytes is past the limit of %d", len(in.Body), model.MaxBody)
 	case in.Seq == 0 && in.Kind != model.KindControl:
 		return errors.New("inputs are numbered from 1")
 	case in.Kind == model.KindCrossing && (len(in.Body) == 0 || in.Check != model.Checksum(in.Body)):
 		return errors.New("a crossing does not match its hash")
-	case in.Kind == model.KindChunk:
-		return l.checkChunk(in)
 	}
 	return nil
 }

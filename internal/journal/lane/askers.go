@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -9,18 +10,18 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
-// askers are the nodes that have ever looked for the leader at this replica, with their ports.
-// A worker is among them from its first offer to the lane, through its roll calls.
-type askers map[model.NodeID]actor.Port
+// askers are the actors that have ever looked for the leader at this replica.
+type askers map[actor.Addr]bool
 
 // announceLead tells producers of a new leader, even those with nothing to send. Otherwise
 // each step of a route would try the old leader, and wait for its silence in turn.
 func (l *Lane) announceLead() {
 	for _, node := range l.Topology.Nodes {
-		l.askers[model.NodeID(node.Id)] = actor.PortGateway
+		l.askers[actor.Addr{Node: model.NodeID(node.Id), Port: actor.PortGateway}] = true
 	}
 	news := &meshpb.Leader{Node: uint32(l.env.Self().Node), Term: l.raft.Term()}
-	for _, node := range slices.Sorted(maps.Keys(l.askers)) {
-		l.env.Send(actor.Addr{Node: node, Port: l.askers[node]}, news)
+	inOrder := func(a, b actor.Addr) int { return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Port, b.Port)) }
+	for _, asker := range slices.SortedFunc(maps.Keys(l.askers), inOrder) {
+		l.env.Send(asker, news)
 	}
 }

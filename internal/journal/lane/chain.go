@@ -41,13 +41,22 @@ func (l *Lane) report(lane int) *meshpb.LaneReport {
 	return l.reports[lane].LaneReport
 }
 
+// delivered returns a chained epoch through which every lane's replies are delivered.
+func (l *Lane) delivered() model.Epoch {
+	delivered := uint64(l.ledger.Chained)
+	for lane := 1; lane < len(l.ledger.Topology.GetLanes()); lane++ {
+		delivered = min(delivered, max(l.report(lane).GetDeliveredEpoch(), l.ledger.Topology.Lanes[lane].AfterEpoch))
+	}
+	return model.Epoch(delivered)
+}
+
 // chain is the end of the hash chain.
 type chain struct {
 	epoch       model.Epoch
 	hash        model.Hash
 	divergences []*journalpb.Divergence
-	// nextAt is when it may next be extended, and inquestAt when unbalanced epochs may next be announced.
-	nextAt, inquestAt time.Duration
+	// nextAt is when it may next be extended.
+	nextAt time.Duration
 	// seen is the entry at which the chain was last found to go no further.
 	seen uint64
 }
@@ -80,7 +89,6 @@ func (c *controlDuties) final(epoch model.Epoch) (digests []model.Hash, balance 
 }
 
 func (c *controlDuties) extendChain() {
-	c.announceInquests()
 	if !c.chainNews && c.chain.seen == c.ledger.Index || c.env.Uptime() < c.chain.nextAt {
 		return
 	}
@@ -107,7 +115,6 @@ func (c *controlDuties) extendChain() {
 	}
 	if unbalanced.FromEpoch != 0 {
 		c.recordDivergence(unbalanced)
-		c.chain.inquestAt = 0
 	}
 	c.record(model.KindHashes, &journalpb.Hashes{FromEpoch: uint64(first), Hashes: model.JoinHashes(hashes)})
 	c.chain.nextAt = c.env.Uptime() + chainGap

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/exec/copies"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/journal/lane/placement"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -33,16 +33,14 @@ type dataDuties struct {
 	*leader
 	markers   markerSources
 	placement placement.Lane
-	// settled is the epoch through which some copy of each shard has had every crossing stamped.
+	// settled is the epoch through which two copies of each shard have had every crossing stamped.
 	settled [model.ShardsPerLane]model.Epoch
 	// stamped is the same for each copy.
-	stamped map[copyID]model.Epoch
-	ticks   int
-	// first is the worker whose copy of each shard the leader feeds.
-	first      [model.ShardsPerLane]model.NodeID
-	roundTrips map[model.NodeID]roundTrips
-	inquiries  inquiries
-	cuts       cuts
+	stamped   map[copyID]model.Epoch
+	ticks     int
+	hearings  map[model.NodeID]hearing
+	inquiries inquiries
+	outlet    *outlet
 
 	wakeSoon bool
 	reported progress
@@ -62,9 +60,9 @@ type progress struct {
 }
 
 func newDataDuties(l *leader) *dataDuties {
-	d := &dataDuties{leader: l, roundTrips: map[model.NodeID]roundTrips{}, stamped: map[copyID]model.Epoch{}}
+	d := &dataDuties{leader: l, hearings: map[model.NodeID]hearing{}, stamped: map[copyID]model.Epoch{}}
 	d.markers = newMarkerSources(l)
-	d.cuts = cuts{map[model.NodeID]cutWord{}, map[model.LaneID]ledSpan{}}
+	d.outlet = newOutlet(l.env, l.ID, l.term, l.Topology, l.ledger)
 	d.upholdVerdicts()
 	return d
 }
@@ -80,14 +78,14 @@ func (d *dataDuties) receive(from actor.Addr, msg any) {
 		d.inquire(from, m)
 	case *meshpb.Progress:
 		d.progressed(from, m)
-	case *meshpb.LanesUnreached:
-		d.noteCut(from.Node, m)
-	case *meshpb.Leader:
-		d.noteLed(from, m)
+	case *meshpb.Report:
+		d.outlet.gate.Cover(from.Node, m.Shard, m.Coverage)
 	case *meshpb.Hello:
 		if from.Node.Role() == model.Worker {
 			d.hello(from, m)
 		}
+	default:
+		d.outlet.receive(from, msg)
 	}
 }
 
@@ -104,16 +102,16 @@ func (d *dataDuties) tick() {
 		d.millicores += shards[i].Millicores
 	}
 	if d.ticks++; d.ticks > adoptTicks {
-		d.checkCuts()
 		d.judgeWorkers()
 		d.placement.Tick(deadTicks, &shards)
 	}
 	for shard, workers := range d.placement.Workers {
 		d.View.setWorkers(shard, workers)
 	}
-	maps.DeleteFunc(d.roundTrips, func(_ model.NodeID, r roundTrips) bool { return d.env.Uptime()-r.heardAt > deadTicks*leaderTickEvery })
+	maps.DeleteFunc(d.hearings, func(_ model.NodeID, h hearing) bool { return d.env.Uptime()-h.heardAt > deadTicks*leaderTickEvery })
 	maps.DeleteFunc(d.stamped, func(c copyID, _ model.Epoch) bool { return !slices.Contains(d.placement.Workers[c.shard], c.node) })
 	d.askEnded()
+	d.outlet.tick(&d.placement.Workers, d.ledger)
 	if d.ticks%reportTicks == 0 {
 		d.report()
 	}
@@ -149,6 +147,9 @@ func (d *dataDuties) describe(shard int) placement.Shard {
 func (d *dataDuties) busy() bool { return d.wakeSoon || d.env.Uptime() < d.busyUntil }
 
 func (d *dataDuties) flush() {
+	if at := d.outlet.flush(&d.placement.Workers); at != 0 {
+		d.wakeBy(at)
+	}
 	if now := d.progress(); now.busy != d.reported.busy || now != d.reported && d.env.Uptime() >= d.reportAt {
 		d.report()
 	}
@@ -163,7 +164,7 @@ func (d *dataDuties) report() {
 	first := d.ledger.FirstUnchained()
 	report := &meshpb.LaneReport{
 		Lane: uint32(d.ID), First: uint64(first), Settled: uint64(d.reported.settled), Busy: d.reported.busy, Divergences: d.ledger.Divergences,
-		CellBytes: uint64(d.placement.Bytes()), InputsSinceCheckpoint: d.inputsSinceCheckpoint(),
+		CellBytes: uint64(d.placement.Bytes()), InputsSinceCheckpoint: d.inputsSinceCheckpoint(), DeliveredEpoch: uint64(d.ledger.Delivered),
 		Bytes: d.ledger.Bytes, Millicores: uint32(d.millicores), Cells: uint32(d.placement.Cells()), Crew: d.crew(),
 	}
 	for epoch := first; epoch <= d.reported.final && epoch < first+maxReportDigests; epoch++ {
@@ -175,7 +176,6 @@ func (d *dataDuties) report() {
 
 func (d *dataDuties) outvoted(divergence *journalpb.Divergence) {
 	d.placement.Outvote(int(divergence.Shard), model.NodeID(divergence.Worker))
-	d.settled[divergence.Shard] = 0
 }
 
 func (d *dataDuties) hello(from actor.Addr, m *meshpb.Hello) {
@@ -187,9 +187,6 @@ func (d *dataDuties) hello(from actor.Addr, m *meshpb.Hello) {
 		running, sizes[shard] = append(running, shard), int64(r.Bytes)
 		d.stamped[copyID{shard, from.Node}] = model.Epoch(r.Settled)
 		d.placement.NoteCells(from.Node, shard, int(r.Cells))
-		if slices.Contains(d.placement.Workers[shard], from.Node) {
-			d.settled[shard] = max(d.settled[shard], d.settledBy(shard, from.Node, model.Epoch(r.Settled)))
-		}
 	}
 	d.placement.Hello(from.Node, m.Leaving, running)
 	d.placement.Memory(from.Node, int64(m.RoomBytes), &sizes)
@@ -202,18 +199,24 @@ func (d *dataDuties) hello(from actor.Addr, m *meshpb.Hello) {
 		if at < 0 {
 			continue
 		}
-		d.chooseFirst(shard)
-		a := &meshpb.Assignment{Shard: uint32(shard), Replica: uint32(d.env.Self().Node), Keeper: at == 0}
-		a.Standby = d.feeds.aheadOn[shard] != 0 && from.Node != d.first[shard] && now >= d.checks.claims.hurryUntil[shard]
-		if from.Node != d.first[shard] && len(followers) > 0 {
+		d.settle(shard)
+		// Any two copies include one that sends bodies. The keeper has other work, so it is the one that is spared, and a follower feeds it.
+		a := &meshpb.Assignment{Shard: uint32(shard), Replica: uint32(d.env.Self().Node), Keeper: at == 0, Terse: at == 0 && len(workers) > 2}
+		if a.Terse && len(followers) > 0 {
 			a.Replica = uint32(followers[from.Node.Number()%len(followers)])
-		}
-		if disputed := d.verifier.shards[shard].Disputed; disputed != nil && copies.IsCell(disputed.Cell) {
-			a.Quarantined = uint64(disputed.Cell)
 		}
 		reply.Shards = append(reply.Shards, a)
 	}
 	d.env.Send(from, reply)
+}
+
+// settle takes two workers' word, since every lane drops a crossing that comes after its epoch has settled.
+func (d *dataDuties) settle(shard int) {
+	var said []model.Epoch
+	for _, node := range d.placement.Workers[shard] {
+		said = append(said, d.stamped[copyID{shard, node}])
+	}
+	d.settled[shard] = max(d.settled[shard], gate.Seconded(said))
 }
 
 func (l *leader) healthyFollowers() (nodes []model.NodeID) {

@@ -1,12 +1,16 @@
 // Package lane is the actor that runs one replica of one lane.
 //
-// Every replica folds committed entries into its ledger and feeds them to
-// copies of its shards. The leader also decides what enters the log: it admits
-// inputs, ends epochs with seals or starts them with markers, journals the
-// digests that two copies agree on, and places copies on workers.
+// Every replica folds committed entries into its ledger, and feeds them to the copies that subscribe. The leader also decides
+// what enters the log: it admits inputs, ends epochs with seals or starts them with markers, journals the digests that two
+// copies agree on, and places copies on workers. All that a data lane's cells send leaves through its leader's [gate.Gate].
+// The leader offers the crossings that pass to their lanes, and gives replies and commands to its node's relay.
 //
-// What must be durable before what: an offer is confirmed, and an entry is fed
-// to a copy, only once it is committed. A leader acts only after it has applied
-// every entry of earlier terms, so what it drops as a duplicate is in the log.
-// All else that a leader knows is rebuilt from reports after an election.
+// What must be durable before what:
+//
+//   - An offer is confirmed, and an entry is fed to a copy, only once it is committed. So no output rests on an entry that may be lost.
+//   - A leader acts only after it has applied every entry of earlier terms, so what it drops as a duplicate is in the log.
+//   - An epoch is called settled only once two workers have heard that all its crossings are committed in their lanes.
+//   - A copy forgets an output only once the log calls its epoch settled, or for a reply, delivered.
+//
+// All else that a leader knows is rebuilt from the workers' reports after an election.
 package lane

@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -23,14 +22,10 @@ const (
 // feeds are the copies that this replica feeds.
 type feeds struct {
 	subscribers []*subscriber
-	// These hold the messages being filled for the subscribers that have every entry so far: as it commits, or as it is proposed.
-	committed, proposed fanout
-	// aheadOn names, on a leader, the worker whose copy of each shard runs ahead of the commit.
-	aheadOn [model.ShardsPerLane]model.NodeID
+	// live holds the subscribers that have every committed entry so far.
+	live fanout
 	// unsent says that some subscriber may need attention.
 	unsent bool
-	// dueAt is the earliest turn of a standby that has inputs waiting, or 0.
-	dueAt time.Duration
 }
 
 type subscriber struct {
@@ -45,14 +40,10 @@ type subscriber struct {
 	usual int
 	// stateEpoch is that of the latest agreed checkpoint that it has been told of.
 	stateEpoch uint64
-	// live is the fanout that fills out, if one does.
-	live *fanout
-	// ahead says that it gets entries before they commit, and unconfirmed holds the last entry of each feed that it has had so.
-	ahead       bool
-	unconfirmed []uint64
+	// live says that the fanout fills out.
+	live bool
 	// owed says that a renewal awaits its answer.
 	reading, owed bool
-	standby
 }
 
 // fanout splits entries among the shards' feeds.
@@ -97,43 +88,17 @@ func (s *subscriber) fill(lane model.LaneID, entries []wal.Entry) {
 	}
 }
 
-func (s *subscriber) setLive(live *fanout) {
-	if s.live != nil {
-		s.live[s.shard] = slices.DeleteFunc(s.live[s.shard], func(other *subscriber) bool { return other == s })
-	}
-	if s.live = live; live != nil {
-		live[s.shard] = append(live[s.shard], s)
-	}
-}
-
-// setAhead changes which entries a subscriber gets from now on.
-func (s *subscriber) setAhead(ahead bool) {
-	if ahead == s.ahead {
-		return
-	}
-	if s.ahead && !s.reading {
-		s.out = &meshpb.Feed{From: s.out.From, Next: s.out.From} // what it held may not commit
-	}
-	s.ahead = ahead
-	s.setLive(nil)
-}
-
-// feedAhead lets the copy of a shard on that worker run ahead, and no other.
-func (l *Lane) feedAhead(shard int, worker model.NodeID) {
-	f := &l.feeds
-	if f.aheadOn[shard] == worker {
-		return
-	}
-	f.aheadOn[shard], f.unsent = worker, true
-	for _, s := range f.subscribers {
-		s.setAhead(f.aheadOn[s.shard] == s.addr.Node)
+func (f *feeds) setLive(s *subscriber, live bool) {
+	f.live[s.shard] = slices.DeleteFunc(f.live[s.shard], func(other *subscriber) bool { return other == s })
+	if s.live = live; live {
+		f.live[s.shard] = append(f.live[s.shard], s)
 	}
 }
 
 func (f *feeds) remove(gone func(*subscriber) bool) {
 	f.subscribers = slices.DeleteFunc(f.subscribers, func(s *subscriber) bool {
 		if gone(s) {
-			s.setLive(nil)
+			f.setLive(s, false)
 			return true
 		}
 		return false
@@ -166,24 +131,24 @@ func (l *Lane) subscribe(from actor.Addr, m *meshpb.Subscribe) {
 	if at < 0 {
 		at, f.subscribers = len(f.subscribers), append(f.subscribers, &subscriber{
 			addr: from, shard: int(m.Shard), session: m.Session, attempt: m.Attempt, sent: m.Received,
-			out: &meshpb.Feed{From: m.Next, Next: m.Next}, ahead: f.aheadOn[m.Shard] == from.Node,
+			out: &meshpb.Feed{From: m.Next, Next: m.Next},
 		})
 	}
 	if s := f.subscribers[at]; s.attempt == m.Attempt {
 		s.limit, s.expires, s.owed = max(s.limit, m.Limit), l.env.Uptime()+feedLease, true
-		s.standsBy, f.unsent = m.Standby, true
+		f.unsent = true
 	}
 }
 
-// feedEntry adds an entry to the messages of one fanout.
-func (l *Lane) feedEntry(live *fanout, index uint64, entry []byte) {
+// feedEntry adds a committed entry to the messages of the live subscribers.
+func (l *Lane) feedEntry(index uint64, entry []byte) {
 	l.feeds.unsent = true
-	if !slices.ContainsFunc(l.feeds.subscribers, func(s *subscriber) bool { return s.live == live }) {
+	if !slices.ContainsFunc(l.feeds.subscribers, func(s *subscriber) bool { return s.live }) {
 		return
 	}
-	live.add(l.ID, index, entry)
+	l.feeds.live.add(l.ID, index, entry)
 	for _, s := range l.feeds.subscribers {
-		if s.live != live {
+		if !s.live {
 			continue
 		}
 		if s.out.Next = index + 1; len(s.out.Inputs) >= feedBytes {
@@ -194,34 +159,21 @@ func (l *Lane) feedEntry(live *fanout, index uint64, entry []byte) {
 
 func (l *Lane) sendFeeds() {
 	f := &l.feeds
-	now := l.env.Uptime()
-	if !f.unsent && (f.dueAt == 0 || now < f.dueAt) {
-		if f.dueAt != 0 {
-			l.wakeBy(f.dueAt)
-		}
+	if !f.unsent {
 		return
 	}
-	f.unsent, f.dueAt = false, 0
+	f.unsent = false
 	for _, s := range f.subscribers {
 		if !l.mayFeed(s.addr) {
 			continue
 		}
-		if s.live == nil && !s.reading && s.sent < s.limit {
+		if !s.live && !s.reading && s.sent < s.limit {
 			l.catchUp(s)
 		}
-		switch {
-		case s.waitsForTurn(now):
-			f.dueAt = min(cmp.Or(f.dueAt, s.turnAt), s.turnAt)
 		// The grid host must see every index, to know when a read barrier is behind it.
-		case s.owed, len(s.out.Inputs) > 0, l.ID == model.ControlLane && s.out.Next > s.out.From:
-			l.sendFeed(s)
-		// News of a commit goes with the next entry, if one is being filled.
-		case len(s.unconfirmed) > 0 && s.unconfirmed[0] <= l.ledger.Index && (l.leader == nil || len(l.leader.entry) == 0):
+		if s.owed || len(s.out.Inputs) > 0 || l.ID == model.ControlLane && s.out.Next > s.out.From {
 			l.sendFeed(s)
 		}
-	}
-	if f.dueAt != 0 {
-		l.wakeBy(f.dueAt)
 	}
 }
 
@@ -234,16 +186,8 @@ func (l *Lane) catchUp(s *subscriber) {
 	case s.out.Next < end:
 		s.reading = true
 		l.env.Send(l.local(actor.ReaderPort(l.ID)), &feedRead{of: s, shard: s.shard, from: s.out.Next, end: end})
-	case s.ahead:
-		rest := l.leader.uncommitted
-		for len(rest) > 0 && rest[0].Index < s.out.Next {
-			rest = rest[1:]
-		}
-		if s.fill(l.ID, rest); s.out.Next == max(end, l.leader.proposed+1) {
-			s.setLive(&l.feeds.proposed)
-		}
 	case s.out.Next == end:
-		s.setLive(&l.feeds.committed)
+		l.feeds.setLive(s, true)
 	}
 }
 
@@ -266,22 +210,15 @@ func (l *Lane) sendFeed(s *subscriber) {
 	out := s.out
 	out.Session, out.Attempt = s.session, s.attempt
 	out.VerifiedEpoch, out.SettledEpoch = uint64(l.ledger.Verified), uint64(l.ledger.Seal.Settled)
-	out.Committed, out.CommittedTerm, out.FromTerm = l.ledger.Index, l.committedTerm(l.ledger.Index), l.committedTerm(out.From-1)
-	if s.ahead {
-		if out.AheadTerm, out.HealthyAt = l.leader.term, int64(l.leader.healthyAt()); len(out.Inputs) > 0 {
-			s.unconfirmed = append(s.unconfirmed, out.Next-1)
-		}
-	}
-	s.unconfirmed = slices.DeleteFunc(s.unconfirmed, func(index uint64) bool { return index <= out.Committed })
+	out.DeliveredEpoch = uint64(l.ledger.Delivered)
 	out.CheckpointEpoch = l.ledger.Checkpoints[s.shard].GetEpoch()
 	if states := l.ledger.States[s.shard]; len(states) > 0 && (s.owed || states[len(states)-1].Epoch != s.stateEpoch) {
 		out.States, s.stateEpoch = states, states[len(states)-1].Epoch
 	}
 	s.usual = (s.usual + min(2*len(out.Inputs), feedBytes/16)) / 2
-	s.takeTurn(l.env.Uptime())
 	s.out, s.owed = &meshpb.Feed{From: out.Next, Next: out.Next}, false
 	if s.sent += uint64(len(out.Inputs)); s.sent >= s.limit {
-		s.setLive(nil)
+		l.feeds.setLive(s, false)
 	}
 	l.env.Send(s.addr, out)
 }

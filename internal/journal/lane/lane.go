@@ -62,15 +62,13 @@ type Config struct {
 // Lane is the actor at a LanePort.
 type Lane struct {
 	Config
-	env     actor.Env
-	raft    *replica.Group
-	ledger  *ledger.Ledger
-	feeds   feeds
-	outputs heldOutputs
-	reach   reach
-	askers  askers
-	vitals  vitals
-	checks  checks
+	env    actor.Env
+	raft   *replica.Group
+	ledger *ledger.Ledger
+	feeds  feeds
+	reach  reach
+	askers askers
+	vitals vitals
 	// told are the checkpoints that the store of packs last heard of.
 	told []*journalpb.CheckpointRef
 	// ration is for the chunks that it admits on full disks. It outlasts a term.
@@ -197,11 +195,11 @@ func (l *Lane) Receive(from actor.Addr, msg any) {
 	}
 	switch m := msg.(type) {
 	case *meshpb.Offer:
-		l.askers[from.Node] = from.Port
+		l.askers[from] = true
 		l.env.Send(from, l.notLeader(m.Id))
 	case *meshpb.WhoLeads, *meshpb.Hello, *meshpb.Enlist, *meshpb.GetLaneStatus,
 		*meshpb.TakeCheckpoint, *meshpb.GetSealed, *meshpb.GetTime, *meshpb.SetTopology:
-		l.askers[from.Node] = from.Port
+		l.askers[from] = true
 		l.env.Send(from, &meshpb.Leader{Node: uint32(l.knownLeader), Term: l.raft.Term()})
 	}
 }
@@ -230,11 +228,11 @@ func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 			l.wakeAt = 0
 		}
 	case *journalpb.Topology:
-		l.adopt(m)
+		if l.adopt(m); l.leader != nil {
+			l.leader.receive(from, m)
+		}
 	case *meshpb.NodesLost:
 		l.raft.DeclareLost(nodeIDs(m.Nodes))
-	case *meshpb.Outputs:
-		l.holdOutputs(&meshpb.Tentative{Outputs: m})
 	case *feedRead:
 		l.feedFromDisk(m)
 	case TellLeadership:
@@ -266,8 +264,10 @@ func (l *Lane) receiveFromNode(from actor.Addr, msg any) bool {
 	switch m := msg.(type) {
 	case *meshpb.Subscribe:
 		l.subscribe(from, m)
-	case *meshpb.Tentative:
-		l.takeTentative(from, m)
+	case *meshpb.GetDelivered:
+		l.env.Send(from, &meshpb.Delivered{Epoch: uint64(l.delivered())})
+	case *meshpb.Bypass:
+		l.takeBypass(from, m)
 	case *meshpb.FindCheckpoint:
 		l.findCheckpoint(from, m)
 	case *journalpb.Topology:
@@ -284,14 +284,13 @@ func (l *Lane) receiveFromNode(from actor.Addr, msg any) bool {
 			l.noteLoad(from.Node, m)
 		}
 	default:
-		return l.vitals.receive(l, from, msg) || l.receiveChecks(from, msg) || l.receiveAboutPacks(from, msg)
+		return l.vitals.receive(l, from, msg) || l.receiveAboutPacks(from, msg)
 	}
 	return true
 }
 
 // Flush implements actor.Actor.
 func (l *Lane) Flush() {
-	l.offerReceipts()
 	l.lead()
 	l.raft.Flush()
 	l.syncRole()
@@ -302,7 +301,6 @@ func (l *Lane) Flush() {
 		l.syncRole()
 		l.sendFeeds()
 	}
-	l.releaseOutputs()
 	l.publish()
 }
 
@@ -372,8 +370,7 @@ func (l *Lane) Apply(index uint64, entry []byte) {
 		l.env.Fail(err)
 		return
 	}
-	l.feedEntry(&l.feeds.committed, index, entry)
-	l.keepChecks(index, entry)
+	l.feedEntry(index, entry)
 	l.tellCheckpoints()
 	if l.ledger.Topology != topology {
 		l.announceTopology()
@@ -394,7 +391,7 @@ func (l *Lane) Restore(_ uint64, saved []byte) {
 		l.env.Fail(err)
 		return
 	}
-	l.ledger, l.feeds, l.checks.sums = restored, feeds{}, sums{}
+	l.ledger, l.feeds = restored, feeds{}
 	l.tellLedger()
 	l.announceTopology()
 }

@@ -46,7 +46,7 @@ type leader struct {
 	entry      []byte
 	proposed   uint64
 	proposedAt time.Duration
-	// uncommitted are the entries that a copy needs when it begins to run ahead, and spare is the buffer of an earlier one.
+	// uncommitted are the entries on their way, and spare is the buffer of an earlier one.
 	uncommitted []wal.Entry
 	// proposedAts holds when each of those was proposed.
 	proposedAts []time.Duration
@@ -60,12 +60,13 @@ type leader struct {
 	work      gridWork
 	busyUntil time.Duration
 	verifier  verifier
-	auditor   auditor
 	duties    duties
 	reserve   reserve
 	fillings  map[model.NodeID]*filling
 	// strandedFor counts the ticks for which more workers and agents have reached another replica.
 	strandedFor int
+	// via holds the replica through which another lane's leader reaches this one, if it needs a bypass.
+	via map[actor.Addr]actor.Addr
 }
 
 // duties are what differs between leading the control lane and a data lane.
@@ -89,10 +90,9 @@ func newLeader(lane *Lane) *leader {
 	l := &leader{
 		Lane: lane, term: lane.raft.Term(), proposed: lane.ledger.Index,
 		epoch: lane.ledger.Seal.Epoch, streams: lane.ledger.Streams.Clone(), draft: lane.ledger.Draft(),
-		pace: newPace(lane.ID), busyUntil: lane.env.Uptime() + busyFor, fillings: map[model.NodeID]*filling{},
+		pace: newPace(lane.ID), busyUntil: lane.env.Uptime() + busyFor, fillings: map[model.NodeID]*filling{}, via: map[actor.Addr]actor.Addr{},
 	}
 	l.verifier = newVerifier(lane.ID, max(lane.ledger.Verified, l.afterEpoch()))
-	l.auditor.inherit(lane.ledger.Audits)
 	if lane.ID == model.ControlLane {
 		l.duties = newControlDuties(l)
 	} else {
@@ -108,19 +108,20 @@ func (l *leader) afterEpoch() model.Epoch { return model.Epoch(l.Topology.Lanes[
 func (l *leader) receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case *meshpb.Offer:
+		delete(l.via, from)
 		l.offered(from, m)
 	case leaderTick:
 		if m.term == l.term {
 			l.held.expire(l.env.Uptime())
 			l.verifier.expire()
 			l.pace.tick()
-			l.reviewAudits()
 			l.duties.tick()
 			actor.OnBeat(l.env, leaderTickEvery, m)
 		}
 	case *meshpb.Report:
 		if l.mayRunCopies(from.Node) {
 			l.reported(from, m)
+			l.duties.receive(from, m)
 		}
 	case *meshpb.Cancelling:
 		if from.Node.Role() == model.Journal {
@@ -206,7 +207,6 @@ func (l *leader) propose() {
 	}
 	l.uncommitted = append(l.uncommitted, wal.Entry{Index: index, Data: l.entry})
 	l.proposedAts = append(l.proposedAts, l.env.Uptime())
-	l.feedEntry(&l.feeds.proposed, index, l.entry)
 	if l.spare == nil {
 		l.spare = make([]byte, 0, len(l.entry))
 	}
@@ -252,7 +252,7 @@ func (l *leader) answerOnCommit(to actor.Addr, msg proto.Message) {
 	case l.proposed > l.ledger.Index:
 		l.answers = append(l.answers, answer{to, msg, l.proposed})
 	default:
-		l.env.Send(to, msg)
+		l.reply(to, msg)
 	}
 }
 
@@ -265,7 +265,7 @@ func (l *leader) committed(index uint64) {
 	n := 0
 	for ; n < len(l.answers)-l.unproposed && l.answers[n].index <= index; n++ {
 		if a := l.answers[n]; a.to.Node.Role() == model.Journal {
-			l.env.Send(a.to, a.msg) // a client is waiting
+			l.reply(a.to, a.msg) // a client is waiting
 		} else {
 			l.env.SendWithin(answerWithin, a.to, a.msg)
 		}
@@ -287,9 +287,6 @@ func (l *leader) healthyAt() time.Duration {
 
 // resign sends producers on at once. Whatever of theirs does commit, the next leader will see as a duplicate.
 func (l *leader) resign() {
-	for shard := range l.feeds.aheadOn {
-		l.feedAhead(shard, 0)
-	}
 	for _, a := range l.answers {
 		if reply, ok := a.msg.(*meshpb.OfferReply); ok {
 			l.env.Send(a.to, l.notLeader(reply.Id))

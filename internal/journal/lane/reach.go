@@ -203,10 +203,6 @@ func (l *leader) advise(better model.NodeID, ruledOut func(model.NodeID) bool) {
 // feedersOf returns the followers that can feed a worker's copies: the fast ones, if there are any.
 func (l *leader) feedersOf(worker model.NodeID) []model.NodeID {
 	feeders := slices.DeleteFunc(l.healthyFollowers(), func(node model.NodeID) bool { return l.reach.fails(worker, node) })
-	// A copy's replies and commands leave through its feeder.
-	if heard := slices.DeleteFunc(slices.Clone(feeders), l.reach.strandsAgent); len(heard) > 0 {
-		feeders = heard
-	}
 	if fast := slices.DeleteFunc(slices.Clone(feeders), l.raft.Slow); len(fast) > 0 {
 		return fast
 	}

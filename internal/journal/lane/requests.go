@@ -17,7 +17,7 @@ const (
 	requestsBacklog, crossingsBacklog = 3072, 2048
 	// A crossing counts once more for each workBytes, which hold about two bookings.
 	workBytes = 64
-	// An offer of fewBytes is from a worker that has no part in the burst, and does not wait for those that have.
+	// An offer of fewBytes is from a lane that has no part in the burst, and does not wait for those that have.
 	fewBytes = 256
 	// A grid that has not executed a seal after lostAfter more has trouble of its own. The other hosts may be well, so its backlog does not count.
 	lostAfter = 50

@@ -26,9 +26,7 @@ const (
 
 // verifier compares the copies of every shard.
 type verifier struct {
-	shards []*agreement.Shard
-	// delivered holds the latest epoch through which a copy of each shard has seen its replies delivered.
-	delivered []model.Epoch
+	shards    []*agreement.Shard
 	journaled model.Epoch
 	nextAt    time.Duration
 	// news says that some shard's agreement has advanced.
@@ -36,7 +34,7 @@ type verifier struct {
 }
 
 func newVerifier(lane model.LaneID, verified model.Epoch) verifier {
-	v := verifier{journaled: verified, delivered: make([]model.Epoch, lane.Shards())}
+	v := verifier{journaled: verified}
 	for range lane.Shards() {
 		v.shards = append(v.shards, agreement.New(verified))
 	}
@@ -65,13 +63,12 @@ func (l *leader) reported(from actor.Addr, m *meshpb.Report) {
 	shard := l.verifier.shards[m.Shard]
 	run := shard.Run(from.Node, m.Session, model.Epoch(m.Oldest))
 	run.Wake, run.Millicores = model.Time(m.Wake), int(m.Millicores)
-	l.verifier.delivered[m.Shard] = max(l.verifier.delivered[m.Shard], model.Epoch(m.Delivered))
 	follows := run.Add(model.Epoch(m.After), model.Epoch(m.Through), digests)
 	for _, loss := range shard.Compare(l.quorum(l.ID)) {
 		l.evict(int(m.Shard), loss)
 	}
 	l.verifier.news = true
-	l.env.Send(from, &meshpb.ReportAck{Session: m.Session, Have: uint64(run.Have), Gap: !follows, Compared: uint64(run.Compared(shard)), Again: run.Again})
+	l.env.Send(from, &meshpb.ReportAck{Session: m.Session, Have: uint64(run.Have), Gap: !follows, Again: run.Again})
 }
 
 // evict journals that a copy was outvoted. The copy stops when its feed reaches
@@ -96,6 +93,9 @@ func (l *leader) journalDigests() {
 		return
 	}
 	if digests := v.take(); digests != nil {
+		if data, isData := l.duties.(*dataDuties); isData {
+			digests.DeliveredEpoch = uint64(data.outlet.gate.Delivered())
+		}
 		l.record(model.KindDigests, digests)
 		v.nextAt = l.env.Uptime() + digestsGap
 	}
@@ -141,7 +141,7 @@ func (v *verifier) take() *journalpb.Digests {
 	slices.SortFunc(cells, model.CompareDigests)
 	digests := &journalpb.Digests{
 		FromEpoch: uint64(v.journaled + 1), ThroughEpoch: uint64(through), Cells: model.AppendDigests(nil, cells...), Sent: sent,
-		States: states, DeliveredEpoch: uint64(slices.Min(v.delivered)),
+		States: states,
 	}
 	v.journaled = through
 	return digests

@@ -134,7 +134,6 @@ func (l *leader) laneProblems() []string {
 			l.ID, v.longestCommit.Round(leaderTickEvery)))
 	}
 	if data, ok := l.duties.(*dataDuties); ok {
-		problems = append(problems, data.cuts.problems()...)
 		for _, node := range data.placement.Delayed() {
 			problems = append(problems, fmt.Sprintf("%s hears lane %d late or not at all; check its machine, and its links to the lane's nodes", node, l.ID))
 		}

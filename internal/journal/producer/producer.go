@@ -1,7 +1,7 @@
 // Package producer gets inputs saved in their lanes, in order, through any
 // failover. It resends until a leader confirms; the leader drops duplicates.
 //
-// Workers and agents Add inputs to one ordered stream for each lane, which never gives up. A gateway
+// Agents, workers and lanes' leaders Add inputs to one ordered stream for each lane, which never gives up. A gateway
 // makes a Request of each client's call, which succeeds or fails alone. Both travel as offers in one queue.
 package producer
 
@@ -40,9 +40,6 @@ const (
 // Producer is embedded in an actor, which calls Receive and Flush from its own.
 type Producer struct {
 	*Router
-	// Refused is set by a worker. It is called for a cell whose crossings to some lane have been dropped, since the lane
-	// refused one. Their tickets will count as saved, and no later one of theirs can be, until they are added again.
-	Refused func(sender model.CellID, reason string)
 
 	streams  []*stream // by lane
 	buffered int
@@ -50,10 +47,6 @@ type Producer struct {
 	ticking  bool
 	// gapEndsAt is the earliest gapEnded that is set, or 0.
 	gapEndsAt time.Duration
-
-	// basis is set in a tentative producer, and tentative lists those that an ordinary one has made.
-	basis     basis
-	tentative []*Producer
 }
 
 type (
@@ -87,7 +80,6 @@ type stream struct {
 type offer struct {
 	msg    *meshpb.Offer
 	ticket uint64 // of its last input
-	basis  uint64 // the index that it rests on, if it is tentative
 	// request is nil for inputs that were added.
 	request *Request
 	// over says that the offer is saved, or that its request has failed.
@@ -98,12 +90,8 @@ type offer struct {
 
 // New returns a producer that starts from a topology that may be out of date.
 func New(env actor.Env, topology *journalpb.Topology) *Producer {
-	return newProducer(NewRouter(env, topology))
-}
-
-func newProducer(router *Router) *Producer {
 	// Ids start at random, so that a reply to another producer, or to an earlier run of this actor, matches nothing.
-	return &Producer{Router: router, lastID: router.env.Rand().Uint64() >> 1}
+	return &Producer{Router: NewRouter(env, topology), lastID: env.Rand().Uint64() >> 1}
 }
 
 // Add queues an input for the lane of its cell. Tickets count from 1 in each lane.
@@ -134,14 +122,6 @@ func (p *Producer) Receive(from actor.Addr, msg any) bool {
 	if p.Router.Receive(from, msg) {
 		return true
 	}
-	handled := p.receive(from, msg)
-	for _, t := range p.tentative {
-		handled = t.receive(from, msg) || handled
-	}
-	return handled
-}
-
-func (p *Producer) receive(from actor.Addr, msg any) bool {
 	switch m := msg.(type) {
 	case *meshpb.OfferReply:
 		if lane, ok := from.Port.Lane(); ok && from.Node.Role() == model.Journal {
@@ -165,9 +145,6 @@ func (p *Producer) receive(from actor.Addr, msg any) bool {
 
 // Flush sends what it can.
 func (p *Producer) Flush() {
-	for _, t := range p.tentative {
-		t.Flush()
-	}
 	if p.buffered == 0 {
 		return
 	}
@@ -202,7 +179,7 @@ func (p *Producer) enqueue(s *stream, inputs []byte, o offer) {
 }
 
 func (p *Producer) close(s *stream) {
-	p.enqueue(s, s.open, offer{ticket: s.added, basis: p.basis.index})
+	p.enqueue(s, s.open, offer{ticket: s.added})
 	s.open = make([]byte, 0, min(len(s.open)*5/4, offerBytes))
 }
 
@@ -247,7 +224,7 @@ func (p *Producer) send(lane model.LaneID, s *stream) {
 				s.repeatable -= len(o.msg.Inputs)
 			}
 			o.sent = true
-			p.transmit(lane, o)
+			p.Send(lane, o.msg)
 		}
 	}
 }
@@ -283,9 +260,7 @@ func (p *Producer) answered(s *stream, reply *meshpb.OfferReply) {
 	case reply.Status == meshpb.OfferReply_STATUS_NOT_LEADER, reply.Status == meshpb.OfferReply_STATUS_GAP:
 		// The next tick is soon enough, and keeps two confused nodes from spinning.
 		s.refused = true
-	case reply.Status == meshpb.OfferReply_STATUS_INVALID && p.Refused != nil && model.Validate(o.msg.Inputs) == nil:
-		p.dropCrossings(s, o.msg.Inputs, reply)
-	case reply.Status == meshpb.OfferReply_STATUS_INVALID && reply.RefusedCell != 0 && p.Refused == nil:
+	case reply.Status == meshpb.OfferReply_STATUS_INVALID && reply.RefusedCell != 0:
 		p.env.Log().Warn("the journal refused one job's results, which are dropped", "reason", reply.Detail)
 		p.dropResults(s, model.CellID(reply.RefusedCell))
 	case reply.Status == meshpb.OfferReply_STATUS_INVALID:
@@ -347,5 +322,5 @@ func (p *Producer) probe(lane model.LaneID, s *stream) {
 	p.lastID++
 	s.probes = append(s.probes[max(0, len(s.probes)-maxOffers):], p.lastID)
 	s.probeAt = p.env.Uptime() + s.backoff
-	p.transmit(lane, &offer{msg: &meshpb.Offer{Id: p.lastID}, basis: p.basis.index})
+	p.Send(lane, &meshpb.Offer{Id: p.lastID})
 }

@@ -86,31 +86,12 @@ func (r *Router) dials() bool { return r.env.Self().Node.Role() != model.Journal
 // callRoll asks again wherever a replica is silent. A worker is fed by followers, so it also asks in the lanes that it serves.
 func (r *Router) callRoll() {
 	r.planned = false
-	r.tellUnreachedLanes()
 	for i := range r.routes {
 		lane, rt := model.LaneID(i), &r.routes[i]
 		if len(rt.silences) > 0 || rt.accused || rt.used && lane != model.ControlLane && r.env.Self().Node.Role() == model.Worker {
 			r.Suspect(lane)
 		}
 		rt.used = false
-	}
-}
-
-// tellUnreachedLanes lets the lanes that a worker serves move its copies, if it is the worker that is cut off.
-func (r *Router) tellUnreachedLanes() {
-	if r.env.Self().Node.Role() != model.Worker {
-		return
-	}
-	now, cut := r.env.Uptime(), new(meshpb.LanesUnreached)
-	for i, rt := range r.routes {
-		if len(rt.silences) >= len(r.topology.Lanes[i].Replicas) && !slices.ContainsFunc(rt.silences, func(s silence) bool { return !s.unreached(now) }) {
-			cut.Lanes = append(cut.Lanes, uint32(i))
-		}
-	}
-	for i, rt := range r.routes {
-		if lane := model.LaneID(i); len(cut.Lanes) > 0 && rt.used && lane != model.ControlLane && !slices.Contains(cut.Lanes, uint32(i)) {
-			r.env.Send(actor.Addr{Node: rt.leader, Port: actor.LanePort(lane)}, cut)
-		}
 	}
 }
 

@@ -2,7 +2,6 @@ package replies
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -17,23 +16,10 @@ type Receiver struct {
 	Latest Loss
 
 	stream, taken, losses uint64
-	// A relay's receiver has passed on the batches through passed. marks say how far it had come at each probe since.
-	passed, passedLosses uint64
-	marks                []mark
-}
-
-type mark struct {
-	at            time.Duration
-	taken, losses uint64
 }
 
 // Take returns the outputs of a message that are in their turn, and whether replies are lost for good. It answers a probe.
 func (r *Receiver) Take(env actor.Env, m *meshpb.Outputs) (outputs []*meshpb.Output, lost bool) {
-	return r.TakeForOthers(env, m, func() time.Duration { return math.MaxInt64 })
-}
-
-// TakeForOthers is Take for a relay. It leaves the sender to keep all that came from the uptime which cleared returns.
-func (r *Receiver) TakeForOthers(env actor.Env, m *meshpb.Outputs, cleared func() time.Duration) (outputs []*meshpb.Output, lost bool) {
 	b := m.GetBatch()
 	if b == nil {
 		return m.GetOutputs(), false
@@ -50,13 +36,7 @@ func (r *Receiver) TakeForOthers(env actor.Env, m *meshpb.Outputs, cleared func(
 	switch {
 	case len(m.Outputs) == 0:
 		if b.Number >= b.First || b.Dropped != 0 || b.Losses != 0 {
-			r.marks = append(r.marks, mark{env.Uptime(), r.taken, r.losses})
-			for before := cleared(); len(r.marks) > 0 && r.marks[0].at < before; r.marks = r.marks[1:] {
-				r.passed, r.passedLosses = r.marks[0].taken, r.marks[0].losses
-			}
-			env.Send(SenderOf(b), &meshpb.OutputsTaken{
-				Stream: b.Stream, Taken: r.taken, InTransit: r.taken - r.passed, Probed: b.Number, Round: b.Round, Losses: r.passedLosses,
-			})
+			env.Send(senderOf(b), &meshpb.OutputsTaken{Stream: b.Stream, Taken: r.taken, Probed: b.Number, Round: b.Round, Losses: r.losses})
 		}
 	case b.Number == r.taken+1:
 		r.taken, outputs = b.Number, m.Outputs
@@ -69,7 +49,7 @@ func (r *Receiver) TakeForOthers(env actor.Env, m *meshpb.Outputs, cleared func(
 // Has reports whether it has taken every batch through the one that it was last given, or has reported their loss.
 func (r *Receiver) Has(b *meshpb.Batch) bool { return r.taken >= b.GetNumber() }
 
-// SenderOf returns the actor that numbered a batch.
-func SenderOf(b *meshpb.Batch) actor.Addr {
+// senderOf returns the actor that numbered a batch.
+func senderOf(b *meshpb.Batch) actor.Addr {
 	return actor.Addr{Node: model.NodeID(b.GetNode()), Port: actor.Port(b.GetPort())}
 }

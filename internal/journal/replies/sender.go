@@ -1,15 +1,13 @@
-// Package replies carries cells' replies over one hop of the mesh, which may drop messages: from a copy to a relay,
-// or from a relay to a listener. They arrive in order, or the receiver is told that some are gone.
+// Package replies carries cells' replies from a relay to a listener, over a mesh that may drop messages.
+// They arrive in order, or the listener is told that some are gone.
 //
 // A sender never repeats a batch because time has passed, which would burden a link that is only slow.
 // It sends a probe, and repeats what the probe has overtaken. Commands ride along, and have retries of their own.
 //
 // No set of failures hides a loss, since each holder of a reply answers for it until another does:
 //
-//  1. A copy keeps a reply until its relay lets go. Until then it reports no epoch past its margin: see Timeline. A new
-//     copy answers for those epochs, unless it hears that they are delivered: it sends their replies again, and
-//     tells of a loss if they lie before its checkpoint, or over Margin epochs back. A relay gives that word for copies that are gone,
-//     and the lane saves it with its digests.
+//  1. The copies keep a reply until the relay beside their leader lets go, and give it to each new leader meanwhile. The lane
+//     saves with its digests how far that has come. A leader tells of the loss of later replies that no two copies have: see package gate.
 //  2. A relay lets go once its listeners have confirmed the reply, or have been out of touch for LongestTransit.
 //     In the second case it must itself have been in touch with the control lane's replicas for that long: see Presence.
 //  3. A listener that was out of touch with a relay for that long, while those replicas did not call the relay
@@ -52,25 +50,12 @@ func Promised(output *meshpb.Output) bool {
 // Never is later than every epoch.
 const Never model.Epoch = math.MaxUint64
 
-// Earliest returns the earliest epoch of the replies among some outputs, or Never.
-func Earliest(outputs []*meshpb.Output) model.Epoch {
-	from := Never
-	for _, output := range outputs {
-		if !isCommand(output) {
-			from = min(from, model.Epoch(output.Epoch))
-		}
-	}
-	return from
-}
-
 // Sender numbers batches of replies, and keeps them until they are confirmed.
 type Sender struct {
 	env            actor.Env
 	stream         uint64
 	late           bool
 	first, dropped uint64
-	// droppedFrom is the earliest epoch of the replies that dropped stands for.
-	droppedFrom model.Epoch
 	// losses counts the calls of Lost, of which the receiver has confirmed told. round counts the repeats.
 	losses, told, round uint64
 	// lost covers those that it has not.
@@ -82,13 +67,11 @@ type Sender struct {
 type batch struct {
 	replies []*meshpb.Output
 	bytes   int
-	// from is the earliest epoch of its replies.
-	from model.Epoch
 }
 
 // NewSender begins a stream. late says that replies before it may have been dropped.
 func NewSender(env actor.Env, late bool) *Sender {
-	return &Sender{env: env, stream: env.Rand().Uint64(), late: late, first: 1, droppedFrom: Never}
+	return &Sender{env: env, stream: env.Rand().Uint64(), late: late, first: 1}
 }
 
 func (s *Sender) last() uint64 { return s.first + uint64(len(s.kept)) - 1 }
@@ -122,7 +105,7 @@ func (s *Sender) Batches(outputs []*meshpb.Output) iter.Seq[*meshpb.Outputs] {
 }
 
 func (s *Sender) next(outputs []*meshpb.Output) *meshpb.Outputs {
-	b := batch{replies: outputs, from: Earliest(outputs)}
+	b := batch{replies: outputs}
 	if slices.ContainsFunc(outputs, isCommand) {
 		b.replies = slices.DeleteFunc(slices.Clone(outputs), isCommand)
 	}
@@ -133,7 +116,7 @@ func (s *Sender) next(outputs []*meshpb.Output) *meshpb.Outputs {
 		b.bytes += Size(reply)
 	}
 	for len(s.kept) > 0 && s.bytes+b.bytes > KeptBytes {
-		s.dropped, s.droppedFrom = s.first, min(s.droppedFrom, s.kept[0].from)
+		s.dropped = s.first
 		s.forgetFirst()
 	}
 	s.kept, s.bytes = append(s.kept, b), s.bytes+b.bytes
@@ -174,18 +157,6 @@ func (s *Sender) forgetFirst() {
 // Waiting reports whether anything is unconfirmed.
 func (s *Sender) Waiting() bool { return len(s.kept) > 0 || s.dropped != 0 || s.Telling() }
 
-// Earliest returns the earliest epoch of a reply that is unconfirmed, or Never.
-func (s *Sender) Earliest() model.Epoch {
-	from := s.droppedFrom
-	for _, b := range s.kept {
-		from = min(from, b.from)
-	}
-	return from
-}
-
-// Dropped returns the earliest epoch of a reply that there was no room to keep until it was confirmed, or Never.
-func (s *Sender) Dropped() model.Epoch { return s.droppedFrom }
-
 // Probe returns a message that asks how far the batches have come. It must travel the way that they did.
 func (s *Sender) Probe() *meshpb.Outputs { return s.message(s.last(), nil) }
 
@@ -194,11 +165,11 @@ func (s *Sender) Confirm(m *meshpb.OutputsTaken) []*meshpb.Outputs {
 	if m.Stream != s.stream {
 		return nil
 	}
-	for len(s.kept) > 0 && s.first+m.InTransit <= m.Taken {
+	for len(s.kept) > 0 && s.first <= m.Taken {
 		s.forgetFirst()
 	}
-	if s.told = max(s.told, m.Losses); s.dropped+m.InTransit <= m.Taken {
-		s.dropped, s.droppedFrom = 0, Never
+	if s.told = max(s.told, m.Losses); s.dropped <= m.Taken {
+		s.dropped = 0
 	}
 	// The receiver has dropped what came after a hole. A probe that was on its way while that was sent again proves nothing.
 	if m.Taken >= m.Probed || m.Round != s.round {

@@ -9,6 +9,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane"
+	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -30,7 +32,6 @@ const (
 // relay passes cells' commands and replies to the agents and gateways that listen for them.
 // Commands are resent by their cells' copies. A listener gets each reply, or word that some are lost.
 type relay struct {
-	copies    map[actor.Addr]*source
 	listeners map[actor.Addr]*listener
 	leases    map[uint64][]lease
 	// missed holds the addresses whose replies found no listener: a session's until that uptime, and an agent's until it is told.
@@ -42,9 +43,10 @@ type relay struct {
 	presence                 replies.Presence
 	// strays are the times of replies that no listener here will confirm. Copies keep them while theirs may yet come.
 	strays []time.Duration
-	// delivered holds what is said of the replies of each shard, which has one port on every worker.
-	delivered map[actor.Port]word
-	wards     map[actor.Port]ward
+	// rounds go back to their lanes as the replies before them are cleared.
+	rounds []round
+	// stranded matches the commands of lanes that are silent.
+	stranded gate.Commands
 	// waiting are the listeners that have something to flush.
 	waiting []*listener
 	// early holds, by address, the outputs that found no listener, and all replies to sessions, which may have several. It is nil after earlyUntil.
@@ -55,15 +57,16 @@ type relay struct {
 
 func newRelay(now time.Duration) relay {
 	return relay{
-		copies: map[actor.Addr]*source{}, listeners: map[actor.Addr]*listener{}, leases: map[uint64][]lease{},
+		listeners: map[actor.Addr]*listener{}, leases: map[uint64][]lease{},
 		early: map[uint64][]*meshpb.Output{}, earlyUntil: now + earlyFor, missed: map[uint64]time.Duration{}, now: now,
-		presence: replies.NewPresence(now), delivered: map[actor.Port]word{}, wards: map[actor.Port]ward{},
+		presence: replies.NewPresence(now),
 	}
 }
 
-type source struct {
-	replies.Receiver
-	expires time.Duration
+type round struct {
+	lane.Round
+	from actor.Addr
+	at   time.Duration
 }
 
 type listener struct {
@@ -202,34 +205,42 @@ func (r *relay) expire(now time.Duration) {
 		return now > l.expires && (!l.Waiting() || r.presence.MayLetGo(now))
 	})
 	r.cleared(now)
-	maps.DeleteFunc(r.copies, func(_ actor.Addr, s *source) bool { return now > s.expires })
+	r.stranded.Sweep()
 }
 
-// take forwards what a copy has sent.
-func (r *relay) take(env actor.Env, m *meshpb.Outputs) {
-	sender := replies.SenderOf(m.Batch)
-	s := r.copies[sender]
-	if s == nil {
-		s = new(source)
-		r.copies[sender] = s
-	}
+// take handles what has passed the gates of the node's lanes. From a worker it takes only commands, which pass by the same check.
+func (r *relay) take(env actor.Env, from actor.Addr, msg any) {
 	r.now = env.Uptime()
-	s.expires = r.now + listenLease
-	outputs, lost := s.TakeForOthers(env, m, func() time.Duration { return r.cleared(r.now) })
-	if lost {
-		if r.now >= r.lostUntil {
-			r.lost = s.Latest
+	switch m := msg.(type) {
+	case lane.Outputs:
+		r.forward(m)
+	case *meshpb.Vouch:
+		if from.Node.Role() == model.Worker {
+			r.forward(r.stranded.Take(from.Node, m.Commands))
 		}
-		r.lost, r.lostUntil = r.lost.And(s.Latest), r.now+replies.LongestTransit
-		r.stray()
-		for _, l := range r.listeners {
-			l.Lost(s.Latest)
-		}
+	case replies.Loss:
+		r.lose(m)
+	case lane.Round:
+		r.rounds = append(r.rounds, round{m, from, r.now})
+		r.returnRounds(env)
 	}
-	if b := m.Batch; b.GetCovers() != 0 && s.Has(b) {
-		r.undertake(b)
+}
+
+func (r *relay) lose(loss replies.Loss) {
+	if r.now >= r.lostUntil {
+		r.lost = loss
 	}
-	r.forward(outputs)
+	r.lost, r.lostUntil = r.lost.And(loss), r.now+replies.LongestTransit
+	r.stray()
+	for _, l := range r.listeners {
+		l.Lost(loss)
+	}
+}
+
+func (r *relay) returnRounds(env actor.Env) {
+	for cleared := r.cleared(env.Uptime()); len(r.rounds) > 0 && r.rounds[0].at < cleared; r.rounds = r.rounds[1:] {
+		env.Send(r.rounds[0].from, r.rounds[0].Round)
+	}
 }
 
 // cleared returns the uptime before which every reply has reached its listeners, or has taken too long.

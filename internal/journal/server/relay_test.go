@@ -6,6 +6,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/actortest"
@@ -53,7 +54,7 @@ func TestASilentListenerGetsItsRepliesOrWordOfTheirLoss(t *testing.T) {
 		renew()
 		env.Clock = silence
 		r.expire(env.Clock)
-		r.take(env, &meshpb.Outputs{Outputs: []*meshpb.Output{{Address: address}}})
+		r.take(env, env.Self(), lane.Outputs{{Address: address}})
 		r.flush(env) // and the link drops it
 		lost := renew()
 		for _, answer := range actortest.Take[*meshpb.OutputsTaken](env) {
@@ -96,23 +97,14 @@ func TestACopyKeepsAReplyUntilItsListenerHasIt(t *testing.T) {
 	agent := actor.Addr{Node: model.NodeOf(model.Agent, 1)}
 	addresses := []uint64{model.AgentAddress(agent.Node)}
 	env, r := actortest.NewEnv(actor.Addr{}), newRelay(0)
-	sender := replies.NewSender(env, false)
 	r.listen(env, agent, &meshpb.Listen{Addresses: addresses})
-	for m := range sender.Batches([]*meshpb.Output{{Address: addresses[0]}}) {
-		r.take(env, m)
-	}
+	r.take(env, env.Self(), lane.Outputs{{Address: addresses[0]}})
+	r.take(env, env.Self(), lane.Round{})
 	r.flush(env)
 	keeps := func() bool {
-		for range 3 {
-			env.Clock += time.Millisecond
-			r.take(env, sender.Probe())
-			for _, answer := range actortest.Take[*meshpb.OutputsTaken](env) {
-				if len(sender.Confirm(answer)) > 0 {
-					t.Error("it repeats what the relay has")
-				}
-			}
-		}
-		return sender.Waiting()
+		env.Clock += time.Millisecond
+		r.returnRounds(env)
+		return len(actortest.Take[lane.Round](env)) == 0
 	}
 	before := keeps()
 	r.listen(env, agent, &meshpb.Listen{Addresses: addresses})

@@ -32,9 +32,8 @@ const (
 // supervisor is the actor at a journal node's PortMain. It follows the topology and relays outputs.
 type supervisor struct {
 	*Node
-	env     actor.Env
-	relay   relay
-	matcher lane.Matcher
+	env   actor.Env
+	relay relay
 
 	hosting     bool
 	gridRecords *cache.Store
@@ -60,13 +59,8 @@ func (n *Node) Start(env actor.Env) actor.Actor {
 
 func (s *supervisor) Receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
-	case *meshpb.Outputs:
-		if m.Uncompared && from.Node.Role() == model.Worker {
-			m = &meshpb.Outputs{Outputs: s.matcher.Match(from.Node, m.Outputs, s.env.Uptime()), Stranded: true}
-		}
-		if from.Node == s.env.Self().Node || from.Node.Role() == model.Worker && !lane.TakeOutputs(s.env, s.Topology(), m) {
-			s.relay.take(s.env, m)
-		}
+	case lane.Outputs, lane.Round, replies.Loss, *meshpb.Vouch:
+		s.relay.take(s.env, from, m)
 	case *meshpb.OutputsTaken:
 		s.relay.confirm(s.env, from, m)
 	case *meshpb.Listen:
@@ -75,11 +69,9 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 		s.relay.presence.Answered(from.Node, m, s.env.Uptime())
 	case *meshpb.Detour:
 		s.relay.detour(s.env, from, m, s.Topology())
-	case *meshpb.Delivered:
-		s.relay.noteDelivered(s.env, from, m)
 	case greet:
 		s.relay.presence.Greet(s.env, s.Topology())
-		s.relay.speakForCopies(s.env)
+		s.relay.returnRounds(s.env)
 		s.env.After(replies.GreetEvery, greet{})
 	case *meshpb.GetTopology:
 		s.env.Send(from, s.Topology())

@@ -1,29 +1,27 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
-
-// offerIn returns the offer that a message is or holds, or nil.
-func offerIn(msg any) *meshpb.Offer {
-	if tentative, ok := msg.(*meshpb.Tentative); ok {
-		return tentative.Offer
-	}
-	offer, _ := msg.(*meshpb.Offer)
-	return offer
-}
 
 // burstBesideDeafLanes returns a world whose data lanes take no crossing until the faults would end.
 func burstBesideDeafLanes() *world {
 	w := newWorld(18, nil)
 	w.calm = true
-	w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
-		return offerIn(msg) == nil || from.Node.Role() != model.Worker || to.Port == actor.LanePort(model.ControlLane) || w.net.Now() > faultsFor
+	w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
+		if m, ok := msg.(*meshpb.Vouch); ok && w.net.Now() <= faultsFor {
+			m.Runs = slices.DeleteFunc(m.Runs, func(run *meshpb.Run) bool {
+				return run.Channel != uint32(model.ControlLane) && run.Channel != gate.Replies
+			})
+		}
+		return true
 	})
 	return w
 }

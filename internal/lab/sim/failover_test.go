@@ -37,7 +37,8 @@ func untilFirstOffer(t *testing.T, seed uint64, announce bool) time.Duration {
 				next, elected = from.Node, w.net.Now()
 			}
 		case *meshpb.Offer:
-			if offered == 0 && to == (actor.Addr{Node: next, Port: actor.LanePort(lane)}) {
+			// A lane's leader can poll a replica on its own node, and no link loses that.
+			if offered == 0 && (announce || !ofDataLane(from)) && to == (actor.Addr{Node: next, Port: actor.LanePort(lane)}) {
 				offered = w.net.Now()
 			}
 		case *meshpb.Leader:

@@ -106,19 +106,15 @@ func TestALaneWhoseWorkersAllFailItGetsOthers(t *testing.T) {
 	}
 }
 
-// Their own lane hears them well, and no twin does better.
-func TestWorkersThatCannotReachAnotherLaneAreReplaced(t *testing.T) {
+// Their own lane's leader passes their crossings on.
+func TestWorkersThatCannotReachAnotherLaneDelayNoHash(t *testing.T) {
 	t.Parallel()
 	for _, other := range []model.LaneID{model.ControlLane, 2} {
 		t.Run(fmt.Sprint("lane ", other), func(t *testing.T) {
 			t.Parallel()
 			w, _ := hamperLane1(0, cutOffFrom(other))
-			if lag := w.longestLag(20 * time.Second); lag > 12*time.Second {
+			if lag := w.longestLag(20 * time.Second); lag > 3*time.Second {
 				t.Errorf("a hash took %v", lag)
-			}
-			want := fmt.Sprint("cannot reach lane ", other)
-			if problems := w.laneStatus(1).GetProblems(); !slices.ContainsFunc(problems, func(p string) bool { return strings.Contains(p, want) }) {
-				t.Errorf("the problems are %q", problems)
 			}
 		})
 	}

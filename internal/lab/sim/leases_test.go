@@ -306,17 +306,17 @@ func TestAnAgentOutlivesTheRefusalOfOneJobsResults(t *testing.T) {
 func TestAWorkerOutlivesTheRefusalOfOneJobsCrossing(t *testing.T) {
 	t.Parallel()
 	w, planted := cast(0, map[time.Duration]string{500: "comes last"}), false
-	w.tamper = append(w.tamper, func(from, _ actor.Addr, msg any) bool {
-		if offer, ok := msg.(*meshpb.Offer); ok && from.Node.Role() == model.Worker && !planted {
-			for in := range model.Inputs(offer.Inputs) {
-				if planted = in.Kind == model.KindCrossing; planted {
-					in.Body = make([]byte, model.MaxBody+1)
-					offer.Inputs = in.Append(nil)
-					break
-				}
+	w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
+		if runs := crossingRuns(msg); len(runs) > 0 && !planted {
+			for in := range model.Inputs(runs[0].Bodies[0]) {
+				in.Body = make([]byte, model.MaxBody+1)
+				runs[0].Bodies[0], planted = in.Append(nil), true
+				proto.Size(msg.(proto.Message)) // The network has already measured it once.
 			}
 		}
 		return true
 	})
-	mustKeepPromises(t, w)
+	if mustKeepPromises(t, w); !planted {
+		t.Error("no crossing was changed")
+	}
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -9,22 +8,39 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 )
 
-// The input is the one that workers of the first release sent when they ran short.
-func TestAJobThatIsTerminatedToMakeRoomIsNoticedAndStillReplays(t *testing.T) {
-	t.Parallel()
+// shedBy returns a world in which some actor offers the input that workers of the first release sent when they ran short.
+func shedBy(node func(*world) *simnet.Node) *world {
 	w := newWorld(1, nil)
 	shed := model.Marshal(&journalpb.Control{Kind: &journalpb.Control_Shed{Shed: &journalpb.Shed{Job: 1}}})
-	w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
-		if offer, ok := msg.(*meshpb.Offer); ok && from.Node.Role() == model.Worker && to.Port == actor.LanePort(model.ControlLane) && w.net.Now() > faultsFor/2 {
-			in := model.Input{Kind: model.KindControl, Source: model.SourceOf(from.Node, 0), Body: shed}
-			offer.Inputs = in.Append(slices.Clip(offer.Inputs))
-		}
-		return true
+	w.net.After(faultsFor/2, func() {
+		in := model.Input{Kind: model.KindControl, Source: model.SourceOf(node(w).ID(), 0), Body: shed}
+		node(w).Spawn(actor.PortTemporary-1, func(env actor.Env) actor.Actor {
+			for _, m := range w.journals {
+				env.Send(actor.Addr{Node: m.ID(), Port: actor.LanePort(model.ControlLane)}, &meshpb.Offer{Id: 1, Inputs: in.Append(nil)})
+			}
+			return deafActor{}
+		})
 	})
-	violations := w.run().Violations
-	if len(violations) != 1 || !slices.ContainsFunc(violations, func(v Violation) bool { return strings.Contains(v.Detail, "no failure of its own") }) {
+	return w
+}
+
+type deafActor struct{}
+
+func (deafActor) Receive(actor.Addr, any) {}
+func (deafActor) Flush()                  {}
+
+func TestAJobThatIsTerminatedToMakeRoomIsNoticedAndStillReplays(t *testing.T) {
+	t.Parallel()
+	violations := shedBy(func(w *world) *simnet.Node { return w.net.Node(clientNode) }).run().Violations
+	if len(violations) != 1 || !strings.Contains(violations[0].Detail, "no failure of its own") {
 		t.Errorf("violations: %v", violations)
 	}
+}
+
+func TestNoWorkerCanEndAJobByAControlInput(t *testing.T) {
+	t.Parallel()
+	mustKeepPromises(t, shedBy(func(w *world) *simnet.Node { return w.net.Node(w.workers[0].ID()) }))
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
-	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -35,20 +34,7 @@ func newReplying(checkpointEvery time.Duration) *world {
 	return w
 }
 
-// onOutputs visits what copies send towards their relays.
-func (w *world) onOutputs(visit func(*meshpb.Outputs)) {
-	w.tamper = append(w.tamper, func(from, _ actor.Addr, msg any) bool {
-		if tentative, ok := msg.(*meshpb.Tentative); ok {
-			msg = tentative.Outputs
-		}
-		if m, _ := msg.(*meshpb.Outputs); m != nil && from.Node.Role() == model.Worker {
-			visit(m)
-		}
-		return true
-	})
-}
-
-// The first copies tell of what the power cut may have lost. They lose nothing later, so those that join them have nothing to tell.
+// The first leaders tell of what the power cut may have lost. A copy that starts later is no cause for another notice.
 func TestNoLossIsToldOfEpochsAfterAPowerCut(t *testing.T) {
 	t.Parallel()
 	for after := time.Second; after <= 7*time.Second; after += after / 2 {
@@ -57,7 +43,12 @@ func TestNoLossIsToldOfEpochsAfterAPowerCut(t *testing.T) {
 			w := newReplying(300 * time.Millisecond)
 			w.net.Run(4 * time.Second)
 			var told uint64
-			w.onOutputs(func(m *meshpb.Outputs) { told = max(told, m.Batch.GetLossEpoch()) })
+			w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
+				if m, ok := msg.(*meshpb.Listening); ok {
+					told = max(told, m.Probe.GetBatch().GetLossEpoch())
+				}
+				return true
+			})
 			_, restore := w.powerCut()
 			cutAt := uint64(w.journal.ledgers[0].Seal.Epoch)
 			restore()
@@ -69,38 +60,5 @@ func TestNoLossIsToldOfEpochsAfterAPowerCut(t *testing.T) {
 				t.Errorf("the power was cut in epoch %d, and a loss is told through %d; violations: %v", cutAt, told, w.result.Violations)
 			}
 		})
-	}
-}
-
-// To answer for the earlier replies too would hold up verification, for which its worker would be judged slow.
-func TestACopyThatGoesBackAnswersForNoEarlierReplies(t *testing.T) {
-	t.Parallel()
-	w := newReplying(4 * time.Second)
-	cut, wentBack := false, false
-	// Replies leave on one copy's word, and are still to be audited when the power is cut.
-	w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
-		switch msg.(type) {
-		case *meshpb.Claims, *meshpb.Audit:
-			return cut
-		}
-		return true
-	})
-	w.net.Run(9 * time.Second)
-	_, restore := w.powerCut()
-	job := w.client.jobs[1].job
-	cell := model.CellOf(model.JobID(job.Id), 0, int(job.Lanes))
-	origin := w.journal.ledgers[cell.Lane()].Checkpoints[cell.Shard()].GetEpoch()
-	w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
-		found, ok := msg.(*meshpb.FoundCheckpoint)
-		wentBack = wentBack || ok && to.Port == actor.ShardPort(cell.Lane(), cell.Shard()) && found.Checkpoint.GetEpoch() < origin
-		return true
-	})
-	earliest := replies.Never
-	w.onOutputs(func(m *meshpb.Outputs) { earliest = min(earliest, replies.Earliest(m.Outputs)) })
-	cut = true
-	restore()
-	w.net.Run(12 * time.Second)
-	if !wentBack || earliest <= model.Epoch(origin) || earliest == replies.Never || len(w.result.Violations) > 0 {
-		t.Errorf("copies began at epoch %d, and sent replies from %d on; went back: %t; violations: %v", origin, earliest, wentBack, w.result.Violations)
 	}
 }

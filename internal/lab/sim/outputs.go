@@ -11,16 +11,15 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
 const (
-	// A new copy waits for word of its predecessors' replies: for inheritFor, or while it hears that another copy is at it, for longestInheritance.
-	inheritFor, longestInheritance = 1500 * time.Millisecond, replies.LongestTransit + 2*time.Second
+	// A new leader or copy may take inheritFor to find that no two copies have some replies.
+	inheritFor = 1500 * time.Millisecond
 	// onTheWay is how long those replies, or the notice of their loss, may then take to come.
 	onTheWay        = time.Second
-	inheritedWithin = longestInheritance + onTheWay
+	inheritedWithin = inheritFor + onTheWay
 )
 
 // outputID names a command or a reply, which is the same whichever copy sends it.
@@ -90,22 +89,15 @@ func (w *world) missingReplies(p *past) (missing []*meshpb.Output) {
 	return missing
 }
 
-// copyStart is when a copy was given its checkpoint. It inherits the replies through an epoch, and may wait for word of them.
+// copyStart is when a copy was given its checkpoint. It inherits the replies through an epoch.
 type copyStart struct {
-	at, waitsUntil time.Duration
-	through        uint64
+	at      time.Duration
+	through uint64
 }
 
 func (w *world) noteInheritance(shard actor.Port, msg any) {
-	now, starts := w.net.Now(), w.journal.copyStarts
-	switch m := msg.(type) {
-	case *meshpb.FoundCheckpoint:
-		starts[shard] = copyStart{now, now + inheritFor, max(m.VerifiedEpoch, m.Checkpoint.GetEpoch())}
-	case *meshpb.Delivered:
-		if start := starts[shard]; m.Ongoing {
-			start.waitsUntil = min(now+inheritFor, start.at+longestInheritance)
-			starts[shard] = start
-		}
+	if m, ok := msg.(*meshpb.FoundCheckpoint); ok {
+		w.journal.copyStarts[shard] = copyStart{w.net.Now(), max(m.VerifiedEpoch, m.Checkpoint.GetEpoch())}
 	}
 }
 
@@ -118,7 +110,7 @@ func (w *world) dueAt(missing []*meshpb.Output) time.Duration {
 		if reply.Epoch > start.through {
 			return 0
 		}
-		due = min(due, start.waitsUntil+onTheWay)
+		due = min(due, start.at+inheritedWithin)
 	}
 	return due
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
-// Both copies' replies are dropped in spells, on both hops. They must come anyway, unless nobody asks for them again, or a receiver claims to have them.
+// All copies' replies are dropped in spells, on both hops. They must come anyway, unless nobody asks for them again, or a receiver claims to have them.
 func TestRepliesThatLinksDropAreSentAgain(t *testing.T) {
 	t.Parallel()
 	const spell = 600 * time.Millisecond
@@ -23,7 +23,9 @@ func TestRepliesThatLinksDropAreSentAgain(t *testing.T) {
 				plant(taken)
 			}
 			_, outputs := msg.(*meshpb.Outputs)
-			return !outputs || w.healed || w.net.Now()%spell > spell/3
+			_, vouch := msg.(*meshpb.Vouch)
+			phase := w.net.Now() % spell
+			return w.healed || (!outputs || phase > spell/3) && (!vouch || phase < 2*spell/3)
 		})
 		violations := w.run().Violations
 		if calm && (w.heard[0].excused || w.heard[1].excused) {
@@ -170,40 +172,4 @@ func TestADeafListenerIsToldOnceItsRelaysHaveFollowedTheCopies(t *testing.T) {
 	if violations := w.run().Violations; len(violations) > 0 || !w.heard[0].excused && !w.heard[1].excused {
 		t.Errorf("violations: %v; agents told of a loss: %v and %v", violations, w.heard[0].excused, w.heard[1].excused)
 	}
-}
-
-// The new copies' word of the loss is held back until after the jobs have ended. Only word that another copy is at it earns them the longest wait.
-func TestANewCopyHasOnlyItsLongestWaitToTellOfALoss(t *testing.T) {
-	t.Parallel()
-	const restartAt = 4 * time.Second
-	holdUntil := func(until time.Duration) *world {
-		w := loseHoldersInTurn()
-		w.tamper = append(w.tamper, func(from, _ actor.Addr, msg any) bool {
-			if word, ok := msg.(*meshpb.Delivered); ok && from.Node.Role() == model.Journal {
-				word.Ongoing = true
-			}
-			if tentative, ok := msg.(*meshpb.Tentative); ok {
-				msg = tentative.Outputs
-			}
-			m, _ := msg.(*meshpb.Outputs)
-			return m.GetBatch().GetLosses() == 0 || from.Node.Role() != model.Worker || w.net.Now() >= until
-		})
-		return w
-	}
-	mustKeepPromises(t, holdUntil(restartAt+inheritedWithin-time.Second))
-	mustViolate(t, holdUntil(restartAt+inheritedWithin+time.Second), Delivery, "replies never came")
-
-	// The notice comes as late as in the first run, but the check knows of no such word.
-	w := holdUntil(restartAt + inheritedWithin - time.Second)
-	w.misread = func(*past) {
-		w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
-			_, word := msg.(*meshpb.Delivered)
-			return !word || to.Node.Role() != model.Worker
-		})
-		for shard, start := range w.journal.copyStarts {
-			start.waitsUntil = start.at + inheritFor
-			w.journal.copyStarts[shard] = start
-		}
-	}
-	mustViolate(t, w, Delivery, "replies never came")
 }

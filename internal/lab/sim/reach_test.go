@@ -41,8 +41,12 @@ func TestALeaderCutOffFromOneSideGivesUpTheLead(t *testing.T) {
 				w := newWorld(uint64(i), nil)
 				cutOffForGood(w, lane, role, cut)
 				var terms []uint64
+				movedBy := 2 * time.Second
+				if role == model.Worker && lane == model.ControlLane {
+					movedBy += 2 * time.Second // They only enlist there, so often.
+				}
 				w.tamper = append(w.tamper, func(from, _ actor.Addr, msg any) bool {
-					if m, ok := msg.(*meshpb.Leader); ok && from.Port == actor.LanePort(lane) && w.net.Now() > 2*time.Second {
+					if m, ok := msg.(*meshpb.Leader); ok && from.Port == actor.LanePort(lane) && w.net.Now() > movedBy {
 						terms = append(terms, m.Term)
 					}
 					return true
@@ -52,7 +56,7 @@ func TestALeaderCutOffFromOneSideGivesUpTheLead(t *testing.T) {
 					t.Fatalf("lane %d, cut off from each %s: %v", lane, role, violations)
 				}
 				if first, last := terms[0], terms[len(terms)-1]; first != last {
-					t.Errorf("lane %d, cut off from each %s, went from term %d to %d after the first second", lane, role, first, last)
+					t.Errorf("lane %d, cut off from each %s, went from term %d to %d after %v", lane, role, first, last, movedBy)
 				}
 			})
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -15,33 +16,31 @@ import (
 func TestACrossingThatIsAlwaysRefusedStallsOnlyItsShardAndIsNotLost(t *testing.T) {
 	t.Parallel()
 	const mendedAt = 12 * time.Second
-	for _, named := range []bool{true, false} {
-		w := newWorld(1, nil)
-		w.calm = true
-		var bad model.CellID
-		var troubled []uint32
-		w.tamper = append(w.tamper, func(from, _ actor.Addr, msg any) bool {
-			switch m := msg.(type) {
-			case *meshpb.Trouble:
-				if strings.Contains(m.Cause, "the journal refused a message of") {
-					troubled = append(troubled, m.Shard)
-				}
-			case *meshpb.OfferReply:
-				if !named && from.Node.Role() == model.Journal {
-					m.RefusedCell = 0 // as from an earlier release
-				}
-			}
-			for in := range model.Inputs(offerIn(msg).GetInputs()) {
-				if now := w.net.Now(); in.Kind == model.KindCrossing && now > time.Second && now < mendedAt && (bad == 0 || in.Source == uint64(bad)) {
-					bad, in.Body[0] = model.CellID(in.Source), in.Body[0]+1
-				}
-			}
-			return true
-		})
-		mustKeepPromises(t, w)
-		slices.Sort(troubled)
-		if troubled = slices.Compact(troubled); !slices.Contains(troubled, uint32(bad.Shard())) || named && len(troubled) > 1 {
-			t.Errorf("%v was refused, and shards %v say so", bad, troubled)
+	w := newWorld(1, nil)
+	w.calm = true
+	var bad model.CellID
+	var troubled []uint32
+	w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
+		if m, ok := msg.(*meshpb.Trouble); ok && strings.Contains(m.Cause, "the journal refused a message of") {
+			troubled = append(troubled, m.Shard)
 		}
+		for _, run := range crossingRuns(msg) {
+			if now := w.net.Now(); now > time.Second && now < mendedAt && (bad == 0 || run.Cell == uint64(bad)) {
+				bad = model.CellID(run.Cell)
+				run.Bodies[0][len(run.Bodies[0])-1]++
+			}
+		}
+		return true
+	})
+	mustKeepPromises(t, w)
+	slices.Sort(troubled)
+	if troubled = slices.Compact(troubled); !slices.Equal(troubled, []uint32{uint32(bad.Shard())}) {
+		t.Errorf("%v was refused, and shards %v say so", bad, troubled)
 	}
+}
+
+// crossingRuns returns the runs of a message that bring the bodies of crossings.
+func crossingRuns(msg any) []*meshpb.Run {
+	m, _ := msg.(*meshpb.Vouch)
+	return slices.DeleteFunc(slices.Clone(m.GetRuns()), func(run *meshpb.Run) bool { return run.Channel == gate.Replies || len(run.Bodies) == 0 })
 }

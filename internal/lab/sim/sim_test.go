@@ -12,7 +12,6 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -130,8 +129,8 @@ var plantedBugs = map[Promise]func(*world){
 	// Workers never hear that the journal has saved their crossings.
 	Progress: func(w *world) {
 		w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
-			_, reply := msg.(*meshpb.OfferReply)
-			return !reply || to.Node.Role() != model.Worker
+			_, answer := msg.(*meshpb.Passed)
+			return !answer || to.Node.Role() != model.Worker
 		})
 	},
 }
@@ -257,20 +256,10 @@ func dyingUncompared() *world {
 	return w
 }
 
-// While its twins keep up, it may get nothing stamped.
-func TestABadCopyThatDiesUncomparedLeavesARecord(t *testing.T) {
+func TestABadCopyThatDiesUncomparedLeavesNoTrace(t *testing.T) {
 	t.Parallel()
-	for _, alone := range []bool{false, true} {
-		w := dyingUncompared()
-		if alone {
-			w.skipTwins()
-		}
-		if result := w.run(); len(result.Violations) > 0 {
-			t.Fatal(alone, result.Violations)
-		}
-		divergences := w.journal.ledgers[0].Divergences
-		if alone && len(divergences) == 0 || slices.ContainsFunc(divergences, func(d *journalpb.Divergence) bool { return !d.Unbalanced }) {
-			t.Errorf("alone %t: want only unbalanced epochs, and some if it is alone; got %v", alone, divergences)
-		}
+	w := dyingUncompared()
+	if p := mustKeepPromises(t, w); !w.corrupted || len(p.wrongStamps())+len(w.journal.ledgers[0].Divergences) > 0 {
+		t.Errorf("a copy was misled: %t; wrong stamps: %v; divergences: %v", w.corrupted, p.wrongStamps(), w.journal.ledgers[0].Divergences)
 	}
 }

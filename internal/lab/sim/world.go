@@ -83,10 +83,7 @@ type world struct {
 	heard     [providers]heardReplies
 	// forgetsEpochs says that a test keeps every copy from vouching for some stamps.
 	forgetsEpochs bool
-	// Referees can read no records if unreadable is set, and give no answer before refereesAt.
-	unreadable bool
-	refereesAt time.Duration
-	starts     map[actor.Addr][]model.Epoch
+	starts        map[actor.Addr][]model.Epoch
 	// unbudgeted stands for a bug that leaves crossings out of the workers' accounts.
 	unbudgeted bool
 	// misread, if set, stands for a bug between the journal and its readers.
@@ -120,7 +117,6 @@ func newWorld(seed uint64, log *slog.Logger) *world {
 		w.journal.noteOffer(to, msg)
 		w.noteOutputs(to, msg)
 		w.noteStart(to, msg)
-		w.summonReferee(to, msg)
 		return true
 	}
 	return w

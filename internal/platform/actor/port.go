@@ -29,8 +29,6 @@ const (
 	PortWitness
 	// PortOperators shares what a journal node remembers of the operators' tokens.
 	PortOperators
-	// PortReferee tells a journal node's own lanes what cells have sent, by their records.
-	PortReferee
 
 	// PortTemporary is the first of the ports that a runtime hands out for single requests.
 	PortTemporary Port = 1 << 31
@@ -52,9 +50,6 @@ func ReaderPort(lane model.LaneID) Port { return readerPorts + Port(lane) }
 func ShardPort(lane model.LaneID, shard int) Port {
 	return shardPorts + Port(lane)*model.ShardsPerLane + Port(shard)
 }
-
-// ShardLane returns the lane of a ShardPort.
-func (p Port) ShardLane() model.LaneID { return model.LaneID((p - shardPorts) / model.ShardsPerLane) }
 
 // PacksPort is where a journal node keeps the bytes of a lane's checkpoints.
 func PacksPort(lane model.LaneID) Port { return packsPorts + Port(lane) }

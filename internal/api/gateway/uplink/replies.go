@@ -90,9 +90,6 @@ func (u *Uplink) Listen(ctx context.Context, address uint64, sealed model.Epoch,
 	return l
 }
 
-// Verified says how far epochs are verified.
-func (u *Uplink) Verified(through model.Epoch) { u.verified.Store(uint64(through)) }
-
 // Take returns the next replies, until they pass so many bytes, and an epoch through which it has now returned all.
 func (l *Listener) Take(bytes int) (taken []*reprisev1.Reply, through model.Epoch, _ error) {
 	l.mu.Lock()
@@ -144,7 +141,7 @@ func (l *Listener) put(reply *reprisev1.Reply) {
 func (l *Listener) reach(through model.Epoch) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.through = through
+	l.through = max(l.through, through)
 }
 
 func (l *Listener) fail(err error) {
@@ -170,7 +167,6 @@ type listening struct {
 	env       actor.Env
 	router    *producer.Router
 	relays    replies.Relays
-	timeline  replies.Timeline
 	awaiting  *awaiting
 	listeners map[uint64][]*Listener
 	// unannounced holds the addresses to send to the relays at the next flush.
@@ -192,7 +188,7 @@ func (r *listening) add(l *Listener) {
 	r.listeners[l.address], r.unannounced = append(r.listeners[l.address], l), append(r.unannounced, l.address)
 }
 
-func (r *listening) renew(verified model.Epoch) {
+func (r *listening) renew() {
 	for address, listeners := range r.listeners {
 		r.listeners[address] = slices.DeleteFunc(listeners, func(l *Listener) bool { return l.ctx.Err() != nil })
 		if len(r.listeners[address]) == 0 {
@@ -205,10 +201,22 @@ func (r *listening) renew(verified model.Epoch) {
 	} else {
 		r.tellLoss(r.relays.Renew(r.env, r.router.Topology(), addresses))
 	}
-	// Copies answer for the replies of later epochs, and have let go of these.
-	if through := r.timeline.Passed(verified); through != 0 && r.relays.Sure(r.env.Uptime()) {
-		for _, listeners := range r.listeners {
-			for _, l := range listeners {
+	if replicas := r.router.Replicas(model.ControlLane); len(r.listeners) > 0 {
+		replica := model.NodeID(replicas[r.env.Rand().IntN(len(replicas))])
+		r.env.Send(actor.Addr{Node: replica, Port: actor.LanePort(model.ControlLane)}, &meshpb.GetDelivered{})
+	}
+}
+
+// reach takes word that the relays have let go of the replies through an epoch.
+func (r *listening) reach(through model.Epoch) {
+	now := r.env.Uptime()
+	if !r.relays.Sure(now) {
+		return
+	}
+	for _, listeners := range r.listeners {
+		for _, l := range listeners {
+			// A relay that has yet to confirm a new listener may say that it has missed some.
+			if len(l.unconfirmed) == 0 || now-l.opened > replies.LongestTransit {
 				l.reach(through)
 			}
 		}

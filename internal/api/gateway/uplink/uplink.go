@@ -32,7 +32,6 @@ type Uplink struct {
 	answered atomic.Int64
 	began    time.Time
 	awaiting awaiting
-	verified atomic.Uint64
 	lanes    laneEpochs
 
 	departures departures
@@ -116,6 +115,8 @@ func (c *carrier) Receive(from actor.Addr, msg any) {
 		c.replies.confirm(from.Node, m)
 	case *meshpb.Outputs:
 		c.replies.pass(from.Node, m)
+	case *meshpb.Delivered:
+		c.replies.reach(model.Epoch(m.Epoch))
 	case *meshpb.Detour:
 		c.Receive(replies.Unwrap(m))
 	}
@@ -132,8 +133,6 @@ func (c *carrier) Flush() {
 func (c *carrier) renew() {
 	c.watchJobs()
 	c.router.Refresh()
-	epoch, sealedAt := c.uplink.Jobs.Seal()
-	c.replies.timeline.Note(model.Epoch(epoch), sealedAt)
-	c.replies.renew(model.Epoch(c.uplink.verified.Load()))
+	c.replies.renew()
 	c.env.After(renewEvery, renew{})
 }

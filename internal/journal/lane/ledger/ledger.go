@@ -32,7 +32,7 @@ type Ledger struct {
 	Streams   Streams
 	// Verified is the epoch through which the lane's digests are saved.
 	Verified model.Epoch
-	// Delivered is the epoch, no later than Verified, through which no copy need answer for replies. See package replies.
+	// Delivered is the epoch, no later than Verified, through which no copy need answer for replies. See package gate.
 	Delivered model.Epoch
 	// Unchained holds the lane digests of the last epochs through Verified.
 	Unchained []model.Hash

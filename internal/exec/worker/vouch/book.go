@@ -1,0 +1,248 @@
+// Package vouch is a copy's side of its leader's gate. It keeps the replies and crossings that the cells have sent, and says
+// which marks and bodies to send when. It reads no clock and sends nothing itself.
+//
+// An output keeps its body until it is done: stamped in its lane, or delivered to its listeners. It keeps its mark until the journal
+// says so of its whole epoch, since another copy may have missed that news, and then needs a second voice before the next leader.
+package vouch
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/stored"
+	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
+	"github.com/reprise-grid/reprise/internal/journal/replies"
+)
+
+const (
+	// A stream that makes no progress is repeated after a wait that doubles between these.
+	firstWait, longestWait = 100 * time.Millisecond, 400 * time.Millisecond
+	// disputeFor is how long a third copy gets to decide between two that differ in an output, though their digests agree.
+	disputeFor = 3 * time.Second
+)
+
+// Book holds the outputs of one run of a copy.
+type Book struct {
+	purse *budget.Purse
+	term  uint64
+	byID  map[gate.StreamID]*stream
+	// streams are in the order of their first outputs, and due are those with something to send.
+	streams, due []*stream
+	// The book has no crossing through settled, and no reply through after. The leader needs no reply through covered.
+	settled, after, covered, delivered model.Epoch
+
+	load load
+	// These are the bytes in memory.
+	replyBytes, crossingBytes int
+}
+
+// Crossing is one that a cell has sent.
+type Crossing struct {
+	model.Input
+	// Shelved is the body, if it is kept on the disk.
+	Shelved stored.Bytes
+	// Last is set on the cell's end. It waits for the cell's other crossings, so that callers get their answers before they learn of the end.
+	Last bool
+	// Unkept says that the body had room neither in the outbox nor on the disk, and so counts as travelling until it is stamped.
+	Unkept bool
+}
+
+// New returns the book of a copy that will give it the replies after some epoch.
+func New(purse *budget.Purse, term uint64, after model.Epoch) *Book {
+	return &Book{purse: purse, term: term, after: after, byID: map[gate.StreamID]*stream{}, load: load{cells: map[model.CellID]cellLoad{}}}
+}
+
+// AddCrossing takes a crossing with its body, even if that is shelved too.
+func (b *Book) AddCrossing(c Crossing) {
+	if c.Epoch <= b.settled {
+		return
+	}
+	o := output{epoch: c.Epoch, mark: gate.Mark(pack(&c.Input)), weight: weightOf(&c.Input), crossing: &c}
+	if c.Shelved != nil {
+		c.Body = nil
+	} else if c.Unkept {
+		b.purse.Force(c.Cell.Lane(), int64(len(c.Body)))
+	}
+	b.crossingBytes += len(c.Body)
+	b.add(gate.StreamID{Cell: model.CellID(c.Source), Channel: uint32(c.Cell.Lane())}, c.Seq, o)
+}
+
+// AddReply takes a reply, which it changes.
+func (b *Book) AddReply(reply *meshpb.Output) {
+	if model.Epoch(reply.Epoch) <= b.after {
+		return
+	}
+	o := output{epoch: model.Epoch(reply.Epoch), assurance: gate.Assurance(reply), weight: replies.Size(reply)}
+	o.reply = model.Marshal(reply)
+	o.mark = gate.Mark(o.reply)
+	b.replyBytes += markBytes + len(o.reply)
+	b.add(gate.StreamID{Cell: model.CellID(reply.Cell), Channel: gate.Replies}, reply.Number, o)
+}
+
+func (b *Book) add(id gate.StreamID, number uint64, o output) {
+	s := b.byID[id]
+	if s == nil {
+		s = &stream{StreamID: id, first: number}
+		b.byID[id], b.streams = s, append(b.streams, s)
+	}
+	s.outputs = append(s.outputs, o)
+	b.load.add(id, o.weight)
+	b.schedule(s)
+}
+
+func (b *Book) schedule(s *stream) {
+	if !s.due {
+		s.due, b.due = true, append(b.due, s)
+	}
+}
+
+// SetTerm has everything vouched for again, if the leader is a new one.
+func (b *Book) SetTerm(term uint64) {
+	if term == b.term {
+		return
+	}
+	b.term, b.covered = term, 0
+	for _, s := range b.streams {
+		for i := s.done; s.Channel == gate.Replies && i < s.passed; i++ {
+			b.load.add(s.StreamID, s.outputs[i].weight)
+		}
+		s.attempt = attempt{}
+		b.schedule(s)
+	}
+}
+
+// Hear takes the gate's answer.
+func (b *Book) Hear(m *meshpb.Passed, now time.Duration) {
+	if m.Term != b.term {
+		return
+	}
+	b.covered, b.delivered = max(b.covered, model.Epoch(m.Covered)), max(b.delivered, model.Epoch(m.Delivered))
+	for _, news := range m.Streams {
+		s := b.byID[gate.StreamID{Cell: model.CellID(news.Cell), Channel: news.Channel}]
+		if s == nil {
+			continue
+		}
+		before := s.passed + s.done
+		b.pass(s, s.countTo(news.Passed))
+		if b.finish(s, s.countTo(news.Stamped)); s.passed+s.done > before {
+			s.attempt = attempt{passed: s.passed, sent: s.sent, repeatAt: now + firstWait}
+		}
+		if s.first+uint64(s.passed) != news.Passed+1 {
+			continue // The rest is about an output that is not this copy's next.
+		}
+		if !news.Disputed {
+			s.disputedAt = 0
+		} else if s.disputedAt == 0 {
+			s.disputedAt = now
+		}
+		if news.LacksBody && now >= s.supplyAt {
+			s.wanted = true
+			b.schedule(s)
+		}
+	}
+}
+
+// pass notes that a stream's first n outputs need no more vouching in this term.
+func (b *Book) pass(s *stream, n int) {
+	for ; s.passed < n; s.passed++ {
+		if o := &s.outputs[s.passed]; s.Channel != gate.Replies {
+			b.arrive(s, o)
+		} else if s.passed >= s.done {
+			b.load.add(s.StreamID, -o.weight)
+		}
+	}
+	s.sent = max(s.sent, s.passed)
+}
+
+func (b *Book) arrive(s *stream, o *output) {
+	if o.travelling {
+		o.travelling = false
+		b.purse.Arrived(model.LaneID(s.Channel), o.crossing.Shelved.Size())
+	}
+}
+
+// finish lets go of the bodies of a stream's first n outputs.
+func (b *Book) finish(s *stream, n int) {
+	if n <= s.done {
+		return
+	}
+	for b.pass(s, n); s.done < n; s.done++ {
+		o := &s.outputs[s.done]
+		if c := o.crossing; c != nil {
+			b.load.add(s.StreamID, -o.weight)
+			if b.crossingBytes -= len(c.Body); c.Unkept {
+				b.purse.Arrived(c.Cell.Lane(), int64(len(c.Body)))
+			}
+		}
+		b.replyBytes -= len(o.reply)
+		o.crossing, o.reply = nil, nil
+	}
+	if toGrid := b.byID[gate.StreamID{Cell: s.Cell}]; toGrid != nil && toGrid.sent < len(toGrid.outputs) {
+		b.schedule(toGrid) // The cell's end may have waited for these.
+	}
+}
+
+// Forget drops what the journal calls settled or delivered. If the replies are too many, it also drops those that the leader has.
+func (b *Book) Forget(settled, delivered model.Epoch) {
+	if b.settled, b.after = max(b.settled, settled), max(b.after, delivered); b.replyBytes > replies.KeptBytes {
+		b.after = max(b.after, b.covered)
+	}
+	b.streams = slices.DeleteFunc(b.streams, func(s *stream) bool {
+		n := s.countThrough(b.settled)
+		if s.Channel == gate.Replies {
+			b.pass(s, s.countThrough(b.covered))
+			b.finish(s, s.countThrough(b.delivered))
+			n = s.countThrough(b.after)
+			b.replyBytes -= n * markBytes
+		}
+		b.pass(s, n)
+		b.finish(s, n)
+		if s.drop(n); len(s.outputs) == 0 {
+			delete(b.byID, s.StreamID)
+		}
+		return len(s.outputs) == 0
+	})
+}
+
+// Review has the streams that stand still repeated, and reports whether any is still open. It returns an error if the copy must start
+// again: digests settle a dispute between copies whose records differ, but nothing else settles one over an output of a verified epoch.
+func (b *Book) Review(now time.Duration, verified model.Epoch) (open bool, _ error) {
+	for _, s := range b.streams {
+		if !s.open() {
+			continue
+		}
+		if s.disputedAt != 0 && now-s.disputedAt > disputeFor && s.passed < len(s.outputs) && s.outputs[s.passed].epoch <= verified {
+			return true, fmt.Errorf("the copies of %v differ in what it has sent, and no third has decided; a worker may have bad memory", s.Cell)
+		}
+		if open = true; now >= s.repeatAt {
+			s.wait = min(max(2*s.wait, 2*firstWait), longestWait)
+			s.sent, s.repeating = s.passed, true
+		}
+		if s.repeating || s.wanted {
+			b.schedule(s)
+		}
+	}
+	return open, nil
+}
+
+// Progress lowers an epoch through which the cells are complete: to one through which their crossings are stamped, and to the book's coverage.
+func (b *Book) Progress(complete model.Epoch) (stamped model.Epoch, _ *meshpb.Coverage) {
+	stamped, replied := complete, complete
+	for _, s := range b.streams {
+		switch next := s.floor(); {
+		case next == len(s.outputs):
+		case s.Channel == gate.Replies:
+			replied = min(replied, s.outputs[next].epoch-1)
+		default:
+			stamped = min(stamped, s.outputs[next].epoch-1)
+		}
+	}
+	return stamped, &meshpb.Coverage{Term: b.term, After: uint64(b.after), Through: uint64(replied)}
+}
+
+// CrossingBytes returns the memory of the bodies that await their stamps.
+func (b *Book) CrossingBytes() int { return b.crossingBytes }

@@ -1,0 +1,95 @@
+package vouch
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/stored"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
+)
+
+// A run takes no more bodies once it has runBytes of them. The gate asks for the rest.
+const runBytes = 4 << 20
+
+// Runs returns what is to be sent now. A terse copy sends only the bodies that the gate asks for, as any copy does with those on its disk.
+func (b *Book) Runs(now time.Duration, terse bool) (runs []*meshpb.Run, _ error) {
+	for _, s := range b.due {
+		if s.due = false; s.repeating || !s.open() {
+			s.repeatAt = now + max(s.wait, firstWait)
+		}
+		from, end := s.sent, b.sendable(s)
+		var bodies [][]byte
+		var err error
+		if s.wanted = s.wanted && s.done <= s.passed && s.passed < end; s.wanted {
+			if bodies, err = b.bodies(s, s.outputs[s.passed:end]); len(bodies) > 0 {
+				from, s.wanted, s.supplyAt = s.passed, false, now+longestWait
+			}
+		} else if !terse && !s.repeating {
+			// A new leader gets the marks of those that are done, and then the others whole.
+			if from < s.done {
+				runs, from = append(runs, s.run(from, s.done, nil)), s.done
+			}
+			bodies, err = b.bodies(s, s.outputs[from:end])
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%v: %w", s.Cell, err)
+		}
+		if from < end || s.repeating && end > 0 {
+			runs = append(runs, s.run(from, end, bodies))
+		}
+		s.sent, s.repeating = end, false
+	}
+	clear(b.due)
+	b.due = b.due[:0]
+	return runs, nil
+}
+
+// sendable counts a stream's outputs, but for a cell's end that must wait.
+func (b *Book) sendable(s *stream) int {
+	n := len(s.outputs)
+	if n > s.sent && s.outputs[n-1].crossing != nil && s.outputs[n-1].crossing.Last && b.load.cells[s.Cell].toCells > 0 {
+		return n - 1
+	}
+	return n
+}
+
+// run describes some outputs. With none, it only draws an answer.
+func (s *stream) run(from, end int, bodies [][]byte) *meshpb.Run {
+	run := &meshpb.Run{
+		Cell: uint64(s.Cell), Channel: s.Channel, Floor: s.first + uint64(s.floor()) - 1, First: s.first + uint64(from),
+		Epoch: uint64(s.outputs[end-1].epoch), Bodies: bodies,
+	}
+	for _, o := range s.outputs[from:end] {
+		if run.Marks = append(run.Marks, o.mark); s.Channel == gate.Replies {
+			run.Assurances = append(run.Assurances, o.assurance)
+		}
+	}
+	return run
+}
+
+// bodies returns those of the first of some outputs, as far as they may go now.
+func (b *Book) bodies(s *stream, outputs []output) (bodies [][]byte, err error) {
+	for i, size := 0, 0; i < len(outputs) && size < runBytes; i++ {
+		o := &outputs[i]
+		body := o.reply
+		if c := o.crossing; c != nil {
+			in := c.Input
+			if c.Shelved != nil {
+				if !s.wanted || !o.travelling && !b.purse.Travel(in.Cell.Lane(), c.Shelved.Size()) {
+					break
+				}
+				o.travelling = true
+				if in.Body, err = stored.Read(c.Shelved); err != nil {
+					return nil, err
+				}
+			}
+			body = pack(&in)
+		}
+		bodies, size = append(bodies, body), size+len(body)
+	}
+	return bodies, nil
+}
+
+func pack(in *model.Input) []byte { return in.Append(make([]byte, 0, in.Size())) }

@@ -1,0 +1,68 @@
+package vouch
+
+import (
+	"sort"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
+)
+
+// markBytes is about what an output takes without its body.
+const markBytes = 80
+
+type output struct {
+	epoch           model.Epoch
+	mark, assurance uint64
+	weight          int
+	// It has one of these until it is done.
+	crossing *Crossing
+	reply    []byte
+	// travelling says that its body has been read from the disk, and counts in the purse.
+	travelling bool
+}
+
+type stream struct {
+	gate.StreamID
+	// outputs are numbered from first. So many of them are done.
+	outputs []output
+	first   uint64
+	done    int
+	due     bool
+	attempt
+}
+
+// attempt is how far a stream has come with one leader.
+type attempt struct {
+	// So many of the outputs have passed, and have been vouched for.
+	passed, sent   int
+	repeatAt, wait time.Duration
+	repeating      bool
+	// wanted says that the gate lacks the next body. It is not sent again before supplyAt.
+	wanted               bool
+	supplyAt, disputedAt time.Duration
+}
+
+// floor counts the outputs that the gate may skip.
+func (s *stream) floor() int {
+	if s.Channel == gate.Replies {
+		return max(s.done, s.passed)
+	}
+	return s.done
+}
+
+// open reports whether the stream waits for word from the gate.
+func (s *stream) open() bool { return min(s.passed, s.floor()) < s.sent }
+
+func (s *stream) countTo(number uint64) int {
+	return int(min(max(number+1, s.first)-s.first, uint64(len(s.outputs))))
+}
+
+func (s *stream) countThrough(epoch model.Epoch) int {
+	return sort.Search(len(s.outputs), func(i int) bool { return s.outputs[i].epoch > epoch })
+}
+
+func (s *stream) drop(n int) {
+	s.outputs, s.first = s.outputs[n:], s.first+uint64(n)
+	s.done, s.passed, s.sent = s.done-n, s.passed-n, s.sent-n
+}

@@ -1,0 +1,237 @@
+package gate
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+)
+
+const (
+	// Replies is the channel of a cell's replies. Every other channel is the number of a lane.
+	Replies = model.MaxLanes + 1
+
+	// Past maxWaitingBytes of bodies that cannot pass yet, the gate keeps only marks, and asks for each body when its turn comes.
+	maxWaitingBytes = 32 << 20
+	// Past maxUnstampedBytes on their way to one lane, further crossings to it wait. Each counts crossingBytes besides its body.
+	maxUnstampedBytes, crossingBytes = 8 << 20, 64
+)
+
+// Mark stands for a body. Workers may be faulty but are not hostile, so it need not resist forgery.
+func Mark(body []byte) uint64 { return xxhash.Sum64(body) }
+
+// Seconded returns the highest number that two of some workers have reached, or 0. It reorders them.
+func Seconded[N ~uint64](said []N) N {
+	if len(said) < 2 {
+		return 0
+	}
+	slices.Sort(said)
+	return said[len(said)-2]
+}
+
+// StreamID names outputs that are numbered from 1, and pass in that order.
+type StreamID struct {
+	Cell    model.CellID
+	Channel uint32
+}
+
+// Gate matches the outputs of one lane's copies, for one term.
+type Gate struct {
+	term     uint64
+	streams  map[StreamID]*stream
+	commands Commands
+	shards   [model.ShardsPerLane]shard
+	ways     map[model.LaneID]*way
+	// waitingBytes are those of the bodies in streams.
+	waitingBytes int
+	// round counts the calls of EndRound, and handed says that this one has had a reply or a loss.
+	round  uint64
+	handed bool
+	out    Effects
+}
+
+type shard struct {
+	delivery delivery
+	// news are the streams that the next answer names.
+	news []*stream
+}
+
+// way holds the crossings that have passed to one lane, and are not stamped yet.
+type way struct {
+	unstamped []sentCrossing
+	stamped   uint64
+	bytes     int
+	// blocked wait for room, in order.
+	blocked []*stream
+}
+
+type sentCrossing struct {
+	of     *stream
+	number uint64
+	bytes  int
+}
+
+// Effects are the outputs that have passed.
+type Effects struct {
+	// Crossings are packed inputs.
+	Crossings [][]byte
+	// Outputs are replies and commands.
+	Outputs []*meshpb.Output
+}
+
+// New returns the gate of a term that begins with the lane's replies delivered through an epoch.
+func New(term uint64, delivered model.Epoch) *Gate {
+	g := &Gate{term: term, streams: map[StreamID]*stream{}, ways: map[model.LaneID]*way{}}
+	for i := range g.shards {
+		g.shards[i].delivery.covered = delivered
+	}
+	return g
+}
+
+// Take counts a worker's word. What it meant for another term counts only for commands.
+func (g *Gate) Take(worker model.NodeID, m *meshpb.Vouch) {
+	g.out.Outputs = append(g.out.Outputs, g.commands.Take(worker, m.Commands)...)
+	if !g.Cover(worker, m.Shard, m.Coverage) {
+		return
+	}
+	for _, run := range m.Runs {
+		id := StreamID{model.CellID(run.Cell), run.Channel}
+		if id.Cell.Shard() != int(m.Shard) || id.Channel > Replies {
+			continue
+		}
+		s := g.streams[id]
+		if s == nil {
+			s = &stream{StreamID: id}
+			g.streams[id] = s
+		}
+		// A copy that began after replies which are still owed cannot tell that none of them is this cell's.
+		if id.Channel != Replies || model.Epoch(m.Coverage.After) <= g.shards[m.Shard].delivery.covered {
+			g.waitingBytes -= s.raiseFloor(worker, run.Floor)
+		}
+		s.epoch, s.idle = max(s.epoch, model.Epoch(run.Epoch)), false
+		g.count(worker, s, run)
+	}
+}
+
+func (g *Gate) count(worker model.NodeID, s *stream, run *meshpb.Run) {
+	g.advance(s)
+	for i, mark := range run.Marks {
+		number, v := run.First+uint64(i), vote{worker: worker, mark: mark}
+		if number <= s.passed {
+			continue
+		}
+		if i < len(run.Bodies) {
+			v.mark, v.body = Mark(run.Bodies[i]), run.Bodies[i]
+		}
+		if i < len(run.Assurances) {
+			v.assurance = run.Assurances[i]
+		}
+		b := s.ballot(number)
+		g.waitingBytes += b.cast(v)
+		if g.advance(s); number > s.passed && g.waitingBytes > maxWaitingBytes && v.body != nil {
+			g.waitingBytes -= b.dropBodies()
+		}
+	}
+}
+
+// advance passes all that it can of a stream.
+func (g *Gate) advance(s *stream) {
+	g.announce(s)
+	for !s.blocked {
+		body, assurance, agreed := s.next().outcome()
+		if !agreed {
+			return
+		}
+		if w := g.ways[model.LaneID(s.Channel)]; w != nil && w.bytes >= maxUnstampedBytes {
+			s.blocked, w.blocked = true, append(w.blocked, s)
+		}
+		if s.blocked || body == nil {
+			return
+		}
+		if g.waitingBytes -= s.skipTo(s.passed + 1); s.Channel == Replies {
+			g.passReply(s.Cell.Shard(), body, assurance)
+		} else {
+			g.passCrossing(s, body)
+		}
+	}
+}
+
+func (g *Gate) passCrossing(s *stream, body []byte) {
+	lane := model.LaneID(s.Channel)
+	if g.ways[lane] == nil {
+		g.ways[lane] = new(way)
+	}
+	w, sent := g.ways[lane], sentCrossing{s, s.passed, crossingBytes + len(body)}
+	w.unstamped, w.bytes = append(w.unstamped, sent), w.bytes+sent.bytes
+	g.out.Crossings = append(g.out.Crossings, body)
+}
+
+// Drain returns what has passed since the last call.
+func (g *Gate) Drain() Effects {
+	out := g.out
+	g.out = Effects{}
+	return out
+}
+
+// Stamped says that a lane has saved the first count of the crossings that have passed to it.
+func (g *Gate) Stamped(lane model.LaneID, count uint64) {
+	w := g.ways[lane]
+	if w == nil {
+		return
+	}
+	for ; w.stamped < count; w.stamped++ {
+		sent := w.unstamped[0]
+		w.unstamped, w.bytes = w.unstamped[1:], w.bytes-sent.bytes
+		sent.of.stamped = max(sent.of.stamped, sent.number)
+		g.announce(sent.of)
+	}
+	for len(w.blocked) > 0 && w.bytes < maxUnstampedBytes {
+		s := w.blocked[0]
+		s.blocked, w.blocked = false, w.blocked[1:]
+		g.advance(s)
+	}
+}
+
+func (g *Gate) announce(s *stream) {
+	if of := &g.shards[s.Cell.Shard()]; !s.announced {
+		s.announced, of.news = true, append(of.news, s)
+	}
+}
+
+// HasAnswers reports whether Answer has anything for some shard.
+func (g *Gate) HasAnswers() bool {
+	return slices.ContainsFunc(g.shards[:], func(s shard) bool { return len(s.news) > 0 })
+}
+
+// Answer returns what a shard's copies have yet to be told, or nil. If it is lost, their repeats draw it again.
+func (g *Gate) Answer(shard int) *meshpb.Passed {
+	of := &g.shards[shard]
+	if len(of.news) == 0 {
+		return nil
+	}
+	m := &meshpb.Passed{Term: g.term, Covered: uint64(of.delivery.covered), Delivered: uint64(of.delivery.delivered())}
+	for _, s := range of.news {
+		s.announced, m.Streams = false, append(m.Streams, s.describe())
+	}
+	of.news = nil
+	return m
+}
+
+// Sweep is called about once a second, with what the journal says. It forgets the streams that no copy need speak of again.
+func (g *Gate) Sweep(settled, delivered model.Epoch) {
+	g.commands.Sweep()
+	maps.DeleteFunc(g.streams, func(id StreamID, s *stream) bool {
+		final := settled
+		if id.Channel == Replies {
+			final = delivered
+		}
+		over := s.idle && s.epoch <= final
+		if s.idle = true; over {
+			g.waitingBytes -= s.drop(len(s.ballots))
+		}
+		return over
+	})
+}

@@ -1,0 +1,138 @@
+package gate
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+)
+
+// usualCopies sizes the lists that have a place for each worker.
+const usualCopies = 3
+
+type stream struct {
+	StreamID
+	passed, stamped uint64
+	// ballots are for numbers after passed, in order.
+	ballots []*ballot
+	floors  []floor
+	// epoch is the latest of any output.
+	epoch model.Epoch
+	// idle says that no copy has named it since the last sweep.
+	idle, announced, blocked bool
+}
+
+// floor is a worker's word that the outputs through a number need not pass.
+type floor struct {
+	worker model.NodeID
+	number uint64
+}
+
+// raiseFloor skips what two workers say is done. It returns the bytes that it frees, as skipTo and drop do.
+func (s *stream) raiseFloor(worker model.NodeID, number uint64) (freed int) {
+	s.floors = append(slices.DeleteFunc(s.floors, func(f floor) bool { return f.worker == worker }), floor{worker, number})
+	said := make([]uint64, 0, usualCopies)
+	for _, f := range s.floors {
+		said = append(said, f.number)
+	}
+	done := Seconded(said)
+	if s.Channel != Replies {
+		s.stamped = max(s.stamped, done)
+	}
+	return s.skipTo(done)
+}
+
+func (s *stream) skipTo(number uint64) (freed int) {
+	s.passed = max(s.passed, number)
+	n, _ := s.find(s.passed + 1)
+	return s.drop(n)
+}
+
+func (s *stream) drop(n int) (freed int) {
+	for _, b := range s.ballots[:n] {
+		freed += b.dropBodies()
+	}
+	s.ballots = s.ballots[n:]
+	return freed
+}
+
+func (s *stream) find(number uint64) (int, bool) {
+	return slices.BinarySearchFunc(s.ballots, number, func(b *ballot, n uint64) int { return cmp.Compare(b.number, n) })
+}
+
+func (s *stream) ballot(number uint64) *ballot {
+	at, found := s.find(number)
+	if !found {
+		s.ballots = slices.Insert(s.ballots, at, &ballot{number: number, votes: make([]vote, 0, 2)})
+	}
+	return s.ballots[at]
+}
+
+// next returns the votes for the output whose turn it is.
+func (s *stream) next() votes {
+	if len(s.ballots) == 0 || s.ballots[0].number != s.passed+1 {
+		return nil
+	}
+	return s.ballots[0].votes
+}
+
+func (s *stream) describe() *meshpb.Passed_Stream {
+	_, _, agreed := s.next().outcome()
+	return &meshpb.Passed_Stream{
+		Cell: uint64(s.Cell), Channel: s.Channel, Passed: s.passed, Stamped: s.stamped,
+		LacksBody: agreed && !s.blocked, Disputed: !agreed && len(s.next()) > 1,
+	}
+}
+
+// ballot has each worker's latest word on one output.
+type ballot struct {
+	number uint64
+	votes  votes
+}
+
+type votes []vote
+
+type vote struct {
+	worker          model.NodeID
+	mark, assurance uint64
+	// body is nil, or the gate itself has found it to have that mark.
+	body []byte
+}
+
+// cast replaces the worker's earlier vote, and returns by how many bytes the ballot has grown.
+func (b *ballot) cast(v vote) (grown int) {
+	at := slices.IndexFunc(b.votes, func(earlier vote) bool { return earlier.worker == v.worker })
+	if at < 0 {
+		b.votes = append(b.votes, v)
+		return len(v.body)
+	}
+	earlier := b.votes[at]
+	if v.body == nil && v.mark == earlier.mark {
+		v.body = earlier.body
+	}
+	b.votes[at] = v
+	return len(v.body) - len(earlier.body)
+}
+
+func (b *ballot) dropBodies() (freed int) {
+	for i := range b.votes {
+		freed, b.votes[i].body = freed+len(b.votes[i].body), nil
+	}
+	return freed
+}
+
+// outcome reports whether two workers have the same mark. If either has brought the body, it returns that, and the lesser of their assurances.
+func (all votes) outcome() (body []byte, assurance uint64, agreed bool) {
+	for _, a := range all {
+		for _, b := range all {
+			if a.worker == b.worker || a.mark != b.mark {
+				continue
+			}
+			if agreed = true; a.body != nil {
+				return a.body, min(a.assurance, b.assurance), true
+			}
+		}
+	}
+	return nil, 0, agreed
+}

@@ -1,0 +1,155 @@
+package lane
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
+	"github.com/reprise-grid/reprise/internal/journal/replies"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+const (
+	// answersGap batches the gate's answers. Only a cell's end, and a cell with too much on its way, wait for them.
+	answersGap = 10 * time.Millisecond
+	sweepTicks = int(time.Second / leaderTickEvery)
+)
+
+// outlet does the I/O of a leader's gate: it offers crossings to their lanes, its own included, and gives replies and commands to the node's relay.
+type outlet struct {
+	env       actor.Env
+	lane      model.LaneID
+	term      uint64
+	gate      *gate.Gate
+	bypasses  *bypasses
+	crossings *producer.Producer
+	// The term began at that uptime, in that epoch.
+	beganAt time.Duration
+	beganIn model.Epoch
+
+	answerAt time.Duration
+	ticks    int
+}
+
+// placed holds the workers that run each shard.
+type placed = [model.ShardsPerLane][]model.NodeID
+
+func newOutlet(env actor.Env, lane model.LaneID, term uint64, topology *journalpb.Topology, books *ledger.Ledger) *outlet {
+	delivered := books.Delivered
+	if !rules.Of(books.Seal).AnswersForReplies() {
+		delivered = books.Verified // The release that wrote this log kept no count, and owed nothing for verified epochs.
+	}
+	o := &outlet{env: env, lane: lane, term: term, gate: gate.New(term, delivered), beganAt: env.Uptime(), beganIn: books.Seal.Epoch}
+	o.bypasses = &bypasses{Env: env, lane: lane, silentSince: map[actor.Addr]time.Duration{}}
+	o.crossings = producer.New(o.bypasses, topology)
+	o.bypasses.router = o.crossings.Router
+	// Those who ask hear of each later leader unasked.
+	for other := range topology.Lanes {
+		o.crossings.Suspect(model.LaneID(other))
+	}
+	return o
+}
+
+func (o *outlet) receive(from actor.Addr, msg any) {
+	switch m := msg.(type) {
+	case *meshpb.Vouch:
+		if from.Node.Role() == model.Worker {
+			o.take(from, m)
+		}
+	case Round:
+		if m.term == o.term {
+			o.gate.Cleared(m.number)
+		}
+	case *meshpb.Leader:
+		delete(o.bypasses.silentSince, from)
+		o.crossings.Receive(from, m)
+	case *meshpb.OfferReply:
+		if lane, ok := from.Port.Lane(); ok && o.crossings.Receive(from, m) {
+			saved, _ := o.crossings.Saved(lane)
+			o.gate.Stamped(lane, saved)
+		}
+	default:
+		o.crossings.Receive(from, msg)
+	}
+}
+
+// take keeps out a crossing that its lane would refuse, since all others to that lane would wait behind it.
+func (o *outlet) take(from actor.Addr, m *meshpb.Vouch) {
+	for _, run := range m.Runs {
+		for i := 0; run.Channel != gate.Replies && i < len(run.Bodies); i++ {
+			if err := o.check(run, i); err != nil {
+				o.env.Send(from, &meshpb.Passed{Term: o.term, Refusal: fmt.Sprintf("the journal refused a message of %v: %v", model.CellID(run.Cell), err)})
+				return
+			}
+		}
+	}
+	o.gate.Take(from.Node, m)
+}
+
+func (o *outlet) check(run *meshpb.Run, i int) error {
+	var in model.Input
+	n, err := in.Read(run.Bodies[i])
+	if err != nil || n != len(run.Bodies[i]) || in.Kind != model.KindCrossing || in.Source != run.Cell ||
+		model.CellID(in.Source).Lane() != o.lane || in.Seq != run.First+uint64(i) {
+		return errors.New("a crossing is not the one that its copy names")
+	}
+	return wellFormed(model.LaneID(run.Channel), &in)
+}
+
+// flush sends on what has passed. It returns the uptime at which it must be called again, or 0.
+func (o *outlet) flush(workers *placed) (wakeAt time.Duration) {
+	passed := o.gate.Drain()
+	for _, packed := range passed.Crossings {
+		for in := range model.Inputs(packed) {
+			o.crossings.Add(in)
+		}
+	}
+	o.crossings.Flush()
+	if len(passed.Outputs) > 0 {
+		o.relay(Outputs(passed.Outputs))
+	}
+	if !o.gate.HasAnswers() {
+		return 0
+	} else if o.env.Uptime() < o.answerAt {
+		return o.answerAt
+	}
+	o.answerAt = o.env.Uptime() + answersGap
+	for shard, nodes := range workers {
+		if answer := o.gate.Answer(shard); answer != nil {
+			for _, node := range nodes {
+				o.env.Send(actor.Addr{Node: node, Port: actor.ShardPort(o.lane, shard)}, answer)
+			}
+		}
+	}
+	return 0
+}
+
+func (o *outlet) relay(msg any) {
+	o.env.Send(actor.Addr{Node: o.env.Self().Node, Port: actor.PortMain}, msg)
+}
+
+func (o *outlet) tick(workers *placed, books *ledger.Ledger) {
+	o.bypasses.retry()
+	if o.ticks++; o.ticks%sweepTicks == 0 {
+		o.gate.Sweep(books.Seal.Settled, books.Delivered)
+	}
+	for shard := 0; o.ticks > adoptTicks && shard < len(workers); shard++ {
+		switch through := o.gate.Abandon(shard, len(workers[shard]), books.Seal.Epoch); {
+		case through == 0:
+		case through < o.beganIn:
+			o.relay(replies.Loss{Before: o.beganAt, Through: through})
+		default:
+			o.relay(replies.Loss{Before: o.env.Uptime(), Through: through})
+		}
+	}
+	if number, handed := o.gate.EndRound(); handed {
+		o.relay(Round{o.term, number})
+	}
+}

@@ -184,6 +184,7 @@ func (c *Cell) takeResult(agent model.NodeID, item *model.Item) {
 		}
 		if item.Flags&(model.FlagLast|model.FlagError) != 0 {
 			c.takeOutcome(r, i, m, item.Payload, format)
+			c.watchPause(r)
 		} else {
 			m.handle = r.handle
 			c.takeShot(r, i, pick(r.receivers, item.Key, holder), m, item.Payload, format)

@@ -60,8 +60,13 @@ func (c *Cell) reportStarved(r *reservation, idle model.Idleness) {
 	if r.busySince == 0 || r.busySince+model.Lease > r.window.end || idle.Command > r.dispatched || lost == 0 {
 		return
 	}
+	c.tellAlone(&journalpb.Request{Kind: &journalpb.Request_Starved{Starved: &journalpb.Starved{Device: r.window.device, Lost: int64(lost), Id: r.id}}})
+}
+
+// tellAlone gives a request a crossing of its own, whose number the grid needs for a fault.
+func (c *Cell) tellAlone(request *journalpb.Request) {
 	c.flushRequests(false)
-	c.tell(&journalpb.Request{Kind: &journalpb.Request_Starved{Starved: &journalpb.Starved{Device: r.window.device, Lost: int64(lost), Id: r.id}}})
+	c.tell(request)
 	c.flushRequests(false)
 }
 

@@ -407,15 +407,21 @@ func (r *reservation) expire(c *Cell) {
 	case r.loss == kept || r.loss == leaving:
 		c.forfeit(r.id)
 		c.abandonPlace(r)
+	case r.state == granted && c.now < r.window.end && c.rules.RefundsStalls():
+		c.reportPause(r)
 	case r.state == granted:
-		c.logReservation(reprisev1.ReservationEvent_KIND_ENDED, r, noReason, 0)
-		c.conclude(r, over, noReason)
+		c.endWindow(r)
 	case len(r.commands) > 0:
 		c.failCommands(r, reprisev1.Reason_REASON_OUTCOME_UNKNOWN)
 		c.timers.set(r, c.now+reservationGrace)
 	default:
 		c.forget(r)
 	}
+}
+
+func (c *Cell) endWindow(r *reservation) {
+	c.logReservation(reprisev1.ReservationEvent_KIND_ENDED, r, noReason, 0)
+	c.conclude(r, over, noReason)
 }
 
 // closed handles the agent's word that a window has produced all that it will.
@@ -428,7 +434,7 @@ func (c *Cell) closed(r *reservation, item *model.Item) {
 	}
 	c.failCommands(r, reprisev1.Reason_REASON_WINDOW_ENDED)
 	if r.state == granted {
-		r.expire(c)
+		c.endWindow(r)
 	}
 	c.forget(r)
 }

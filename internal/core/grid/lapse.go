@@ -203,6 +203,18 @@ func (g *Grid) starved(id uint64, p *part, s *journalpb.Starved) {
 		"a command did not reach %s in the last %d ms of its window; that time is refunded", device, lost/model.Time(time.Millisecond)))
 }
 
+// paused raises the fault of a window whose cell was so far behind, while its device had nothing to run.
+func (g *Grid) paused(id uint64, p *part, pause *journalpb.Paused) {
+	lost := spans.Span{Start: max(model.Time(pause.At), 0), End: min(max(model.Time(pause.End), 0), g.now())}
+	if lost.Length() < model.Lease {
+		return
+	}
+	if paid, window := p.paymentFor(pause.Id); paid != nil {
+		g.refundLoss(id, p.job, paid, lost.Within(window))
+	}
+	g.logStall(id, p.job, shorten(pause.Device, maxName), lost.Length())
+}
+
 // heldUp raises the fault of a window whose device was kept by an earlier command, or left idle by a stall.
 func (g *Grid) heldUp(id uint64, a *agent, h *journalpb.HeldUp) {
 	name, lost := windowName{model.CellID(h.Cell), h.Id}, min(max(model.Time(h.Lost), 0), MaxWindow)

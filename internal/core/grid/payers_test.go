@@ -1,9 +1,11 @@
 package grid_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -24,6 +26,27 @@ func TestAStarvedWindowIsRefundedToTheProjectThatPaid(t *testing.T) {
 	for _, usage := range d.Query(parse(t, "usage:true", new(journalpb.Query))).Usage {
 		if project, used := usage.Quota.Project, time.Duration(usage.Used); used != want[project] {
 			t.Errorf("%s has used %v, want %v", project, used, want[project])
+		}
+	}
+}
+
+func TestAStallThatTheAgentAndTheCellBothReportIsRefundedOnce(t *testing.T) {
+	d := newDriver()
+	playEpoch(t, d, `agent 1 provides p 1; journal quota{project:"chem" members:"ada" allowance:100s}; submit ada`)
+	for _, step := range []struct {
+		epoch string
+		used  time.Duration
+	}{
+		{`cell 1 book{id:1 device:"p/0" duration:20s at:1s}`, 20},
+		{`3s`, 20},
+		{`cell 1 paused{device:"p/0" id:1 at:3s end:21s}`, 20},
+		{`7s`, 20},
+		{`cell 1 paused{device:"p/0" id:1 at:5s end:21s}`, 15},
+		{`agent 1 heard{held_up{cell:` + fmt.Sprint(uint64(model.CellOf(1, 0, lanes))) + ` id:1 lost:6s end:10s stalled:true}}`, 14},
+	} {
+		playEpoch(t, d, step.epoch)
+		if used := time.Duration(d.Query(parse(t, "usage:true", new(journalpb.Query))).Usage[0].Used); used.Round(time.Second)/time.Second != step.used {
+			t.Errorf("after %s, %v are used, want %d s", step.epoch, used, step.used)
 		}
 	}
 }

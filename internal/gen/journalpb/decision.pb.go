@@ -87,6 +87,7 @@ type Request struct {
 	//	*Request_Starved
 	//	*Request_Lost
 	//	*Request_Settled
+	//	*Request_Paused
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -273,6 +274,15 @@ func (x *Request) GetSettled() int64 {
 	return 0
 }
 
+func (x *Request) GetPaused() *Paused {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Paused); ok {
+			return x.Paused
+		}
+	}
+	return nil
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -353,6 +363,11 @@ type Request_Settled struct {
 	Settled int64 `protobuf:"varint,16,opt,name=settled,proto3,oneof"`
 }
 
+type Request_Paused struct {
+	// It is the only request of its crossing. Since semantics 4.
+	Paused *Paused `protobuf:"bytes,40,opt,name=paused,proto3,oneof"`
+}
+
 func (*Request_Book) isRequest_Kind() {}
 
 func (*Request_Claim) isRequest_Kind() {}
@@ -384,6 +399,8 @@ func (*Request_Starved) isRequest_Kind() {}
 func (*Request_Lost) isRequest_Kind() {}
 
 func (*Request_Settled) isRequest_Kind() {}
+
+func (*Request_Paused) isRequest_Kind() {}
 
 // Asks for a refund of the time that windows have lost to a fault so far.
 type Lost struct {
@@ -572,6 +589,76 @@ func (x *Starved) GetId() uint64 {
 	return 0
 }
 
+// A window has had no command for a second after an outcome.
+type Paused struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Device string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
+	Id     uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The cell's time, and the window's end.
+	At            int64 `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	End           int64 `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Paused) Reset() {
+	*x = Paused{}
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Paused) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Paused) ProtoMessage() {}
+
+func (x *Paused) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Paused.ProtoReflect.Descriptor instead.
+func (*Paused) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Paused) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
+func (x *Paused) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Paused) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Paused) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 // Books different devices for the same time, all or none. The first gives the time for all.
 type Together struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -582,7 +669,7 @@ type Together struct {
 
 func (x *Together) Reset() {
 	*x = Together{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +681,7 @@ func (x *Together) String() string {
 func (*Together) ProtoMessage() {}
 
 func (x *Together) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +694,7 @@ func (x *Together) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Together.ProtoReflect.Descriptor instead.
 func (*Together) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Together) GetBooks() []*Book {
@@ -645,7 +732,7 @@ type Book struct {
 
 func (x *Book) Reset() {
 	*x = Book{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +744,7 @@ func (x *Book) String() string {
 func (*Book) ProtoMessage() {}
 
 func (x *Book) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +757,7 @@ func (x *Book) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Book.ProtoReflect.Descriptor instead.
 func (*Book) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Book) GetId() uint64 {
@@ -771,7 +858,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +870,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +883,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Resume) GetId() uint64 {
@@ -833,7 +920,7 @@ type ReservationSet struct {
 
 func (x *ReservationSet) Reset() {
 	*x = ReservationSet{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +932,7 @@ func (x *ReservationSet) String() string {
 func (*ReservationSet) ProtoMessage() {}
 
 func (x *ReservationSet) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +945,7 @@ func (x *ReservationSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationSet.ProtoReflect.Descriptor instead.
 func (*ReservationSet) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReservationSet) GetIds() []uint64 {
@@ -894,7 +981,7 @@ type Escalate struct {
 
 func (x *Escalate) Reset() {
 	*x = Escalate{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +993,7 @@ func (x *Escalate) String() string {
 func (*Escalate) ProtoMessage() {}
 
 func (x *Escalate) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1006,7 @@ func (x *Escalate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escalate.ProtoReflect.Descriptor instead.
 func (*Escalate) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Escalate) GetProcess() uint64 {
@@ -954,7 +1041,7 @@ type Idle struct {
 
 func (x *Idle) Reset() {
 	*x = Idle{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1053,7 @@ func (x *Idle) String() string {
 func (*Idle) ProtoMessage() {}
 
 func (x *Idle) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1066,7 @@ func (x *Idle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Idle.ProtoReflect.Descriptor instead.
 func (*Idle) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Idle) GetSent() []uint64 {
@@ -998,16 +1085,18 @@ func (x *Idle) GetReceived() []uint64 {
 
 // The last request of a cell.
 type Ended struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	State         reprisev1.JobState     `protobuf:"varint,1,opt,name=state,proto3,enum=reprise.v1.JobState" json:"state,omitempty"`
-	Result        *reprisev1.Payload     `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	State  reprisev1.JobState     `protobuf:"varint,1,opt,name=state,proto3,enum=reprise.v1.JobState" json:"state,omitempty"`
+	Result *reprisev1.Payload     `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	// What is left of its loan. Since semantics 4.
+	UnusedOutcomes uint32 `protobuf:"varint,3,opt,name=unused_outcomes,json=unusedOutcomes,proto3" json:"unused_outcomes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1108,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1121,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ended) GetState() reprisev1.JobState {
@@ -1049,6 +1138,13 @@ func (x *Ended) GetResult() *reprisev1.Payload {
 	return nil
 }
 
+func (x *Ended) GetUnusedOutcomes() uint32 {
+	if x != nil {
+		return x.UnusedOutcomes
+	}
+	return 0
+}
+
 // The body of a decision input: what the grid decided for one cell in one epoch.
 type Decisions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1059,7 +1155,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1167,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1180,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Decisions) GetDecisions() []*Decision {
@@ -1126,7 +1222,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1234,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1247,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Decision) GetKind() isDecision_Kind {
@@ -1479,7 +1575,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1587,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1600,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Succession) GetProvider() string {
@@ -1533,7 +1629,7 @@ type Slow struct {
 
 func (x *Slow) Reset() {
 	*x = Slow{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1641,7 @@ func (x *Slow) String() string {
 func (*Slow) ProtoMessage() {}
 
 func (x *Slow) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1654,7 @@ func (x *Slow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slow.ProtoReflect.Descriptor instead.
 func (*Slow) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Slow) GetWorker() uint32 {
@@ -1600,7 +1696,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1708,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1721,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Start) GetOwner() string {
@@ -1722,7 +1818,7 @@ type StartRef struct {
 
 func (x *StartRef) Reset() {
 	*x = StartRef{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1830,7 @@ func (x *StartRef) String() string {
 func (*StartRef) ProtoMessage() {}
 
 func (x *StartRef) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1843,7 @@ func (x *StartRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRef.ProtoReflect.Descriptor instead.
 func (*StartRef) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StartRef) GetCell() uint64 {
@@ -1776,7 +1872,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1884,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1897,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Link) GetName() string {
@@ -1848,7 +1944,7 @@ type Granted struct {
 
 func (x *Granted) Reset() {
 	*x = Granted{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1956,7 @@ func (x *Granted) String() string {
 func (*Granted) ProtoMessage() {}
 
 func (x *Granted) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1969,7 @@ func (x *Granted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Granted.ProtoReflect.Descriptor instead.
 func (*Granted) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Granted) GetId() uint64 {
@@ -1937,7 +2033,7 @@ type Moved struct {
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2045,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2058,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{20}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Moved) GetId() uint64 {
@@ -2002,7 +2098,7 @@ type Shared struct {
 
 func (x *Shared) Reset() {
 	*x = Shared{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2110,7 @@ func (x *Shared) String() string {
 func (*Shared) ProtoMessage() {}
 
 func (x *Shared) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2123,7 @@ func (x *Shared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shared.ProtoReflect.Descriptor instead.
 func (*Shared) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{21}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Shared) GetId() uint64 {
@@ -2068,7 +2164,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2176,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2189,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{22}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Refused) GetId() uint64 {
@@ -2128,7 +2224,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2236,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2249,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{23}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Waiting) GetId() uint64 {
@@ -2218,7 +2314,7 @@ type FaultNotice struct {
 
 func (x *FaultNotice) Reset() {
 	*x = FaultNotice{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2326,7 @@ func (x *FaultNotice) String() string {
 func (*FaultNotice) ProtoMessage() {}
 
 func (x *FaultNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2339,7 @@ func (x *FaultNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultNotice.ProtoReflect.Descriptor instead.
 func (*FaultNotice) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{24}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FaultNotice) GetFault() uint64 {
@@ -2323,7 +2419,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2431,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2444,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{25}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Window) GetCell() uint64 {
@@ -2438,7 +2534,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2450,7 +2546,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2463,7 +2559,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{26}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Schedule) GetAgent() uint32 {
@@ -2528,7 +2624,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"!reprise/journal/v1/decision.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x16reprise/v1/types.proto\"C\n" +
 	"\bRequests\x127\n" +
-	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xfd\x05\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xb3\x06\n" +
 	"\aRequest\x12.\n" +
 	"\x04book\x18\x01 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x04book\x120\n" +
 	"\x05claim\x18\x02 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x05claim\x12>\n" +
@@ -2548,7 +2644,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"unanswered\x127\n" +
 	"\astarved\x18\x0e \x01(\v2\x1b.reprise.journal.v1.StarvedH\x00R\astarved\x12.\n" +
 	"\x04lost\x18\x0f \x01(\v2\x18.reprise.journal.v1.LostH\x00R\x04lost\x12\x1a\n" +
-	"\asettled\x18\x10 \x01(\x03H\x00R\asettledB\x06\n" +
+	"\asettled\x18\x10 \x01(\x03H\x00R\asettled\x124\n" +
+	"\x06paused\x18( \x01(\v2\x1a.reprise.journal.v1.PausedH\x00R\x06pausedB\x06\n" +
 	"\x04kind\"\x84\x01\n" +
 	"\x04Lost\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x127\n" +
@@ -2561,7 +2658,12 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\aStarved\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\x03R\x04lost\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\x04R\x02id\":\n" +
+	"\x02id\x18\x03 \x01(\x04R\x02id\"R\n" +
+	"\x06Paused\x12\x16\n" +
+	"\x06device\x18\x01 \x01(\tR\x06device\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x0e\n" +
+	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x10\n" +
+	"\x03end\x18\x04 \x01(\x03R\x03end\":\n" +
 	"\bTogether\x12.\n" +
 	"\x05books\x18\x01 \x03(\v2\x18.reprise.journal.v1.BookR\x05books\"\xd7\x02\n" +
 	"\x04Book\x12\x0e\n" +
@@ -2594,10 +2696,11 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x05error\x18\x03 \x01(\tR\x05error\"6\n" +
 	"\x04Idle\x12\x12\n" +
 	"\x04sent\x18\x01 \x03(\x04R\x04sent\x12\x1a\n" +
-	"\breceived\x18\x02 \x03(\x04R\breceived\"`\n" +
+	"\breceived\x18\x02 \x03(\x04R\breceived\"\x89\x01\n" +
 	"\x05Ended\x12*\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x14.reprise.v1.JobStateR\x05state\x12+\n" +
-	"\x06result\x18\x02 \x01(\v2\x13.reprise.v1.PayloadR\x06result\"G\n" +
+	"\x06result\x18\x02 \x01(\v2\x13.reprise.v1.PayloadR\x06result\x12'\n" +
+	"\x0funused_outcomes\x18\x03 \x01(\rR\x0eunusedOutcomes\"G\n" +
 	"\tDecisions\x12:\n" +
 	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\xcd\x06\n" +
 	"\bDecision\x121\n" +
@@ -2725,95 +2828,97 @@ func file_reprise_journal_v1_decision_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_decision_proto_rawDescData
 }
 
-var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*Requests)(nil),          // 0: reprise.journal.v1.Requests
 	(*Request)(nil),           // 1: reprise.journal.v1.Request
 	(*Lost)(nil),              // 2: reprise.journal.v1.Lost
 	(*Receipt)(nil),           // 3: reprise.journal.v1.Receipt
 	(*Starved)(nil),           // 4: reprise.journal.v1.Starved
-	(*Together)(nil),          // 5: reprise.journal.v1.Together
-	(*Book)(nil),              // 6: reprise.journal.v1.Book
-	(*Resume)(nil),            // 7: reprise.journal.v1.Resume
-	(*ReservationSet)(nil),    // 8: reprise.journal.v1.ReservationSet
-	(*Escalate)(nil),          // 9: reprise.journal.v1.Escalate
-	(*Idle)(nil),              // 10: reprise.journal.v1.Idle
-	(*Ended)(nil),             // 11: reprise.journal.v1.Ended
-	(*Decisions)(nil),         // 12: reprise.journal.v1.Decisions
-	(*Decision)(nil),          // 13: reprise.journal.v1.Decision
-	(*Succession)(nil),        // 14: reprise.journal.v1.Succession
-	(*Slow)(nil),              // 15: reprise.journal.v1.Slow
-	(*Start)(nil),             // 16: reprise.journal.v1.Start
-	(*StartRef)(nil),          // 17: reprise.journal.v1.StartRef
-	(*Link)(nil),              // 18: reprise.journal.v1.Link
-	(*Granted)(nil),           // 19: reprise.journal.v1.Granted
-	(*Moved)(nil),             // 20: reprise.journal.v1.Moved
-	(*Shared)(nil),            // 21: reprise.journal.v1.Shared
-	(*Refused)(nil),           // 22: reprise.journal.v1.Refused
-	(*Waiting)(nil),           // 23: reprise.journal.v1.Waiting
-	(*FaultNotice)(nil),       // 24: reprise.journal.v1.FaultNotice
-	(*Window)(nil),            // 25: reprise.journal.v1.Window
-	(*Schedule)(nil),          // 26: reprise.journal.v1.Schedule
-	(reprisev1.Domain)(0),     // 27: reprise.v1.Domain
-	(reprisev1.Reason)(0),     // 28: reprise.v1.Reason
-	(reprisev1.JobState)(0),   // 29: reprise.v1.JobState
-	(*reprisev1.Payload)(nil), // 30: reprise.v1.Payload
-	(*reprisev1.Author)(nil),  // 31: reprise.v1.Author
-	(*reprisev1.JobSpec)(nil), // 32: reprise.v1.JobSpec
-	(*Program)(nil),           // 33: reprise.journal.v1.Program
-	(*Loan)(nil),              // 34: reprise.journal.v1.Loan
-	(reprisev1.Action)(0),     // 35: reprise.v1.Action
+	(*Paused)(nil),            // 5: reprise.journal.v1.Paused
+	(*Together)(nil),          // 6: reprise.journal.v1.Together
+	(*Book)(nil),              // 7: reprise.journal.v1.Book
+	(*Resume)(nil),            // 8: reprise.journal.v1.Resume
+	(*ReservationSet)(nil),    // 9: reprise.journal.v1.ReservationSet
+	(*Escalate)(nil),          // 10: reprise.journal.v1.Escalate
+	(*Idle)(nil),              // 11: reprise.journal.v1.Idle
+	(*Ended)(nil),             // 12: reprise.journal.v1.Ended
+	(*Decisions)(nil),         // 13: reprise.journal.v1.Decisions
+	(*Decision)(nil),          // 14: reprise.journal.v1.Decision
+	(*Succession)(nil),        // 15: reprise.journal.v1.Succession
+	(*Slow)(nil),              // 16: reprise.journal.v1.Slow
+	(*Start)(nil),             // 17: reprise.journal.v1.Start
+	(*StartRef)(nil),          // 18: reprise.journal.v1.StartRef
+	(*Link)(nil),              // 19: reprise.journal.v1.Link
+	(*Granted)(nil),           // 20: reprise.journal.v1.Granted
+	(*Moved)(nil),             // 21: reprise.journal.v1.Moved
+	(*Shared)(nil),            // 22: reprise.journal.v1.Shared
+	(*Refused)(nil),           // 23: reprise.journal.v1.Refused
+	(*Waiting)(nil),           // 24: reprise.journal.v1.Waiting
+	(*FaultNotice)(nil),       // 25: reprise.journal.v1.FaultNotice
+	(*Window)(nil),            // 26: reprise.journal.v1.Window
+	(*Schedule)(nil),          // 27: reprise.journal.v1.Schedule
+	(reprisev1.Domain)(0),     // 28: reprise.v1.Domain
+	(reprisev1.Reason)(0),     // 29: reprise.v1.Reason
+	(reprisev1.JobState)(0),   // 30: reprise.v1.JobState
+	(*reprisev1.Payload)(nil), // 31: reprise.v1.Payload
+	(*reprisev1.Author)(nil),  // 32: reprise.v1.Author
+	(*reprisev1.JobSpec)(nil), // 33: reprise.v1.JobSpec
+	(*Program)(nil),           // 34: reprise.journal.v1.Program
+	(*Loan)(nil),              // 35: reprise.journal.v1.Loan
+	(reprisev1.Action)(0),     // 36: reprise.v1.Action
 }
 var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Requests.requests:type_name -> reprise.journal.v1.Request
-	6,  // 1: reprise.journal.v1.Request.book:type_name -> reprise.journal.v1.Book
-	6,  // 2: reprise.journal.v1.Request.claim:type_name -> reprise.journal.v1.Book
-	8,  // 3: reprise.journal.v1.Request.release:type_name -> reprise.journal.v1.ReservationSet
-	8,  // 4: reprise.journal.v1.Request.forfeit:type_name -> reprise.journal.v1.ReservationSet
-	9,  // 5: reprise.journal.v1.Request.escalate:type_name -> reprise.journal.v1.Escalate
-	10, // 6: reprise.journal.v1.Request.idle:type_name -> reprise.journal.v1.Idle
-	11, // 7: reprise.journal.v1.Request.ended:type_name -> reprise.journal.v1.Ended
-	8,  // 8: reprise.journal.v1.Request.keep:type_name -> reprise.journal.v1.ReservationSet
-	5,  // 9: reprise.journal.v1.Request.together:type_name -> reprise.journal.v1.Together
+	7,  // 1: reprise.journal.v1.Request.book:type_name -> reprise.journal.v1.Book
+	7,  // 2: reprise.journal.v1.Request.claim:type_name -> reprise.journal.v1.Book
+	9,  // 3: reprise.journal.v1.Request.release:type_name -> reprise.journal.v1.ReservationSet
+	9,  // 4: reprise.journal.v1.Request.forfeit:type_name -> reprise.journal.v1.ReservationSet
+	10, // 5: reprise.journal.v1.Request.escalate:type_name -> reprise.journal.v1.Escalate
+	11, // 6: reprise.journal.v1.Request.idle:type_name -> reprise.journal.v1.Idle
+	12, // 7: reprise.journal.v1.Request.ended:type_name -> reprise.journal.v1.Ended
+	9,  // 8: reprise.journal.v1.Request.keep:type_name -> reprise.journal.v1.ReservationSet
+	6,  // 9: reprise.journal.v1.Request.together:type_name -> reprise.journal.v1.Together
 	4,  // 10: reprise.journal.v1.Request.starved:type_name -> reprise.journal.v1.Starved
 	2,  // 11: reprise.journal.v1.Request.lost:type_name -> reprise.journal.v1.Lost
-	3,  // 12: reprise.journal.v1.Lost.receipts:type_name -> reprise.journal.v1.Receipt
-	6,  // 13: reprise.journal.v1.Together.books:type_name -> reprise.journal.v1.Book
-	27, // 14: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
-	7,  // 15: reprise.journal.v1.Book.resume:type_name -> reprise.journal.v1.Resume
-	28, // 16: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
-	29, // 17: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
-	30, // 18: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
-	13, // 19: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
-	16, // 20: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
-	19, // 21: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
-	22, // 22: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
-	23, // 23: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
-	24, // 24: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
-	29, // 25: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
-	20, // 26: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
-	21, // 27: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
-	14, // 28: reprise.journal.v1.Decision.succession:type_name -> reprise.journal.v1.Succession
-	15, // 29: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
-	31, // 30: reprise.journal.v1.Decision.author:type_name -> reprise.v1.Author
-	32, // 31: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
-	33, // 32: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
-	18, // 33: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
-	17, // 34: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
-	34, // 35: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
-	31, // 36: reprise.journal.v1.Start.author:type_name -> reprise.v1.Author
-	27, // 37: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
-	28, // 38: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
-	28, // 39: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
-	35, // 40: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
-	2,  // 41: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
-	25, // 42: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
-	25, // 43: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	5,  // 12: reprise.journal.v1.Request.paused:type_name -> reprise.journal.v1.Paused
+	3,  // 13: reprise.journal.v1.Lost.receipts:type_name -> reprise.journal.v1.Receipt
+	7,  // 14: reprise.journal.v1.Together.books:type_name -> reprise.journal.v1.Book
+	28, // 15: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
+	8,  // 16: reprise.journal.v1.Book.resume:type_name -> reprise.journal.v1.Resume
+	29, // 17: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
+	30, // 18: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
+	31, // 19: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
+	14, // 20: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
+	17, // 21: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
+	20, // 22: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
+	23, // 23: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
+	24, // 24: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
+	25, // 25: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
+	30, // 26: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
+	21, // 27: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
+	22, // 28: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
+	15, // 29: reprise.journal.v1.Decision.succession:type_name -> reprise.journal.v1.Succession
+	16, // 30: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
+	32, // 31: reprise.journal.v1.Decision.author:type_name -> reprise.v1.Author
+	33, // 32: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
+	34, // 33: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
+	19, // 34: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
+	18, // 35: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
+	35, // 36: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
+	32, // 37: reprise.journal.v1.Start.author:type_name -> reprise.v1.Author
+	28, // 38: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
+	29, // 39: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
+	29, // 40: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
+	36, // 41: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
+	2,  // 42: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
+	26, // 43: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
+	26, // 44: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_decision_proto_init() }
@@ -2839,8 +2944,9 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Request_Starved)(nil),
 		(*Request_Lost)(nil),
 		(*Request_Settled)(nil),
+		(*Request_Paused)(nil),
 	}
-	file_reprise_journal_v1_decision_proto_msgTypes[13].OneofWrappers = []any{
+	file_reprise_journal_v1_decision_proto_msgTypes[14].OneofWrappers = []any{
 		(*Decision_Start)(nil),
 		(*Decision_Granted)(nil),
 		(*Decision_Refused)(nil),
@@ -2867,7 +2973,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_decision_proto_rawDesc), len(file_reprise_journal_v1_decision_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -696,6 +696,8 @@ type Job struct {
 	Mismatch *Mismatch `protobuf:"bytes,20,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
 	// The project that the job named, once another has been its payer. The spec has the latest payer.
 	AskedProject string `protobuf:"bytes,21,opt,name=asked_project,json=askedProject,proto3" json:"asked_project,omitempty"`
+	// How many of the outcomes lent to a continuation were left when its parts ended. Since semantics 4.
+	UnusedOutcomes uint32 `protobuf:"varint,22,opt,name=unused_outcomes,json=unusedOutcomes,proto3" json:"unused_outcomes,omitempty"`
 	// The jobs that its links led to when it started, in their order. Since semantics 4, like the next two.
 	Services    []uint64 `protobuf:"varint,70,rep,packed,name=services,proto3" json:"services,omitempty"`
 	SubmittedBy *Author  `protobuf:"bytes,71,opt,name=submitted_by,json=submittedBy,proto3" json:"submitted_by,omitempty"`
@@ -880,6 +882,13 @@ func (x *Job) GetAskedProject() string {
 		return x.AskedProject
 	}
 	return ""
+}
+
+func (x *Job) GetUnusedOutcomes() uint32 {
+	if x != nil {
+		return x.UnusedOutcomes
+	}
+	return 0
 }
 
 func (x *Job) GetServices() []uint64 {
@@ -1492,7 +1501,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"memory_mib\x18\x0f \x01(\rR\tmemoryMib\x12\"\n" +
 	"\rno_freed_time\x18\x10 \x01(\bR\vnoFreedTime\x12\x1c\n" +
 	"\tcontinues\x18\x14 \x01(\x04R\tcontinues\x12+\n" +
-	"\x11continues_through\x18\x1f \x01(\x04R\x10continuesThrough\"\xf7\x06\n" +
+	"\x11continues_through\x18\x1f \x01(\x04R\x10continuesThrough\"\xa0\a\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12'\n" +
@@ -1518,7 +1527,8 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\x0eresult_omitted\x18\x12 \x01(\bR\rresultOmitted\x12\x16\n" +
 	"\x06behind\x18\x13 \x01(\tR\x06behind\x120\n" +
 	"\bmismatch\x18\x14 \x01(\v2\x14.reprise.v1.MismatchR\bmismatch\x12#\n" +
-	"\rasked_project\x18\x15 \x01(\tR\faskedProject\x12\x1a\n" +
+	"\rasked_project\x18\x15 \x01(\tR\faskedProject\x12'\n" +
+	"\x0funused_outcomes\x18\x16 \x01(\rR\x0eunusedOutcomes\x12\x1a\n" +
 	"\bservices\x18F \x03(\x04R\bservices\x125\n" +
 	"\fsubmitted_by\x18G \x01(\v2\x12.reprise.v1.AuthorR\vsubmittedBy\x125\n" +
 	"\fcancelled_by\x18H \x01(\v2\x12.reprise.v1.AuthorR\vcancelledBy\"\x86\x01\n" +

@@ -198,6 +198,7 @@ func describeJob(job *reprisev1.Job) *table {
 	t.detail("name", job.Spec.GetName())
 	t.detail("owner", job.Owner)
 	t.detail("continues job", nonZero(job.Spec.GetContinues()))
+	t.detail("unused outcomes", nonZero(uint64(job.UnusedOutcomes)))
 	t.detail("shared with", job.Spec.GetSharedWith())
 	t.detail("state", format.Name(job.State))
 	t.detail("waiting for", job.WaitingFor)

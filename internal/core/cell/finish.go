@@ -131,7 +131,7 @@ func (c *Cell) windDown() {
 	}
 	c.logJob(&reprisev1.JobEvent{State: e.state, Reason: e.reason, Result: e.result, Fault: e.fault, Author: e.author})
 	c.flushParcels()
-	c.tell(&journalpb.Request{Kind: &journalpb.Request_Ended{Ended: &journalpb.Ended{State: e.state, Result: e.result}}})
+	c.tell(&journalpb.Request{Kind: &journalpb.Request_Ended{Ended: &journalpb.Ended{State: e.state, Result: e.result, UnusedOutcomes: c.unusedOutcomes()}}})
 	c.flushRequests(true)
 	c.job = job{}
 	c.env.machines.Forget()

@@ -2,6 +2,7 @@ package cell
 
 import (
 	"crypto/sha256"
+	"math"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -126,6 +127,21 @@ func (l *lentOutcomes) take(at int) lentOutcome {
 		*l = lentOutcomes{}
 	}
 	return o
+}
+
+// nobody is the process of an outcome whose turn has passed.
+const nobody = math.MaxUint64
+
+// passOver gives up the next outcome of a process. A device's own is kept without its items, so that it counts as unused.
+func (l *lentOutcomes) passOver(at int) {
+	o := &l.all[at]
+	if !o.measured() {
+		l.take(at)
+		return
+	}
+	key := lentKey{process: o.process}
+	l.queues[key], l.bytes = l.queues[key][1:], l.bytes-int64(len(o.items))
+	o.process, o.items = nobody, nil
 }
 
 // walk covers those that are left.

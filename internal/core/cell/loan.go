@@ -17,7 +17,7 @@ import (
 // command in it that has no recorded outcome turns it into a request for real time, under the same id.
 //
 // A loan also says what each process got when the program was rerun: the device of each booking, and each command's
-// outcome or failure. A process that does the same again gets the same. Any other can have what is left.
+// outcome or failure. A process that does the same again gets the same. An outcome that names no process goes to any that asks for it.
 
 // lender is the agent of a stand-in. No node has that id.
 var lender = model.NodeOf(model.Agent, 0)
@@ -97,12 +97,22 @@ func (c *Cell) findLent(w *wish, request [sha256.Size]byte) int {
 	return c.loan.outcomes.find(w, request)
 }
 
+func (c *Cell) unusedOutcomes() (unused uint32) {
+	for i := range c.loan.outcomes.all {
+		if o := &c.loan.outcomes.all[i]; !o.taken && o.measured() && c.rules.LendsExactly() {
+			unused++
+		}
+	}
+	return unused
+}
+
 // nextLent returns what a process is to get next, for a booking or for a command, and its index. It returns nil for nothing.
 func (c *Cell) nextLent(process uint64, booking bool) (*lentOutcome, int) {
-	if !c.loan.roles {
+	name := c.loan.lineage.Name(process)
+	if !c.loan.roles || name == 0 && c.rules.LendsExactly() {
 		return nil, -1
 	}
-	at := c.loan.outcomes.head(lentKey{process: c.loan.lineage.Name(process), bookings: booking})
+	at := c.loan.outcomes.head(lentKey{process: name, bookings: booking})
 	if at < 0 {
 		return nil, -1
 	}
@@ -230,7 +240,11 @@ func (c *Cell) lentFor(r *reservation, cmd *command) int {
 	if at := c.ownLent(cmd, r.window.device, request); at >= 0 || c.lendsNoMore(cmd.process) || c.loan.outcomes.passed.Contains(cmd.id) {
 		return at
 	}
-	return c.findLent(&wish{device: r.window.device}, request)
+	at := c.findLent(&wish{device: r.window.device}, request)
+	if at >= 0 && c.loan.outcomes.all[at].process != 0 && c.rules.LendsExactly() { // All of a loan's outcomes name a process, or none does.
+		return -1
+	}
+	return at
 }
 
 // ownLent returns the index of the next outcome of a command's process, if that answers it on the device, or else -1.
@@ -239,16 +253,20 @@ func (c *Cell) ownLent(cmd *command, device string, request [sha256.Size]byte) i
 	switch {
 	case o == nil, o.failure == NothingMoreLent, c.loan.outcomes.passed.Contains(cmd.id):
 		return -1
-	case o.failure == NotLent:
+	case o.failure == NotLent, c.rules.LendsExactly() && !o.answers(device, request):
 		c.loan.outcomes.passed.Insert(cmd.id)
-		c.loan.outcomes.take(at)
+		c.loan.outcomes.passOver(at)
 		return -1
-	case len(o.request) > 0 && (o.device != device || !bytes.Equal(o.request, request[:])):
+	case !o.answers(device, request):
 		return -1
 	}
 	c.spend(fuelVisit)
 	cmd.promised = true
 	return at
+}
+
+func (o *lentOutcome) answers(device string, request [sha256.Size]byte) bool {
+	return len(o.request) == 0 || o.device == device && bytes.Equal(o.request, request[:])
 }
 
 // lendsNoMore reports whether a process has ended or has had all that the loan has for it, and is to leave the rest to others.

@@ -179,7 +179,7 @@ func (j *job) snapshot() *reprisev1.Job {
 		Id: i.Id, Owner: i.Owner, Spec: i.Spec, State: i.State, Result: i.Result, Reason: i.Reason, Error: i.Error,
 		ProgramHash: i.ProgramHash, StartEpoch: i.StartEpoch, EndEpoch: i.EndEpoch, SubmittedAt: i.SubmittedAt, EndedAt: i.EndedAt,
 		Lanes: i.Lanes, RequestId: i.RequestId, Faults: slices.Clip(i.Faults), ArgsOmitted: i.ArgsOmitted, Mismatch: i.Mismatch,
-		AskedProject: i.AskedProject, Services: i.Services, SubmittedBy: i.SubmittedBy, CancelledBy: i.CancelledBy,
+		AskedProject: i.AskedProject, Services: i.Services, SubmittedBy: i.SubmittedBy, CancelledBy: i.CancelledBy, UnusedOutcomes: i.UnusedOutcomes,
 	}
 }
 
@@ -285,6 +285,10 @@ func (g *Grid) endPart(p *part, ended *journalpb.Ended) {
 		g.noteFreed(j, j.firstTerminator(), freed, g.now()+retention)
 	}
 	p.ended, p.deferred = true, nil
+	if ended.UnusedOutcomes > 0 {
+		j.info.UnusedOutcomes += ended.UnusedOutcomes
+		g.touchJob(j)
+	}
 	if p.cell.Part() == 0 {
 		j.verdict, j.info.Result = state, ended.Result
 		g.touchJob(j)

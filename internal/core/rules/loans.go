@@ -7,3 +7,7 @@ func (s Set) KeepsLentDevices() bool { return s.Version() >= 3 }
 // BooksQueuedStandIns says that a process's first command without an outcome also books its later stand-ins, and that those of
 // one device expire one after another. Before, they ended together, while it waited.
 func (s Set) BooksQueuedStandIns() bool { return s.Version() >= 3 }
+
+// LendsExactly says that an outcome which names a process answers only that process's command at that position, and that a job
+// reports the outcomes that it left unused. Before, a command that its own entry did not answer could take another's.
+func (s Set) LendsExactly() bool { return s.Version() >= 4 }

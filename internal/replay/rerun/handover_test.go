@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/core/rules"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // stages has two tasks of two stages. That of "b" is first through the first stage, unless "a" borrows, which takes no time.
@@ -81,7 +80,7 @@ def main(args):
 func wantSecondStageBorrowed(t *testing.T, source, continued string) {
 	t.Helper()
 	l := newLab(t, 1, rules.Latest())
-	l.SlowShots = 50
+	l.SlowShots, l.borrowsAny = 50, true
 	next, asked := l.wait(l.continued(l.wait(l.submit(source, nil)), continued)), 0
 	for _, c := range l.commands(next) {
 		if !strings.Contains(c.Request.GetJson(), "second") {
@@ -108,6 +107,5 @@ func TestAContinuationBorrowsHoweverATaskChangesHands(t *testing.T) {
 
 // The rerun stops at the new command of task "a". In the continuation, the process that sent it has task "b".
 func TestAProcessWhoseCommandHadNoEndBorrowsForAnotherTask(t *testing.T) {
-	knownbug.Fails(t, "measured a recorded task again")
 	wantSecondStageBorrowed(t, bySpawn, strings.Replace(bySpawn, "pass # after the second stage", `if name == "a": further()`, 1))
 }

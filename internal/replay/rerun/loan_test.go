@@ -13,14 +13,17 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/replay"
 	"github.com/reprise-grid/reprise/internal/replay/rerun"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // submitContinuation starts a job with what a rerun took of another.
 func (l lab) submitContinuation(job *reprisev1.Job, source string) (model.JobID, *rerun.Loan) {
 	program, hash, err := cell.CompileUnder(l.Rules, "new.star", []byte(source))
 	l.must(err)
-	loan := l.rerun(job, source).Loan()
+	result := l.rerun(job, source)
+	if l.borrowsAny {
+		result = result.Unowned()
+	}
+	loan := result.Loan()
 	spec := &reprisev1.JobSpec{Seed: cmp.Or(job.Spec.GetSeed(), job.Id), Parts: job.Spec.GetParts(), ArgsJson: job.Spec.GetArgsJson(), MemoryMib: job.Spec.GetMemoryMib()}
 	if spec.MemoryMib != 0 && loan.PartBytes > 0 { // as a gateway does
 		spec.MemoryMib += uint32(loan.PartBytes>>20 + 1)
@@ -185,7 +188,44 @@ def main(args):
 `
 	l := newLab(t, 1, rules.Latest())
 	job := l.wait(l.submit(source, nil))
+	exact := l.wait(l.continued(job, source))
+	if got := l.borrowings(exact); got != "[1 0 0 0]" || exact.UnusedOutcomes != 3 {
+		t.Errorf("by default it borrowed %s, and left %d", got, exact.UnusedOutcomes)
+	}
+	l.borrowsAny = true
 	l.wantBorrowed(l.wait(l.continued(job, source)), job, 4, 4)
+}
+
+// borrowings lists the recorded command that answered each of a job's, or 0.
+func (l lab) borrowings(job *reprisev1.Job) string {
+	var from []uint64
+	for _, c := range l.commands(job) {
+		from = append(from, c.BorrowedCommand)
+	}
+	return fmt.Sprint(from)
+}
+
+// Only the continuation sends other commands, since a rerun has the job's id.
+func TestAnOutcomeIsLentOnlyAtItsPosition(t *testing.T) {
+	const source = `
+def sample():
+    window = book("p/0", 2.0)
+    for name in ("a", "b", "c") if job() == 1 else ("x", "a", "c"):
+        run(window, name)
+        sleep(0.02)
+
+def main(args):
+    spawn(sample, domain = "quantum", watch = True)
+    recv(kind = "exit")
+`
+	l := newLab(t, 1, rules.Latest())
+	job := l.wait(l.submit(source, nil))
+	l.CheckpointEvery = 1
+	next := l.wait(l.continued(job, source))
+	if got := l.borrowings(next); got != "[0 0 3]" || next.UnusedOutcomes != 2 {
+		t.Errorf("it borrowed %s, and left %d", got, next.UnusedOutcomes)
+	}
+	l.wantReplayFromEachEpoch(next)
 }
 
 // wantNoOutcomeTaken continues two processes that run the same command, each after some lines. The rerun stops while the second
@@ -246,12 +286,10 @@ def main(args):
 }
 
 func TestAContinuationGivesNoOutcomeToAProcessThatTheRerunNeverReached(t *testing.T) {
-	knownbug.Fails(t, "took the outcome of another")
 	wantNoOutcomeTaken(t, "sleep(0.2)", "pass")
 }
 
 // So far, this is what a pool looks like whose task has gone to another worker.
 func TestAContinuationKeepsAnOutcomeForAProcessThatAwaitsAMessage(t *testing.T) {
-	knownbug.Fails(t, "took the outcome of another")
 	wantNoOutcomeTaken(t, "ask(0.2)", "ask(0)")
 }

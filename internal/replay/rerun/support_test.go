@@ -14,6 +14,8 @@ import (
 
 // lab is a journal with two quantum devices, which answer each command with a random sample.
 type lab struct {
+	// borrowsAny has continuations borrow outcomes whichever process had them.
+	borrowsAny bool
 	*journaltest.Journal
 	t *testing.T
 }
@@ -23,7 +25,7 @@ func newLab(t *testing.T, seed uint64, inForce rules.Set) lab {
 	j.Rules, j.CheckpointEvery = inForce, 3
 	j.StartAgent("p", reprisev1.Domain_DOMAIN_QUANTUM, 2)
 	j.Run(2)
-	return lab{j, t}
+	return lab{Journal: j, t: t}
 }
 
 func (l lab) must(err error) {

@@ -15,7 +15,7 @@ which are already in the job's log. One circuit takes 9 to 12 ms in a session, a
 
 Heartbeats were rejected without a trial: each is a journaled input for ever, and a live client that holds a device while
 its user is at lunch is no better than a dead one. So the rule looks only at requests. Queued work always runs. After `idle`
-the window is given back, and the next request books again; after `expire` more, the job ends. Both are logged.
+the window is given back, and the next request books again; after `expire` more, the job fails. Both are logged.
 
 ## Replies that are never lost
 

@@ -36,7 +36,7 @@ def test_a_loop_of_200_keeps_its_reservation_through_a_failover(cluster, user):
 
 
 def test_a_device_crash_never_reruns_a_finished_iteration(client, admin):
-    with client.session("quantum", 20) as session:
+    with client.session("quantum", 20, move=True) as session:
         device = session.hold(60).device
         admin.tune(device, shot_s=0.001)
         try:
@@ -225,7 +225,8 @@ def test_a_killed_clients_session_detaches_and_can_be_resumed(cluster, client, u
 def test_a_killed_clients_session_ends_and_its_results_stay(cluster, client, user):
     batch_id = killed_client(cluster, user, expire=2)
     job = client.job(int(batch_id.partition("-")[0]))
-    assert job.result(60) == {"rule": "expired"}
+    with pytest.raises(reprise.JobFailed, match="the session expired"):
+        job.result(60)
     assert [event.get("rule") for event in events(job)] == [None, "idle", "expired"]
     assert all(outcome.ok for outcome in client.batch(batch_id).result(60))
     with pytest.raises(reprise.JobEnded, match="has ended"):

@@ -114,7 +114,9 @@ def test_a_loop_that_breaks_can_be_transpiled(client, noiseless):
 
 @pytest.mark.parametrize("earlier_release", [False, True])
 def test_circuits_that_outlast_a_booking_of_any_device_stay_on_their_backends(client, monkeypatch, earlier_release):
-    if earlier_release:  # Its program knows no rule that names a device.
+    if earlier_release:  # Its program knows no rule that names a device, and keeps none.
+        booking_rules = reprise.client.booking_rules
+        monkeypatch.setattr(reprise.client, "booking_rules", lambda *given: booking_rules(*given) | {"move": True})
         messages = reprise.session._messages
         monkeypatch.setattr(
             reprise.session, "_messages", lambda each, rules: messages(each, {"stream": False, "then": rules["then"]})
@@ -129,6 +131,8 @@ def test_circuits_that_outlast_a_booking_of_any_device_stay_on_their_backends(cl
 
 
 def test_the_backend_of_a_session_that_may_move_names_no_device(client):
-    with client.session("quantum") as session, client.book("quantum", 10) as booking:
+    with client.session("quantum", move=True) as session, client.book("quantum", 10) as booking:
         assert get_backend(session).name == "reprise:quantum"
         assert get_backend(booking).name == "reprise:" + booking.hold().device
+    with client.session("quantum") as session:
+        assert get_backend(session).name == "reprise:" + session.hold().device

@@ -17,6 +17,11 @@ def backend(client, noiseless):
     return get_backend(client=client)
 
 
+def provenance_of(job):
+    made = job.circuits.batch.result()[0]
+    return {"device": made.device, "settings": made.settings, "later_settings": [], "noisy": False}
+
+
 def test_a_samplers_job_is_found_again(backend):
     registers = ClassicalRegister(2, "low"), ClassicalRegister(9, "high")
     circuit = QuantumCircuit(QuantumRegister(11), *registers, metadata={"run": 7})
@@ -28,7 +33,8 @@ def test_a_samplers_job_is_found_again(backend):
     exact = StatevectorSampler().run(pubs, shots=5).result()
     for result in job.result(60), Sampler(backend).retrieve_job(job.job_id()).result(60):
         for got, want in zip(result, exact, strict=True):
-            assert (got.data.low, got.data.high, got.metadata) == (want.data.low, want.data.high, want.metadata)
+            assert (got.data.low, got.data.high) == (want.data.low, want.data.high)
+            assert got.metadata == want.metadata | provenance_of(job)
     assert job.done()
 
 
@@ -46,7 +52,23 @@ def test_an_estimators_job_is_found_again(backend):
     assert result[0].data.stds[1] == pytest.approx(np.cos(0.9) / 100, rel=0.1)
     assert (result[1].data.evs, result[1].data.stds) == (1, 0)
     assert np.array_equal(again[0].data.evs, result[0].data.evs)
-    assert again[0].metadata == {"target_precision": 0.01, "shots": 10_000, "circuit_metadata": {"molecule": "none"}}
+    asked = {"target_precision": 0.01, "shots": 10_000, "circuit_metadata": {"molecule": "none"}}
+    assert again[0].metadata == asked | provenance_of(job)
+
+
+def test_error_bars_are_the_real_spread(backend):
+    circuit = QuantumCircuit(2)
+    circuit.ry(1.2, 0)
+    circuit.cx(0, 1)
+    independent = SparsePauliOp(["XX", "YY", "XZ", "ZX", "ZI"], [1, -0.7, 0.8, 0.9, 1.1])
+    correlated, opposed = SparsePauliOp(["ZI", "IZ"], [1, 1]), SparsePauliOp(["ZI", "IZ"], [1, -0.8])
+    pub, repeats = (circuit, [independent, correlated, opposed]), 400
+    results = Estimator(backend).run([pub] * repeats, precision=0.1).result(120)
+    evs, stds = np.array([each.data.evs for each in results]), np.array([each.data.stds for each in results])
+    # Each margin is five standard errors of its statistic.
+    assert evs.std(axis=0, ddof=1) == pytest.approx(stds.mean(axis=0), rel=5 / np.sqrt(2 * repeats))
+    covered = abs(evs - StatevectorEstimator().run([pub]).result()[0].data.evs) <= stds
+    assert covered.mean(axis=0) == pytest.approx(0.68, abs=5 * np.sqrt(0.68 * 0.32 / repeats))
 
 
 def test_a_primitives_failures_are_named(backend):

@@ -20,7 +20,7 @@ from ._transport import Transport
 from ._wire import Json, Seconds, encode_json, seconds_of
 from .admin import Admin
 from .config import Config
-from .errors import ApiError, DeviceError, JobFailed, NotFound
+from .errors import DeviceError, JobFailed, NotFound
 from .job import Job
 from .past import Counterfactual
 from .session import Batch, Session, Together, _found_batch
@@ -28,8 +28,6 @@ from .target import DeviceTarget
 from .views import Device, Fault, Reservation, State, Status, Usage
 
 _SESSION_PROGRAM = "session.star"
-# The language of semantics 1 lacks this. No window moves or ends early there, until the cluster is switched.
-_REFRESH = "\ndef refresh(window):\n    return window\n"
 _DEFAULT_MEMORY_MIB = 256
 # Stands for seed=0, since the API takes 0 for the job's number. The reprise command sends the same.
 _ZERO_SEED = 1 << 53
@@ -144,15 +142,20 @@ class Client(Portable):
         *,
         idle: Seconds = 30,
         expire: Seconds = 3600,
+        # Goes on at once on another device when its own fails. Off, as a calibration would then no longer hold: set it
+        # if no result depends on another's device (journal/sessions-keep-their-device.md).
+        move: bool = False,
         **options: Unpack[JobOptions],
     ) -> Session:
         """Opens a session on a device, or on any of the domain ``quantum`` or ``analog``.
 
         From its first command it holds a window of ``seconds``, and books another whenever one ends or
         is revoked. After ``idle`` without a request it detaches: it gives the window back until the next
-        request. After ``expire`` more, it ends.
+        request. After ``expire`` more, it fails.
+
+        It keeps the device of its first outcome or ``hold``, and waits while that is down, unless it may ``move``.
         """
-        rules = {"renew": True, "at": None, "idle": seconds_of(idle), "expire": seconds_of(expire)}
+        rules = {"renew": True, "at": None, "idle": seconds_of(idle), "expire": seconds_of(expire), "move": move}
         return self._open_session(device, seconds, rules, options)
 
     def book(
@@ -212,13 +215,8 @@ class Client(Portable):
             raise ValueError("a window needs more than 0 seconds")
         source = files(__package__).joinpath(_SESSION_PROGRAM).read_text(encoding="utf-8")
         room = int(((options.get("memory_mib") or _DEFAULT_MEMORY_MIB) << 20) * _QUEUE_SHARE)
-        args = {"seconds": seconds_of(seconds), "room": room, **rules}
-        try:
-            return self._submit(_SESSION_PROGRAM, source, args, None, options), args
-        except ApiError as error:
-            if "undefined: refresh" not in error.message:
-                raise
-        return self._submit(_SESSION_PROGRAM, source + _REFRESH, args, None, options), args
+        args = {"seconds": seconds_of(seconds), "room": room, "move": False, **rules}
+        return self._submit(_SESSION_PROGRAM, source, args, None, options), args
 
     def attach(self, id: int, position: int | None = None) -> Session:
         """Finds a session again, to go on with it or to read its batches.

@@ -83,10 +83,13 @@ class Command:
         """When the window ends unless it is cut short, as ``time.time()`` counts."""
         self.fence: int = call["fence"]
         """New each time that an agent starts. Equipment that several can reach should refuse a replaced one."""
-        self.seed: int = call["seed"]
-        """63 random bits, new for each command. A simulator that draws its shots from them never repeats any."""
         self.abandoned = abandoned
         """Set when the window is over. Stop then, since the device's next command waits for this one."""
+
+    @property
+    def seed(self) -> int:
+        """63 random bits, new for each command. A simulator that draws its shots from them never repeats any."""
+        return int(self._call["seed"])
 
     @cached_property
     def program(self) -> Any:

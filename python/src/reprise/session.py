@@ -5,6 +5,7 @@ import os
 import re
 import secrets
 import time
+import traceback
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
@@ -29,6 +30,7 @@ Program = str | Mapping[str, Any]
 
 MAX_SHOTS = 1_000_000
 _MESSAGE_BYTES = 512 << 10
+_MAX_ERROR_LENGTH = 2000
 _MAX_BATCH_BYTES = 64 << 20
 # The rest of a message is for what goes around a command, or around its label in a reply.
 _MAX_COMMAND_BYTES = MAX_PAYLOAD_BYTES - (64 << 10)
@@ -66,6 +68,8 @@ class Outcome:
 
     A shot is its bits or its phases, or a dict if the device says more of it. A device may report no single shots.
     ``noisy`` says that the device distrusts some of it, and ``noisy_shots`` gives the positions of such shots.
+    ``settings`` are what the device reported of itself, such as its calibration. If they changed while a command
+    ran in pieces, ``later_settings`` has those that followed.
     """
 
     value: Any
@@ -75,6 +79,8 @@ class Outcome:
     label: Any
     shots: list[Any] = field(repr=False)
     noisy_shots: list[int] = field(default_factory=list, repr=False)
+    settings: Any = field(default=None, repr=False)
+    later_settings: list[Any] = field(default_factory=list, repr=False)
 
     @property
     def ok(self) -> bool:
@@ -103,6 +109,7 @@ class _Answers:
         self._shots: dict[int, list[Any]] = {}
         self._noisy: dict[int, list[int]] = {}
         self._parts: dict[int, dict[int, Json]] = {}
+        self._settings: dict[str, Any] = {}
 
     @property
     def complete(self) -> bool:
@@ -118,10 +125,13 @@ class _Answers:
             self._shots.setdefault(index, [])[body["from"] :] = body["shots"]
             noisy = self._noisy.setdefault(index, [])
             noisy[bisect_left(noisy, body["from"]) :] = body.get("noisy", ())
+        elif "settings" in body:
+            self._settings[body["id"]] = _parsed(body["settings"])
         elif "part" in body:
             self._parts.setdefault(index, {})[number] = body["part"]
         elif index not in self.outcomes:
             shots = self._shots.get(index, [])
+            settings = [self._settings[each] for each in body.get("under", ())]
             self.total = body["total"]
             self.outcomes[index] = Outcome(
                 value=_whole(body.get("value"), self._parts.get(index, {}).values(), shots),
@@ -131,9 +141,19 @@ class _Answers:
                 label=body["label"],
                 shots=shots,
                 noisy_shots=self._noisy.get(index, []),
+                settings=settings[0] if settings else None,
+                later_settings=settings[1:],
             )
             for ahead in self._shots, self._noisy, self._parts:
                 ahead.pop(index, None)
+
+
+def _parsed(settings: str) -> Any:
+    """An agent that is not built on a kit may report any text."""
+    try:
+        return json.loads(settings)
+    except (ValueError, RecursionError):
+        return settings
 
 
 _Receipts = dict[int, dict[int, Json]]
@@ -239,8 +259,8 @@ def _found_batch(reader: "Session", tag: int, total: int | None = None) -> Batch
 class Session(Portable):
     """Holds device time across many calls. It is safe for concurrent use, by threads and by processes.
 
-    Leaving its ``with`` block closes it; leaving by an exception other than a timeout also abandons
-    unfinished commands.
+    Leaving its ``with`` block closes it; an exception is logged, and cancels it. After a timeout its queued
+    commands still run, and it then fails, as does one that is never closed.
     """
 
     def __init__(
@@ -302,7 +322,7 @@ class Session(Portable):
         self._entered_in = os.getpid()
         return self
 
-    def __exit__(self, failure: type[BaseException] | None, *_: object) -> None:
+    def __exit__(self, failure: type[BaseException] | None, error: BaseException | None = None, *_: object) -> None:
         if self._entered_in != os.getpid():  # A forked child is leaving its parent's block.
             return
         if failure is None:
@@ -311,6 +331,9 @@ class Session(Portable):
             self._check_trust()
         else:
             # The cluster may be what failed, and the first error is the one to show.
+            with suppress(RepriseError):
+                text = "".join(traceback.format_exception_only(error)).strip() if error else failure.__name__
+                self._tell({"raised": text[:_MAX_ERROR_LENGTH].encode(errors="replace").decode()})
             with suppress(RepriseError):
                 if issubclass(failure, TimeoutError):
                     self.close()
@@ -590,15 +613,15 @@ class Together(tuple[Session, ...]):
             session.__enter__()
         return self
 
-    def __exit__(self, failure: type[BaseException] | None, *_: object) -> None:
+    def __exit__(self, failure: type[BaseException] | None, error: BaseException | None = None, *_: object) -> None:
         if self[0]._entered_in != os.getpid():
             return
         for session in self[1:]:
             if failure is None:
                 session.close()
             elif issubclass(failure, TimeoutError):
-                session.__exit__(failure)
+                session.__exit__(failure, error)
             else:
                 session._closed = True
                 session._channel.close()
-        self[0].__exit__(failure)
+        self[0].__exit__(failure, error)

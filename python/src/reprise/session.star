@@ -4,17 +4,21 @@
 # Requests                                           Replies, under the request's tag
 #   {"hold": true}                                     {"window": {...}} or {"error": ...}
 #   {"commands": [...], "first", "total", "stream"}    for each command: {"index", "total", "label",
-#                                                        "device", "noisy", "value" or "error"};
+#                                                        "device", "noisy", "under", "value" or "error"};
 #                                                        before it, if streamed: {"index", "from", "shots", "noisy"}
 #                                                        or if split or large: {"index", "part"}
+#                                                        and for each new id in "under": {"index", "id", "settings"}
 #   {"cancel": true}, under a batch's tag              the error "cancelled", for each command that is left
 #   {"close": true}                                    none
+#   {"raised": text}, the client's exception           none
 #
 # Commands with "later", the bytes of their batch that are still to come, get a receipt at once, under the negated tag:
 # {"first"} if they are taken, and with "refused" if they are not. Room for the later ones is kept.
 #
 # Commands with "then", a number of seconds, go on in windows of that length if they outlast a booking. With "device" too,
 # they run on no other. With "counts_only", nothing else of a split command's outcome is wanted.
+# With "alone", the session is theirs only, and fails if none of them has a result.
+# It also fails if its client has raised an exception, or never closes it.
 # Devices that were booked together have a session each. A request's key says which it is for.
 #
 # The main process is the door. It never waits for anything but messages, so the mailbox does not fill while
@@ -59,6 +63,9 @@ TRANSIENT = WINDOW_LOST + ("device_timeout", "mailbox_full")
 # A device that refuses a command as too long or too large ends its error with this, and a number.
 SHOTS_THAT_FIT = "shots that fit: "
 
+# The longest timeout that the language takes.
+LONGEST_WAIT = 1e9
+
 # A piece takes this fraction of what fits, since the one that meets a window's end is lost.
 PIECES = 8
 
@@ -67,6 +74,11 @@ def log(event, **details):
 
 def describe(window):
     return {"id": window.id, "device": window.device, "start": window.start, "end": window.end}
+
+def allowed_device(state, args):
+    """A session on a domain keeps the first device that its client has "seen", as it may have calibrated for that one."""
+    is_bound = state["seen"] and args["device"] == args["domain"] and not args["move"]
+    return state["seen"] if is_bound else args["device"]
 
 def exchange(window, seconds, end, to):
     """Gives a window back for a new one that is over by "end", or for None.
@@ -93,18 +105,13 @@ def reclaim(state, args, to):
     device, start = state["revoked"].device, max(state["start"], now() + RECLAIM_LEAD)
     seconds = state["end"] - start - MOMENT
 
-    # A session on a whole domain may move to another device instead.
-    if seconds < RECLAIM_LEAD or (args["renew"] and device != args["device"]):
+    # A session that may move takes another device instead.
+    if seconds < RECLAIM_LEAD or (args["renew"] and device != allowed_device(state, args)):
         return None
     if state["lost"] == "window_ended" and refresh(state["revoked"]).ok:
         return exchange(state["revoked"], seconds, state["end"], to)
     if args["at"] or state["start"] <= now():
         window = book(device, seconds, at = start, at_least = MOMENT, to = to)
-
-        # Semantics 1 refuses a start that has passed while the device was down.
-        while window.error == "window_missed" and start < now() and now() + 2 * RECLAIM_LEAD < state["end"]:
-            start = now() + RECLAIM_LEAD
-            window = book(device, state["end"] - start - MOMENT, at = start, at_least = MOMENT, to = to)
     else:  # it may have been brought forward, to a time that the session has not seen
         window = book(device, seconds, to = to)
     return window if window.ok else None
@@ -112,14 +119,14 @@ def reclaim(state, args, to):
 def book_window(state, args, to):
     """Is a process of its own, since a booking waits for as long as its device is down. None says that no more is to be booked.
 
-    Shots go "to" the session. Under semantics 1 they would otherwise go to this process, which has ended by then.
+    Shots go "to" the session.
     """
 
     # The grid keeps a revoked window's place, and gives what is left of it to the next booking.
     window = reclaim(state, args, to) if state["revoked"] else None
     if window != None or (state["lost"] and not args["renew"]):
         return window
-    return book(state["stay"] or args["device"], args["seconds"], at = args["at"], to = to)
+    return book(state["stay"] or allowed_device(state, args), args["seconds"], at = args["at"], to = to)
 
 def hold(state, args, request):
     """Makes sure of a window, and returns why there is none, or None. If the request is cancelled, the booking goes on."""
@@ -172,6 +179,8 @@ def adopt(state, window):
 
 def answer_hold(state, request, error):
     body = {"error": error} if error else {"window": dict(describe(state["window"]), start = state["start"], end = state["end"])}
+    if not error:
+        state["seen"] = state["window"].device
     reply(request.origin, body, tag = request.tag)
 
 def let_go(state, args, rule):
@@ -199,8 +208,8 @@ def note_open(state):
     if early > LEAST_MOVE:
         state.update(start = state["start"] - early, end = state["end"] - early)
 
-def new_state(backlog):
-    return {"window": None, "booker": None, "lost": None, "revoked": None, "stay": None, "start": 0.0, "end": 0.0, "backlog": backlog, "used": False, "active": now()}
+def new_state(backlog, seen = None):
+    return {"seen": seen, "window": None, "booker": None, "lost": None, "revoked": None, "stay": None, "start": 0.0, "end": 0.0, "backlog": backlog, "used": False, "active": now()}
 
 def no_progress():
     """Of the shots that are "done", the outcomes of pieces have "covered" some, each with the same "sums".
@@ -220,8 +229,9 @@ def size_of(request):
     return REQUEST_BYTES + len(request["commands"])
 
 def retire(request):
-    """Tells the door that every command of a request has been answered."""
-    send(request.sender, {"retired": size_of(request.value)})
+    """Tells the door that every command of a request has been answered, and how those of a batch that is alone fared."""
+    fared = {key: request.value[key] for key in ("ran", "error") if key in request.value and request.value.get("alone")}
+    send(request.sender, dict(fared, retired = size_of(request.value)))
 
 def json_bytes(value, most):
     """Returns the length of a value's JSON, or any number above "most". Encoding all of an outcome can pass the limit on fuel."""
@@ -238,11 +248,29 @@ def json_bytes(value, most):
 def answer(request, task, value = None, error = None):
     flush_shots(request, task)
     body = dict(index = task["index"], total = request.value["total"], label = task["command"]["label"], device = task["device"], noisy = task["noisy"], value = value, error = error)
+    if "under" in task:
+        body["under"] = task["under"]
     if error and len(error) > MAX_ERROR_BYTES:
         body["error"] = "".join(error.codepoints()[:MAX_ERROR_BYTES // 4])
     if json_bytes(body, MAX_REPLY_BYTES) > MAX_REPLY_BYTES:
         body.update(value = None, error = TOO_LARGE)
+    request.value.setdefault("error" if body["error"] else "ran", body["error"] or True)
     reply(request.origin, body, tag = request.tag)
+
+def note_settings(request, task, m):
+    """Lists the settings that a task's shots were taken "under". They may be large, so a request's commands share one reply until it changes."""
+    told = request.value.setdefault("told", {"settings": None, "count": 0})
+    text = getattr(m, "settings", None)  # a cluster of an earlier release gives none
+    if text == None:
+        return
+    is_new = text != told["settings"]
+    if is_new:
+        told.update(settings = text, count = told["count"] + 1)
+    id = "%d.%d" % (request.value["first"], told["count"])
+    if is_new:
+        reply(request.origin, {"index": task["index"], "id": id, "settings": text if len(json.encode(text)) <= MAX_REPLY_BYTES else "null"}, tag = request.tag)
+    if task.setdefault("under", [])[-1:] != [id]:
+        task["under"].append(id)
 
 def send_entries(request, task, key, whole):
     """Sends a list or dict in parts, and says whether each entry fitted in one."""
@@ -306,6 +334,8 @@ def take_shot(request, task, m):
             task["oversized"] = task["oversized"] or json_bytes(shot, MAX_REPLY_BYTES) > MAX_REPLY_BYTES
     if task["oversized"]:
         return
+    if task["done"] == task["before"]:  # a piece has one set of settings
+        note_settings(request, task, m)
     if m.noisy:
         task["noisy"] = True
         task["distrusted"].append(task["done"])
@@ -324,7 +354,7 @@ def start_piece(request, task, window):
     command, stream = task["command"], request.value["stream"]
     if task["done"] and task["device"] != window.device:  # one result never mixes two devices
         reply(request.origin, {"index": task["index"], "from": 0, "shots": []}, tag = request.tag)
-        task.update(no_progress())
+        task.update(no_progress(), under = [])
     asked = min(command["shots"] - task["done"], task["most"], STREAMED_IN_FLIGHT if stream else task["most"])
     task.update(device = window.device, asked = asked, before = task["done"], prompt_until = now() + (window.end - window.start) / PIECES)
     return run(window, command["program"], shots = task["asked"], inputs = command["inputs"], stream = stream, wait = False)
@@ -395,6 +425,8 @@ def take_outcome(args, request, task, m, error, counts):
     """Answers a task, or returns True if it is to run again."""
     wanted, value = task["command"]["shots"], m.value
     task["noisy"] = task["noisy"] or m.noisy
+    if not error:
+        note_settings(request, task, m)
     if task["oversized"]:
         answer(request, task, error = TOO_LARGE)
         return False
@@ -500,8 +532,6 @@ def run_round(state, args, request, tasks):
             take_shot(request, running[m.command], m)
         else:
             task = running.pop(m.command)
-            if hasattr(m, "window") and m.window.end < state["end"]:  # for the language that lacks refresh
-                state.update(start = m.window.start, end = m.window.end)
             if m.error not in WINDOW_LOST:
                 note_open(state)
                 state["used"] = True
@@ -516,6 +546,8 @@ def run_round(state, args, request, tasks):
             spared = spared or (error == "mailbox_full" and request.value["stream"] and m.command != first)
             if take_outcome(args, request, task, m, error, counts = not spared):
                 again.append(task)
+            elif error not in TRANSIENT:
+                state["seen"] = window.device
             if error in WINDOW_LOST:
                 lost = error
     if lost:
@@ -538,13 +570,16 @@ def run_tasks(state, args, request, tasks):
 def run_batch(state, args, request):
     tasks, error = run_tasks(state, args, request, tasks_of(request))
     if tasks and error != "cancelled" and "then" in request.value:
-        after, renewing = new_state(state["backlog"]), dict(args, renew = True, at = None, seconds = request.value["then"], device = request.value.get("device", args["device"]))
+        after, renewing = new_state(state["backlog"], state["seen"]), dict(args, renew = True, at = None, seconds = request.value["then"], device = request.value.get("device", args["device"]))
         tasks, error = run_tasks(after, renewing, request, tasks)
         if after["window"] or after["revoked"]:
             let_go(after, renewing, "idle")
     for task in tasks:
         answer(request, task, error = error)
     retire(request)
+
+def recv_until(time):
+    return recv(timeout = min(max(time - now(), 0.0), LONGEST_WAIT))
 
 def next_message(state, args):
     """Waits for a message, and applies the rules for a silent client. None says that it has expired."""
@@ -555,12 +590,12 @@ def next_message(state, args):
     if state["window"] or state["revoked"]:
         # Waiting for a window to open is not idleness, and a booking is kept to its end.
         until = max(state["active"], state["start"]) + args["idle"] if args["renew"] else state["end"]
-        m = recv(timeout = max(until - now(), 0.0))
+        m = recv_until(until)
         if m:
             return m
         let_go(state, args, "idle" if args["renew"] else "window_ended")
         state["active"] = now()
-    return recv(timeout = max(state["active"] + args["expire"] - now(), 0.0))
+    return recv_until(state["active"] + args["expire"])
 
 def serve(args, window, door):
     state = new_state([])
@@ -630,6 +665,9 @@ def take_request(room, queues, m):
         reply(m.origin, {"error": "not a request of a session"}, tag = m.tag)
     elif all([each["over"] for each in queues]):
         pass  # the client hears that the job has ended
+    elif "raised" in m.value:
+        queue["raised"] = m.value["raised"]
+        log("raised", error = m.value["raised"])
     elif "close" in m.value:
         queue["closing"] = True
         end_if_idle(queue, "closed")
@@ -649,8 +687,19 @@ def take_news(room, queue, news):
     if "retired" in news:
         room["free"] += news["retired"]
         queue["requests"] -= 1
+        queue.update(ran = queue["ran"] or "ran" in news, error = queue["error"] or news.get("error"))
     if queue["closing"] or "expired" in news:
         end_if_idle(queue, "closed" if queue["closing"] else "expired")
+
+def failure_of(queue, args):
+    """Says why a session that is over did not succeed, or returns None."""
+    if queue["raised"]:
+        return "the session's script raised %s" % (queue["raised"],)
+    if queue["rule"] == "expired" and not queue["closing"]:
+        return "the session expired, as nobody used or closed it for %g s; if its script is still alive, give it a longer expire" % args["expire"]
+    if queue["error"] and not queue["ran"]:
+        return "no command has a result: " + queue["error"]
+    return None
 
 def main(args):
     sessions = [(args, None)]
@@ -660,7 +709,7 @@ def main(args):
         windows = recv(kind = "exit").value
         sessions = [(dict(args, at = w.start, **each), w) for each, w in zip(args["together"], windows)]
     pids = [spawn(serve, own, window, me(), domain = own["domain"], name = "session", watch = True) for own, window in sessions]
-    queues = [dict(pid = each, requests = 0, closing = False, over = False) for each in pids]
+    queues = [dict(pid = each, requests = 0, closing = False, over = False, rule = None, raised = None, ran = False, error = None) for each in pids]
     room, left = {"free": args["room"], "slack": args["room"] // 8, "kept": {}}, len(pids)
     while left:
         m = recv()
@@ -669,8 +718,11 @@ def main(args):
         elif m.kind == "message":
             take_news(room, queues[pids.index(m.sender)], m.value)
         elif m.kind == "exit":
-            queues[pids.index(m.sender)]["over"] = True
+            queues[pids.index(m.sender)].update(over = True, rule = m.value)
             rule, left = m.value, left - 1
         m = None  # commands would otherwise stay in memory until the next message
     log("ended", rule = rule)
+    for failure in [failure_of(each, args) for each in queues]:
+        if failure:
+            fail(failure)
     return {"rule": rule}

@@ -29,19 +29,22 @@ def get_backend(
     *,
     client: Client | None = None,
     seconds: Seconds = 60,
+    # As for Client.session, which says when to set it (journal/sessions-keep-their-device.md).
+    move: bool = False,
     **options: Unpack[JobOptions],
 ) -> "RepriseBackend":
     """Returns a backend for one quantum device, for whichever is free first, or for a booking or session.
 
     It runs in its owner's booking of the device, if one is in the way. Otherwise it books windows of
     ``seconds``, and gives back what it does not use. ``options`` apply to its jobs.
+    A run or session stays on the device of its first result, unless it may ``move`` when that fails.
     """
     if not isinstance(device, Session):
-        return RepriseBackend(client or connect(), device, seconds, options)
-    if options:
-        raise TypeError(f"{min(options)} belongs to the session's job; give it when you book")
+        return RepriseBackend(client or connect(), device, seconds, options, move)
+    if options or move:
+        raise TypeError(f"{min(options, default='move')} belongs to the session's job; give it when you book")
     name = device.hold().device
-    if device._args["renew"]:  # Its next window may be on any device that it asked for.
+    if device._args.get("move", device._args["renew"]):  # An earlier release's session may always move.
         name = device._args["device"]
     backend = RepriseBackend(client or Client(device._transport), name, seconds, options)
     backend.held = device
@@ -51,7 +54,9 @@ def get_backend(
 class RepriseBackend(BackendV2):
     """Each ``run`` books its own time, unless its owner has a booking or it comes from :meth:`session`."""
 
-    def __init__(self, client: Client, device: str, seconds: Seconds, job_options: JobOptions) -> None:
+    def __init__(
+        self, client: Client, device: str, seconds: Seconds, job_options: JobOptions, move: bool = False
+    ) -> None:
         super().__init__(
             name=f"reprise:{device}", description="A quantum device of a Reprise grid", backend_version="1"
         )
@@ -63,6 +68,7 @@ class RepriseBackend(BackendV2):
         self._target: Target | None = None
         self._device = device
         self._seconds = seconds
+        self._move = move
         self._job_options = job_options
         self.client = client
         self.held: Session | None = None
@@ -109,19 +115,22 @@ class RepriseBackend(BackendV2):
         return twin
 
     @contextmanager
-    def session(self, *, idle: Seconds = 30, expire: Seconds = 3600) -> Iterator[Self]:
-        """Yields a backend whose runs share one reservation; see ``Client.session``."""
+    def session(self, *, idle: Seconds = 30, expire: Seconds = 3600, move: bool | None = None) -> Iterator[Self]:
+        """Yields a backend whose runs share one reservation; see ``Client.session``. ``move`` defaults to its own."""
         if self.held or self._own_booking():
             yield copy.deepcopy(self)
             return
         bound = copy.deepcopy(self)
+        move = self._move if move is None else move
         with as_qiskit():
-            bound.held = self.client.session(self._device, self._seconds, idle=idle, expire=expire, **self._job_options)
+            bound.held = self.client.session(
+                self._device, self._seconds, idle=idle, expire=expire, move=move, **self._job_options
+            )
         # Errors of the caller's own block pass unchanged.
         try:
             yield bound
         except BaseException as error:
-            bound.held.__exit__(type(error))
+            bound.held.__exit__(type(error), error)
             raise
         with as_qiskit():
             bound.held.__exit__(None)
@@ -152,11 +161,14 @@ class RepriseBackend(BackendV2):
         if booking := self._own_booking():
             rules |= {"then": seconds_of(self._seconds)} | named
             return RepriseJob(self, booking._submit(commands, self.options.shots, rules), metadata)
-        session = self.client.session(self._device, self._seconds, expire=60, **self._job_options)
+        session = self.client.session(self._device, self._seconds, expire=60, move=self._move, **self._job_options)
         try:
-            return RepriseJob(self, session._submit(commands, self.options.shots, rules), metadata, alone=True)
-        finally:
-            session.close()
+            batch = session._submit(commands, self.options.shots, rules | {"alone": True})
+        except BaseException as error:
+            session.__exit__(type(error), error)
+            raise
+        session.close()
+        return RepriseJob(self, batch, metadata, alone=True)
 
     @as_qiskit()
     def _own_booking(self) -> Session | None:

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import cache
+from itertools import groupby
 from typing import Any, NoReturn
 
 from qiskit.exceptions import QiskitError
@@ -39,11 +40,13 @@ class RepriseJob(JobV1):
 
     @as_qiskit()
     def status(self) -> JobStatus:
-        """DONE even if some circuits failed. Qiskit has no "cancelling", so that is RUNNING."""
+        """DONE if any circuit has a result, and ERROR if none has. Qiskit has no "cancelling", so that is RUNNING."""
         try:
             if self.batch.done():
-                cancelled = any(outcome.error == "cancelled" for outcome in self.batch.result())
-                return JobStatus.CANCELLED if cancelled else JobStatus.DONE
+                outcomes = self.batch.result()
+                if any(outcome.error == "cancelled" for outcome in outcomes):
+                    return JobStatus.CANCELLED
+                return JobStatus.DONE if any(checked(outcome).ok for outcome in outcomes) else JobStatus.ERROR
         except JobEnded as ended:
             return JobStatus.CANCELLED if ended.status.state == State.CANCELLED else JobStatus.ERROR
         return JobStatus.QUEUED if self.batch.session.job.status().waiting_for else JobStatus.RUNNING
@@ -74,14 +77,28 @@ class RepriseJob(JobV1):
         ]
         metadata = self._circuit_metadata or [outcome.label.get("metadata", {}) for outcome in outcomes]
         success = bool(outcomes) and all(outcome.ok for outcome in outcomes)
+        failed = not partial and not any(outcome.ok for outcome in outcomes)
         return Result(
             backend_name=_true_name(self.backend().name, outcomes),
             backend_version=self.backend().backend_version,
             job_id=self.job_id(),
             success=success,
-            status="COMPLETED" if success else "PARTIAL COMPLETED",
+            status="COMPLETED" if success else "ERROR" if failed else "PARTIAL COMPLETED",
             results=[_experiment(*each) for each in zip(outcomes, metadata, strict=True)],
+            **provenance([outcome for outcome in outcomes if outcome.ok]),
         )
+
+
+def provenance(outcomes: Sequence[Outcome]) -> Json:
+    """Where and how outcomes were made, under an Outcome's names. Several devices are named with commas."""
+    reported = (each for outcome in outcomes for each in (outcome.settings, *outcome.later_settings))
+    settings = [each for each, _ in groupby(reported)]
+    return {
+        "device": ", ".join(dict.fromkeys(outcome.device for outcome in outcomes if outcome.device)) or None,
+        "settings": settings[0] if settings else None,
+        "later_settings": settings[1:],
+        "noisy": any(outcome.noisy for outcome in outcomes),
+    }
 
 
 def _true_name(name: str, outcomes: list[Outcome]) -> str:
@@ -126,7 +143,9 @@ def _experiment(outcome: Outcome, metadata: Json) -> ExperimentResult:
     to_hex = cache(_hex_reader(header.pop("declared", None)))
     if not outcome.ok:
         problem = f"circuit {header['name']!r} failed: {outcome.error}"
-        return ExperimentResult(shots=0, success=False, data=_NoData(problem), status=problem, header=header)
+        return ExperimentResult(
+            shots=0, success=False, data=_NoData(problem), status=problem, header=header, **provenance([outcome])
+        )
     data: dict[str, Any] = {"counts": {to_hex(bits): count for bits, count in outcome.counts.items()}}
     if shots := bits_of(outcome.shots):
         data["memory"] = [to_hex(bits) for bits in shots]
@@ -136,8 +155,7 @@ def _experiment(outcome: Outcome, metadata: Json) -> ExperimentResult:
         data=ExperimentResultData(**data),
         status="DONE",
         header=header,
-        device=outcome.device,
-        noisy=outcome.noisy,
+        **provenance([outcome]),
     )
 
 

@@ -36,7 +36,7 @@ class _Numbered(SymbolTable):
     def new_context(self) -> "_Numbered":
         """A gate's body has variables of its own, and shares the gates."""
         inner = _Numbered()
-        vars(inner).update(vars(super().new_context()), _first_of_name=self._first_of_name)
+        inner.__dict__.update(vars(super().new_context()), _first_of_name=self._first_of_name)
         return inner
 
     def register_variable(self, name: str, variable: object, *, allow_rename: bool, **options: bool) -> Any:

@@ -4,8 +4,9 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
-from itertools import starmap
+from itertools import chain, starmap
 from typing import Any
+from uuid import uuid4
 
 import numpy as np
 from qiskit import ClassicalRegister, QuantumCircuit
@@ -32,7 +33,7 @@ from .backend import RepriseBackend
 from .binding import bindable
 from .errors import CannotRun
 from .export import command_of, metadata_of, plain_metadata
-from .job import RepriseJob, checked
+from .job import RepriseJob, checked, provenance
 
 _MAX_PROJECTORS = 10
 
@@ -55,16 +56,19 @@ class PrimitiveJob(BasePrimitiveJob):
         runs = [(each.header, result.data(n)) for n, each in enumerate(result.results)]
         if "pubs" not in runs[0][0]:
             raise JobError(f"job {self.job_id()} is not a primitive's; use the backend's retrieve_job")
-        of_pub = defaultdict(list)
-        for run in runs:
+        of_pub, outcomes = defaultdict(list), defaultdict(list)
+        for run, outcome in zip(runs, self.circuits.batch.so_far().values(), strict=True):
             of_pub[run[0]["pub"]].append(run)
+            outcomes[run[0]["pub"]].append(outcome)
         results = [
             (_sampled if "registers" in plan else _estimated)(plan, of_pub[n])
             for n, plan in enumerate(runs[0][0]["pubs"])
         ]
+        for n, each in enumerate(results):
+            each.metadata.update(provenance(outcomes[n]))
         for each, metadata in zip(results, self._circuit_metadata, strict=False):
             each.metadata["circuit_metadata"] = metadata
-        return PrimitiveResult(results, metadata={"version": 2})
+        return PrimitiveResult(results, metadata={"version": 2} | provenance(list(chain(*outcomes.values()))))
 
     def status(self) -> JobStatus:
         status = self.circuits.status()
@@ -133,6 +137,11 @@ class Sampler(_Primitive, BaseSamplerV2):
 
 def _plan_sampling(n: int, pub: SamplerPub) -> _Planned:
     circuit = pub.circuit
+    for register in circuit.cregs:
+        try:
+            DataBin(**{register.name: None}, shape=())
+        except (TypeError, ValueError) as error:
+            raise CannotRun(f"a sampler's result cannot hold a register named {register.name!r}; rename it") from error
     registers = [[each.name, [circuit.find_bit(bit).index for bit in each]] for each in circuit.cregs]
     commands = [_command(_bound(pub, point), pub.shots, pub=n) for point in np.ndindex(pub.shape)]
     return pub, {"registers": registers, "metadata": {"shots": pub.shots}}, commands
@@ -185,7 +194,7 @@ def _measurements(pub: EstimatorPub) -> Iterator[tuple[QuantumCircuit, list[Any]
         for group in PauliList(sorted(paulis)).group_commuting(qubit_wise=True):
             x, z = group.x.any(axis=0), group.z.any(axis=0)
             qubits = np.flatnonzero(x | z).tolist() or [0]
-            circuit, register = bound.copy(), ClassicalRegister(len(qubits), "estimated_")
+            circuit, register = bound.copy(), ClassicalRegister(len(qubits), uuid4().hex)
             circuit.add_register(register)
             for qubit, bit in zip(qubits, register, strict=True):
                 if x[qubit] and z[qubit]:
@@ -210,16 +219,23 @@ def _pauli_terms(observable: Mapping[str, float]) -> dict[str, float]:
 
 
 def _estimated(plan: Json, runs: list[_Run]) -> PubResult:
+    """Each shot gives a value of the terms that its circuit measures. Circuits are independent, so variances add."""
     shape = tuple(plan["shape"])
-    evs, stds = np.zeros(shape), np.zeros(shape)
+    evs, variances = np.zeros(shape), np.zeros(shape)
     for label, data in runs:
-        counts = [(int(bits, 16), count) for bits, count in data["counts"].items()]
-        shots = sum(data["counts"].values())  # A device may discard some.
+        outcomes, counts = [int(bits, 16) for bits in data["counts"]], np.array(list(data["counts"].values()))
+        shots = counts.sum()  # A device may discard some.
+        terms = defaultdict(list)
         for text, uses in label["terms"]:
             mask = int(text, 16)
-            mean = 1 - 2 * sum(count for bits, count in counts if (bits & mask).bit_count() % 2) / shots
+            signs = np.array([1 - 2 * ((bits & mask).bit_count() % 2) for bits in outcomes], np.int8)
             for place, weight in uses:
-                evs.flat[place] += weight * mean
-                # Terms of one circuit are correlated, so this is an upper bound.
-                stds.flat[place] += abs(weight) * math.sqrt((1 - mean**2) / shots)
-    return PubResult(DataBin(evs=evs, stds=stds, shape=shape), metadata=dict(plan["metadata"]))
+                terms[place].append((float(weight), signs))
+        for place, weighted in terms.items():
+            values = sum((weight * signs.astype(float) for weight, signs in weighted), np.zeros(len(counts)))
+            mean = counts @ values / shots
+            evs.flat[place] += mean
+            variances.flat[place] += counts @ (values - mean) ** 2 / max(shots - 1, 1) / shots
+    return PubResult(
+        DataBin(evs=evs, stds=np.asarray(np.sqrt(variances)), shape=shape), metadata=dict(plan["metadata"])
+    )

@@ -81,7 +81,7 @@ func callAny[Req, Res any](ctx context.Context, c *Client, apis []API, answered 
 		busy     = make([]bool, n)
 		first    = int(c.preferred.Load())
 		next     = first
-		retries  = retries{client: c, in: historyOf(ctx)}
+		retries  = retries{client: c}
 		hedge    = expected + min(max(3*time.Duration(c.latency.Load()), minHedge), maxHedge)
 		launch   = time.NewTimer(0)
 		lastSeen = errors.New("no node answered")
@@ -165,7 +165,6 @@ type invalidText interface {
 // retries paces the attempts of one call or stream.
 type retries struct {
 	client   *Client
-	in       *history
 	failures int
 	// awaited says that a node has yet to answer or fail.
 	awaited bool
@@ -180,9 +179,6 @@ func (r *retries) after(endpoint int, err error) (time.Duration, error) {
 	}
 	if errors.Is(err, ErrRecovered) {
 		return 0, recovered() // without the name of a node, which is not at fault
-	}
-	if r.in.leftBy(err) {
-		return 0, connect.NewError(connect.CodeDataLoss, fmt.Errorf("%w; open a new client", ErrRecovered))
 	}
 	n := len(r.client.apis())
 	// One node may have missed a change of the authority.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -13,7 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
-// recoveryHeader, on a response, rises with each recovery. A request that has it is refused by a node that has another.
+// recoveryHeader, on a response, stands for the cluster's lineage, which each recovery or restore draws anew. A request that has it is refused by a node that has another.
 const recoveryHeader = "Reprise-Recovery"
 
 // ErrRecovered matches the error of a session, a stream or a wait that a recovery of the cluster has ended. Its code is data_loss.
@@ -21,12 +20,8 @@ var ErrRecovered = errors.New("the cluster was recovered, and may have lost its 
 
 func recovered() error { return connect.NewError(connect.CodeDataLoss, ErrRecovered) }
 
-// recoveryNumber is in decimal, since a restore's has more than 64 bits.
+// recoveryNumber is only ever compared for equality.
 type recoveryNumber string
-
-func (n recoveryNumber) before(other recoveryNumber) bool {
-	return cmp.Or(cmp.Compare(len(n), len(other)), cmp.Compare(n, other)) < 0
-}
 
 // history is what lies between two recoveries. Requests whose context has one take effect only within it.
 type history struct {
@@ -64,29 +59,20 @@ func (h *history) known() (recovery recoveryNumber, known bool) {
 	return *h.recovery.Load(), true
 }
 
-// has reports whether a response is of this history. A node that refuses may have missed a recovery, so that settles nothing.
+// has reports whether a response is of this history. One from a node that has no majority to speak for names none.
 func (h *history) has(response *http.Response) bool {
 	said := recoveryOf(response)
-	if response.StatusCode == http.StatusOK && h.recovery.Load() == nil {
+	if said == "" {
+		return true
+	}
+	if h.recovery.Load() == nil {
 		h.recovery.CompareAndSwap(nil, new(said))
 	}
-	recovery, known := h.known()
-	return !known || !recovery.before(said)
+	return *h.recovery.Load() == said
 }
 
 func recoveryOf(response *http.Response) recoveryNumber {
-	return recoveryNumber(cmp.Or(response.Header.Get(recoveryHeader), "0")) // Before the first, there is no header.
-}
-
-// leftBy reports whether an error is the refusal of another restore, whose number is lower. A higher one never gets that far.
-func (h *history) leftBy(err error) bool {
-	recovery, known := h.known()
-	refusal, ok := errors.AsType[*connect.Error](err)
-	if !known || !ok || refusal.Code() != connect.CodeDataLoss {
-		return false
-	}
-	said := recoveryNumber(refusal.Meta().Get(recoveryHeader))
-	return said != "" && said.before(recovery)
+	return recoveryNumber(response.Header.Get(recoveryHeader))
 }
 
 func (h *history) saw(job *reprisev1.Job) {
@@ -116,7 +102,12 @@ func (c *cluster) roundTripInHistory(next http.RoundTripper, r *http.Request) (*
 	for latest := c.history.Load(); !latest.has(response); latest = c.history.Load() {
 		next := new(history)
 		next.recovery.Store(new(recoveryOf(response)))
-		c.history.CompareAndSwap(latest, next)
+		if c.history.CompareAndSwap(latest, next) {
+			// The versions of two lineages' topologies have no order.
+			unversioned := *c.endpoints.Load()
+			unversioned.version = 0
+			c.endpoints.Store(&unversioned)
+		}
 	}
 	if h != nil && !h.has(response) {
 		_ = response.Body.Close()
@@ -125,7 +116,7 @@ func (c *cluster) roundTripInHistory(next http.RoundTripper, r *http.Request) (*
 	return response, nil
 }
 
-// inLatestHistory makes a call in the history that the client knows, or a later one. An id that any other gave would be taken for one of that.
+// inLatestHistory makes a call in the history that the client knows, or the one that has replaced it. An id that any other gave would be taken for one of that.
 func inLatestHistory[Res any](ctx context.Context, c *Client, call func(context.Context) (Res, error)) (Res, error) {
 	for {
 		in := c.history.Load()
@@ -153,9 +144,6 @@ func (j *heldJob) do(ctx context.Context, call func(context.Context) (*reprisev1
 			return job, err
 		}
 		now := j.history.Load()
-		if now == j.in {
-			return nil, err // The client cannot follow to a lower number.
-		}
 		switch job, err := j.Job(now.bind(ctx), j.id); {
 		case err == nil && j.in.had(job):
 			j.in = now

@@ -60,7 +60,7 @@ func TestNoStreamIsResumedAfterARecovery(t *testing.T) {
 		})
 		api := servers[0].Config.Handler
 		servers[0].Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if opened.Add(1) > 1 {
+			if w.Header().Set(recoveryHeader, "8"); opened.Add(1) > 1 {
 				w.Header().Set(recoveryHeader, "7")
 			}
 			api.ServeHTTP(w, r)
@@ -74,17 +74,21 @@ func TestNoStreamIsResumedAfterARecovery(t *testing.T) {
 	}
 }
 
-func TestARestoreWithALowerNumberIsErrRecoveredToo(t *testing.T) {
-	for said, want := range map[string]bool{"7": true, "8": false} {
+func TestAnyOtherLineageIsErrRecovered(t *testing.T) {
+	for said, want := range map[string]bool{"7": true, "8": false, "9": true} {
 		c, servers := serve(t, new(node))
 		servers[0].Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set(recoveryHeader, said)
 			_ = connect.NewErrorWriter().Write(w, r, failure(connect.CodeDataLoss))
 		})
-		c.history.Load().recovery.Store(new(recoveryNumber("8")))
-		_, waited := c.Wait(t.Context(), 1)
-		_, cancelled := c.Cancel(t.Context(), 1)
-		watched := c.WatchJobs(c.history.Load().bind(t.Context()), 0, nil)
+		knowing := func() *Client {
+			c.history.Store(new(history))
+			c.history.Load().recovery.Store(new(recoveryNumber("8")))
+			return c
+		}
+		_, waited := knowing().Wait(t.Context(), 1)
+		_, cancelled := knowing().Cancel(t.Context(), 1)
+		watched := c.WatchJobs(knowing().history.Load().bind(t.Context()), 0, nil)
 		for _, err := range []error{waited, cancelled, watched} {
 			if errors.Is(err, ErrRecovered) != want || connect.CodeOf(err) != connect.CodeDataLoss {
 				t.Errorf("a client of 8, at a node of %s: %v", said, err)
@@ -94,8 +98,8 @@ func TestARestoreWithALowerNumberIsErrRecoveredToo(t *testing.T) {
 }
 
 // The original disks may be put back after a restore, and then the restored ones again.
-func TestAJobIsSubmittedOnlyToTheHistoryThatTheClientKnowsOrALaterOne(t *testing.T) {
-	for own, want := range map[string]int32{"7": 0, "8": 1, "9": 1} {
+func TestAJobIsSubmittedOnlyOnceTheClientKnowsItsLineage(t *testing.T) {
+	for _, own := range []string{"7", "8", "9"} {
 		var submitted atomic.Int32
 		c, servers := serve(t, &node{submit: func(context.Context, *connect.Request[reprisev1.SubmitRequest]) error {
 			submitted.Add(1)
@@ -104,14 +108,14 @@ func TestAJobIsSubmittedOnlyToTheHistoryThatTheClientKnowsOrALaterOne(t *testing
 		api := servers[0].Config.Handler
 		servers[0].Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set(recoveryHeader, own)
-			if named := r.Header.Get(recoveryHeader); named != "" && named != own {
+			if named := r.Header.Get(recoveryHeader); named != own {
 				_ = connect.NewErrorWriter().Write(w, r, failure(connect.CodeDataLoss))
 				return
 			}
 			api.ServeHTTP(w, r)
 		})
 		c.history.Load().recovery.Store(new(recoveryNumber("8")))
-		if _, err := c.Submit(t.Context(), &reprisev1.SubmitRequest{RequestId: "mine"}); submitted.Load() != want || (err == nil) != (want == 1) {
+		if _, err := c.Submit(t.Context(), &reprisev1.SubmitRequest{RequestId: "mine"}); submitted.Load() != 1 || err != nil {
 			t.Errorf("a node of %s took %d jobs from a client of 8: %v", own, submitted.Load(), err)
 		}
 	}

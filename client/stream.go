@@ -63,7 +63,7 @@ func (s subscription[Req, Res]) run(ctx context.Context, c *Client) error {
 		wasOpen     bool
 	)
 	ctx = inOneHistory(ctx)
-	retries := retries{client: c, in: historyOf(ctx)}
+	retries := retries{client: c}
 	for {
 		apis := c.apis()
 		endpoint := s.pick() % len(apis)

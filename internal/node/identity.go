@@ -8,17 +8,12 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/history/archive/restore"
 	"github.com/reprise-grid/reprise/internal/journal/identity"
-	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
-	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
 const (
@@ -36,6 +31,9 @@ func (o Options) inOwnCluster(ctx context.Context, fs disk.FS, run func(context.
 			Self: o.ID, Disk: fs, ID: o.Cluster.ID, Founding: o.Cluster.Topology(), Archive: o.Cluster.Archive,
 			AcceptLoss: o.AcceptLoss, Stop: stop, Log: o.Log,
 		})
+		if err == nil && o.ID.Role() == model.Journal {
+			err = restore.Finish(fs, record)
+		}
 		if err != nil {
 			stop(nil)
 			return fmt.Errorf("%s cannot start in %s: %w", o.ID, o.DataDir, err)
@@ -59,18 +57,6 @@ func (o Options) inOwnCluster(ctx context.Context, fs disk.FS, run func(context.
 			return err
 		}
 		o.Log.Warn(cause.Error() + "; joining theirs")
-	}
-}
-
-// allow is the members' policy, and also shows the node's record the topologies that come by.
-func (o *Options) allow(members *access.Members) func(pki.Identity, actor.Port, proto.Message) error {
-	record := o.identity
-	return func(from pki.Identity, to actor.Port, msg proto.Message) error {
-		err := members.Allow(from, to, msg)
-		if topology, ok := msg.(*journalpb.Topology); ok && err == nil && record != nil {
-			record.Overhear(from.Node, topology)
-		}
-		return err
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/api/gateway"
 	"github.com/reprise-grid/reprise/internal/history"
-	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
@@ -18,30 +17,17 @@ const (
 )
 
 // inheritTokens has a restored cluster's grid hold the first operator's token of the old one. It tries again
-// after any error, since the archiver and the lanes report theirs.
+// after any error, since the lanes report theirs.
 func (o *Options) inheritTokens(ctx context.Context, api *gateway.Gateway) {
-	if o.identity.Name().GetRestore() == "" {
-		return
-	}
-	kept, err := archive.Open(o.Cluster.ArchiveLocation())
-	if err != nil {
-		return // It runs without its archive for this start.
-	}
-	defer kept.Close()
-	for wait := inheritRetry; ctx.Err() == nil; wait = min(2*wait, archiveWait) {
-		if standing, _ := kept.Belongs(ctx, o.identity); standing.Named {
-			if origin, err := kept.Origin(ctx); err == nil && api.Inherit(ctx, origin.GetFirstTokens()) == nil {
-				return
-			}
-		}
-		history.Sleep(ctx, wait)
+	for ctx.Err() == nil && api.Inherit(ctx, o.identity.Origin().GetFirstTokens()) != nil {
+		history.Sleep(ctx, inheritRetry)
 	}
 }
 
 // repeatRevocations ends again the tokens whose revocations a recovery has given up, as far as the node or the archive knew of them.
 // The start has not waited for an archive that is slow.
 func (o *Options) repeatRevocations(ctx context.Context, api *gateway.Gateway, told *notices) {
-	for repeated := false; o.identity.LatestRecovery() > 0 && ctx.Err() == nil; history.Sleep(ctx, inheritRetry) {
+	for repeated := false; ctx.Err() == nil; history.Sleep(ctx, inheritRetry) {
 		complete := told.rounds == nil || told.read.Load()
 		if repeated && !complete {
 			continue
@@ -61,8 +47,8 @@ func (o *Options) repeatRefusals(ctx context.Context, api *gateway.Gateway, told
 			o.Log.Warn("this node was removed before the recovery, and the cluster can now do without it; finish that with `reprise cluster replace`")
 			return
 		}
-		if len(known.Unwanted) > 0 || reshape.CloseGaps(known, told.allRefusals()) != nil {
-			api.RefuseAgain(ctx, told.allRefusals())
+		if len(known.Unwanted) > 0 || reshape.Heed(known, told.lineage(), told.allRefusals()) != nil {
+			api.RefuseAgain(ctx, told.lineage(), told.allRefusals())
 		}
 	}
 }

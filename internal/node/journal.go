@@ -32,7 +32,7 @@ const callersWithin = 1500 * time.Millisecond
 
 func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, members *access.Members, fs disk.FS) error {
 	recovery := o.recovery(credentials, members, fs)
-	recovered, err := o.readyLog(ctx, recovery, credentials, members)
+	members, err := o.readyLog(ctx, recovery, credentials, members)
 	if ctx.Err() != nil {
 		return nil //nolint:nilerr // The node was asked to stop.
 	} else if err != nil {
@@ -47,10 +47,14 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	self := findJournal(members.Topology(), o.ID)
 	settings := o.Cluster.LaneSettings()
 	settings.MemoryBytes = MemoryBudget(o.Cluster)
-	settings.Recovered, settings.ClockID = recovered, o.clockID()
+	settings.Recovered, settings.ClockID = recovery.Resumed(), o.clockID()
 	journal, err := server.Open(server.Config{
 		ID: o.ID, Topology: members.Topology(), Configured: o.seeds(), Disk: fs, Lanes: settings, TelemetryBytes: o.Cluster.TelemetryMiB << 20,
-		OnTopology: func(topology *journalpb.Topology) { members.Adopt(topology) }, ContainsPanics: true,
+		OnTopology: func(topology *journalpb.Topology) {
+			members.Adopt(topology)
+			o.identity.NoteTopology(topology)
+		},
+		ContainsPanics: true,
 	})
 	if err != nil {
 		return err
@@ -59,7 +63,6 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	if err := o.identity.Confirm(journal.Log()); err != nil {
 		return err
 	}
-	o.identity.NoteRecoveries(members.Topology())
 	alone := len(members.Topology().Lanes[model.ControlLane].Replicas) == 1 && journal.Log().Last(model.ControlLane) > 0
 
 	meshConfig := o.meshConfig(credentials, members)
@@ -80,13 +83,13 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	history, err := keeper.Start(keeper.Config{
 		Self: o.ID, Dir: filepath.Join(o.DataDir, keeper.Folder), Journal: journal, Disk: fs, Changes: journal.Changes(), Mesh: mesh, Log: o.Log,
 		Archive: o.Cluster.ArchiveLocation(), KeepLocal: o.Cluster.KeepLocal.Duration, Term: journal.Log().Term, Snapshot: journal.Log().Snapshot,
-		Client: &http.Client{Transport: credentials.APITransport()}, Cluster: o.identity, FirstToken: bootstrap[:],
+		Client: &http.Client{Transport: o.identity.Transport(credentials.APITransport())}, Cluster: o.identity, FirstToken: bootstrap[:],
 	})
 	if err != nil {
 		return err
 	}
 	defer history.Close()
-	health := &journalHealth{mesh: mesh, journal: journal, history: history, fs: fs, acceptLoss: o.AcceptLoss, founding: o.foundingProblems}
+	health := &journalHealth{mesh: mesh, journal: journal, history: history, fs: fs, strays: o.identity.Problems, acceptLoss: o.AcceptLoss, founding: o.foundingProblems}
 	watcher, stopWatching, err := o.startMonitor(monitor.Config{Mesh: mesh, Members: members, Probe: health.probe})
 	if err != nil {
 		return err
@@ -98,7 +101,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	credentials.Refuse(told.refuses)
 	api := gateway.Start(gateway.Config{
 		Node: mesh, Topology: journal.Topology(), Bootstrap: bootstrap, SigningKey: o.keys.signingKey, History: history.Source(),
-		Problems: health.problems, Stuck: journal.Stuck, Removed: told.removed, Recovery: o.identity.LatestRecovery, Revoked: told.revoked, Log: o.Log,
+		Problems: health.problems, Stuck: journal.Stuck, Removed: told.removed, Revoked: told.revoked, Log: o.Log,
 		Memory: memory, LargestPart: budget.LargestPart(memory), ReplayRoom: replayRoom(memory), Workers: o.Cluster.Workers,
 	})
 	defer api.Close()
@@ -110,7 +113,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	defer stopFollowing()
 	api.Remember(told)
 	api.KeepPartsIn(rerunFiles(fs))
-	api.MountInternal(history.Handler())
+	api.MountInternal(o.identity.Guard(history.Handler()))
 	recovery.Running(func(ctx context.Context) *historypb.StandResponse { return standing(ctx, mesh, journal) })
 	api.MountInternal(recovery.Handler())
 	watcher.Register(api.Metrics()...)

@@ -41,6 +41,7 @@ type journalHealth struct {
 	filling    diskForecast
 	// founding lists what keeps the node from founding a cluster.
 	founding func() []string
+	strays   func() []string
 	// damage is what the last scrub could not get repaired.
 	damage atomic.Pointer[error]
 }
@@ -119,7 +120,7 @@ func (h *journalHealth) problems() []string {
 	if damage := h.damage.Load(); damage != nil && *damage != nil {
 		problems = append(problems, fmt.Sprintf("%s: %v", h.mesh.ID(), *damage))
 	}
-	return problems
+	return append(problems, h.strays()...)
 }
 
 // scrub looks for damage on the disk until the context ends.

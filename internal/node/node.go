@@ -42,6 +42,8 @@ type Options struct {
 	AcceptLoss bool
 	// Lost are the journal nodes that it then need not wait for, since their disks are gone.
 	Lost []model.NodeID
+	// Lineage is the history that it then goes on from, if there are several.
+	Lineage string
 	// SlowDiskFile, if set, names a file while whose existence the node's disk is slowed.
 	SlowDiskFile string
 	// Skew, if set, is added to the wall clock that the node's actors see. SkewFile is where it comes from.
@@ -121,7 +123,7 @@ func runRole(ctx context.Context, o Options, credentials *pki.Credentials, fs di
 }
 
 func (o *Options) meshConfig(credentials *pki.Credentials, members *access.Members) live.Config {
-	config := live.Config{TLS: credentials, Peers: o.Cluster.MeshAddresses(), Pinned: o.Dial, Allow: o.allow(members), Skew: o.Skew, Log: o.Log}
+	config := live.Config{TLS: credentials, Peers: o.Cluster.MeshAddresses(), Pinned: o.Dial, Allow: members.Allow, Skew: o.Skew, Log: o.Log}
 	if o.identity != nil {
 		config.Introducer = o.identity
 	}

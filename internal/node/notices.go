@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -28,8 +30,6 @@ type notices struct {
 	*operators.Book
 	members *access.Members
 	record  *identity.Record
-	// refusals holds the latest in the archive.
-	refusals atomic.Pointer[access.Members]
 	// all holds every notice of refusals, once they have all been read.
 	all atomic.Pointer[[]*journalpb.Topology]
 	// rounds takes channels, each to be closed after the next round. It is nil without an archive.
@@ -55,16 +55,21 @@ func (n *notices) Post(token *journalpb.Token) {
 	n.awaitRound()
 }
 
-// later returns the archive's refusals if they are later than the node's own, and otherwise those, with any that a recovery has passed over.
+// later returns the node's refusals, or the archive's if they are later, together with those of other lineages.
 func (n *notices) later() *access.Members {
-	if archived := n.refusals.Load(); archived != nil && archived.Topology().Version > n.members.Topology().Version {
-		return archived
+	own, all := n.members.Topology(), n.allRefusals()
+	latest := own
+	if archived := reshape.LatestNotice(all, n.lineage()); archived.GetVersion() > own.Version {
+		latest = proto.CloneOf(archived)
+		latest.Heeded = own.Heeded
 	}
-	if next := reshape.CloseGaps(n.members.Topology(), n.allRefusals()); next != nil {
-		return access.NewMembers(next)
+	if latest = cmp.Or(reshape.Heed(latest, n.lineage(), all), latest); latest != own {
+		return access.NewMembers(latest)
 	}
 	return n.members
 }
+
+func (n *notices) lineage() string { return archive.LineageOf(n.record.Name()) }
 
 func (n *notices) allRefusals() []*journalpb.Topology {
 	if all := n.all.Load(); all != nil {
@@ -151,7 +156,7 @@ func (n *notices) follow(ctx context.Context, board *archive.Board, epoch func()
 			posted, err := board.Read(ctx)
 			read = err == nil
 			if n.take(posted); read {
-				n.all.Store(&posted.AllRefusals)
+				n.all.Store(&posted.Refusals)
 				n.read.Store(true)
 			}
 		}
@@ -161,13 +166,11 @@ func (n *notices) follow(ctx context.Context, board *archive.Board, epoch func()
 }
 
 func (n *notices) own() archive.Notices {
-	return archive.Notices{Refusals: archive.RefusalsOf(n.members.Topology()), Growth: n.record.Growth(), Tokens: n.revoked()}
+	refusals := archive.RefusalsOf(n.lineage(), n.members.Topology())
+	return archive.Notices{Refusals: []*journalpb.Topology{refusals}, Growth: n.record.Growth(), Tokens: n.revoked()}
 }
 
 func (n *notices) take(posted archive.Notices) {
-	if posted.Refusals != nil {
-		n.refusals.Store(access.NewMembers(posted.Refusals))
-	}
 	n.Revoke(posted.Tokens)
 	for _, token := range posted.Tokens {
 		if !token.Operator {

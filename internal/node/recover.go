@@ -2,9 +2,9 @@ package node
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -16,11 +16,10 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/historypb/historypbconnect"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
-	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/server"
-	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/node/monitor"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -33,9 +32,13 @@ const headersWithin = 10 * time.Second
 
 // recovery is the node's part in one, which only answers its peers unless the node accepts a loss.
 func (o *Options) recovery(credentials *pki.Credentials, members *access.Members, fs disk.FS) *restore.Recovery {
+	peers := &http.Client{Transport: credentials.APITransport()}
 	r := &restore.Recovery{
 		Archive: o.Cluster.ArchiveLocation(), Node: o.ID, Cluster: o.identity, Topology: members.Topology(), Configured: map[model.NodeID]string{},
-		Lost: o.Lost, Board: o.board, Dir: o.DataDir, FS: fs, Client: &http.Client{Transport: credentials.APITransport()}, Log: o.Log,
+		Lost: o.Lost, Lineage: o.Lineage, Board: o.board, FS: fs, Rand: rand.Reader, Log: o.Log,
+		Peer: func(address string) historypbconnect.RecoveryServiceClient {
+			return historypbconnect.NewRecoveryServiceClient(peers, "https://"+address)
+		},
 	}
 	for _, journal := range o.Cluster.Journals {
 		r.Configured[config.ID(journal.Name)] = journal.API
@@ -43,34 +46,21 @@ func (o *Options) recovery(credentials *pki.Credentials, members *access.Members
 	return r
 }
 
-// readyLog comes before a journal node runs any lane. It returns the entries that lanes go on from after an accepted loss.
-func (o *Options) readyLog(ctx context.Context, r *restore.Recovery, credentials *pki.Credentials, members *access.Members) (map[model.LaneID]wal.Entry, error) {
-	finish := func() error {
-		if err := restore.Finish(o.DataDir, r.FS, keeper.Folder, lane.LedgersFolder); err != nil {
-			return fmt.Errorf("installing the recovered log: %w", err)
-		}
-		saved, err := server.LoadTopology(r.FS)
-		members.Adopt(saved)
-		return err
+// readyLog comes before a journal node runs any lane. It returns the members, which an accepted loss replaces.
+func (o *Options) readyLog(ctx context.Context, r *restore.Recovery, credentials *pki.Credentials, members *access.Members) (*access.Members, error) {
+	if !o.AcceptLoss {
+		return members, nil
 	}
-	if err := finish(); err != nil || !o.AcceptLoss {
-		return nil, err
-	}
-	r.Topology = members.Topology()
 	api := &http.Server{Handler: whileRecovering(r, credentials, members), ReadHeaderTimeout: headersWithin, ErrorLog: slog.NewLogLogger(o.Log.Handler(), slog.LevelDebug)}
 	defer api.Close()
-	recovered, err := r.Run(ctx, func(address string) error {
+	err := r.Run(ctx, func(address string) error {
 		listener, tlsConfig, err := o.listenAPI(credentials, address)
 		if err == nil {
 			go func() { _ = api.Serve(tls.NewListener(listener, tlsConfig)) }() // It ends when it is closed.
 		}
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	members.Adopt(r.Topology)
-	return recovered, finish()
+	return o.members(r.FS), err
 }
 
 // whileRecovering serves other journal nodes, and tells everyone else what the recovery waits for.

@@ -45,7 +45,7 @@ func TestAClientTakesNoJobForAnotherThatHadItsIDBeforeARecovery(t *testing.T) {
 		api, err := client.New(c.Client.Config())
 		check(err)
 		t.Cleanup(api.Close)
-		_, err = api.Job(ctx, lost.Id)
+		_, err = api.Job(ctx, kept.Id)
 		check(err)
 		return api
 	}
@@ -62,8 +62,9 @@ func TestAClientTakesNoJobForAnotherThatHadItsIDBeforeARecovery(t *testing.T) {
 	check(os.CopyFS(c.DataDir(journals[0]), os.DirFS(image)))
 	c.AcceptLoss = true
 	c.Start(c.Nodes()...)
-	if other := c.Submit(source, nil); other.Id != lost.Id {
-		t.Fatalf("the id %d is not given out again, but %d", lost.Id, other.Id)
+	other := c.Submit(source, nil)
+	if other.Id == lost.Id {
+		t.Fatalf("the id %d is given out again", lost.Id)
 	}
 
 	told := func(what string, err error) {
@@ -78,10 +79,10 @@ func TestAClientTakesNoJobForAnotherThatHadItsIDBeforeARecovery(t *testing.T) {
 	fresh, err := before().OpenSession(ctx, nil)
 	check(err)
 	defer fresh.Close()
-	check(errors.Join(fresh.Send(ctx, message(lost.Id, `"new"`)), fresh.Send(ctx, message(kept.Id, `"new"`))))
+	check(errors.Join(fresh.Send(ctx, message(other.Id, `"new"`)), fresh.Send(ctx, message(kept.Id, `"new"`))))
 	_, err = waiter.Wait(ctx, lost.Id)
 	told("a wait", err)
-	for api, id := range map[*client.Client]uint64{c.Client: lost.Id, survivor: kept.Id} {
+	for api, id := range map[*client.Client]uint64{c.Client: other.Id, survivor: kept.Id} {
 		if job, err := api.Wait(ctx, id); job.GetResult().GetJson() != `"new"` {
 			t.Errorf("job %d ends as %v, %v", id, job, err)
 		}

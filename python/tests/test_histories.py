@@ -7,8 +7,8 @@ import reprise
 from reprise._transport import Transport
 
 
-@pytest.mark.parametrize(("own", "served"), [(0, False), (7, False), (8, True), (9, True)])
-def test_a_job_comes_only_from_the_history_that_the_client_knows_or_a_later_one(cluster, own, served):
+@pytest.mark.parametrize("own", [0, 7, 8, 9])
+def test_a_client_follows_any_lineage_and_ends_what_it_knew_of_another(cluster, own):
     def answer(request):
         named, headers = int(request.headers.get("Reprise-Recovery", own)), {"Reprise-Recovery": str(own)}
         if named == own:
@@ -18,9 +18,8 @@ def test_a_job_comes_only_from_the_history_that_the_client_knows_or_a_later_one(
     transport = Transport(cluster.config, None, retry_for_s=30, recovery=8)
     transport.close()
     transport._pool = httpx.Client(transport=httpx.MockTransport(answer))
-    if served:
-        assert transport.call("Submit", {}) == {"job": {"id": "7"}}
-        assert transport.recovery == own
-    else:
-        with pytest.raises(reprise.ApiError, match="another history"):
-            transport.call("Submit", {})
+    assert transport.call("Submit", {}) == {"job": {"id": "7"}}
+    assert transport.recovery == own
+    if own != 8:
+        with pytest.raises(reprise.ApiError, match="was recovered"):
+            transport.call("Send", {}, recovery=8)

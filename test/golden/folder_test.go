@@ -14,7 +14,9 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
+	"github.com/reprise-grid/reprise/internal/journal/server"
 	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/replay"
 	"github.com/reprise-grid/reprise/internal/replay/evidence"
 )
@@ -54,7 +56,7 @@ func TestAStoppedClustersFolder(t *testing.T) {
 			t.Run(node.Name, func(t *testing.T) { c.wantHistory(t, cluster.DataDir(config.ID(node.Name))) })
 		}
 		t.Run("evidence", c.wantEvidence)
-		t.Run("restore", func(t *testing.T) { c.wantRestored(t, map[string]uint32{"semantics1": 3, "semantics2": 3}[name]) })
+		t.Run("restore", func(t *testing.T) { c.wantRestored(t) })
 	})
 }
 
@@ -83,15 +85,18 @@ func (c *stoppedCluster) wantEvidence(t *testing.T) {
 	}
 }
 
-func (c *stoppedCluster) wantRestored(t *testing.T, newSemantics uint32) {
+func (c *stoppedCluster) wantRestored(t *testing.T) {
 	node, dir := model.NodeOf(model.Journal, 1), t.TempDir()
 	end, err := restore.Node(t.Context(), restore.Options{
 		From: filepath.Join(c.dir, archiveFolder), Archive: t.TempDir(), Node: node, Dir: dir,
 		Topology: lane.FirstTopology([]*journalpb.JournalNode{{Id: uint32(node)}}, 2, 1, rules.Latest()),
 	})
 	must(t, err)
-	if end.NewSemantics != newSemantics {
-		t.Errorf("the restore says that it puts semantics %d in force, want %d", end.NewSemantics, newSemantics)
+	folder, err := disk.OpenDir(dir)
+	must(t, err)
+	defer folder.Close()
+	if topology, err := server.LoadTopology(folder); topology.GetSemantics() != model.Semantics {
+		t.Errorf("the restore puts semantics %d in force: %v", topology.GetSemantics(), err)
 	}
 	f := &fixture{manifest: manifest{Through: c.Through}}
 	f.start(t, filepath.Join(c.dir, "data", node.String()), t.TempDir())

@@ -47,9 +47,7 @@ type Config struct {
 	Stuck func() string
 	// Removed, if set, reports whether a node's certificate is to be refused.
 	Removed func(model.NodeID) bool
-	// Recovery, if set, returns the last recovery that a peer has told of. A node that took no part hears that before it has the topology.
-	Recovery func() uint64
-	// Revoked, if set beside Recovery, returns the tokens that the node or the archive knows to be so.
+	// Revoked, if set, returns the tokens that the node or the archive knows to be so.
 	Revoked func() []*journalpb.Token
 	// LargestPart, if set, is the most memory in bytes that the workers can give one part of a job.
 	LargestPart int64
@@ -68,8 +66,7 @@ type Gateway struct {
 	problems func() []string
 	stuck    func() string
 	removed  func(model.NodeID) bool
-	recovery func() uint64
-	name     func() *journalpb.ClusterName
+	lineage  func() string
 	log      *slog.Logger
 	metrics  callMetrics
 	signer   func() ed25519.PrivateKey
@@ -98,7 +95,7 @@ func Start(config Config) *Gateway {
 	ctx, stop := context.WithCancel(context.Background())
 	g := &Gateway{
 		node: config.Node, history: config.History, problems: config.Problems, stuck: config.Stuck, signer: config.SigningKey,
-		removed: config.Removed, recovery: config.Recovery, log: cmp.Or(config.Log, slog.Default()), metrics: newCallMetrics(),
+		removed: config.Removed, log: cmp.Or(config.Log, slog.Default()), metrics: newCallMetrics(),
 		door: newDoor(), programs: newPrograms(), known: newKnownJobs(), effects: newEffects(), heard: newHeardJobs(),
 		largestPartMiB: uint32(min(cmp.Or(config.LargestPart>>20, cell.MaxMemoryMiB), cell.MaxMemoryMiB)),
 		records:        newRecordReaders(config.History, config.ReplayRoom), mux: http.NewServeMux(), stop: stop, foundingWorkers: config.Workers,

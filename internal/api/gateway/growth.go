@@ -16,13 +16,11 @@ import (
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/history"
-	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/journal/identity"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 )
@@ -48,10 +46,10 @@ type growthGuard struct {
 	shown, cleared *journalpb.Growth
 }
 
-// Witness makes clients and other nodes witnesses of the cluster's growth, until stop is called, and tells clients of a restore. Call it before Serve.
+// Witness makes clients and other nodes witnesses of the cluster's growth, until stop is called, and tells clients its lineage. Call it before Serve.
 func (g *Gateway) Witness(record *identity.Record) (stop func()) {
 	guard := &growthGuard{Gateway: g, record: record}
-	g.name = record.Name
+	g.lineage = record.Lineage
 	record.Listen(func(from model.NodeID, growth *journalpb.Growth) {
 		if (g.removed == nil || !g.removed(from)) && guard.genuine(growth) {
 			guard.hear(growth)
@@ -76,15 +74,15 @@ func (g *Gateway) Witness(record *identity.Record) (stop func()) {
 	}
 }
 
-func (w *growthGuard) sign(era uint64, journals uint32) []byte {
+func (w *growthGuard) sign(journals uint32) []byte {
 	mac, name := hmac.New(sha256.New, w.signer().Seed()), w.record.Name()
-	fmt.Fprintf(mac, "growth %q %q %d %d", name.Id, name.Restore, era, journals)
+	fmt.Fprintf(mac, "growth %q %q 0 %d", name.Id, name.Restore, journals)
 	return mac.Sum(nil)
 }
 
 // genuine reports whether word is this cluster's.
 func (w *growthGuard) genuine(growth *journalpb.Growth) bool {
-	return hmac.Equal(growth.Signature, w.sign(growth.Era, growth.Journals))
+	return hmac.Equal(growth.Signature, w.sign(growth.Journals))
 }
 
 // hear takes genuine word that has been shown.
@@ -134,19 +132,20 @@ func (w *growthGuard) ask(ctx context.Context) (*journalpb.Growth, error) {
 	if err != nil {
 		return nil, err
 	}
-	leader, err := uplink.AskLeader[*meshpb.Leader](ctx, w.uplink, model.ControlLane, &meshpb.WhoLeads{})
-	if err != nil {
-		return nil, err
-	}
-	if sealed.Epoch < now.Epoch || leader.Node == 0 {
+	if sealed.Epoch < now.Epoch {
 		return nil, producer.NoMajority(model.ControlLane)
 	}
-	era, journals := archive.EraOf(leader.Term), identity.JournalsEver(sealed.Topology)
-	return &journalpb.Growth{Era: era, Journals: journals, Signature: w.sign(era, journals)}, nil
+	journals := identity.JournalsEver(sealed.Topology)
+	return &journalpb.Growth{Journals: journals, Signature: w.sign(journals)}, nil
 }
 
 func (w *growthGuard) wrap(ctx context.Context, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		public := strings.HasPrefix(r.URL.Path, "/reprise.v1.")
+		if err := w.record.Outnumbered(); err != nil && public {
+			refuseHTTP(out, r, connect.NewError(connect.CodeUnavailable, err))
+			return
+		}
 		w.mu.Lock()
 		own, text, shown := w.own, w.text, w.shown
 		w.mu.Unlock()
@@ -167,10 +166,8 @@ func (w *growthGuard) wrap(ctx context.Context, next http.Handler) http.Handler 
 				out.Header().Set(GrowthHeader, text)
 			}
 		}
-		// What works without a majority changes no lane, and reading the journal is how nodes catch up.
-		waits := strings.HasPrefix(r.URL.Path, "/reprise.v1.") &&
-			r.URL.Path != reprisev1connect.RepriseServiceGetClusterProcedure && r.URL.Path != reprisev1connect.RepriseServiceDeclareLostProcedure
-		for waits && w.inDoubt() {
+		// Reading the journal is how nodes catch up.
+		for public && needsMajority(r) && w.inDoubt() {
 			if err := errors.Join(w.check(ctx), r.Context().Err()); err != nil {
 				refuseHTTP(out, r, connect.NewError(connect.CodeUnavailable, w.explain(err)))
 				return

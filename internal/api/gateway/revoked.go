@@ -14,7 +14,7 @@ import (
 func (c Config) withLostRevocations(load access.Load) access.Load {
 	return func(ctx context.Context) ([]*journalpb.Token, bool, error) {
 		tokens, partial, err := load(ctx)
-		if err == nil && c.Revoked != nil && c.Recovery() > 0 {
+		if err == nil && c.Revoked != nil {
 			tokens = slices.Clip(tokens)
 			for _, token := range c.Revoked() {
 				token = proto.CloneOf(token)

@@ -14,8 +14,8 @@ import (
 func TestARevocationThatARecoveryGaveUpHoldsBeforeTheGridHasItAgain(t *testing.T) {
 	hash := pki.HashToken("olga's")
 	held := func() []*journalpb.Token { return []*journalpb.Token{{Id: hash.ID(), User: "olga", Hash: hash[:]}} }
-	for recovery, want := range map[uint64]error{0: nil, 1 << 32: access.ErrRevoked} {
-		config := Config{Recovery: func() uint64 { return recovery }, Revoked: held}
+	for known, want := range []error{nil, access.ErrRevoked} {
+		config := Config{Revoked: func() []*journalpb.Token { return held()[:known] }}
 		tokens := access.NewTokens(pki.TokenHash{}, config.withLostRevocations(func(context.Context) ([]*journalpb.Token, bool, error) {
 			return held(), false, nil
 		}))
@@ -25,7 +25,7 @@ func TestARevocationThatARecoveryGaveUpHoldsBeforeTheGridHasItAgain(t *testing.T
 			done()
 		}
 		if !errors.Is(err, want) {
-			t.Errorf("with recovery %d: got %v, want %v", recovery, err, want)
+			t.Errorf("with %d known to be revoked: got %v, want %v", known, err, want)
 		}
 	}
 }

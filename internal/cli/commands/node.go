@@ -48,6 +48,9 @@ func newNodeCommand() *cobra.Command {
 				}
 				options.Lost = append(options.Lost, id)
 			}
+			if options.Lineage != "" && !options.AcceptLoss {
+				return fmt.Errorf("--lineage %s: it goes with --accept-loss", options.Lineage)
+			}
 			options.Log, options.Release = node.NewLog(command.ErrOrStderr(), options.ID), version()
 			ctx, stop := context.WithCancel(command.Context())
 			defer stop()
@@ -76,6 +79,7 @@ func newNodeCommand() *cobra.Command {
 	flags.BoolVar(&options.AcceptLoss, "accept-loss", false,
 		"after a lost majority, go on from the logs that are left; give it to every journal node. Confirmed inputs may be lost")
 	flags.StringSliceVar(&lost, "lost", nil, "with --accept-loss, do not wait for the journal node `NAME`, whose disk is gone and which cannot be started")
+	flags.StringVar(&options.Lineage, "lineage", "", "with --accept-loss, the history to go on from, if the folders and the archive hold several")
 	// Rehearses a slow disk. Off, as it harms the node: set it only in a test cluster. It has no gain to measure (journal/bench.md).
 	flags.StringVar(&options.SlowDiskFile, "slow-disk-while", "", "to rehearse a failing disk, allow only 20 writes and syncs a second while `FILE` exists")
 	// Rehearses a wrong clock. Off, as it harms the node: set it only in a test cluster. It has no gain to measure (journal/clocks.md).

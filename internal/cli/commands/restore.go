@@ -27,9 +27,9 @@ import (
 )
 
 type restoreCommand struct {
-	from, dir, data string
-	shape           local.Shape
-	asJSON, partial bool
+	from, lineage, dir, data string
+	shape                    local.Shape
+	asJSON, partial          bool
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -47,6 +47,7 @@ func newRestoreCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&r.from, "from", "", "the old cluster's archive: a folder or an s3:// URL")
+	flags.StringVar(&r.lineage, "lineage", "", "the history to go on from, if the archive holds several")
 	flags.StringVar(&r.dir, "dir", defaultClusterDir, "the new cluster's folder")
 	flags.StringVar(&r.data, "data", "", "the named node's data folder (default: as in the configuration)")
 	// For scripts, and off for people. Gain not measured (journal/cli.md).
@@ -103,7 +104,7 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 	for _, name := range names {
 		fmt.Fprintf(command.ErrOrStderr(), "Restoring %s...\n", name)
 		options := restore.Options{
-			From: r.from, Archive: cluster.ArchiveLocation(), Setting: cluster.Archive, Topology: cluster.Topology(), Node: config.ID(name), Dir: dirOf(name),
+			From: r.from, Lineage: r.lineage, Archive: cluster.ArchiveLocation(), Setting: cluster.Archive, Topology: cluster.Topology(), Node: config.ID(name), Dir: dirOf(name),
 			Added: cluster.AddedJournals(), Cluster: cluster.ID, FirstToken: firstToken[:], AuthoritySince: authoritySince, Partial: r.partial,
 		}
 		if end, err = restore.Node(command.Context(), options); err == nil {
@@ -112,9 +113,6 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 		if err != nil {
 			return fmt.Errorf("restoring %s: %w%s", name, err, howToGoOn(names, dirOf))
 		}
-	}
-	if end.NewSemantics != 0 {
-		fmt.Fprintf(command.ErrOrStderr(), "The restored cluster follows semantics %d, so that no command runs again. Upgrade any node or agent that is older.\n", end.NewSemantics)
 	}
 	at, hash := end.Time.Format(time.RFC3339Nano), hex.EncodeToString(end.Hash[:])
 	if r.asJSON {
@@ -141,7 +139,7 @@ func (r *restoreCommand) cluster(command *cobra.Command) (*config.Cluster, error
 	if !errors.Is(err, fs.ErrNotExist) {
 		return cluster, err
 	}
-	old, err := restore.Describe(command.Context(), r.from)
+	old, err := restore.Describe(command.Context(), r.from, r.lineage)
 	if err != nil {
 		return nil, err
 	}

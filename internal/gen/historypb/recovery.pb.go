@@ -78,8 +78,15 @@ type StandResponse struct {
 	Refusal string `protobuf:"bytes,9,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The nodes whose disks its operator has declared gone.
 	Lost []uint32 `protobuf:"varint,10,rep,packed,name=lost,proto3" json:"lost,omitempty"`
-	// Only from a recovering node whose folder is tied to a cluster: that cluster's name.
-	Name          *journalpb.ClusterName `protobuf:"bytes,11,opt,name=name,proto3" json:"name,omitempty"`
+	// The cluster of its configuration, and the lineage of its folder, unless that is blank.
+	Name  *journalpb.ClusterName `protobuf:"bytes,11,opt,name=name,proto3" json:"name,omitempty"`
+	Blank bool                   `protobuf:"varint,12,opt,name=blank,proto3" json:"blank,omitempty"`
+	// The rest is only from a recovering node. This is the lineage that its operator has named.
+	Chosen string `protobuf:"bytes,13,opt,name=chosen,proto3" json:"chosen,omitempty"`
+	// What its own lineage goes on from.
+	Origin *Origin `protobuf:"bytes,14,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The plan that an earlier process carried out in its folder.
+	LastPlan      *RecoveryPlan `protobuf:"bytes,15,opt,name=last_plan,json=lastPlan,proto3" json:"last_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +198,34 @@ func (x *StandResponse) GetName() *journalpb.ClusterName {
 	return nil
 }
 
+func (x *StandResponse) GetBlank() bool {
+	if x != nil {
+		return x.Blank
+	}
+	return false
+}
+
+func (x *StandResponse) GetChosen() string {
+	if x != nil {
+		return x.Chosen
+	}
+	return ""
+}
+
+func (x *StandResponse) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *StandResponse) GetLastPlan() *RecoveryPlan {
+	if x != nil {
+		return x.LastPlan
+	}
+	return nil
+}
+
 type EntryId struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -251,7 +286,9 @@ type LaneStanding struct {
 	// Only from a running node.
 	Leads bool `protobuf:"varint,3,opt,name=leads,proto3" json:"leads,omitempty"`
 	// Only from a recovering node: an entry that it knows to have been committed.
-	Commit        uint64 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
+	Commit uint64 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
+	// Only from a recovering node: the last entry that it has left to the archive.
+	Released      *Position `protobuf:"bytes,5,opt,name=released,proto3" json:"released,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,17 +351,29 @@ func (x *LaneStanding) GetCommit() uint64 {
 	return 0
 }
 
-// Where every lane goes on from.
+func (x *LaneStanding) GetReleased() *Position {
+	if x != nil {
+		return x.Released
+	}
+	return nil
+}
+
+// How a recovery or a restore begins its lineage.
 type RecoveryPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The term of the entries that the recovery writes.
 	Term     uint64              `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Topology *journalpb.Topology `protobuf:"bytes,2,opt,name=topology,proto3" json:"topology,omitempty"`
 	Lanes    []*LanePlan         `protobuf:"bytes,3,rep,name=lanes,proto3" json:"lanes,omitempty"`
-	// Set if the cluster goes back to its archive, as in the archive's record of the recovery.
-	Archived *Origin `protobuf:"bytes,4,opt,name=archived,proto3" json:"archived,omitempty"`
-	// The cluster whose logs these are, if any node knew. An empty node takes it up with the plan.
-	Name          *journalpb.ClusterName `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
+	// The lineage that it has drawn, and what that goes on from.
+	Lineage string  `protobuf:"bytes,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Origin  *Origin `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The logs are made anew from the origin's extent. Otherwise they are cut as lanes says.
+	FromArchive bool `protobuf:"varint,8,opt,name=from_archive,json=fromArchive,proto3" json:"from_archive,omitempty"`
+	// The lineage of the logs that were compared. Those of any other are set aside.
+	Parent string `protobuf:"bytes,9,opt,name=parent,proto3" json:"parent,omitempty"`
+	// The nodes that took part in making it.
+	Parties       []uint32 `protobuf:"varint,10,rep,packed,name=parties,proto3" json:"parties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,16 +429,37 @@ func (x *RecoveryPlan) GetLanes() []*LanePlan {
 	return nil
 }
 
-func (x *RecoveryPlan) GetArchived() *Origin {
+func (x *RecoveryPlan) GetLineage() string {
 	if x != nil {
-		return x.Archived
+		return x.Lineage
+	}
+	return ""
+}
+
+func (x *RecoveryPlan) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
 	}
 	return nil
 }
 
-func (x *RecoveryPlan) GetName() *journalpb.ClusterName {
+func (x *RecoveryPlan) GetFromArchive() bool {
 	if x != nil {
-		return x.Name
+		return x.FromArchive
+	}
+	return false
+}
+
+func (x *RecoveryPlan) GetParent() string {
+	if x != nil {
+		return x.Parent
+	}
+	return ""
+}
+
+func (x *RecoveryPlan) GetParties() []uint32 {
+	if x != nil {
+		return x.Parties
 	}
 	return nil
 }
@@ -834,8 +904,8 @@ var File_reprise_history_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"!reprise/history/v1/recovery.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/archive.proto\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/identity.proto\x1a\x1dreprise/journal/v1/lane.proto\"\x0e\n" +
-	"\fStandRequest\"\xf4\x03\n" +
+	"!reprise/history/v1/recovery.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/archive.proto\x1a reprise/history/v1/segment.proto\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/identity.proto\x1a\x1dreprise/journal/v1/lane.proto\"\x0e\n" +
+	"\fStandRequest\"\x95\x05\n" +
 	"\rStandResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x128\n" +
@@ -848,25 +918,34 @@ const file_reprise_history_v1_recovery_proto_rawDesc = "" +
 	"\arefusal\x18\t \x01(\tR\arefusal\x12\x12\n" +
 	"\x04lost\x18\n" +
 	" \x03(\rR\x04lost\x123\n" +
-	"\x04name\x18\v \x01(\v2\x1f.reprise.journal.v1.ClusterNameR\x04name\x1aZ\n" +
+	"\x04name\x18\v \x01(\v2\x1f.reprise.journal.v1.ClusterNameR\x04name\x12\x14\n" +
+	"\x05blank\x18\f \x01(\bR\x05blank\x12\x16\n" +
+	"\x06chosen\x18\r \x01(\tR\x06chosen\x122\n" +
+	"\x06origin\x18\x0e \x01(\v2\x1a.reprise.history.v1.OriginR\x06origin\x12=\n" +
+	"\tlast_plan\x18\x0f \x01(\v2 .reprise.history.v1.RecoveryPlanR\blastPlan\x1aZ\n" +
 	"\n" +
 	"LanesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x126\n" +
 	"\x05value\x18\x02 \x01(\v2 .reprise.history.v1.LaneStandingR\x05value:\x028\x01\"3\n" +
 	"\aEntryId\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x87\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc1\x01\n" +
 	"\fLaneStanding\x12/\n" +
 	"\x04last\x18\x01 \x01(\v2\x1b.reprise.history.v1.EntryIdR\x04last\x12\x18\n" +
 	"\achained\x18\x02 \x01(\x04R\achained\x12\x14\n" +
 	"\x05leads\x18\x03 \x01(\bR\x05leads\x12\x16\n" +
-	"\x06commit\x18\x04 \x01(\x04R\x06commit\"\xfd\x01\n" +
+	"\x06commit\x18\x04 \x01(\x04R\x06commit\x128\n" +
+	"\breleased\x18\x05 \x01(\v2\x1c.reprise.history.v1.PositionR\breleased\"\xbf\x02\n" +
 	"\fRecoveryPlan\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x128\n" +
 	"\btopology\x18\x02 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x122\n" +
-	"\x05lanes\x18\x03 \x03(\v2\x1c.reprise.history.v1.LanePlanR\x05lanes\x126\n" +
-	"\barchived\x18\x04 \x01(\v2\x1a.reprise.history.v1.OriginR\barchived\x123\n" +
-	"\x04name\x18\x05 \x01(\v2\x1f.reprise.journal.v1.ClusterNameR\x04name\"\x9f\x01\n" +
+	"\x05lanes\x18\x03 \x03(\v2\x1c.reprise.history.v1.LanePlanR\x05lanes\x12\x18\n" +
+	"\alineage\x18\x06 \x01(\tR\alineage\x122\n" +
+	"\x06origin\x18\a \x01(\v2\x1a.reprise.history.v1.OriginR\x06origin\x12!\n" +
+	"\ffrom_archive\x18\b \x01(\bR\vfromArchive\x12\x16\n" +
+	"\x06parent\x18\t \x01(\tR\x06parent\x12\x18\n" +
+	"\aparties\x18\n" +
+	" \x03(\rR\apartiesJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x9f\x01\n" +
 	"\bLanePlan\x12/\n" +
 	"\x04best\x18\x01 \x01(\v2\x1b.reprise.history.v1.EntryIdR\x04best\x12/\n" +
 	"\x04kept\x18\x02 \x01(\v2\x1b.reprise.history.v1.EntryIdR\x04kept\x12\x16\n" +
@@ -938,35 +1017,38 @@ var file_reprise_history_v1_recovery_proto_goTypes = []any{
 	(*journalpb.Topology)(nil),    // 11: reprise.journal.v1.Topology
 	(*journalpb.ClusterName)(nil), // 12: reprise.journal.v1.ClusterName
 	(*Origin)(nil),                // 13: reprise.history.v1.Origin
-	(*journalpb.Divergence)(nil),  // 14: reprise.journal.v1.Divergence
+	(*Position)(nil),              // 14: reprise.history.v1.Position
+	(*journalpb.Divergence)(nil),  // 15: reprise.journal.v1.Divergence
 }
 var file_reprise_history_v1_recovery_proto_depIdxs = []int32{
 	11, // 0: reprise.history.v1.StandResponse.topology:type_name -> reprise.journal.v1.Topology
 	10, // 1: reprise.history.v1.StandResponse.lanes:type_name -> reprise.history.v1.StandResponse.LanesEntry
 	4,  // 2: reprise.history.v1.StandResponse.plan:type_name -> reprise.history.v1.RecoveryPlan
 	12, // 3: reprise.history.v1.StandResponse.name:type_name -> reprise.journal.v1.ClusterName
-	2,  // 4: reprise.history.v1.LaneStanding.last:type_name -> reprise.history.v1.EntryId
-	11, // 5: reprise.history.v1.RecoveryPlan.topology:type_name -> reprise.journal.v1.Topology
-	5,  // 6: reprise.history.v1.RecoveryPlan.lanes:type_name -> reprise.history.v1.LanePlan
-	13, // 7: reprise.history.v1.RecoveryPlan.archived:type_name -> reprise.history.v1.Origin
-	12, // 8: reprise.history.v1.RecoveryPlan.name:type_name -> reprise.journal.v1.ClusterName
-	2,  // 9: reprise.history.v1.LanePlan.best:type_name -> reprise.history.v1.EntryId
-	2,  // 10: reprise.history.v1.LanePlan.kept:type_name -> reprise.history.v1.EntryId
-	2,  // 11: reprise.history.v1.ReachResponse.last:type_name -> reprise.history.v1.EntryId
-	14, // 12: reprise.history.v1.ReachResponse.unbalanced:type_name -> reprise.journal.v1.Divergence
-	11, // 13: reprise.history.v1.ReachResponse.topology:type_name -> reprise.journal.v1.Topology
-	3,  // 14: reprise.history.v1.StandResponse.LanesEntry.value:type_name -> reprise.history.v1.LaneStanding
-	0,  // 15: reprise.history.v1.RecoveryService.Stand:input_type -> reprise.history.v1.StandRequest
-	6,  // 16: reprise.history.v1.RecoveryService.Reach:input_type -> reprise.history.v1.ReachRequest
-	8,  // 17: reprise.history.v1.RecoveryService.Examine:input_type -> reprise.history.v1.ExamineRequest
-	1,  // 18: reprise.history.v1.RecoveryService.Stand:output_type -> reprise.history.v1.StandResponse
-	7,  // 19: reprise.history.v1.RecoveryService.Reach:output_type -> reprise.history.v1.ReachResponse
-	9,  // 20: reprise.history.v1.RecoveryService.Examine:output_type -> reprise.history.v1.ExamineResponse
-	18, // [18:21] is the sub-list for method output_type
-	15, // [15:18] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 4: reprise.history.v1.StandResponse.origin:type_name -> reprise.history.v1.Origin
+	4,  // 5: reprise.history.v1.StandResponse.last_plan:type_name -> reprise.history.v1.RecoveryPlan
+	2,  // 6: reprise.history.v1.LaneStanding.last:type_name -> reprise.history.v1.EntryId
+	14, // 7: reprise.history.v1.LaneStanding.released:type_name -> reprise.history.v1.Position
+	11, // 8: reprise.history.v1.RecoveryPlan.topology:type_name -> reprise.journal.v1.Topology
+	5,  // 9: reprise.history.v1.RecoveryPlan.lanes:type_name -> reprise.history.v1.LanePlan
+	13, // 10: reprise.history.v1.RecoveryPlan.origin:type_name -> reprise.history.v1.Origin
+	2,  // 11: reprise.history.v1.LanePlan.best:type_name -> reprise.history.v1.EntryId
+	2,  // 12: reprise.history.v1.LanePlan.kept:type_name -> reprise.history.v1.EntryId
+	2,  // 13: reprise.history.v1.ReachResponse.last:type_name -> reprise.history.v1.EntryId
+	15, // 14: reprise.history.v1.ReachResponse.unbalanced:type_name -> reprise.journal.v1.Divergence
+	11, // 15: reprise.history.v1.ReachResponse.topology:type_name -> reprise.journal.v1.Topology
+	3,  // 16: reprise.history.v1.StandResponse.LanesEntry.value:type_name -> reprise.history.v1.LaneStanding
+	0,  // 17: reprise.history.v1.RecoveryService.Stand:input_type -> reprise.history.v1.StandRequest
+	6,  // 18: reprise.history.v1.RecoveryService.Reach:input_type -> reprise.history.v1.ReachRequest
+	8,  // 19: reprise.history.v1.RecoveryService.Examine:input_type -> reprise.history.v1.ExamineRequest
+	1,  // 20: reprise.history.v1.RecoveryService.Stand:output_type -> reprise.history.v1.StandResponse
+	7,  // 21: reprise.history.v1.RecoveryService.Reach:output_type -> reprise.history.v1.ReachResponse
+	9,  // 22: reprise.history.v1.RecoveryService.Examine:output_type -> reprise.history.v1.ExamineResponse
+	20, // [20:23] is the sub-list for method output_type
+	17, // [17:20] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_reprise_history_v1_recovery_proto_init() }
@@ -975,6 +1057,7 @@ func file_reprise_history_v1_recovery_proto_init() {
 		return
 	}
 	file_reprise_history_v1_archive_proto_init()
+	file_reprise_history_v1_segment_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

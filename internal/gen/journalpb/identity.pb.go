@@ -26,7 +26,7 @@ type ClusterName struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The id in its configuration. A cluster that an earlier release founded has none.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Drawn by the restore that began it, if one did, since a restore may keep the configuration.
+	// Drawn by the founding, recovery or restore that began its present history. Lineages are only ever compared for equality.
 	Restore       string `protobuf:"bytes,2,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -82,7 +82,7 @@ type Identity struct {
 	// The version of this layout.
 	Format uint32       `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	Name   *ClusterName `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// The node began with an empty folder, and nothing has shown yet which restore its cluster is of.
+	// The node began with an empty folder, and nothing has shown yet which lineage its cluster is of.
 	Blank bool `protobuf:"varint,3,opt,name=blank,proto3" json:"blank,omitempty"`
 	// The topology that the cluster was founded with, if the node knows.
 	Founding *Topology `protobuf:"bytes,4,opt,name=founding,proto3" json:"founding,omitempty"`
@@ -90,12 +90,12 @@ type Identity struct {
 	Archive string `protobuf:"bytes,5,opt,name=archive,proto3" json:"archive,omitempty"`
 	// The latest word of growth that it has.
 	Growth *Growth `protobuf:"bytes,6,opt,name=growth,proto3" json:"growth,omitempty"`
-	// Word that has shown its disk to be an old copy, and word that its operator has set aside by accepting a loss.
+	// Word that has shown its disk to be an old copy.
 	Outgrown *Growth `protobuf:"bytes,7,opt,name=outgrown,proto3" json:"outgrown,omitempty"`
-	GivenUp  *Growth `protobuf:"bytes,8,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
-	// The number of the last recovery, or 0: the latest that a journal node knows of, and the one that any
-	// other was told of at its first link. A start does not read it from the file.
-	Recovery      *uint64 `protobuf:"varint,20,opt,name=recovery,proto3,oneof" json:"recovery,omitempty"`
+	// Only on the links of a journal node that holds entries: the replicas of the control lane.
+	Control []uint32 `protobuf:"varint,30,rep,packed,name=control,proto3" json:"control,omitempty"`
+	// Only on a journal node's links: the encoded Origin of its lineage, if that has one.
+	Origin        []byte `protobuf:"bytes,31,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,26 +179,24 @@ func (x *Identity) GetOutgrown() *Growth {
 	return nil
 }
 
-func (x *Identity) GetGivenUp() *Growth {
+func (x *Identity) GetControl() []uint32 {
 	if x != nil {
-		return x.GivenUp
+		return x.Control
 	}
 	return nil
 }
 
-func (x *Identity) GetRecovery() uint64 {
-	if x != nil && x.Recovery != nil {
-		return *x.Recovery
+func (x *Identity) GetOrigin() []byte {
+	if x != nil {
+		return x.Origin
 	}
-	return 0
+	return nil
 }
 
 // Word that a cluster has had so many journal nodes, removed ones included.
 type Growth struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// That of the control lane's term. An accepted loss begins a later one, and may give nodes up.
-	Era      uint64 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
-	Journals uint32 `protobuf:"varint,2,opt,name=journals,proto3" json:"journals,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Journals uint32                 `protobuf:"varint,2,opt,name=journals,proto3" json:"journals,omitempty"`
 	// An HMAC of those and the cluster's name, under the key that signs evidence.
 	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -233,13 +231,6 @@ func (x *Growth) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Growth.ProtoReflect.Descriptor instead.
 func (*Growth) Descriptor() ([]byte, []int) {
 	return file_reprise_journal_v1_identity_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Growth) GetEra() uint64 {
-	if x != nil {
-		return x.Era
-	}
-	return 0
 }
 
 func (x *Growth) GetJournals() uint32 {
@@ -372,7 +363,7 @@ const file_reprise_journal_v1_identity_proto_rawDesc = "" +
 	"!reprise/journal/v1/identity.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\"7\n" +
 	"\vClusterName\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
-	"\arestore\x18\x02 \x01(\tR\arestore\"\x92\x03\n" +
+	"\arestore\x18\x02 \x01(\tR\arestore\"\xeb\x02\n" +
 	"\bIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x123\n" +
 	"\x04name\x18\x02 \x01(\v2\x1f.reprise.journal.v1.ClusterNameR\x04name\x12\x14\n" +
@@ -380,14 +371,12 @@ const file_reprise_journal_v1_identity_proto_rawDesc = "" +
 	"\bfounding\x18\x04 \x01(\v2\x1c.reprise.journal.v1.TopologyR\bfounding\x12\x18\n" +
 	"\aarchive\x18\x05 \x01(\tR\aarchive\x122\n" +
 	"\x06growth\x18\x06 \x01(\v2\x1a.reprise.journal.v1.GrowthR\x06growth\x126\n" +
-	"\boutgrown\x18\a \x01(\v2\x1a.reprise.journal.v1.GrowthR\boutgrown\x125\n" +
-	"\bgiven_up\x18\b \x01(\v2\x1a.reprise.journal.v1.GrowthR\agivenUp\x12\x1f\n" +
-	"\brecovery\x18\x14 \x01(\x04H\x00R\brecovery\x88\x01\x01B\v\n" +
-	"\t_recovery\"T\n" +
-	"\x06Growth\x12\x10\n" +
-	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1a\n" +
+	"\boutgrown\x18\a \x01(\v2\x1a.reprise.journal.v1.GrowthR\boutgrown\x12\x18\n" +
+	"\acontrol\x18\x1e \x03(\rR\acontrol\x12\x16\n" +
+	"\x06origin\x18\x1f \x01(\fR\x06originJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15\"H\n" +
+	"\x06Growth\x12\x1a\n" +
 	"\bjournals\x18\x02 \x01(\rR\bjournals\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"[\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignatureJ\x04\b\x01\x10\x02\"[\n" +
 	"\fArchiveOwner\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x123\n" +
 	"\x04name\x18\x02 \x01(\v2\x1f.reprise.journal.v1.ClusterNameR\x04name\"V\n" +
@@ -422,14 +411,13 @@ var file_reprise_journal_v1_identity_proto_depIdxs = []int32{
 	5, // 1: reprise.journal.v1.Identity.founding:type_name -> reprise.journal.v1.Topology
 	2, // 2: reprise.journal.v1.Identity.growth:type_name -> reprise.journal.v1.Growth
 	2, // 3: reprise.journal.v1.Identity.outgrown:type_name -> reprise.journal.v1.Growth
-	2, // 4: reprise.journal.v1.Identity.given_up:type_name -> reprise.journal.v1.Growth
-	0, // 5: reprise.journal.v1.ArchiveOwner.name:type_name -> reprise.journal.v1.ClusterName
-	6, // 6: reprise.journal.v1.Operators.tokens:type_name -> reprise.journal.v1.Token
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	0, // 4: reprise.journal.v1.ArchiveOwner.name:type_name -> reprise.journal.v1.ClusterName
+	6, // 5: reprise.journal.v1.Operators.tokens:type_name -> reprise.journal.v1.Token
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_identity_proto_init() }
@@ -439,7 +427,6 @@ func file_reprise_journal_v1_identity_proto_init() {
 	}
 	file_reprise_journal_v1_control_proto_init()
 	file_reprise_journal_v1_lane_proto_init()
-	file_reprise_journal_v1_identity_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,25 +1,24 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/reshape"
 )
 
 // Notices is what a journal node must know although it was away, and reaches no other.
 type Notices struct {
-	// Refusals is a topology with only its version, and the nodes and keys that it refuses. It may be nil.
-	Refusals *journalpb.Topology
-	// AllRefusals has the earlier ones too, as read. A recovery without the archive may have outranked one that it never saw.
-	AllRefusals []*journalpb.Topology
+	// Refusals are topologies with only their lineage, their version, and the nodes and keys that they refuse.
+	Refusals []*journalpb.Topology
 	// Growth is the latest word of it, or nil.
 	Growth *journalpb.Growth
 	// Tokens are revoked ones.
@@ -34,12 +33,11 @@ type Board struct {
 	cluster Cluster
 	folder  string
 	// held names the objects that have been written or read, and known is their sum.
-	held       map[string]bool
-	known      Notices
-	growthName string
+	held  map[string]bool
+	known Notices
 }
 
-// noticeName matches no temporary file. Of two names of a kind, the later notice's sorts last.
+// noticeName matches no temporary file.
 var noticeName = regexp.MustCompile(`^(refusals|growth|token)[-_][0-9A-Za-z_-]+$`)
 
 // Board returns a cluster's notices. Scope keeps apart those of clusters that have the same name, as all of earlier releases do.
@@ -50,13 +48,13 @@ func (a *Archive) Board(cluster Cluster, scope string) *Board {
 // Post writes those of the notices that the archive is not known to have. If there are none, it makes no request.
 func (b *Board) Post(ctx context.Context, own Notices) error {
 	news := map[string]proto.Message{}
-	// Two lineages may give one version to different topologies.
-	isPosted := func(posted *journalpb.Topology) bool { return sameRefusals(own.Refusals, posted) }
-	if r := own.Refusals; !isPosted(nil) && !slices.ContainsFunc(b.known.AllRefusals, isPosted) {
-		news[fmt.Sprintf("refusals-%020d-%016x", r.Version, model.Checksum(model.Marshal(r)))] = r
+	for _, r := range own.Refusals {
+		if last := reshape.LatestNotice(b.known.Refusals, r.Lineage); r.Version > last.GetVersion() && !sameRefusals(r, last) {
+			news[fmt.Sprintf("refusals-%020d-%s", r.Version, r.Lineage)] = r
+		}
 	}
 	if g := own.Growth; g != nil && !b.cluster.Blank() {
-		news[fmt.Sprintf("%s%020d-%010d", b.growthPrefix(), g.Era, g.Journals)] = g
+		news[fmt.Sprintf("%s%010d", b.growthPrefix(), g.Journals)] = g
 	}
 	for _, token := range own.Tokens {
 		news["token-"+token.Id] = token
@@ -88,12 +86,12 @@ func (b *Board) growthPrefix() string {
 }
 
 // RefusalsOf returns a topology's notice.
-func RefusalsOf(t *journalpb.Topology) *journalpb.Topology {
-	return &journalpb.Topology{Version: t.GetVersion(), Removed: t.GetRemoved(), Unwanted: t.GetUnwanted(), Revoked: t.GetRevoked()}
+func RefusalsOf(lineage string, t *journalpb.Topology) *journalpb.Topology {
+	return &journalpb.Topology{Lineage: lineage, Version: t.GetVersion(), Removed: t.GetRemoved(), Unwanted: t.GetUnwanted(), Revoked: t.GetRevoked()}
 }
 
 func sameRefusals(a, b *journalpb.Topology) bool {
-	a, b = RefusalsOf(a), RefusalsOf(b)
+	a, b = RefusalsOf("", a), RefusalsOf("", b)
 	a.Version = b.Version
 	return proto.Equal(a, b)
 }
@@ -123,13 +121,11 @@ func (b *Board) take(name string, notice proto.Message) {
 	b.held[name] = true
 	switch notice := notice.(type) {
 	case *journalpb.Topology:
-		b.known.AllRefusals = append(b.known.AllRefusals, notice)
-		if notice.Version > b.known.Refusals.GetVersion() {
-			b.known.Refusals = notice
-		}
+		notice.Lineage = cmp.Or(notice.Lineage, Root)
+		b.known.Refusals = append(b.known.Refusals, notice)
 	case *journalpb.Growth:
-		if name > b.growthName {
-			b.known.Growth, b.growthName = notice, name
+		if notice.Journals > b.known.Growth.GetJournals() {
+			b.known.Growth = notice
 		}
 	case *journalpb.Token:
 		b.known.Tokens = append(b.known.Tokens, notice)

@@ -1,101 +1,103 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
-	"google.golang.org/protobuf/types/known/timestamppb"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-// The origin holds every node of one restore to the history that the first one saw. A later restore with the same configuration
-// must not be held to it too. So each node leaves a mark when it is done, and a second restore meets the marks of the first.
-// That may have been interrupted before any was done, so the node that began it leaves one at once.
+// The plan holds every node of one restore to the lineage that the first one drew, and to the history that it saw. A later restore with the
+// same configuration must not be held to those too. So each node leaves a mark when it is done, and a second restore meets the marks of the first.
 
 const (
+	planKey        = "restore-plan"
 	restoredPrefix = "restored-"
-	beganKey       = "restore-began"
 )
 
 // ErrUsed marks an archive that an earlier restore has had.
 var ErrUsed = errors.New("belongs to an earlier restore")
 
-// NoteBegun records that a node has begun the archive's restore, unless another did so before. It comes after SetOrigin.
-func (a *Archive) NoteBegun(ctx context.Context, node model.NodeID) error {
-	return a.createMessage(ctx, beganKey, wrapperspb.String(node.String()), new(wrapperspb.StringValue))
-}
-
-// mayHaveBegun reports whether no other node is known to have begun the archive's restore.
-func (a *Archive) mayHaveBegun(ctx context.Context, node model.NodeID) (bool, error) {
-	first := new(wrapperspb.StringValue)
-	err := a.readMessage(ctx, beganKey, first)
-	if errors.Is(err, ErrMissing) {
-		return true, nil
+// BeginRestore gives the archive to a restore, and returns the plan of its first node. That must be the wanted one, but for what is drawn.
+func (a *Archive) BeginRestore(ctx context.Context, cluster string, wanted *historypb.RecoveryPlan) (*historypb.RecoveryPlan, error) {
+	plan := new(historypb.RecoveryPlan)
+	if err := a.createMessage(ctx, planKey, wanted, plan); err != nil {
+		return nil, err
 	}
-	return first.Value == node.String(), err
+	if !proto.Equal(plan.Origin, wanted.Origin) || !proto.Equal(plan.Topology, wanted.Topology) {
+		return nil, fmt.Errorf("archive %s belongs to a cluster restored from %s at epoch %d; use that restore's --from and configuration, or a new archive",
+			a.location, plan.Origin.GetArchive(), plan.Origin.GetEpoch())
+	}
+	return plan, a.Begin(ctx, &journalpb.ClusterName{Id: cluster, Restore: plan.Lineage}, plan.Origin)
 }
 
 // NoteRestored records that a node of the archive's restore is done.
 func (a *Archive) NoteRestored(ctx context.Context, node model.NodeID) error {
-	return a.createMessage(ctx, restoredPrefix+node.String(), timestamppb.Now(), new(timestamppb.Timestamp))
+	return a.createMessage(ctx, restoredPrefix+node.String(), wrapperspb.Bool(true), new(wrapperspb.BoolValue))
 }
 
-// CheckUnfinished returns an ErrUsed unless a node can still be part of the restore that gave the archive its origin, if it has one.
-// The archive that it is restored from may have gone on by mostGrowth since that began.
-func (a *Archive) CheckUnfinished(ctx context.Context, from string, node model.NodeID, mostGrowth time.Duration) error {
-	origin, err := a.Origin(ctx)
-	if origin == nil {
-		return err
+// UnfinishedRestore returns the plan of the restore that has begun in the archive, or nil if the archive is empty. It returns an
+// ErrUsed unless the node can still be part of that. The lineage that it is restored from may have gone on by mostGrowth.
+func (a *Archive) UnfinishedRestore(ctx context.Context, from, lineage string, node model.NodeID, mostGrowth time.Duration) (*historypb.RecoveryPlan, error) {
+	if err := a.store.Make(ctx); err != nil {
+		return nil, err
+	}
+	// The plan is written before all else, so it is looked for after all else.
+	used, err := a.Begun(ctx)
+	owner, unnamed := a.owner(ctx)
+	plan := new(historypb.RecoveryPlan)
+	switch err := cmp.Or(err, unnamed, a.readMessage(ctx, planKey, plan)); {
+	case errors.Is(err, ErrMissing) && (used || owner != nil):
+		return nil, fmt.Errorf("archive %s is not empty; give the restored cluster a new one", a.location)
+	case errors.Is(err, ErrMissing):
+		return nil, nil //nolint:nilnil // This node is the first.
+	case err != nil:
+		return nil, err
 	}
 	done, err := a.list(ctx, restoredPrefix)
-	if err != nil {
-		return err
+	written, unlisted := a.list(ctx, prefixOf(plan.Lineage))
+	if err = cmp.Or(err, unlisted); err != nil {
+		return nil, err
 	}
-	again := slices.Contains(done, node.String())
-	// Earlier releases left no marks.
-	if again || len(done) == 0 {
-		for _, prefix := range []string{firstTokenPrefix, "lane-"} {
-			if ran, err := a.list(ctx, prefix); err != nil {
-				return err
-			} else if len(ran) > 0 {
-				return fmt.Errorf("archive %s %w, whose cluster has run", a.location, ErrUsed)
-			}
-		}
+	again := slices.Contains(done, node.String()) || slices.Contains(plan.Parties, uint32(node))
+	if again && slices.ContainsFunc(written, func(name string) bool {
+		return strings.HasPrefix(name, firstTokenPrefix) || strings.HasPrefix(name, "lane-")
+	}) {
+		return nil, fmt.Errorf("archive %s %w, whose cluster has run", a.location, ErrUsed)
 	}
-	old, now, err := OpenAt(ctx, from, nil)
+	if again {
+		mostGrowth = 0
+	}
+	return plan, a.checkSource(ctx, plan.Origin, from, cmp.Or(lineage, plan.Parent), mostGrowth)
+}
+
+// checkSource returns an ErrUsed unless a restore that began now would have an origin's history, and at most so much more.
+func (a *Archive) checkSource(ctx context.Context, origin *historypb.Origin, from, lineage string, mostGrowth time.Duration) error {
+	old, now, err := OpenAt(ctx, from, &historypb.Origin{Lineage: lineage})
 	if err != nil {
 		return err
 	}
 	defer old.Close()
-	if old.location != origin.Archive {
-		return fmt.Errorf("archive %s %w, from %s", a.location, ErrUsed, origin.Archive)
+	if old.location != origin.Archive || now.Lineage != origin.Lineage {
+		return fmt.Errorf("archive %s %w, from the lineage %s of %s", a.location, ErrUsed, origin.Lineage, origin.Archive)
 	}
-	began, err := a.mayHaveBegun(ctx, node)
-	if err != nil {
-		return err
+	if now.Epoch <= origin.Epoch {
+		return nil
 	}
-	growth, err := old.growth(ctx, origin, now)
-	if err == nil && (growth > mostGrowth || (again || began) && (growth > 0 || !slices.Equal(now.Forks, origin.Forks))) {
+	began, err := old.timeOf(ctx, origin.Epoch)
+	ends, unread := old.timeOf(ctx, now.Epoch)
+	if err = cmp.Or(err, unread); err == nil && time.Duration(ends-began) > mostGrowth {
 		err = fmt.Errorf("archive %s %w, which ends at epoch %d, and %s has since gone on to epoch %d", a.location, ErrUsed, origin.Epoch, origin.Archive, now.Epoch)
 	}
 	return err
-}
-
-// growth returns how much more history a restore would have now than it had before.
-func (a *Archive) growth(ctx context.Context, before, now *historypb.Origin) (time.Duration, error) {
-	if now.Epoch <= before.Epoch {
-		return 0, nil
-	}
-	from, err := a.timeOf(ctx, before.Epoch)
-	if err != nil {
-		return 0, err
-	}
-	to, err := a.timeOf(ctx, now.Epoch)
-	return time.Duration(to - from), err
 }

@@ -1,7 +1,6 @@
 package identity
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -15,10 +14,8 @@ import (
 var errOutgrown = errors.New("the cluster has had more journal nodes than this node's lanes know of, so its disk is an old copy, and has gone on " +
 	"without the others; keep a copy of its folder, and start it, and any workers from that copy, with empty ones and the present configuration. If the others are gone for good, use --accept-loss")
 
-// Later reports whether one word of growth comes after another. Either may be nil.
-func Later(a, b *journalpb.Growth) bool {
-	return cmp.Or(cmp.Compare(a.GetEra(), b.GetEra()), cmp.Compare(a.GetJournals(), b.GetJournals())) > 0
-}
+// Later reports whether one word of growth comes after another of the same lineage. Either may be nil.
+func Later(a, b *journalpb.Growth) bool { return a.GetJournals() > b.GetJournals() }
 
 // JournalsEver counts the journal nodes that a cluster has had, which only an accepted loss can lower.
 func JournalsEver(topology *journalpb.Topology) uint32 {
@@ -69,16 +66,9 @@ func (r *Record) hearOfGrowth(from model.NodeID, growth *journalpb.Growth) {
 }
 
 // Outgrown stops, for good, a journal node whose control lane lacks a growth that has happened.
-// It returns nil if the operator has accepted that loss.
 func (r *Record) Outgrown(growth *journalpb.Growth) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.AcceptLoss && Later(growth, r.known.GivenUp) {
-		r.change(func(next *journalpb.Identity) { next.GivenUp = growth })
-	}
-	if !Later(growth, r.known.GivenUp) {
-		return nil
-	}
 	r.change(func(next *journalpb.Identity) { next.Outgrown = growth })
 	r.Stop(errOutgrown)
 	return errOutgrown

@@ -1,11 +1,12 @@
 // Package identity keeps a node in its own cluster.
 //
-// A cluster has a name and a founding shape. Each data folder records them, so that a node does not start on another
-// cluster's folder, or with an edited shape. Each link begins with them, which covers a node whose folder is empty, and a
-// restore that kept the credentials. The archive bears the name too.
+// A cluster has a name and a founding shape. The name includes a lineage, which each founding, recovery and restore draws
+// anew. Each data folder records them, so that a node does not start on another cluster's folder, or with an edited shape.
+// Each link begins with them, so that nodes of two histories never talk.
 package identity
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -40,7 +41,7 @@ type Config struct {
 	ID       string
 	Founding *journalpb.Topology
 	Archive  string
-	// AcceptLoss lets a journal node go on although its cluster has outgrown it.
+	// AcceptLoss lets a journal node recover although its cluster has outgrown it.
 	AcceptLoss bool
 	// Stop is called when the node finds itself in another cluster than its folder or its configuration says.
 	Stop func(error)
@@ -51,16 +52,18 @@ type Config struct {
 type Record struct {
 	Config
 	introduction atomic.Pointer[journalpb.Identity]
+	outnumbered  atomic.Bool
 
 	mu sync.Mutex
 	// known is replaced and never changed. saved is what the disk has.
 	known, saved *journalpb.Identity
-	// lost says that the file was damaged, so the folder's other files do not show that its cluster was never restored.
-	lost bool
 	// unchanged says that the node has seen no topology but the founding one, and so goes by its configuration.
 	unchanged bool
 	log       *wal.Log
-	heard     map[model.NodeID]voice
+	// topology is the latest that the node knows, and kept is its file "origin".
+	topology *journalpb.Topology
+	kept     *historypb.KeptOrigin
+	heard    map[model.NodeID]*voice
 	// brought is the word of growth that peers have shown before there was a listener.
 	brought  map[model.NodeID]*journalpb.Growth
 	listener func(model.NodeID, *journalpb.Growth)
@@ -69,45 +72,36 @@ type Record struct {
 // Open reads a node's record, or begins one. It refuses a folder that holds the journal of another cluster, or of one with
 // another shape. What else another cluster has left there is dropped.
 func Open(cfg Config) (*Record, error) {
-	r := &Record{Config: cfg, heard: map[model.NodeID]voice{}, brought: map[model.NodeID]*journalpb.Growth{}}
+	r := &Record{Config: cfg, heard: map[model.NodeID]*voice{}, brought: map[model.NodeID]*journalpb.Growth{}}
 	journal := holdsJournal(cfg.Disk)
 	if journal && !r.isJournal() {
 		return nil, fmt.Errorf("its data folder holds a journal; give %s a folder of its own", cfg.Self)
 	}
-	saved, err := load(cfg.Disk)
-	if err := model.Later("the file "+FileName+" has format", uint64(saved.GetFormat()), format); err != nil {
+	saved, err := r.read(journal)
+	if err != nil {
 		return nil, err
 	}
-	r.saved, r.known = saved, &journalpb.Identity{Format: format, Name: &journalpb.ClusterName{Id: cfg.ID}, Blank: true}
-	if errors.Is(err, fs.ErrNotExist) {
-		saved, err = &journalpb.Identity{Blank: !journal}, nil // as an earlier release leaves a folder
-	}
-	// A restore that was not told the id leaves it to the first start.
+	r.known = &journalpb.Identity{Format: format, Name: &journalpb.ClusterName{Id: cfg.ID}, Blank: true}
+	// An earlier release's restore that was not told the id has left it to the first start.
 	switch id := saved.GetName().GetId(); {
-	case err != nil && journal && loadOrigin(cfg.Disk).GetRestore() != "":
-		cfg.Log.Warn("cannot read which cluster this folder is of; going by its file "+originFile, "error", err)
-		r.known.Name.Restore, r.known.Blank = loadOrigin(cfg.Disk).GetRestore(), false
-	case err != nil:
-		cfg.Log.Warn("cannot read which cluster this folder is of; the others will say", "error", err)
-		r.lost = true
-	case id != cfg.ID && (id != "" || saved.GetName().GetRestore() == "" || !journal):
-		if journal && !saved.Blank {
-			return nil, fmt.Errorf("its data folder holds the journal of another cluster: that has the id %q, and the configuration says %q; "+
-				"check both, or start it with an empty folder", id, cfg.ID)
-		}
-		if err := forget(cfg.Disk); err != nil {
-			return nil, err
-		}
+	case id == cfg.ID || id == "" && journal && isRestoreWord(saved.GetName().GetRestore()):
+		err = r.resume(saved, journal)
+	case journal && !saved.Blank:
+		err = fmt.Errorf("its data folder holds the journal of another cluster: that has the id %q, and the configuration says %q; "+
+			"check both, or start it with an empty folder", id, cfg.ID)
 	default:
-		if err := r.resume(saved, journal); err != nil {
-			return nil, err
-		}
+		err = forget(cfg.Disk)
+	}
+	if err != nil {
+		return nil, err
 	}
 	if !r.isJournal() {
 		r.known.Founding = cfg.Founding
 	}
 	later, _ := server.LoadTopology(cfg.Disk) // Whoever goes by the file reports its error.
-	r.unchanged = later.GetVersion() <= cfg.Founding.Version
+	r.topology, r.unchanged = cmp.Or(later, cfg.Founding), later.GetVersion() <= cfg.Founding.GetVersion()
+	r.kept, _ = loadOrigin(cfg.Disk) // A peer or the archive supplies it again.
+	r.nameEarlierRecovery()
 	r.Settle()
 	// A journal without the file would pass for that of an earlier release.
 	if r.saved == nil && r.isJournal() && !journal {
@@ -116,15 +110,34 @@ func Open(cfg Config) (*Record, error) {
 	return r, nil
 }
 
+// read returns the saved record. If that is missing or damaged, it makes one from the folder's other files.
+func (r *Record) read(journal bool) (_ *journalpb.Identity, err error) {
+	if r.saved, err = load(r.Disk); err == nil {
+		return r.saved, model.Later("the file "+FileName+" has format", uint64(r.saved.Format), format)
+	}
+	missing := errors.Is(err, fs.ErrNotExist)
+	kept, unkept := loadOrigin(r.Disk)
+	switch {
+	case missing && errors.Is(unkept, fs.ErrNotExist): // as an earlier release leaves a folder
+		later, _ := server.LoadTopology(r.Disk)
+		return &journalpb.Identity{Blank: !journal && later == nil && !witness.Remembers(r.Disk)}, nil
+	case !journal:
+		return &journalpb.Identity{Blank: true}, forget(r.Disk)
+	case missing || unkept != nil && !errors.Is(unkept, fs.ErrNotExist):
+		return nil, fmt.Errorf("nothing shows whether its journal is of another cluster or lineage (%w); keep a copy of its folder, and start it with an empty one", err)
+	}
+	r.Log.Warn("cannot read which cluster this folder is of; going by its other files", "error", err)
+	return &journalpb.Identity{Name: &journalpb.ClusterName{Id: r.ID, Restore: kept.GetRestore()}}, nil
+}
+
 // resume takes up the record of a folder that is this cluster's.
 func (r *Record) resume(saved *journalpb.Identity, journal bool) error {
 	r.known.Name.Restore, r.known.Archive, r.known.Blank = saved.GetName().GetRestore(), saved.Archive, saved.Blank
-	r.known.Growth, r.known.GivenUp = saved.Growth, saved.GivenUp
+	r.known.Growth = saved.Growth
 	if saved.Outgrown != nil && journal {
-		if !r.AcceptLoss {
+		if r.known.Outgrown = saved.Outgrown; !r.AcceptLoss {
 			return errOutgrown
 		}
-		r.known.GivenUp = saved.Outgrown
 	}
 	switch {
 	case saved.Founding == nil || saved.Blank:
@@ -138,16 +151,16 @@ func (r *Record) resume(saved *journalpb.Identity, journal bool) error {
 	return nil
 }
 
-// Restored marks the folder of a journal node that a restore is filling, and drops what the old cluster has left there.
-// archive is the setting of the one that has been given that origin.
-func Restored(files disk.FS, name *journalpb.ClusterName, founding *journalpb.Topology, archive string, origin *historypb.Origin) error {
-	if err := forget(files); err != nil {
-		return err
+// Anew is Open for a folder that a restore is to fill. It drops what the old cluster has left there.
+func Anew(cfg Config) (*Record, error) {
+	if err := errors.Join(remove(cfg.Disk, FileName), forget(cfg.Disk)); err != nil {
+		return nil, err
 	}
-	if err := writeOrigin(files, name, origin); err != nil {
-		return err
+	r, err := Open(cfg)
+	if err == nil {
+		r.change(func(next *journalpb.Identity) { next.Founding, next.Archive = cfg.Founding, cfg.Archive })
 	}
-	return write(files, &journalpb.Identity{Format: format, Name: name, Founding: founding, Archive: archive})
+	return r, err
 }
 
 func holdsJournal(files disk.FS) bool {
@@ -157,7 +170,19 @@ func holdsJournal(files disk.FS) bool {
 
 // forget drops the files that would mislead a node in another cluster.
 func forget(files disk.FS) error {
-	return errors.Join(witness.Forget(files), operators.Forget(files), server.ForgetTopology(files), forgetOrigin(files), files.SyncDir("."))
+	return errors.Join(operators.Forget(files), remove(files, originFile), forgetHistory(files))
+}
+
+// forgetHistory drops those that would mislead it in another lineage. Operators' tokens stay revoked in all.
+func forgetHistory(files disk.FS) error {
+	return errors.Join(witness.Forget(files), server.ForgetTopology(files), files.SyncDir("."))
+}
+
+func remove(files disk.FS, name string) error {
+	if err := files.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 func load(files disk.FS) (*journalpb.Identity, error) {
@@ -178,44 +203,71 @@ func write(files disk.FS, identity *journalpb.Identity) error {
 
 func (r *Record) isJournal() bool { return r.Self.Role() == model.Journal }
 
-// holdsState reports whether the folder has anything that ties it to one history.
-func (r *Record) holdsState() bool {
-	if r.log != nil && slices.ContainsFunc(r.log.Lanes(), func(lane model.LaneID) bool { return r.log.Last(lane) > 0 }) {
-		return true
+// holdsEntries reports whether the folder has any of the journal, which ties it to one lineage for good.
+func (r *Record) holdsEntries() bool {
+	if r.log == nil {
+		return !r.known.Blank && holdsJournal(r.Disk)
 	}
-	later, _ := server.LoadTopology(r.Disk)
-	return later != nil || witness.Remembers(r.Disk)
+	return slices.ContainsFunc(r.log.Lanes(), func(lane model.LaneID) bool { return r.log.Last(lane) > 0 })
 }
 
-// Settle ties a folder that began empty to its cluster once it holds anything, and saves what could not be saved before.
-// It is to be called every so often.
+// Settle saves what could not be saved before, and forgets strays that have gone. It is to be called twice a second.
 func (r *Record) Settle() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.settle()
+	r.ageStrays()
 }
 
 func (r *Record) settle() {
-	r.change(func(next *journalpb.Identity) { next.Blank = next.Blank && (r.lost || !r.holdsState()) })
+	r.change(func(next *journalpb.Identity) { next.Blank = next.Blank && !r.holdsEntries() })
 }
 
 // change edits the record, and saves it before any peer hears of it. A disk that is full stops nothing.
 func (r *Record) change(edit func(*journalpb.Identity)) {
 	next := proto.CloneOf(r.known)
 	edit(next)
-	r.known, r.lost = next, r.lost && next.Blank
-	if !r.lost && !proto.Equal(next, r.saved) && write(r.Disk, next) == nil {
-		r.saved = next
-	}
+	r.known = next
+	_ = r.save(next)
 	said := proto.CloneOf(next)
 	if !r.isJournal() {
 		said.Founding = nil
 	} else if said.Founding == nil && r.unchanged {
 		said.Founding = r.Founding
 	}
+	if r.holdsEntries() {
+		said.Control = r.topology.Lanes[model.ControlLane].Replicas
+	}
+	if origin := r.origin(); origin != nil {
+		said.Origin = model.Marshal(origin)
+	}
 	if !proto.Equal(said, r.introduction.Load()) {
 		r.introduction.Store(said)
 	}
+}
+
+// save writes the files that differ. A journal node has its lineage in both, so that it outlasts damage to either.
+func (r *Record) save(next *journalpb.Identity) error {
+	if r.isJournal() && !next.Blank && (r.kept == nil || r.kept.Restore != word(next.Name)) {
+		if err := r.keep(next.Name, nil); err != nil {
+			return err
+		}
+	}
+	if !proto.Equal(next, r.saved) {
+		if err := write(r.Disk, next); err != nil {
+			return err
+		}
+		r.saved = next
+	}
+	return nil
+}
+
+// NoteTopology tells a journal node's record the latest.
+func (r *Record) NoteTopology(topology *journalpb.Topology) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.topology = topology
+	r.settle()
 }
 
 // Blank reports whether the node began with an empty folder, and has heard from no other that did not.
@@ -224,21 +276,14 @@ func (r *Record) Blank() bool { return r.introduction.Load().Blank }
 // Name returns that of the node's cluster.
 func (r *Record) Name() *journalpb.ClusterName { return r.introduction.Load().Name }
 
-// Owns reports whether an archive or a recovery's plan that bears that name is the cluster's. A blank node learns its restore from it.
-func (r *Record) Owns(name *journalpb.ClusterName) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.known.Blank && name.GetId() == r.ID {
-		r.change(func(next *journalpb.Identity) { next.Name.Restore, next.Blank = name.GetRestore(), !r.lost })
-	}
-	return name.GetRestore() == r.known.Name.Restore && (name.GetRestore() != "" || name.GetId() == r.ID)
-}
+// Lineage returns that of the node's history.
+func (r *Record) Lineage() string { return r.Name().GetRestore() }
 
 // HasArchive reports whether some node has seen the configured archive to be the cluster's, so that it cannot be new.
 // A restored cluster has had one from the start, so a node that does not know which takes any to be that.
 func (r *Record) HasArchive() bool {
 	known := r.introduction.Load()
-	return known.Archive == r.Archive || known.Archive == "" && known.Name.Restore != ""
+	return known.Archive == r.Archive || known.Archive == "" && isRestoreWord(known.Name.Restore)
 }
 
 // NoteArchive records that this node has seen that.
@@ -255,12 +300,29 @@ func (r *Record) Found(lineage string) error {
 	if !r.known.Blank && r.known.Name.Restore != lineage {
 		return fmt.Errorf("%s is already of a cluster that was founded", r.Self)
 	}
-	next := proto.CloneOf(r.known)
-	next.Name.Restore, next.Blank = lineage, false
-	if err := write(r.Disk, next); err != nil {
+	return r.enter(lineage)
+}
+
+// Enter ties a folder to the lineage of a recovery or a restore. Its log must be that lineage's, and the node must have no links.
+func (r *Record) Enter(lineage string, origin *historypb.Origin, topology *journalpb.Topology) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.topology = topology
+	if err := errors.Join(forgetHistory(r.Disk), server.SaveTopology(r.Disk, topology), r.keep(&journalpb.ClusterName{Restore: lineage}, origin)); err != nil {
 		return err
 	}
-	r.known, r.saved = next, next
+	return r.enter(lineage)
+}
+
+func (r *Record) enter(lineage string) error {
+	next := proto.CloneOf(r.known)
+	if next.Blank = false; next.Name.Restore != lineage {
+		next.Name.Restore, next.Growth, next.Outgrown = lineage, nil, nil
+	}
+	if err := r.save(next); err != nil {
+		return err
+	}
+	r.known = next
 	r.settle()
 	return nil
 }

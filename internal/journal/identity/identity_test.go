@@ -83,15 +83,13 @@ func meet(a, b *node) bool {
 }
 
 // journals returns three that have worked together.
-func journals(t *testing.T, restore string) (all []*node) {
+func journals(t *testing.T, lineage string) (all []*node) {
 	for i := range 3 {
 		n := newNode(t, model.Journal, i+1)
-		if restore != "" {
-			n.must(Restored(n.cfg.Disk, &journalpb.ClusterName{Id: "ours", Restore: restore}, n.cfg.Founding, "", nil))
-			n.work()
+		n.must(n.start().Found(lineage))
+		if all = append(all, n.work()); i > 0 {
+			meet(n, all[0])
 		}
-		all = append(all, n.start().work())
-		meet(n, all[0])
 	}
 	return all
 }
@@ -166,33 +164,6 @@ func TestAWorkerWithAnotherShapeSaysSo(t *testing.T) {
 	meet(worker.start(), all[0])
 	meet(worker, all[1])
 	wantError(t, worker.stopped, "says lanes = 1")
-}
-
-func TestNodesOfAnEarlierReleaseOutvoteAnotherShape(t *testing.T) {
-	wrong := newNode(t, model.Journal, 2)
-	wrong.cfg.Founding = founding(2, 1)
-	wrong.start().Overhear(model.NodeOf(model.Journal, 1), founding(2, 3))
-	wrong.Overhear(model.NodeOf(model.Journal, 3), founding(2, 3))
-	wantError(t, wrong.stopped, "replicas = 1")
-}
-
-func TestARestoreThatKeepsTheConfigurationIsAnotherCluster(t *testing.T) {
-	old, restored := journals(t, ""), journals(t, "first")
-	worker := newNode(t, model.Worker, 1).start().work()
-	if !meet(worker, old[0]) || meet(worker, restored[0]) || worker.stopped != nil {
-		t.Fatalf("one restored node takes the worker, or stops it: %v", worker.stopped)
-	}
-	meet(worker, restored[1])
-	if again, err := worker.Rejoin(worker.stopped); !again || err != nil || witness.Remembers(worker.Disk) || !meet(worker.start(), restored[0]) {
-		t.Errorf("the worker does not follow the restored nodes: %v, %v", again, err)
-	}
-
-	meet(old[2], restored[0])
-	meet(old[2], restored[1])
-	wantError(t, old[2].stopped, "different sides of a restore")
-	if again, _ := old[2].Rejoin(old[2].stopped); again || restored[0].stopped != nil {
-		t.Errorf("a node that was left behind joins, or stops another: %v", restored[0].stopped)
-	}
 }
 
 func TestAnEmptyOrDamagedFolderLearnsItsCluster(t *testing.T) {

@@ -1,9 +1,6 @@
 package identity
 
 import (
-	"errors"
-	"io/fs"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -12,46 +9,55 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
-// The origin has a file of its own, since the record is shown to every peer.
 const (
 	originFile   = "origin"
 	originFormat = 1
 )
 
-// Origin returns what the cluster was restored from, or nil if it was not or this node does not know.
+// Origin returns what the node's lineage goes on from, or nil if a founding began it or the node has yet to hear.
 func (r *Record) Origin() *historypb.Origin {
-	if kept := loadOrigin(r.Disk); kept.GetRestore() == r.Name().GetRestore() {
-		return kept.GetOrigin()
-	}
-	return nil
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.origin()
 }
 
-// loadOrigin returns nil if the file is missing or damaged. The archive supplies it again.
-func loadOrigin(files disk.FS) *historypb.KeptOrigin {
-	kept := new(historypb.KeptOrigin)
-	if data, err := disk.ReadChecked(files, originFile); err != nil || proto.Unmarshal(data, kept) != nil || kept.Format != originFormat {
+func (r *Record) origin() *historypb.Origin {
+	if r.kept.GetRestore() != word(r.known.Name) {
 		return nil
 	}
-	return kept
+	return r.kept.GetOrigin()
 }
 
-// NoteOrigin keeps the origin of the cluster's archive.
+// NoteOrigin keeps the origin that the archive has for the node's lineage.
 func (r *Record) NoteOrigin(origin *historypb.Origin) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if proto.Equal(r.Origin(), origin) {
+	return r.keep(r.known.Name, origin)
+}
+
+func (r *Record) keep(name *journalpb.ClusterName, origin *historypb.Origin) error {
+	next := &historypb.KeptOrigin{Format: originFormat, Restore: word(name), Origin: origin}
+	if proto.Equal(next, r.kept) {
 		return nil
 	}
-	return writeOrigin(r.Disk, r.Name(), origin)
-}
-
-func writeOrigin(files disk.FS, name *journalpb.ClusterName, origin *historypb.Origin) error {
-	return disk.WriteChecked(files, originFile, model.Marshal(&historypb.KeptOrigin{Format: originFormat, Restore: name.GetRestore(), Origin: origin}))
-}
-
-func forgetOrigin(files disk.FS) error {
-	if err := files.Remove(originFile); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	err := disk.WriteChecked(r.Disk, originFile, model.Marshal(next))
+	if err == nil {
+		r.kept = next
 	}
-	return nil
+	return err
+}
+
+func loadOrigin(files disk.FS) (*historypb.KeptOrigin, error) {
+	kept := new(historypb.KeptOrigin)
+	data, err := disk.ReadChecked(files, originFile)
+	if err == nil {
+		err = proto.Unmarshal(data, kept)
+	}
+	if err == nil {
+		err = model.Later("the file "+originFile+" has format", uint64(kept.Format), originFormat)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return kept, nil
 }

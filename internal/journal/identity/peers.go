@@ -1,20 +1,21 @@
 package identity
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
 // voice is what a journal node has last said of its cluster.
 type voice struct {
 	said *journalpb.Identity
-	// overheard says that it is of a release that does not introduce itself.
-	overheard bool
+	// age counts the calls of Settle since then.
+	age int
 }
 
 // Introduction returns what the node begins its links with. It is the same value until there is news.
@@ -32,28 +33,24 @@ func (r *Record) Meet(from model.NodeID, msg proto.Message) error {
 	err := r.conflict(from, said)
 	if err == nil {
 		r.hearOfGrowth(from, said.Growth)
-		err = r.hearOfRecovery(from, said)
 	}
 	if from.Role() != model.Journal {
 		return err
 	}
 	if err == nil {
 		r.change(func(next *journalpb.Identity) { r.learn(next, said) })
+		r.learnOrigin(said)
 	}
-	r.hear(from, voice{said: said})
+	r.heard[from] = &voice{said: said}
+	r.weighConfigurations()
+	r.weighLineages()
 	return err
 }
 
-// Overhear takes a topology that a peer has sent, which is all that a node of an earlier release says of its cluster.
-func (r *Record) Overhear(from model.NodeID, topology *journalpb.Topology) {
-	if from.Role() != model.Journal || topology.Version != r.Founding.Version {
-		return
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if before, known := r.heard[from]; !known || before.overheard {
-		r.hear(from, voice{said: &journalpb.Identity{Name: r.known.Name, Founding: topology}, overheard: true})
-	}
+// Admit drops a message from a peer of another lineage, whose link began while this node was blank.
+func (r *Record) Admit(from model.NodeID, introduction, _ proto.Message) error {
+	said, _ := introduction.(*journalpb.Identity)
+	return r.otherLineage(from, said)
 }
 
 func (r *Record) learn(next, said *journalpb.Identity) {
@@ -68,17 +65,26 @@ func (r *Record) learn(next, said *journalpb.Identity) {
 	}
 }
 
+// learnOrigin needs no archive, so that any node of a lineage can be the one that a later recovery goes on from.
+func (r *Record) learnOrigin(said *journalpb.Identity) {
+	if origin := new(historypb.Origin); r.isJournal() && r.origin() == nil && len(said.Origin) > 0 && proto.Unmarshal(said.Origin, origin) == nil {
+		_ = r.keep(r.known.Name, origin) // The next link brings it again.
+	}
+}
+
 // conflict says how a peer's cluster differs from this node's, if it does. Both come to the same verdict.
-// Only journal nodes are kept apart for their configuration, since others' place no replica.
 func (r *Record) conflict(from model.NodeID, said *journalpb.Identity) error {
-	own, journals := r.introduction.Load(), r.isJournal() && from.Role() == model.Journal
-	switch {
-	case journals && said.GetName().GetId() != own.Name.Id:
+	return cmp.Or(r.otherConfiguration(from, said), r.otherLineage(from, said))
+}
+
+// otherConfiguration keeps only journal nodes apart, since others' configurations place no replica.
+func (r *Record) otherConfiguration(from model.NodeID, said *journalpb.Identity) error {
+	switch own := r.introduction.Load(); {
+	case !r.isJournal() || from.Role() != model.Journal:
+	case said.GetName().GetId() != own.Name.Id:
 		return fmt.Errorf("%s is of the cluster with the id %q, but this node's configuration says %q; give every node the same file", from, said.GetName().GetId(), own.Name.Id)
-	case journals && own.Founding != nil && r.otherShape(from, said) != nil:
+	case own.Founding != nil:
 		return r.otherShape(from, said)
-	case !own.Blank && !said.Blank && said.GetName().GetRestore() != own.Name.Restore:
-		return fmt.Errorf("%s and this node are on different sides of a restore; keep a copy of the folder that was left behind, and start its node with an empty one", from)
 	}
 	return nil
 }
@@ -91,55 +97,33 @@ func (r *Record) otherShape(from model.NodeID, said *journalpb.Identity) error {
 		from, shape(said.Founding), shape(r.Founding))
 }
 
-// hear stops the node once most journal nodes are of another cluster. One or two cannot, so that a stray stops no sound node.
-func (r *Record) hear(from model.NodeID, v voice) {
-	r.heard[from] = v
-	voices, holdsState := len(r.heard), r.holdsState()
-	if r.isJournal() {
-		voices++
-	}
+// weighConfigurations stops the node once most journal nodes have another. One or two cannot, so that a stray stops no sound node.
+func (r *Record) weighConfigurations() {
 	var (
 		against int
 		reason  error
-		theirs  *journalpb.ClusterName
 	)
 	for node, v := range r.heard {
-		err := r.conflict(node, v.said)
+		err := r.otherConfiguration(node, v.said)
 		// A worker or an agent with another shape forks nothing, but would seem well and miss whole lanes.
 		if err == nil && !r.isJournal() && r.unchanged {
 			err = r.otherShape(node, v.said)
 		}
-		// Empty nodes are no evidence against one that has a history.
-		if err != nil && (!v.said.Blank || !holdsState) {
-			against, reason, theirs = against+1, err, v.said.GetName()
+		// Empty nodes and strays are no evidence against one that has a history.
+		if err != nil && (r.known.Blank || !v.said.Blank && r.otherLineage(node, v.said) == nil) {
+			against, reason = against+1, err
 		}
 	}
-	if 2*against <= max(voices, len(r.Founding.Nodes)) {
-		return
-	}
-	if r.isJournal() && holdsState || theirs.GetRestore() == r.known.Name.Restore {
+	if r.areMost(against, r.Founding) {
 		r.Stop(reason)
-	} else {
-		r.Stop(adrift{theirs.GetRestore()})
 	}
 }
 
-// adrift stops a node that has no journal to lose, and names the restore that the journal nodes are of.
-type adrift struct{ restore string }
-
-func (adrift) Error() string {
-	return "the journal nodes are of another cluster than this node knew, as after a restore"
-}
-
-// Rejoin readies the folder of a node that has stopped with that cause, for a start in the journal nodes' cluster.
-// It reports false if the cause does not allow one.
-func (r *Record) Rejoin(cause error) (bool, error) {
-	found, ok := errors.AsType[adrift](cause)
-	if !ok {
-		return errors.Is(cause, errRecovered), nil
+// areMost reports whether so many are most of a topology's journal nodes, and of those that have been heard.
+func (r *Record) areMost(count int, topology *journalpb.Topology) bool {
+	voices := len(r.heard)
+	if r.isJournal() {
+		voices++
 	}
-	if err := forget(r.Disk); err != nil {
-		return true, err
-	}
-	return true, write(r.Disk, &journalpb.Identity{Format: format, Name: &journalpb.ClusterName{Id: r.ID, Restore: found.restore}})
+	return 2*count > max(voices, len(topology.GetNodes()))
 }

@@ -45,6 +45,12 @@ func (r *Record) Confirm(log *wal.Log) error {
 	defer r.mu.Unlock()
 	r.log = log
 	r.settle()
+	if r.known.Outgrown != nil {
+		return errOutgrown
+	}
+	if err := checkNotGivenUp(log, r.topology); err != nil {
+		return err
+	}
 	if r.known.Founding != nil || !r.unchanged {
 		return nil
 	}

@@ -13,8 +13,8 @@ import (
 
 // A recovery may give up the removal of a node, or the revocation of a key. The archive's notices show those, and the cluster repeats them.
 
-// KeepRemoved has a topology do without the nodes that a notice does. A journal node that it lists is only marked, since lanes count on its vote.
-func KeepRemoved(topology, notice *journalpb.Topology) {
+// keepRemoved has a topology do without the nodes that a notice does. A journal node that it lists is only marked, since lanes count on its vote.
+func keepRemoved(topology, notice *journalpb.Topology) {
 	p := plan{next: topology}
 	for _, id := range slices.Concat(notice.Removed, notice.Unwanted) {
 		switch {
@@ -40,30 +40,36 @@ func revokeAtLeast(topology *journalpb.Topology, wanted *journalpb.Revocation) {
 	}
 }
 
-// CloseGaps returns the next topology, which also refuses what the last notice in each gap did, or nil if no gap has one.
-// Such a gap is dropped, so that a revocation can still be taken back.
-func CloseGaps(current *journalpb.Topology, notices []*journalpb.Topology) (next *journalpb.Topology) {
-	for _, gap := range current.Gaps {
-		var last *journalpb.Topology
-		for _, notice := range notices {
-			if notice.Version > max(gap.After, last.GetVersion()) && notice.Version < gap.Before {
-				last = notice
-			}
-		}
-		if last == nil {
+// Heed returns the next topology, which also refuses what the latest notice of each other lineage does, or nil if it has heeded them all.
+// Each is heeded once, so that a revocation can still be taken back.
+func Heed(current *journalpb.Topology, own string, notices []*journalpb.Topology) (next *journalpb.Topology) {
+	for _, notice := range notices {
+		same := func(h *journalpb.Heeded) bool { return h.Lineage == notice.Lineage }
+		at := slices.IndexFunc(current.Heeded, same)
+		if notice.Lineage == own || notice != LatestNotice(notices, notice.Lineage) || at >= 0 && current.Heeded[at].Version >= notice.Version {
 			continue
 		}
 		if next == nil {
 			next = proto.CloneOf(current)
 			next.Version++
 		}
-		next.Gaps = slices.DeleteFunc(next.Gaps, func(other *journalpb.Gap) bool { return proto.Equal(other, gap) })
-		KeepRemoved(next, last)
-		for _, revocation := range last.Revoked {
+		next.Heeded = append(slices.DeleteFunc(next.Heeded, same), &journalpb.Heeded{Lineage: notice.Lineage, Version: notice.Version})
+		keepRemoved(next, notice)
+		for _, revocation := range notice.Revoked {
 			revokeAtLeast(next, revocation)
 		}
 	}
 	return next
+}
+
+// LatestNotice returns that of a lineage, or nil.
+func LatestNotice(notices []*journalpb.Topology, lineage string) (latest *journalpb.Topology) {
+	for _, notice := range notices {
+		if notice.Lineage == lineage && notice.Version > latest.GetVersion() {
+			latest = notice
+		}
+	}
+	return latest
 }
 
 // Dismiss returns the topology that comes next in removing the unwanted journal nodes, or nil if there is none for now. status must list the nodes.

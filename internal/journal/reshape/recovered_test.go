@@ -11,7 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 )
 
-func TestOnlyTheLastNoticeOfAGapIsRepeatedAndOnlyOnce(t *testing.T) {
+func TestOnlyTheLastNoticeOfEachOtherLineageIsRepeatedAndOnlyOnce(t *testing.T) {
 	worker := func(n int) uint32 { return uint32(model.NodeOf(model.Worker, n)) }
 	revoked := func(ends ...int64) (all []*journalpb.Revocation) {
 		for i, end := range ends {
@@ -20,17 +20,19 @@ func TestOnlyTheLastNoticeOfAGapIsRepeatedAndOnlyOnce(t *testing.T) {
 		return all
 	}
 	current := newGrid(t, 3, 1).topology
-	current.Version, current.Revoked, current.Gaps = 101, revoked(50, 5), []*journalpb.Gap{{After: 3, Before: 100}}
-	outside := []*journalpb.Topology{{Version: 3, Revoked: revoked(99)}, {Version: 100, Revoked: revoked(99)}}
-	if next := CloseGaps(current, outside); next != nil {
-		t.Errorf("notices from outside the gap give %v", next)
+	current.Version, current.Revoked, current.Heeded = 4, revoked(50, 5), []*journalpb.Heeded{{Lineage: "parent", Version: 3}}
+	known := []*journalpb.Topology{{Lineage: "parent", Version: 3, Revoked: revoked(99)}, {Lineage: "own", Version: 100, Revoked: revoked(99)}}
+	if next := Heed(current, "own", known); next != nil {
+		t.Errorf("notices that it knows give %v", next)
 	}
-	notices := append(outside,
-		&journalpb.Topology{Version: 6, Revoked: revoked(7, 7, 7), Removed: []uint32{worker(4), journal(3)}},
-		&journalpb.Topology{Version: 5, Revoked: revoked(99, 99)})
+	notices := append(known,
+		&journalpb.Topology{Lineage: "parent", Version: 6, Revoked: revoked(7, 7, 7), Removed: []uint32{journal(3)}},
+		&journalpb.Topology{Lineage: "parent", Version: 5, Revoked: revoked(99, 99)},
+		&journalpb.Topology{Lineage: "sibling", Version: 2, Removed: []uint32{worker(4)}})
 	want := proto.CloneOf(current)
-	want.Version, want.Gaps, want.Revoked, want.Removed, want.Unwanted = 102, nil, revoked(50, 7, 7), []uint32{worker(4)}, []uint32{journal(3)}
-	if next := CloseGaps(current, notices); !proto.Equal(next, want) {
+	want.Version, want.Revoked, want.Removed, want.Unwanted = 5, revoked(50, 7, 7), []uint32{worker(4)}, []uint32{journal(3)}
+	want.Heeded = []*journalpb.Heeded{{Lineage: "parent", Version: 6}, {Lineage: "sibling", Version: 2}}
+	if next := Heed(current, "own", notices); !proto.Equal(next, want) || Heed(next, "own", notices) != nil {
 		t.Errorf("got %v\nwant %v", next, want)
 	}
 }

@@ -1,8 +1,6 @@
 package server
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -16,7 +14,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/cache"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
-	"github.com/reprise-grid/reprise/internal/journal/replica"
 	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/journal/witness"
@@ -77,11 +74,6 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 		s.env.Send(from, s.Topology())
 	case *journalpb.Topology:
 		if from.Node.Role() == model.Journal && m.Version > s.Topology().Version {
-			// The topology is not saved then, so that the next start finds the same.
-			if err := s.checkLastRecovery(m); err != nil {
-				s.env.Fail(err)
-				return
-			}
 			if s.adopt(m); from.Node == s.cfg.ID {
 				s.spread(m)
 			}
@@ -117,10 +109,6 @@ func (s *supervisor) Flush() { s.relay.flush(s.env) }
 // adopt starts the lanes that are new to this node. One that is moving away
 // keeps running, since it may be needed until its successor has caught up.
 func (s *supervisor) adopt(topology *journalpb.Topology) {
-	if err := s.checkGivenUp(topology); err != nil {
-		s.env.Fail(err)
-		return
-	}
 	for _, node := range topology.Nodes {
 		s.env.Learn(model.NodeID(node.Id), node.MeshAddress)
 	}
@@ -144,36 +132,6 @@ func (s *supervisor) adopt(topology *journalpb.Topology) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.topology, s.lanes = topology, running
-}
-
-// checkGivenUp refuses a log with a lane that a recovery gave up whole, since one that is added later takes its number.
-func (s *supervisor) checkGivenUp(topology *journalpb.Topology) error {
-	for _, id := range s.log.Lanes() {
-		var first uint64
-		if int(id) < len(topology.Lanes) {
-			first = replica.FirstTerm(topology.Lanes[id].Recoveries)
-		} else if all := topology.Lanes[model.ControlLane].Recoveries; len(all) > 0 {
-			first = all[len(all)-1].Term
-		}
-		if term, _ := s.log.Term(id, s.log.Last(id)); term > 0 && term < first {
-			return fmt.Errorf("the cluster has recovered without lane %d as this node holds it; keep a copy of this node's data folder, then start the node with an empty one", id)
-		}
-	}
-	return nil
-}
-
-// checkLastRecovery refuses to go on from a recovery that a later topology has no record of. The one that took its place
-// may have used the same terms, and then Raft would take the two logs for one.
-func (s *supervisor) checkLastRecovery(later *journalpb.Topology) error {
-	own := s.Topology().Lanes[model.ControlLane].Recoveries
-	if len(own) == 0 || !slices.ContainsFunc(s.log.Lanes(), func(id model.LaneID) bool { return s.log.Last(id) > 0 }) {
-		return nil
-	}
-	if !slices.ContainsFunc(later.Lanes[model.ControlLane].Recoveries, func(kept *journalpb.Kept) bool { return kept.Number == own[len(own)-1].Number }) {
-		return errors.New("other journal nodes have been through another recovery than this one, and a later one by their clocks; " +
-			"stop the nodes of the recovery that you gave up, keep a copy of their data folders, then start them with empty ones")
-	}
-	return nil
 }
 
 // spread passes on what a lane here has learnt, since epochs wait for the founders of a new lane to hear of it.

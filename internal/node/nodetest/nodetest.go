@@ -25,9 +25,11 @@ type Cluster struct {
 	*config.Cluster
 	// Client is an operator's.
 	Client *client.Client
-	// AcceptLoss and Lost are given to the nodes that start while they are set.
+	// AcceptLoss, Lost, Lineage and Skew are given to the nodes that start while they are set.
 	AcceptLoss bool
 	Lost       []model.NodeID
+	Lineage    string
+	Skew       func() time.Duration
 
 	t     testing.TB
 	stops map[model.NodeID]func()
@@ -58,7 +60,7 @@ func (c *Cluster) Start(ids ...model.NodeID) {
 	for _, id := range ids {
 		ctx, cancel := context.WithCancel(context.Background())
 		log := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", id.String())
-		done, options := make(chan struct{}), node.Options{Cluster: c.Cluster, ID: id, Log: log, AcceptLoss: c.AcceptLoss, Lost: c.Lost}
+		done, options := make(chan struct{}), node.Options{Cluster: c.Cluster, ID: id, Log: log, AcceptLoss: c.AcceptLoss, Lost: c.Lost, Lineage: c.Lineage, Skew: c.Skew}
 		go func() {
 			defer close(done)
 			if err := node.Run(ctx, options); err != nil {

@@ -1,4 +1,4 @@
-"""Keeps a handle to its own job. After a recovery or a restore, that job may be gone, and another have its id."""
+"""Keeps a handle to its own job. After a recovery or a restore, that job may be gone."""
 
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -18,11 +18,11 @@ class JobLine:
         """The latest that was read."""
         self.recovery = recovery
         """The job is known to have outlived this one."""
-        transport.recovery = max(transport.recovery, recovery)
+        transport.recovery = transport.recovery or recovery
 
     def confirm(self, deadline: Deadline | None = None) -> int:
         """Looks for the job if there has been a recovery since it was last seen, and returns the latest."""
-        while self.recovery < (latest := self._transport.recovery):
+        while self.recovery != (latest := self._transport.recovery):
             try:
                 self._take(self._transport.call("GetJob", {"job": self.status.id}, 0, None, deadline))
             except NotFound:

@@ -121,7 +121,7 @@ class Transport(PerProcess, Portable):
     ) -> Json:
         """Makes a unary call, for which a healthy node may need ``takes_s`` seconds.
 
-        It raises TimeoutError in place of trying again after the ``deadline``, and ApiError after a later ``recovery``.
+        It raises TimeoutError in place of trying again after the ``deadline``, and ApiError after another ``recovery``.
         """
         body, attempts = _encode(request), Attempts(self, takes_s, deadline)
         headers = {"Content-Type": "application/json", **(headers or {})}
@@ -135,7 +135,7 @@ class Transport(PerProcess, Portable):
 
     def check_history(self, recovery: int, advice: str) -> None:
         """Raises ApiError if what was learnt since that recovery may no longer hold."""
-        if recovery < self.recovery:
+        if recovery != self.recovery:
             raise Recovered("data_loss", f"the cluster was recovered, and may have lost its latest inputs; {advice}")
 
     def recently(self) -> tuple[int, str]:
@@ -203,13 +203,14 @@ class Transport(PerProcess, Portable):
             self.reached = True
             epoch, _, now = response.headers.get("Reprise-Now", "0").partition(" ")
             self._now, self._heard_at = (max(int(epoch) - _EPOCH_SLACK, 0), now), time.time()
-            said = int(response.headers.get("Reprise-Recovery", 0))
-            self.recovery = max(self.recovery, said)
+            said = int(response.headers.get("Reprise-Recovery", self.recovery))
+            if said != self.recovery:  # Neither lineages nor the versions of their topologies have an order.
+                self.recovery, self._topology_version = said, 0
             self._learn(response.headers.get("Reprise-Endpoints", "0"))
             self._growth = response.headers.get("Reprise-Growth", self._growth)
             if recovery is not None:
                 self.check_history(recovery, "the job's records, read anew, show what it has")
-            elif 0 < named < said:
+            elif named and named != said:
                 raise Transient("the cluster was recovered")
             if response.status_code != httpx.codes.OK:
                 transient = NoRoom if "Reprise-No-Room" in response.headers else Transient

@@ -31,9 +31,9 @@ func growTo(t *testing.T, c *nodetest.Cluster, lanes uint32) {
 	awaitArchived(t, c, end)
 }
 
-func wantArchiveReplays(t *testing.T, location string) model.Epoch {
+func wantArchiveReplays(t *testing.T, c *nodetest.Cluster) model.Epoch {
 	t.Helper()
-	kept, err := keeper.OpenArchive(t.Context(), location, t.TempDir())
+	kept, err := keeper.OpenArchiveAt(t.Context(), c.ArchiveLocation(), t.TempDir(), lineageOf(t, c))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -46,7 +46,7 @@ func TestALaneThatIsAddedAgainIsNotTheOneThatWasGivenUp(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, local.Shape{Lanes: 1, Workers: 2, Archive: "archive"})
 	c.KeepLocal.Duration = 0 // the default, so that the image needs no archive
-	journals, image, abandoned := nodesOf(c, model.Journal), t.TempDir(), t.TempDir()
+	journals, image := nodesOf(c, model.Journal), t.TempDir()
 	c.Start(c.Nodes()...)
 	awaitArchived(t, c, c.Wait(c.Submit(relay, relayOf(4))).EndEpoch)
 	c.Stop(c.Nodes()...)
@@ -56,7 +56,6 @@ func TestALaneThatIsAddedAgainIsNotTheOneThatWasGivenUp(t *testing.T) {
 
 	destroy(t, c, journals...)
 	copyFolder(t, image, c.DataDir(journals[0]))
-	copyFolder(t, filepath.Join(c.ArchiveLocation(), "lane-2"), abandoned)
 	c.Archive, c.AcceptLoss = "", true
 	c.Start(c.Nodes()...)
 	awaitHashed(t, c, c.Wait(c.Submit(relay, relayOf(4))).EndEpoch)
@@ -65,31 +64,14 @@ func TestALaneThatIsAddedAgainIsNotTheOneThatWasGivenUp(t *testing.T) {
 	c.Start(c.Nodes()...)
 	growTo(t, c, 2)
 	c.Stop(c.Nodes()...)
-	whole := wantArchiveReplays(t, c.ArchiveLocation())
+	whole := wantArchiveReplays(t, c)
 
 	// Had the new lane's replicas not reached the archive, its history would end where that lane begins.
-	lane := filepath.Join(c.ArchiveLocation(), "lane-2")
+	lane := filepath.Join(c.ArchiveLocation(), "lineage-"+lineageOf(t, c).Lineage, "lane-2")
 	if err := os.RemoveAll(lane); err != nil {
 		t.Fatal(err)
 	}
-	copyFolder(t, abandoned, lane)
-	if end := wantArchiveReplays(t, c.ArchiveLocation()); end >= whole {
+	if end := wantArchiveReplays(t, c); end >= whole {
 		t.Errorf("without the new lane, the archive ends at epoch %d, and with it at %d", end, whole)
 	}
-}
-
-// The recoveries of earlier releases left no record, so a lane that was added after one has the era of the lane that it gave up.
-func TestALaneThatIsAddedAgainInTheSameEraIsArchived(t *testing.T) {
-	t.Parallel()
-	shape := local.Shape{Lanes: 1, Workers: 2, Archive: "archive"}
-	c, other := newCluster(t, shape), newCluster(t, shape)
-	other.Start(other.Nodes()...)
-	growTo(t, other, 2)
-	other.Stop(other.Nodes()...)
-	c.Start(c.Nodes()...)
-	awaitArchived(t, c, c.Wait(c.Submit(relay, relayOf(4))).EndEpoch)
-	copyFolder(t, filepath.Join(other.ArchiveLocation(), "lane-2"), filepath.Join(c.ArchiveLocation(), "lane-2"))
-	growTo(t, c, 2)
-	c.Stop(c.Nodes()...)
-	wantArchiveReplays(t, c.ArchiveLocation())
 }

@@ -55,23 +55,23 @@ func planLane(ctx context.Context, lane *index.Lane, end model.Epoch) (lanePlan,
 	return plan, err
 }
 
-func (r *restorer) writeLane(ctx context.Context, log *wal.Log, plan lanePlan) error {
+func (r *rebuilder) writeLane(ctx context.Context, log *wal.Log, plan lanePlan) error {
 	id := plan.index.Lane
 	if err := r.writePacks(ctx, plan); err != nil {
 		return err
 	}
 	batch, size, last := &wal.Write{Lane: id}, 0, plan.base
 	if plan.inherited > 0 {
-		state, err := r.old.Archive().State(ctx, id, plan.inherited-1)
+		state, err := r.Archive().State(ctx, id, plan.inherited-1)
 		if err != nil {
 			return err
 		}
-		voters := slices.Sorted(slices.Values(r.topology.Lanes[id].Founders))
-		batch.Snapshot = &wal.Snapshot{Index: plan.base, Term: r.term, Members: &journalpb.Members{Voters: voters}, Data: state}
+		voters := slices.Sorted(slices.Values(r.plan.Topology.Lanes[id].Founders))
+		batch.Snapshot = &wal.Snapshot{Index: plan.base, Term: r.plan.Term, Members: &journalpb.Members{Voters: voters}, Data: state}
 	}
 	add := func(entry []byte) {
 		last++
-		batch.Entries, size = append(batch.Entries, wal.Entry{Index: last, Term: r.term, Data: entry}), size+len(entry)
+		batch.Entries, size = append(batch.Entries, wal.Entry{Index: last, Term: r.plan.Term, Data: entry}), size+len(entry)
 	}
 	carrier := r.carriers.For(id, model.Grid)
 	err := plan.index.EachEntry(ctx, plan.base+1, plan.last+1, func(at uint64, old []byte) error {
@@ -80,7 +80,7 @@ func (r *restorer) writeLane(ctx context.Context, log *wal.Log, plan lanePlan) e
 			body, keep, err := in.Body, true, error(nil)
 			opensEpoch := at == plan.cut && (in.Kind == model.KindSeal || in.Kind == model.KindMarker || in.Kind == model.KindDecision || in.Kind == model.KindPiece)
 			if at >= plan.cut && !opensEpoch {
-				body, keep, err = vouchingPart(in, r.old.End)
+				body, keep, err = vouchingPart(in, r.End)
 			} else if in.Kind.Carried() && len(body) == 0 {
 				body, err = carrier(ctx, in)
 			}
@@ -106,9 +106,9 @@ func (r *restorer) writeLane(ctx context.Context, log *wal.Log, plan lanePlan) e
 		return err
 	}
 	if id == model.ControlLane {
-		add(lossEntry(r.topology, uint32(model.ControlLane)))
+		add(lossEntry(r.plan, uint32(model.ControlLane)))
 	}
-	batch.State = &wal.State{Term: r.term, Commit: last}
+	batch.State = &wal.State{Term: r.plan.Term, Commit: last}
 	return log.Seed(batch)
 }
 
@@ -122,12 +122,12 @@ func (p lanePlan) isUnbacked(in *model.Input) bool {
 }
 
 // writePacks gives the node the checkpoints that copies start from.
-func (r *restorer) writePacks(ctx context.Context, plan lanePlan) error {
+func (r *rebuilder) writePacks(ctx context.Context, plan lanePlan) error {
 	for _, ref := range plan.starts {
 		for _, pack := range ref.GetLayout().GetPacks() {
 			data, err := plan.index.Packs.Read(ctx, packs.Whole(pack))
 			if err == nil {
-				err = packs.Files{FS: r.disk, Lane: plan.index.Lane}.Write(pack, data)
+				err = packs.Files{FS: r.files, Lane: plan.index.Lane}.Write(pack, data)
 			}
 			if err != nil {
 				return err

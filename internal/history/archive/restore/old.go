@@ -5,6 +5,7 @@ import (
 	"os"
 
 	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/history/rederive"
@@ -19,7 +20,7 @@ type Old struct {
 }
 
 // Describe reads that from the old cluster's archive.
-func Describe(ctx context.Context, location string) (Old, error) {
+func Describe(ctx context.Context, location, lineage string) (Old, error) {
 	if err := archive.CheckLocation(location); err != nil {
 		return Old{}, err
 	}
@@ -28,7 +29,7 @@ func Describe(ctx context.Context, location string) (Old, error) {
 		return Old{}, err
 	}
 	defer os.RemoveAll(indexes)
-	archived, err := keeper.OpenArchive(ctx, location, indexes)
+	archived, err := keeper.OpenArchiveAt(ctx, location, indexes, &historypb.Origin{Lineage: lineage})
 	if err != nil {
 		return Old{}, err
 	}

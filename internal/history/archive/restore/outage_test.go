@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -71,7 +72,7 @@ func TestARestoredClusterTakesNewWorkWithoutTheOldArchive(t *testing.T) {
 }
 
 func TestARestoredClusterTakesANewArchiveWhileItsLogsHaveAll(t *testing.T) {
-	c, _, old := restoredFromArchive(t)
+	c, from, old := restoredFromArchive(t)
 	onJournals := func(name string) {
 		for _, id := range nodesOf(c, model.Journal) {
 			noError(t, os.RemoveAll(filepath.Join(c.DataDir(id), name)))
@@ -92,16 +93,19 @@ func TestARestoredClusterTakesANewArchiveWhileItsLogsHaveAll(t *testing.T) {
 	wantRefusal("It is not new")
 	noError(t, os.Rename(c.Resolve("unmounted"), c.ArchiveLocation()))
 
-	// An earlier release's restore left the nodes no origin.
+	// Without their origin, the nodes cannot say where the earlier segments are.
 	onJournals("origin")
 	c.Archive = "second"
-	wantRefusal("has read the last archive")
+	wantRefusal("It cannot be a new one")
 	c.Archive = "archive"
 	c.Start(c.Nodes()...)
 	between := runAs(t, c, "between")
 	historytest.Eventually(t, "the nodes to keep the origin", func() bool {
 		kept, _ := filepath.Glob(filepath.Join(c.Resolve(c.Data), "*", "origin"))
-		return len(kept) == len(c.Journals)
+		return len(kept) == len(c.Journals) && !slices.ContainsFunc(kept, func(name string) bool {
+			origin, _ := os.ReadFile(name)
+			return !strings.Contains(string(origin), from)
+		})
 	})
 	c.Stop(c.Nodes()...)
 

@@ -1,12 +1,11 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
-	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -17,24 +16,11 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/archive"
 )
 
-// recoveryTerm is that of the entries that a return to the archive writes. It leaves room for the eras between two.
-func recoveryTerm(number uint64) uint64 { return number << 48 }
-
-// topologyLeap puts a recovery's topology after any that only the lost nodes knew, which workers and agents may have saved.
-const topologyLeap = 10_000
-
-// leap gives a plan's topology its version, which is also the recovery's number. An earlier recovery may have left
-// no trace in these disks and no archive, though clients and workers remember it. Then only the time puts this one after it.
-func (r *Recovery) leap(topology *journalpb.Topology, b backup) {
-	known := topology.Version
-	topology.Version = max(later(later(topology, b.refusals), b.returned).Version+topologyLeap, uint64(max(time.Now().UnixMilli(), 0)))
-	if r.Archive == "" {
-		topology.Gaps = append(topology.Gaps, &journalpb.Gap{After: known, Before: topology.Version})
-	}
-}
-
 // refusal is why the logs that are left cannot be recovered, however long the nodes wait.
 type refusal struct{ error }
+
+func (r refusal) Error() string { return "No log has been changed, as " + r.error.Error() }
+func (r refusal) Unwrap() error { return r.error }
 
 // backup is what the cluster's archive holds.
 type backup struct {
@@ -43,18 +29,13 @@ type backup struct {
 	topology *journalpb.Topology
 	// needs has the entry that each lane must keep, so as to give up nothing through the cut.
 	needs []uint64
-	// recoveries counts the returns to it so far. returned is the topology of the last, which no segment may hold yet.
-	recoveries uint64
-	returned   *journalpb.Topology
-	// refusals is the latest notice of removed nodes and revoked keys, or nil.
-	refusals *journalpb.Topology
 }
 
-func readBackup(ctx context.Context, location string) (b backup, _ error) {
+func readBackup(ctx context.Context, location, lineage string) (b backup, _ error) {
 	if location == "" {
 		return b, nil
 	}
-	kept, at, err := archive.OpenAt(ctx, location, nil)
+	kept, at, err := archive.OpenAt(ctx, location, &historypb.Origin{Lineage: inArchive(lineage)})
 	if errors.Is(err, archive.ErrEmpty) {
 		return b, nil
 	} else if err != nil {
@@ -71,79 +52,101 @@ func readBackup(ctx context.Context, location string) (b backup, _ error) {
 			return b, err
 		}
 	}
-	recoveries, last, err := kept.Recovery(ctx)
-	b.recoveries, b.returned = recoveries, last.GetTopology()
-	return b, err
+	return b, nil
 }
 
-// makePlan decides where every lane goes on from: the best logs, cut to fit, unless the archive holds more.
+// makePlan draws a lineage, and decides where it goes on from.
 func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryPlan, error) {
+	if s.doubt != nil {
+		return nil, refusal{s.doubt}
+	}
 	// The archive may have grown until the last node stopped.
-	b, err := readBackup(ctx, r.Archive)
-	if err == nil {
-		b.refusals, err = r.readRefusals(ctx)
+	b, err := readBackup(ctx, r.Archive, s.lineage)
+	refusals, unread := r.readRefusals(ctx)
+	if err = cmp.Or(err, unread); err != nil {
+		return nil, refusal{fmt.Errorf("the logs cannot be compared with the archive: %w. To accept a loss without the archive, remove its setting for this start", err)}
+	}
+	if err := r.checkNoRival(ctx, s); err != nil {
+		return nil, refusal{err}
+	}
+	if b.topology.GetVersion() > s.topology.Version {
+		r.learnt[s.lineage] = b.topology
+		return nil, errors.New("the archive has a later topology than any node knew of")
+	}
+	plan, err := r.planCuts(ctx, s, b)
+	if errors.Is(err, errShort) {
+		err = r.planReturn(ctx, s, b, plan)
 	}
 	if err != nil {
 		return nil, err
 	}
+	plan.Lineage, plan.Parent, plan.Parties = archive.NewLineage(r.Rand), s.lineage, s.those(undecided)
+	for _, a := range s.answers {
+		plan.Term = max(plan.Term, a.Term+1)
+	}
+	plan.Topology = s.keepRefusing(plan.Topology, refusals)
+	return plan, nil
+}
+
+// planCuts goes on from the best logs, cut to fit. If the archive holds more, it returns the draft and errShort.
+func (r *Recovery) planCuts(ctx context.Context, s survey, b backup) (*historypb.RecoveryPlan, error) {
 	plan, whole, err := draft(s, b)
-	if errors.Is(err, errShort) {
-		return r.planReturn(ctx, s, b, plan)
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		return plan, err
 	}
 	ends, err := fit(ctx, s.topology, whole, surveyed{r, s})
 	switch {
 	case errors.Is(err, errLetGo) && b.at != nil:
-		return r.planReturn(ctx, s, b, plan)
+		return plan, errShort
 	case errors.Is(err, errLetGo):
-		return nil, refusal{fmt.Errorf("%w, and no archive holds that epoch in every lane; find a later disk of the lane that is behind. No log has been changed", err)}
+		return nil, refusal{fmt.Errorf("%w, and no archive holds that epoch in every lane; find a later disk of the lane that is behind", err)}
 	case err != nil:
 		return nil, err
 	}
+	var cuts []*historypb.Position
 	for lane, end := range ends {
 		if plan.Lanes[lane].Kept = end.Last; lane < len(b.needs) && end.Last.GetIndex() < b.needs[lane] {
-			return r.planReturn(ctx, s, b, plan)
+			return plan, errShort
 		}
+		cuts = append(cuts, s.released(lane, end.Last.GetIndex()))
 	}
 	s.markSetBack(plan)
 	control := ends[model.ControlLane]
-	plan.Topology = proto.CloneOf(later(s.topology, control.Topology))
-	keepRefusing(plan.Topology, b.refusals)
-	s.revokeRemoved(plan.Topology, b.refusals)
-	if r.leap(plan.Topology, b); len(plan.Topology.Lanes) != len(plan.Lanes) {
-		r.learn(control.Topology)
-		return nil, errors.New("the control lane names more lanes than any node knew of")
+	if control.Topology.GetVersion() > s.topology.Version {
+		r.learnt[s.lineage] = control.Topology
+		return nil, errors.New("the control lane has a later topology than any node knew of")
 	}
-	plan.Topology.Semantics = semanticsAfterLoss(plan.Topology.Semantics)
-	r.beginEra(plan, s, b)
+	plan.Topology = successor(s.topology)
 	for _, config := range plan.Topology.Lanes {
-		config.AfterEpoch, config.FoundingRuns = min(config.AfterEpoch, control.Epoch), nil
+		config.AfterEpoch = min(config.AfterEpoch, control.Epoch)
+	}
+	plan.Origin = archive.Descend(&journalpb.ClusterName{Restore: s.lineage}, s.origin(), cuts)
+	// Until the new lineage has archived as much again, a restore of it goes by what the archive holds now.
+	if b.at.GetLineage() == plan.Origin.Lineage && r.checkContinues(ctx, s, b) == nil {
+		plan.Origin.Epoch, plan.Origin.Extent, plan.Origin.Forks = b.at.Epoch, b.at.Extent, b.at.Forks
 	}
 	return plan, nil
 }
 
-// beginEra gives a plan its term, and has its topology record what it keeps.
-//
-// That topology may be the archive's, and name a recovery that none of the logs has been through.
-func (r *Recovery) beginEra(plan *historypb.RecoveryPlan, s survey, b backup) {
-	era := archive.EraOf(recoveryTerm(b.recoveries))
-	for _, kept := range plan.Topology.Lanes[model.ControlLane].Recoveries {
-		era = max(era, archive.EraOf(kept.Term)+1) // that of its leaders
+// successor returns the first topology of a lineage.
+func successor(topology *journalpb.Topology) *journalpb.Topology {
+	next := proto.CloneOf(topology)
+	next.Version, next.Semantics = next.Version+1, model.Semantics
+	for _, config := range next.Lanes {
+		config.FoundingRuns, config.Recoveries = nil, nil
 	}
+	return next
+}
+
+// released returns the last of a lane's kept entries that some log has left to the archive.
+func (s survey) released(lane int, kept uint64) *historypb.Position {
+	last := new(historypb.Position)
 	for _, a := range s.answers {
-		era = max(era, archive.EraOf(a.Term))
+		if at := a.Lanes[uint32(lane)].GetReleased(); at.GetIndex() > last.Index && at.Index <= kept {
+			last = at
+		}
 	}
-	// The planner's number keeps two plans from ever sharing a term.
-	plan.Term = (era+1)<<32 | uint64(r.Node.Number())
-	for lane, config := range plan.Topology.Lanes {
-		last := plan.Lanes[lane].Kept
-		// A replica that took up entries which such a recovery gave up would be told to stop.
-		config.Recoveries = slices.DeleteFunc(config.Recoveries, func(kept *journalpb.Kept) bool {
-			return last.GetTerm() < kept.Term && last.GetIndex() > kept.Index
-		})
-		config.Recoveries = append(config.Recoveries, &journalpb.Kept{Term: plan.Term, Index: last.GetIndex(), Number: plan.Topology.Version})
-	}
+	return last
 }
 
 // surveyed is the best logs of a survey, on the nodes that hold them.
@@ -158,7 +161,7 @@ func (l surveyed) reach(ctx context.Context, limits *historypb.ReachRequest) (*h
 		return &historypb.ReachResponse{Last: new(historypb.EntryId), First: limits.Whole + 1}, nil
 	}
 	limits.Run = best.Run
-	return answerOf(l.clientOf(l.s, best).Reach(ctx, connect.NewRequest(limits)))
+	return answerOf(l.clientOf(best).Reach(ctx, connect.NewRequest(limits)))
 }
 
 func (l surveyed) examine(ctx context.Context, request *historypb.ExamineRequest) (*historypb.ExamineResponse, error) {
@@ -169,7 +172,7 @@ func (l surveyed) examine(ctx context.Context, request *historypb.ExamineRequest
 		return new(historypb.ExamineResponse), nil
 	}
 	request.Run = best.Run
-	answer, err := answerOf(l.clientOf(l.s, best).Examine(ctx, connect.NewRequest(request)))
+	answer, err := answerOf(l.clientOf(best).Examine(ctx, connect.NewRequest(request)))
 	if answer.GetTrouble() == "" {
 		return answer, err
 	}
@@ -183,6 +186,9 @@ func (l surveyed) examine(ctx context.Context, request *historypb.ExamineRequest
 
 // draft begins a plan with the best logs, and returns an epoch through which they are all whole.
 func draft(s survey, b backup) (plan *historypb.RecoveryPlan, whole uint64, _ error) {
+	if len(s.those(holds)) == 0 && b.at == nil {
+		return nil, 0, refusal{errNothingLeft}
+	}
 	plan, whole = new(historypb.RecoveryPlan), math.MaxUint64
 	var furthest uint64
 	for lane, config := range s.topology.Lanes {
@@ -193,7 +199,7 @@ func draft(s survey, b backup) (plan *historypb.RecoveryPlan, whole uint64, _ er
 	for lane, config := range s.topology.Lanes {
 		if plan.Lanes[lane].Best == nil && furthest > config.AfterEpoch && b.at == nil {
 			return nil, 0, refusal{fmt.Errorf("no log of lane %d is left and no archive holds it, so going on would discard all that the other lanes "+
-				"have saved since it began; find a disk of %s, or found a new cluster. No log has been changed", lane, names(config.Replicas))}
+				"have saved since it began; find a disk of %s, or found a new cluster", lane, names(config.Replicas))}
 		}
 	}
 	// Reading the others from the birth of a lane that has no log would show only that the archive is needed.
@@ -207,40 +213,22 @@ func draft(s survey, b backup) (plan *historypb.RecoveryPlan, whole uint64, _ er
 
 var errShort = errors.New("the archive holds more of some lane than its best log")
 
-// planReturn records in the archive that the whole cluster goes back to its cut, as a restore would.
-func (r *Recovery) planReturn(ctx context.Context, s survey, b backup, plan *historypb.RecoveryPlan) (*historypb.RecoveryPlan, error) {
+// planReturn has the whole cluster go on from the end of its archive, as a restore would.
+func (r *Recovery) planReturn(ctx context.Context, s survey, b backup, plan *historypb.RecoveryPlan) error {
 	if err := r.checkContinues(ctx, s, b); err != nil {
-		return nil, err
+		return err
 	}
-	own, err := archive.Open(r.Archive)
+	from, err := openSource(ctx, r.Archive, b.at, r.FS)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer own.Close()
-	if err := own.CheckEnds(ctx); errors.Is(err, archive.ErrPartial) {
-		return nil, refusal{fmt.Errorf("%w, or use `reprise restore --partial`. No log has been changed", err)}
+	defer from.Close()
+	if err := from.Archive().CheckEnds(ctx); errors.Is(err, archive.ErrPartial) {
+		return refusal{fmt.Errorf("%w, or use `reprise restore --partial`", err)}
 	} else if err != nil {
-		return nil, err
+		return err
 	}
-	wanted := proto.CloneOf(later(s.topology, b.topology))
-	keepRefusing(wanted, b.refusals)
-	s.revokeRemoved(wanted, b.refusals)
-	b.at.Topology = following(wanted, b.topology, model.Epoch(b.at.Epoch))
-	r.leap(b.at.Topology, b)
-	for lane, config := range b.at.Topology.Lanes {
-		kept := &journalpb.Kept{Term: recoveryTerm(b.recoveries + 1), Number: b.at.Topology.Version}
-		if config.Recoveries = append(config.Recoveries, kept); lane < len(b.needs) {
-			kept.Index = b.needs[lane]
-		}
-		config.Founders, config.Moved, config.FoundingRuns = config.Replicas, false, nil
-		config.Leaving, config.StillLeaving = 0, nil
-	}
-	if err := own.AddRecovery(ctx, b.recoveries+1, b.at); err != nil {
-		return nil, err
-	}
-	number, at, err := own.Recovery(ctx)
-	plan.Term, plan.Topology, plan.Archived = recoveryTerm(number), at.GetTopology(), at
-	return plan, err
+	return from.plan(ctx, plan, s.topology)
 }
 
 // checkContinues refuses an archive whose seals are not those of the best control log.
@@ -264,7 +252,7 @@ func (r *Recovery) checkContinues(ctx context.Context, s survey, b backup) error
 	defer kept.Close()
 	seal, _, err := kept.SealOf(ctx, b.at, model.ControlLane, end.First)
 	if err == nil && seal.Epoch != 0 && int64(seal.Time) != end.Times[0] {
-		err = refusal{fmt.Errorf("archive %s holds another history than %s; if that is the one to keep, start the nodes with empty folders", kept.Location(), model.NodeID(best.Node))}
+		err = refusal{fmt.Errorf("archive %s holds another history than %s; if that is the one to keep, start the nodes with empty folders, and otherwise remove its setting for this start", kept.Location(), model.NodeID(best.Node))}
 	}
 	return err
 }

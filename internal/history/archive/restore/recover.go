@@ -5,15 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
-	"maps"
-	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -48,15 +45,20 @@ type Recovery struct {
 	Board func(*archive.Archive) *archive.Board
 	// Lost are the nodes whose disks the operator has declared gone. The plan waits for every other.
 	Lost []model.NodeID
-	// Dir is the node's data folder, and FS is that folder.
-	Dir string
-	FS  disk.FS
-	// Client reaches the API ports of the other journal nodes, as this node.
-	Client connect.HTTPClient
-	Log    *slog.Logger
+	// Lineage is the one to go on from. The operator must name it if there are several.
+	Lineage string
+	// FS is the node's data folder.
+	FS   disk.FS
+	Rand io.Reader
+	// Peer returns the service of the journal node that has an API address.
+	Peer func(address string) historypbconnect.RecoveryServiceClient
+	Log  *slog.Logger
 
-	// voidBelow is the term of the last return to the archive, as of this start.
-	voidBelow uint64
+	// heardOf has the addresses in every topology that a peer has shown, of whichever lineage.
+	heardOf map[model.NodeID]string
+	// learnt has, by lineage, the latest topology in the archive or in a log.
+	learnt  map[string]*journalpb.Topology
+	resumed map[model.LaneID]wal.Entry
 
 	mu sync.Mutex
 	// own is replaced, never changed.
@@ -67,65 +69,12 @@ type Recovery struct {
 	running func(context.Context) *historypb.StandResponse
 }
 
-// Handler returns the RecoveryService. It checks no credentials: mount it where only operators and journal nodes can reach it.
-func (r *Recovery) Handler() (path string, handler http.Handler) {
-	return historypbconnect.NewRecoveryServiceHandler(service{r})
-}
-
-type service struct{ *Recovery }
-
-func (s service) Stand(ctx context.Context, _ *connect.Request[historypb.StandRequest]) (*connect.Response[historypb.StandResponse], error) {
-	return connect.NewResponse(s.stand(ctx)), nil
-}
-
-func (s service) Reach(ctx context.Context, request *connect.Request[historypb.ReachRequest]) (*connect.Response[historypb.ReachResponse], error) {
-	return read(s, request.Msg.Run, request.Msg.Lane, func(l laneLog) (*historypb.ReachResponse, error) { return l.reach(ctx, request.Msg) })
-}
-
-func (s service) Examine(ctx context.Context, request *connect.Request[historypb.ExamineRequest]) (*connect.Response[historypb.ExamineResponse], error) {
-	return read(s, request.Msg.Run, request.Msg.Lane, func(l laneLog) (*historypb.ExamineResponse, error) { return l.examine(ctx, s.FS, request.Msg) })
-}
-
-// read answers from a lane's log, if that stands still for the recovery that is meant.
-func read[A any](s service, run uint64, lane uint32, use func(laneLog) (*A, error)) (*connect.Response[A], error) {
-	s.mu.Lock()
-	own, log := s.own, s.still
-	s.mu.Unlock()
-	if !undecided(own) || own.Run != run || lane > model.MaxLanes {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s is not in that recovery", s.Node))
-	}
-	answer, err := use(laneLog{log, model.LaneID(lane)})
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", s.Node, err)
-	}
-	return connect.NewResponse(answer), nil
-}
-
-func (r *Recovery) stand(ctx context.Context) *historypb.StandResponse {
-	r.mu.Lock()
-	own, running := r.own, r.running
-	r.mu.Unlock()
-	if running == nil {
-		return own
-	}
-	answer := running(ctx)
-	answer.Node, answer.Plan, answer.Fulfilled = uint32(r.Node), own.GetPlan(), own.GetFulfilled()
-	return answer
-}
-
 func (r *Recovery) change(change func(*historypb.StandResponse)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	next := proto.CloneOf(r.own)
 	change(next)
 	r.own = next
-}
-
-func (r *Recovery) learn(topology *journalpb.Topology) {
-	if topology.GetVersion() > r.Topology.Version {
-		r.Topology = topology
-		r.change(func(own *historypb.StandResponse) { own.Topology = topology })
-	}
 }
 
 // Waiting says what the recovery is waiting for.
@@ -144,89 +93,123 @@ func (r *Recovery) wait(reason string) {
 	}
 }
 
-// Run returns once the node may start its lanes, after Finish. It returns the entry that each lane goes on from, for those
-// that have yet to. It calls listen with the node's API address, as soon as that is known, to have Handler served there.
-func (r *Recovery) Run(ctx context.Context, listen func(address string) error) (map[model.LaneID]wal.Entry, error) {
-	if err := r.open(ctx); err != nil {
-		return nil, err
+// Run is Open, and then Step until the node may start its lanes. It calls listen with the node's
+// API address, as soon as that is known, to have Handler served there.
+func (r *Recovery) Run(ctx context.Context, listen func(address string) error) error {
+	if err := r.Open(); err != nil {
+		return err
 	}
-	defer r.still.Close()
 	for listening := false; ctx.Err() == nil; history.Sleep(ctx, askEvery) {
-		if address := r.addresses(r.Topology)[r.Node]; !listening && address != "" {
+		if address := r.addresses()[r.Node]; !listening && address != "" {
 			if err := listen(address); err != nil {
-				return nil, err
+				return errors.Join(err, r.still.Close())
 			}
 			listening = true
 		}
-		s := r.survey(ctx, r.Topology)
-		if s.topology != r.Topology {
-			r.learn(s.topology)
-			continue
+		if done, err := r.Step(ctx); done || err != nil {
+			if r.own.Refusal != "" {
+				history.Sleep(ctx, answerWithin) // The others stop with the same words.
+			}
+			return err
 		}
-		if slices.Contains(s.topology.Removed, uint32(r.Node)) {
-			return nil, nil //nolint:nilnil // The node finds that out as it starts.
-		}
-		if refusal := s.answers[r.own.Follows].GetRefusal(); refusal != "" {
-			return nil, errors.New(refusal)
-		}
-		plan, fulfilled := s.plan()
-		led := s.everyLane((*historypb.LaneStanding).GetLeads)
-		if plan != nil && (!fulfilled || led) {
-			return r.takeUp(ctx, s, plan, fulfilled)
-		} else if led {
-			r.Log.Warn("every lane has a leader, so there is no loss to accept")
-			return nil, nil //nolint:nilnil // No lane waits.
-		}
-		if !r.mayPlan(s) {
-			continue
-		}
-		plan, err := r.namedPlan(ctx, s)
-		if err == nil {
-			return r.takeUp(ctx, s, plan, false)
-		} else if errors.As(err, new(refusal)) {
-			r.change(func(own *historypb.StandResponse) { own.Refusal = err.Error() })
-			history.Sleep(ctx, answerWithin) // The others stop with the same words.
-			return nil, err
-		}
-		r.wait(fmt.Sprintf("cannot compare the logs: %v", err))
 	}
-	return nil, ctx.Err()
+	return errors.Join(ctx.Err(), r.still.Close())
 }
 
-// open reads how far the node's log and the archive are.
-func (r *Recovery) open(ctx context.Context) error {
-	b, err := readBackup(ctx, r.Archive)
-	if err != nil {
-		return fmt.Errorf("comparing the log with the archive: %w. To accept a loss without the archive, remove its setting for this start", err)
-	}
+// Open reads how far the node's log is.
+func (r *Recovery) Open() error {
 	log, err := wal.Open(r.FS, wal.Options{})
 	if err != nil {
 		return err
 	}
-	r.Topology, r.voidBelow = later(r.Topology, b.topology), recoveryTerm(b.recoveries)
 	own := Standing(log, r.Topology)
-	own.Node, own.Run = uint32(r.Node), rand.Uint64()|1
-	if !r.Cluster.Blank() {
-		own.Name = r.Cluster.Name()
-	}
+	own.Node, own.Run, own.Chosen = uint32(r.Node), model.Checksum([]byte(archive.NewLineage(r.Rand)))|1, r.Lineage
+	own.Name, own.Blank, own.Origin = r.Cluster.Name(), r.Cluster.Blank() && len(own.Lanes) == 0, r.Cluster.Origin()
+	own.LastPlan, _ = readPlan(r.FS, lastPlan) // Without it, the operator chooses between the two lineages.
 	for _, node := range r.Lost {
 		own.Lost = append(own.Lost, uint32(node))
 	}
-	for id, lane := range own.Lanes {
-		seal, err := laneLog{log, model.LaneID(id)}.sealThrough(lane.Last.Index)
+	for number, lane := range own.Lanes {
+		id := model.LaneID(number)
+		seal, err := laneLog{log, id}.sealThrough(lane.Last.Index)
+		if err == nil {
+			lane.Released, err = archive.CutOf(id, log.Snapshot(id))
+		}
 		if err != nil {
-			return err
+			return errors.Join(err, log.Close())
 		}
-		lane.Chained, lane.Commit = uint64(seal.Chained), log.State(model.LaneID(id)).Commit
-		// A log from before a return to the archive is given up whatever it holds.
-		if lane.Last.Term < r.voidBelow {
-			delete(own.Lanes, id)
-		}
+		lane.Chained, lane.Commit = uint64(seal.Chained), log.State(id).Commit
 	}
+	r.heardOf, r.learnt = map[model.NodeID]string{}, map[string]*journalpb.Topology{}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.own, r.still = own, log
 	return nil
+}
+
+// Step asks the other nodes once, and does what their answers allow. It never sleeps. It is not to be called again after
+// an error, or once it reports that the node may start its lanes.
+func (r *Recovery) Step(ctx context.Context) (done bool, _ error) {
+	s := r.ask(ctx)
+	if plan := s.brokenOff(r.own); plan != nil {
+		return false, r.catchUp(ctx, plan)
+	}
+	s = r.ofOneLineage(ctx, s)
+	r.Topology = s.topology
+	done, err := r.decide(ctx, s)
+	if done || err != nil {
+		err = errors.Join(err, r.still.Close())
+	}
+	if done && err == nil {
+		err = Finish(r.FS, r.Cluster)
+	}
+	return done && err == nil, err
+}
+
+// Resumed returns the entry that each lane goes on from, for those that have yet to.
+func (r *Recovery) Resumed() map[model.LaneID]wal.Entry { return r.resumed }
+
+func (r *Recovery) decide(ctx context.Context, s survey) (done bool, _ error) {
+	if slices.Contains(s.topology.Removed, uint32(r.Node)) {
+		return true, nil // The node finds that out as it starts.
+	}
+	if refusal := s.answers[r.own.Follows].GetRefusal(); refusal != "" {
+		return false, errors.New(refusal)
+	}
+	plan, fulfilled := s.plan()
+	led := s.everyLane((*historypb.LaneStanding).GetLeads)
+	if plan != nil && (!fulfilled || led) {
+		return true, r.takeUp(ctx, s, plan, fulfilled)
+	} else if led {
+		r.Log.Warn("every lane has a leader, so there is no loss to accept")
+		return true, nil
+	}
+	if !r.mayPlan(s) {
+		return false, nil
+	}
+	plan, err := r.makePlan(ctx, s)
+	if err == nil {
+		return true, r.takeUp(ctx, s, plan, false)
+	} else if errors.As(err, new(refusal)) {
+		r.change(func(own *historypb.StandResponse) { own.Refusal = err.Error() })
+		return false, err
+	}
+	r.wait(fmt.Sprintf("cannot compare the logs: %v", err))
+	return false, nil
+}
+
+// catchUp brings the folder into the lineage of a plan that other nodes carried out before all were stopped, so that its log counts in the next.
+func (r *Recovery) catchUp(ctx context.Context, plan *historypb.RecoveryPlan) error {
+	r.change(func(own *historypb.StandResponse) { own.Run, own.Follows = own.Run+2, 0 }) // Nobody reads its log meanwhile.
+	err := errors.Join(r.carryOut(ctx, plan), r.still.Close())
+	if err == nil {
+		err = Finish(r.FS, r.Cluster)
+	}
+	if err != nil {
+		return err
+	}
+	r.Topology = plan.Topology
+	return r.Open()
 }
 
 // Standing says where a node's lanes end.
@@ -252,51 +235,37 @@ func (r *Recovery) mayPlan(s survey) bool {
 	return len(s.those(func(a *historypb.StandResponse) bool { return undecided(a) && a.Follows != uint32(r.Node) })) == 0
 }
 
-// namedPlan makes a plan that says whose logs it goes on from. No link has told the empty nodes that, and once
-// they held its topology they would pass for a cluster that was never restored.
-func (r *Recovery) namedPlan(ctx context.Context, s survey) (*historypb.RecoveryPlan, error) {
-	name, err := s.name()
-	if err != nil {
-		return nil, err
-	}
-	plan, err := r.makePlan(ctx, s)
-	if err == nil {
-		plan.Name = name
-	}
-	return plan, err
-}
-
-// takeUp changes the node's log as planned, unless it has been already.
-func (r *Recovery) takeUp(ctx context.Context, s survey, plan *historypb.RecoveryPlan, fulfilled bool) (map[model.LaneID]wal.Entry, error) {
-	if plan.Name != nil && !r.Cluster.Owns(plan.Name) {
-		return nil, errors.New("the others have recovered another cluster than this node's, or the other side of a restore; " +
-			"check its configuration, or keep a copy of its data folder, then start the node with an empty one")
-	}
-	due := r.own.Term < plan.Term && (!fulfilled || len(r.still.Lanes()) > 0)
-	had := r.own
-	if plan.Term == r.voidBelow {
-		had = Standing(r.still, nil) // It is this very plan that gives its logs up.
-	}
-	for id, lane := range had.Lanes {
-		if due && int(id) < len(plan.Lanes) && compareEntries(lane.Last, plan.Lanes[id].Best) > 0 {
-			return nil, fmt.Errorf("the cluster has recovered without this node, whose log of lane %d is better than those that it had; "+
-				"keep a copy of this node's data folder, then start the node with an empty one", id)
-		}
+// takeUp readies the log that is planned for the node, unless it has that already.
+func (r *Recovery) takeUp(ctx context.Context, s survey, plan *historypb.RecoveryPlan, fulfilled bool) error {
+	due := r.Cluster.Lineage() != plan.Lineage && (!fulfilled || holds(r.own))
+	if due && !wasSeen(plan, r.own) {
+		return errors.New("the cluster has recovered without this node's log, which may be better than those that it had; " +
+			"keep a copy of this node's data folder, then start the node with an empty one")
 	}
 	r.change(func(own *historypb.StandResponse) { own.Plan, own.Fulfilled = plan, fulfilled })
-	if due {
+	if r.Topology = plan.Topology; due {
 		if err := r.carryOut(ctx, plan); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	waiting := map[model.LaneID]wal.Entry{}
+	r.resumed, s = map[model.LaneID]wal.Entry{}, s.in(plan)
 	for lane := range plan.Topology.Lanes {
 		// Only the plan's own entries have its term.
 		if !fulfilled && !s.runs(lane, resumed(plan)) {
-			waiting[model.LaneID(lane)] = wal.Entry{Term: plan.Term, Index: 1}
+			r.resumed[model.LaneID(lane)] = wal.Entry{Term: plan.Term, Index: 1}
 		}
 	}
-	return waiting, nil
+	return nil
+}
+
+// wasSeen reports whether a plan was made in knowledge of all that a node holds.
+func wasSeen(plan *historypb.RecoveryPlan, node *historypb.StandResponse) bool {
+	for id, lane := range node.Lanes {
+		if node.Name.GetRestore() == plan.Parent && int(id) < len(plan.Lanes) && compareEntries(lane.Last, plan.Lanes[id].Best) > 0 {
+			return false
+		}
+	}
+	return !holds(node) || slices.Contains(plan.Parties, node.Node)
 }
 
 // Running tells the service how to describe the node from now on.
@@ -312,64 +281,10 @@ func (r *Recovery) Running(describe func(context.Context) *historypb.StandRespon
 // Watch returns once the node's plan, if any, is fulfilled. From then on it is no answer to another loss.
 func (r *Recovery) Watch(ctx context.Context) {
 	for own := r.stand(ctx); own.Plan != nil && ctx.Err() == nil; history.Sleep(ctx, askEvery) {
-		s := r.survey(ctx, own.Topology)
-		if latest, fulfilled := s.plan(); fulfilled || latest.GetTerm() > own.Plan.Term || s.everyLane(resumed(own.Plan)) {
+		s := r.ask(ctx).in(own.Plan)
+		if _, fulfilled := s.plan(); fulfilled || s.everyLane(resumed(own.Plan)) {
 			r.change(func(own *historypb.StandResponse) { own.Fulfilled = true })
 			return
 		}
 	}
-}
-
-func (r *Recovery) addresses(topology *journalpb.Topology) map[model.NodeID]string {
-	addresses := map[model.NodeID]string{}
-	maps.Copy(addresses, r.Configured)
-	for _, node := range topology.Nodes {
-		addresses[model.NodeID(node.Id)] = node.ApiAddress
-	}
-	return addresses
-}
-
-func (r *Recovery) client(address string) historypbconnect.RecoveryServiceClient {
-	return historypbconnect.NewRecoveryServiceClient(r.Client, "https://"+address)
-}
-
-func (r *Recovery) clientOf(s survey, node *historypb.StandResponse) historypbconnect.RecoveryServiceClient {
-	return r.client(r.addresses(s.topology)[model.NodeID(node.Node)])
-}
-
-func answerOf[A any](answer *connect.Response[A], err error) (*A, error) {
-	if err != nil {
-		return nil, err
-	}
-	return answer.Msg, nil
-}
-
-// survey asks every journal node once.
-func (r *Recovery) survey(ctx context.Context, topology *journalpb.Topology) survey {
-	s := survey{topology: topology, answers: map[uint32]*historypb.StandResponse{uint32(r.Node): r.stand(ctx)}}
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
-	defer cancel()
-	var (
-		asking sync.WaitGroup
-		mu     sync.Mutex
-	)
-	for node, address := range r.addresses(topology) {
-		if node == r.Node || slices.Contains(topology.Removed, uint32(node)) {
-			continue
-		}
-		s.asked = append(s.asked, uint32(node))
-		asking.Go(func() {
-			answer, err := r.client(address).Stand(ctx, connect.NewRequest(new(historypb.StandRequest)))
-			mu.Lock()
-			defer mu.Unlock()
-			if connect.CodeOf(err) == connect.CodeUnimplemented {
-				// An earlier release runs there, and may hold anything.
-				s.answers[uint32(node)] = &historypb.StandResponse{Lanes: map[uint32]*historypb.LaneStanding{0: nil}}
-			} else if err == nil && answer.Msg.Node == uint32(node) {
-				s.answers[uint32(node)], s.topology = answer.Msg, later(s.topology, answer.Msg.Topology)
-			}
-		})
-	}
-	asking.Wait()
-	return s
 }

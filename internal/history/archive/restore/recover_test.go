@@ -11,11 +11,16 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
+	"github.com/reprise-grid/reprise/internal/journal/identity"
 	"github.com/reprise-grid/reprise/internal/node"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
@@ -60,10 +65,20 @@ func awaitHashed(t *testing.T, c *nodetest.Cluster, epoch uint64) {
 	}
 }
 
+// lineageOf names that of the cluster's first journal node.
+func lineageOf(t *testing.T, c *nodetest.Cluster) *historypb.Origin {
+	const checksumBytes = 8
+	file, err := os.ReadFile(filepath.Join(c.DataDir(c.Nodes()[0]), identity.FileName))
+	noError(t, err)
+	saved := new(journalpb.Identity)
+	noError(t, proto.Unmarshal(file[:len(file)-checksumBytes], saved))
+	return &historypb.Origin{Lineage: archive.LineageOf(saved.Name)}
+}
+
 func awaitArchived(t *testing.T, c *nodetest.Cluster, epoch uint64) {
 	t.Helper()
 	historytest.Eventually(t, "the archive", func() bool {
-		kept, at, err := archive.OpenAt(t.Context(), c.ArchiveLocation(), nil)
+		kept, at, err := archive.OpenAt(t.Context(), c.ArchiveLocation(), lineageOf(t, c))
 		return err == nil && kept.Close() == nil && at.Epoch > epoch
 	})
 }

@@ -11,10 +11,10 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
 )
 
-// readRefusals returns the archive's notice of removed nodes and revoked keys, which may be later than any log and segment.
-func (r *Recovery) readRefusals(ctx context.Context) (*journalpb.Topology, error) {
+// readRefusals returns the archive's notices of removed nodes and revoked keys, which may be later than any log and segment.
+func (r *Recovery) readRefusals(ctx context.Context) ([]*journalpb.Topology, error) {
 	if r.Archive == "" {
-		return nil, nil //nolint:nilnil // Only an archive has notices.
+		return nil, nil
 	}
 	kept, err := archive.Open(r.Archive)
 	if err != nil {
@@ -25,27 +25,30 @@ func (r *Recovery) readRefusals(ctx context.Context) (*journalpb.Topology, error
 	return posted.Refusals, err
 }
 
-// keepRefusing has a topology refuse what a later one did.
-func keepRefusing(topology, refusals *journalpb.Topology) {
-	if refusals.GetVersion() <= topology.Version {
-		return
+// keepRefusing has a plan's topology refuse what any lineage does. It knows those notices of its parent that are no later than the parent's topology.
+func (s survey) keepRefusing(topology *journalpb.Topology, notices []*journalpb.Topology) *journalpb.Topology {
+	parent := inArchive(s.lineage)
+	topology.Heeded = slices.DeleteFunc(topology.Heeded, func(h *journalpb.Heeded) bool { return h.Lineage == parent })
+	topology.Heeded = append(topology.Heeded, &journalpb.Heeded{Lineage: parent, Version: s.topology.Version})
+	if next := reshape.Heed(topology, "", notices); next != nil {
+		s.revokeUnwanted(next)
+		return next
 	}
-	topology.Revoked = refusals.Revoked
-	reshape.KeepRemoved(topology, refusals)
+	return topology
 }
 
-// revokeRemoved refuses every key of each removed journal node that a topology still lists, if every lane has a majority without it.
+// revokeUnwanted refuses every key of each removed journal node that a topology still lists, if every lane has a majority without it.
 // It stays listed, so that it is reported as down until it is replaced. One that answers is spared, since the plan may rest on it.
-func (s survey) revokeRemoved(topology, refusals *journalpb.Topology) {
+func (s survey) revokeUnwanted(topology *journalpb.Topology) {
 	lacksMajority := func(config *journalpb.LaneConfig) bool {
 		present := slices.DeleteFunc(slices.Clone(config.Replicas), func(node uint32) bool { return !undecided(s.answers[node]) })
 		return len(present) < majority(config.Replicas)
 	}
-	if refusals.GetVersion() <= topology.Version || slices.ContainsFunc(topology.Lanes, lacksMajority) {
+	if slices.ContainsFunc(topology.Lanes, lacksMajority) {
 		return
 	}
 	for _, node := range topology.Nodes {
-		if s.answers[node.Id] == nil && slices.Contains(slices.Concat(refusals.Removed, refusals.Unwanted), node.Id) {
+		if s.answers[node.Id] == nil && slices.Contains(topology.Unwanted, node.Id) {
 			reshape.RevokeAll(topology, node.Id)
 		}
 	}

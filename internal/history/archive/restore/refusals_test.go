@@ -6,6 +6,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/archive"
 )
 
 func TestARecoveryRevokesNoNodeThatItMayNeed(t *testing.T) {
@@ -19,15 +20,15 @@ func TestARecoveryRevokesNoNodeThatItMayNeed(t *testing.T) {
 		"the notice is no later": {[]int{1, 2}, false, false},
 	} {
 		topology, _ := topologyOf(shapes[0])
-		s := survey{answers: map[uint32]*historypb.StandResponse{}}
+		s := survey{topology: topology, answers: map[uint32]*historypb.StandResponse{}}
 		for _, i := range c.answering {
 			s.answers[topology.Nodes[i].Id] = &historypb.StandResponse{Run: 1}
 		}
-		refusals := &journalpb.Topology{Version: topology.Version, Removed: []uint32{topology.Nodes[0].Id}}
+		refusals := &journalpb.Topology{Lineage: archive.Root, Version: topology.Version, Removed: []uint32{topology.Nodes[0].Id}}
 		if c.newer {
 			refusals.Version++
 		}
-		if s.revokeRemoved(topology, refusals); (len(topology.Revoked) == 1) != c.wants {
+		if topology = s.keepRefusing(successor(topology), []*journalpb.Topology{refusals}); (len(topology.Revoked) == 1) != c.wants {
 			t.Errorf("%s: revoked %v", name, topology.Revoked)
 		}
 	}
@@ -37,7 +38,7 @@ func TestARecoveryRevokesNoNodeThatItMayNeed(t *testing.T) {
 func TestARestoreUnderTheSameAuthorityNamesANodeWhoseKeysARecoveryRevoked(t *testing.T) {
 	recovered, _ := topologyOf(shapes[0])
 	restored, _ := topologyOf(shapes[0])
-	keepRefusing(recovered, &journalpb.Topology{Version: recovered.Version + 1, Removed: []uint32{recovered.Nodes[0].Id}})
+	recovered = survey{topology: recovered}.keepRefusing(successor(recovered), []*journalpb.Topology{{Lineage: archive.Root, Version: recovered.Version + 1, Removed: []uint32{recovered.Nodes[0].Id}}})
 	if err := inheritRefusals(restored, recovered); err == nil || !strings.Contains(err.Error(), "was removed from the archived cluster") {
 		t.Errorf("the restore gives %v", err)
 	}

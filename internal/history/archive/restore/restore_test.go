@@ -46,12 +46,12 @@ func nodesOf(c *nodetest.Cluster, role model.Role) []model.NodeID {
 // awaitReleased waits until no journal node holds an epoch any more.
 func awaitReleased(t *testing.T, c *nodetest.Cluster, epoch uint64) {
 	t.Helper()
-	kept, err := archive.Open(c.ArchiveLocation())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer kept.Close()
 	historytest.Eventually(t, "the logs to be compacted", func() bool {
+		kept, _, err := archive.OpenAt(t.Context(), c.ArchiveLocation(), lineageOf(t, c))
+		if err != nil {
+			return false
+		}
+		defer kept.Close()
 		for lane := range model.LaneID(c.Lanes + 1) {
 			var number uint64
 			for ; ; number++ {
@@ -160,7 +160,7 @@ func TestHistoryOutlivesLogsCachesAndTheCluster(t *testing.T) {
 	}
 	c.Start(c.Nodes()...)
 	next := c.Wait(c.Submit(nodetest.Relay, ring("20")))
-	if next.Id != job.Id+1 || next.StartEpoch <= uint64(end.Epoch) {
+	if next.Id <= job.Id+1 || next.StartEpoch <= uint64(end.Epoch) {
 		t.Fatalf("the first new job is %v", next)
 	}
 	wantJob(t, c, job, logs)

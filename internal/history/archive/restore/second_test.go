@@ -62,7 +62,7 @@ func TestASecondRestoreIsNotHeldToTheFirst(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer own.Close()
-	if err := own.CheckUnfinished(t.Context(), old.ArchiveLocation(), model.NodeOf(model.Journal, 3), time.Millisecond); !errors.Is(err, archive.ErrUsed) {
+	if _, err := own.UnfinishedRestore(t.Context(), old.ArchiveLocation(), "", model.NodeOf(model.Journal, 3), time.Millisecond); !errors.Is(err, archive.ErrUsed) {
 		t.Errorf("a node that comes too long after the first: %v", err)
 	}
 
@@ -74,12 +74,12 @@ func TestASecondRestoreIsNotHeldToTheFirst(t *testing.T) {
 	}
 	started.Start(started.Nodes()...)
 	historytest.Eventually(t, "a segment", func() bool {
-		names, _ := filepath.Glob(filepath.Join(started.ArchiveLocation(), "lane-0/*.receipt"))
+		names, _ := filepath.Glob(filepath.Join(started.ArchiveLocation(), "lineage-*/lane-0/*.receipt"))
 		return len(names) > 0
 	})
 	started.Stop(started.Nodes()...)
 	wantRefused("has archived", started)
-	remove(started, "lane-*")
+	remove(started, "lineage-*/lane-*")
 	wantRefused("ran and archived nothing", started)
 	remove(started, "restored-*")
 	wantRefused("left no marks", started)
@@ -114,14 +114,12 @@ func TestARestoreSoonAfterAnInterruptedDrillHasAllTheHistory(t *testing.T) {
 	if _, err := restore.Node(t.Context(), o); !errors.Is(err, archive.ErrUsed) {
 		t.Errorf("after another node is done: %v", err)
 	}
-	// An earlier release leaves no mark at all.
-	for _, mark := range []string{"restore-began", "restored-journal-2"} {
-		if err := os.Remove(filepath.Join(o.Archive, mark)); err != nil {
-			t.Fatal(err)
-		}
+	// An earlier release's drill leaves no plan.
+	if err := os.Remove(filepath.Join(o.Archive, "restore-plan")); err != nil {
+		t.Fatal(err)
 	}
 	other.Dir = t.TempDir()
-	if _, err := restore.Node(t.Context(), other); !errors.Is(err, archive.ErrUsed) {
+	if _, err := restore.Node(t.Context(), other); err == nil || !strings.Contains(err.Error(), "is not empty") {
 		t.Errorf("after an earlier release's drill: %v", err)
 	}
 }

@@ -7,17 +7,16 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history/archive"
 )
 
 // survey is what the journal nodes answered at one time.
 type survey struct {
-	// topology is the latest that any of them knows.
+	// lineage is the one to go on from, unless doubt says why the operator must choose. topology is the latest that is known of it.
+	lineage  string
+	doubt    error
 	topology *journalpb.Topology
 	answers  map[uint32]*historypb.StandResponse
 	// asked may include nodes that only the configuration names.
@@ -45,20 +44,6 @@ func (s survey) best(lane int) (best *historypb.StandResponse) {
 		}
 	}
 	return best
-}
-
-// name returns that of the cluster whose folders the recovering nodes have, or nil if all began empty.
-func (s survey) name() (*journalpb.ClusterName, error) {
-	named := s.those(func(a *historypb.StandResponse) bool { return undecided(a) && a.Name != nil })
-	if len(named) == 0 {
-		return nil, nil //nolint:nilnil // Only the archive can tell them.
-	}
-	name := s.answers[named[0]].Name
-	if others := slices.DeleteFunc(slices.Clone(named), func(node uint32) bool { return proto.Equal(s.answers[node].Name, name) }); len(others) > 0 {
-		return nil, refusal{fmt.Errorf("the folder of %s is of another cluster than that of %s, or from the other side of a restore; "+
-			"keep a copy of each that was left behind, and start its node with an empty one. No log has been changed", model.NodeID(named[0]), names(others))}
-	}
-	return name, nil
 }
 
 // voters are a lane's replicas, and the node with its best log, which may have been leaving it.
@@ -90,15 +75,15 @@ func resumed(plan *historypb.RecoveryPlan) func(*historypb.LaneStanding) bool {
 	return func(l *historypb.LaneStanding) bool { return l.GetLast().GetTerm() > plan.Term }
 }
 
-// plan returns the latest that any node has taken up, and whether that is known to be fulfilled.
+// plan returns one that some node has taken up, and whether that is known to be fulfilled. One that is not comes first.
 func (s survey) plan() (plan *historypb.RecoveryPlan, fulfilled bool) {
-	for _, a := range s.answers {
-		if a.Plan.GetTerm() > plan.GetTerm() {
-			plan, fulfilled = a.Plan, false
+	for _, node := range s.those(func(a *historypb.StandResponse) bool { return a.Plan != nil }) {
+		plan = s.answers[node].Plan
+		if len(s.those(func(a *historypb.StandResponse) bool { return a.Fulfilled && a.Plan.GetLineage() == plan.Lineage })) == 0 {
+			return plan, false
 		}
-		fulfilled = fulfilled || a.Fulfilled && a.Plan.GetTerm() == plan.GetTerm()
 	}
-	return plan, fulfilled
+	return plan, plan != nil
 }
 
 // obstacle says why no plan can be made from these answers, if none can.
@@ -151,13 +136,15 @@ func (s survey) sound(lane int) bool {
 func (s survey) markSetBack(plan *historypb.RecoveryPlan) {
 	shown := false
 	for i, lane := range plan.Lanes {
-		// A plan that was given up half-way may have cut a lane, and left no word of that in the control lane.
-		cutBefore := archive.EraOf(lane.Best.GetTerm()) > archive.EraOf(plan.Lanes[model.ControlLane].Best.GetTerm())
-		lane.SetBack = !s.sound(i) || cutBefore || lane.Kept.GetIndex() < lane.Best.GetIndex()
+		lane.SetBack = !s.sound(i) || lane.Kept.GetIndex() < lane.Best.GetIndex()
 		shown = shown || !s.sound(i)
 	}
+	// A plan that was given up half-way may have cut a lane, and left no word of that in the control lane.
+	untold := func(a *historypb.StandResponse) bool {
+		return a.LastPlan.GetLineage() == s.lineage && a.LastPlan.GetTerm() > plan.Lanes[model.ControlLane].Best.GetTerm()
+	}
 	// Disks that all went back to one moment look sound. The operator knows of a loss, so if none shows, it may be anywhere.
-	if !shown {
+	if !shown || len(s.those(untold)) > 0 {
 		plan.Lanes[model.ControlLane].SetBack = true
 	}
 }

@@ -38,7 +38,7 @@ var shapes = [][2]int{{3, 3}, {4, 3}, {5, 3}, {6, 3}, {5, 5}, {6, 5}}
 func topologyOf(shape [2]int) (*journalpb.Topology, uint) {
 	var nodes []*journalpb.JournalNode
 	for i := range shape[0] {
-		nodes = append(nodes, &journalpb.JournalNode{Id: uint32(model.NodeOf(model.Journal, i+1))})
+		nodes = append(nodes, &journalpb.JournalNode{Id: uint32(model.NodeOf(model.Journal, i+1)), ApiAddress: model.NodeOf(model.Journal, i+1).String()})
 	}
 	return lane.FirstTopology(nodes, 2, shape[1], rules.Latest()), 1<<len(nodes) - 1
 }
@@ -120,10 +120,12 @@ func TestOnlyLanesThatMayHaveLostEntriesAreSetBack(t *testing.T) {
 		change func(survey, *historypb.RecoveryPlan)
 		want   []bool
 	}{
-		"a lost majority":       {0b001100, func(survey, *historypb.RecoveryPlan) {}, []bool{false, true, false}},
-		"a lane that is cut":    {0b001100, func(_ survey, p *historypb.RecoveryPlan) { p.Lanes[2].Kept = nil }, []bool{false, true, true}},
-		"a plan that broke off": {0b001100, func(_ survey, p *historypb.RecoveryPlan) { p.Lanes[2].Best.Term = 1 << 32 }, []bool{false, true, true}},
-		"no loss that shows":    {0b000100, func(survey, *historypb.RecoveryPlan) {}, []bool{true, false, false}},
+		"a lost majority":    {0b001100, func(survey, *historypb.RecoveryPlan) {}, []bool{false, true, false}},
+		"a lane that is cut": {0b001100, func(_ survey, p *historypb.RecoveryPlan) { p.Lanes[2].Kept = nil }, []bool{false, true, true}},
+		"a plan that broke off": {0b001100, func(s survey, _ *historypb.RecoveryPlan) {
+			s.answers[topology.Nodes[5].Id].LastPlan = &historypb.RecoveryPlan{Term: 2}
+		}, []bool{true, true, false}},
+		"no loss that shows": {0b000100, func(survey, *historypb.RecoveryPlan) {}, []bool{true, false, false}},
 		"an old copy": {0b000100, func(s survey, _ *historypb.RecoveryPlan) {
 			s.answers[topology.Nodes[3].Id].Lanes[1] = &historypb.LaneStanding{Last: &historypb.EntryId{Term: 1, Index: 5}}
 		}, []bool{false, true, false}},

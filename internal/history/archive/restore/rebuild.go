@@ -1,0 +1,124 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/catalog"
+	"github.com/reprise-grid/reprise/internal/history/keeper"
+	"github.com/reprise-grid/reprise/internal/history/rederive"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
+)
+
+// An archive is cut where one epoch is whole and verified in every lane, and the next has just begun. Each lane's new log starts
+// at its shards' checkpoints, has its carried bytes derived again, and ends with the digests and hashes through that epoch.
+// To the nodes it looks like any log after a restart.
+
+// sourceIndexes, in a node's folder, holds those of the archive that it is reading.
+const sourceIndexes = staging + "/indexes"
+
+// source is the archive that new logs are made from. It is only read.
+type source struct {
+	*keeper.Archived
+	// files is the folder of the node that reads it.
+	files disk.FS
+	// lanes are those that have any history.
+	lanes []lanePlan
+}
+
+func openSource(ctx context.Context, location string, at *historypb.Origin, files disk.FS) (*source, error) {
+	if err := files.RemoveAll(sourceIndexes); err != nil {
+		return nil, err
+	}
+	old, err := keeper.OpenArchiveOn(ctx, location, disk.Sub(files, sourceIndexes), at)
+	if err != nil {
+		return nil, err
+	}
+	from := &source{Archived: old, files: files}
+	for lane, config := range old.Topology.Lanes {
+		if config.AfterEpoch < uint64(old.End) {
+			plan, err := planLane(ctx, old.Index(model.LaneID(lane)), old.End)
+			if err != nil {
+				return nil, errors.Join(err, old.Close())
+			}
+			from.lanes = append(from.lanes, plan)
+		}
+	}
+	return from, nil
+}
+
+// plan has a lineage go on from the archive's end, with the nodes and lanes of a topology.
+func (s *source) plan(ctx context.Context, plan *historypb.RecoveryPlan, wanted *journalpb.Topology) error {
+	next, previous := successor(wanted), s.Topology
+	next.Version, next.Claims = max(next.Version, previous.Version+1), later(previous, wanted).Claims
+	for lane, config := range next.Lanes {
+		if config.AfterEpoch = uint64(s.End) + 1; lane < len(previous.Lanes) {
+			config.AfterEpoch = min(config.AfterEpoch, previous.Lanes[lane].AfterEpoch)
+		}
+		config.Founders, config.Moved, config.Leaving, config.StillLeaving = config.Replicas, false, 0, nil
+	}
+	before, err := s.Archive().Origin(ctx)
+	plan.Topology, plan.FromArchive = next, true
+	plan.Origin = &historypb.Origin{Lineage: s.Lineage, Epoch: uint64(s.End), Extent: s.Extent, Forks: s.Forks, FirstTokens: slices.Clone(before.GetFirstTokens())}
+	for _, lane := range s.lanes {
+		plan.Origin.Segments = append(plan.Origin.Segments, lane.inherited)
+	}
+	return err
+}
+
+// rebuilder makes one node's log from an archive.
+type rebuilder struct {
+	*source
+	plan     *historypb.RecoveryPlan
+	node     model.NodeID
+	carriers *rederive.Carriers
+}
+
+func (s *source) rebuilder(plan *historypb.RecoveryPlan, node model.NodeID) *rebuilder {
+	return &rebuilder{s, plan, node, rederive.NewCarriers(s.Source())}
+}
+
+func (r *rebuilder) replicates(lane model.LaneID) bool {
+	return slices.Contains(r.plan.Topology.Lanes[lane].Replicas, uint32(r.node))
+}
+
+func (r *rebuilder) writeLog(ctx context.Context, log *wal.Log) (err error) {
+	for _, lane := range r.lanes {
+		if err == nil && r.replicates(lane.index.Lane) {
+			err = r.writeLane(ctx, log, lane)
+		}
+	}
+	// A lane that is younger than the cut begins again.
+	for lane, config := range r.plan.Topology.Lanes {
+		if id, term := model.LaneID(lane), r.plan.Term; err == nil && config.AfterEpoch >= uint64(r.End) && r.replicates(id) {
+			err = log.Seed(&wal.Write{Lane: id, Entries: []wal.Entry{{Index: 1, Term: term}}, State: &wal.State{Term: term, Commit: 1}})
+		}
+	}
+	return err
+}
+
+// mostCataloguing bounds how long a long history keeps a cluster from starting. The node catalogues the rest.
+const mostCataloguing = time.Minute
+
+// writeHistory gives the node its indexes and its catalog, so that new work does not depend on the old archive.
+func (r *rebuilder) writeHistory(ctx context.Context) error {
+	err, folder := r.files.RemoveAll(keeper.Folder), disk.Sub(r.files, keeper.Folder)
+	for _, lane := range r.lanes {
+		if err == nil && r.replicates(lane.index.Lane) {
+			err = lane.index.Seed(ctx, folder, lane.inherited)
+		}
+	}
+	if err != nil || !r.replicates(model.ControlLane) {
+		return err
+	}
+	limited, cancel := context.WithTimeout(ctx, mostCataloguing)
+	defer cancel()
+	return cmp.Or(catalog.Seed(limited, folder, r.Source(), r.End), ctx.Err())
+}

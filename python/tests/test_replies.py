@@ -211,3 +211,16 @@ def main(args):
         for connection in plain, naming:
             with pytest.raises(reprise.JobEnded):
                 connection.receive(20)
+
+
+def test_the_command_hears_a_job_that_it_names(cluster, client, user):
+    service = """
+def main(args):
+    address = recv(kind = "client").origin
+    reply(recv(kind = "call").origin, address)
+    recv()
+"""
+    served = client.submit(source=service, serves=user)
+    third = client.submit(source=f"def main(args): reply(call({user!r}, None).value, 7)", links=[user])
+    for _ in range(2):  # The repeat reads it from the log.
+        assert cluster.cli_json("send", served.id, "--reply", "--hear", third.id, "--request-id", user)["reply"] == 7

@@ -87,7 +87,11 @@ def records_of(block: Json) -> Iterator[Record]:
     epoch, time, part = int(block["epoch"]), datetime.fromisoformat(block["time"]), block.get("part", 0)
     for record in block["records"]:
         for kind, fields in record.items():
-            yield Record(epoch, time, part, kind, {_snake(key): _plain(key, value) for key, value in fields.items()})
+            yield Record(epoch, time, part, kind, _fields(fields))
+
+
+def _fields(message: Json) -> dict[str, Any]:
+    return {_snake(key): _plain(key, value) for key, value in message.items()}
 
 
 @cache
@@ -102,6 +106,8 @@ def _plain(key: str, value: Any) -> Any:
         return decode_payload(value)
     if key in _INTEGERS:
         return int(value)
+    if key == "author":
+        return _fields(value)
     if key == "floats":
         return float(value)
     if key in _ENUMS and (name := _ENUM_VALUE.fullmatch(value)):

@@ -1058,7 +1058,9 @@ type Device struct {
 	Reservations uint32                 `protobuf:"varint,6,opt,name=reservations,proto3" json:"reservations,omitempty"`
 	BookedUntil  *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=booked_until,json=bookedUntil,proto3" json:"booked_until,omitempty"`
 	// When its provider expects it back, if it is down and the provider has said.
-	DownUntil     *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=down_until,json=downUntil,proto3" json:"down_until,omitempty"`
+	DownUntil *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=down_until,json=downUntil,proto3" json:"down_until,omitempty"`
+	// The faults that keep it down.
+	Faults        []uint64 `protobuf:"varint,9,rep,packed,name=faults,proto3" json:"faults,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1145,6 +1147,13 @@ func (x *Device) GetBookedUntil() *timestamppb.Timestamp {
 func (x *Device) GetDownUntil() *timestamppb.Timestamp {
 	if x != nil {
 		return x.DownUntil
+	}
+	return nil
+}
+
+func (x *Device) GetFaults() []uint64 {
+	if x != nil {
+		return x.Faults
 	}
 	return nil
 }
@@ -1272,7 +1281,10 @@ type Fault struct {
 	ExposedJobs    []uint64 `protobuf:"varint,11,rep,packed,name=exposed_jobs,json=exposedJobs,proto3" json:"exposed_jobs,omitempty"`
 	Revoked        uint32   `protobuf:"varint,12,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// It ended jobs or windows, which can change who meets the limit of the grid's room. Since semantics 4.
-	FreedRoom     bool `protobuf:"varint,13,opt,name=freed_room,json=freedRoom,proto3" json:"freed_room,omitempty"`
+	FreedRoom bool `protobuf:"varint,13,opt,name=freed_room,json=freedRoom,proto3" json:"freed_room,omitempty"`
+	// When its provider expected the devices back, if it said; and when the last of them came back. Since semantics 4.
+	ExpectedEnd   *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=expected_end,json=expectedEnd,proto3" json:"expected_end,omitempty"`
+	EndedAt       *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1396,6 +1408,20 @@ func (x *Fault) GetFreedRoom() bool {
 		return x.FreedRoom
 	}
 	return false
+}
+
+func (x *Fault) GetExpectedEnd() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpectedEnd
+	}
+	return nil
+}
+
+func (x *Fault) GetEndedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EndedAt
+	}
+	return nil
 }
 
 type Affected struct {
@@ -1541,7 +1567,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\x04node\x18\x05 \x01(\tR\x04node\"6\n" +
 	"\bMismatch\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xaa\x02\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xc2\x02\n" +
 	"\x06Device\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bprovider\x18\x02 \x01(\tR\bprovider\x12*\n" +
@@ -1551,7 +1577,8 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\freservations\x18\x06 \x01(\rR\freservations\x12=\n" +
 	"\fbooked_until\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\vbookedUntil\x129\n" +
 	"\n" +
-	"down_until\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\tdownUntil\"\xed\x01\n" +
+	"down_until\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\tdownUntil\x12\x16\n" +
+	"\x06faults\x18\t \x03(\x04R\x06faults\"\xed\x01\n" +
 	"\vReservation\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x0e\n" +
@@ -1560,7 +1587,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\x05start\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
 	"\x03end\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\x12\x1a\n" +
 	"\bborrowed\x18\a \x01(\bR\bborrowed\x12\x14\n" +
-	"\x05state\x18\b \x01(\tR\x05state\"\x9c\x03\n" +
+	"\x05state\x18\b \x01(\tR\x05state\"\x92\x04\n" +
 	"\x05Fault\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
@@ -1576,7 +1603,9 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\fexposed_jobs\x18\v \x03(\x04R\vexposedJobs\x12\x18\n" +
 	"\arevoked\x18\f \x01(\rR\arevoked\x12\x1d\n" +
 	"\n" +
-	"freed_room\x18\r \x01(\bR\tfreedRoom\"\x83\x01\n" +
+	"freed_room\x18\r \x01(\bR\tfreedRoom\x12=\n" +
+	"\fexpected_end\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\vexpectedEnd\x125\n" +
+	"\bended_at\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\"\x83\x01\n" +
 	"\bAffected\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12*\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x12.reprise.v1.ActionR\x06action\x12\x18\n" +
@@ -1691,12 +1720,14 @@ var file_reprise_v1_types_proto_depIdxs = []int32{
 	14, // 15: reprise.v1.Fault.at:type_name -> google.protobuf.Timestamp
 	3,  // 16: reprise.v1.Fault.reason:type_name -> reprise.v1.Reason
 	13, // 17: reprise.v1.Fault.affected:type_name -> reprise.v1.Affected
-	4,  // 18: reprise.v1.Affected.action:type_name -> reprise.v1.Action
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	14, // 18: reprise.v1.Fault.expected_end:type_name -> google.protobuf.Timestamp
+	14, // 19: reprise.v1.Fault.ended_at:type_name -> google.protobuf.Timestamp
+	4,  // 20: reprise.v1.Affected.action:type_name -> reprise.v1.Action
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_types_proto_init() }

@@ -25,7 +25,7 @@ func RedactFault(f *reprisev1.Fault, visible func(job uint64) bool) *reprisev1.F
 	}
 	shown := &reprisev1.Fault{
 		Id: f.Id, Epoch: f.Epoch, At: f.At, Reason: f.Reason, Devices: f.Devices, Revoked: f.Revoked, FreedRoom: f.FreedRoom,
-		Joined: keep(f.Joined), Heirs: keep(f.Heirs), ExposedJobs: keep(f.ExposedJobs),
+		Joined: keep(f.Joined), Heirs: keep(f.Heirs), ExposedJobs: keep(f.ExposedJobs), ExpectedEnd: f.ExpectedEnd, EndedAt: f.EndedAt,
 	}
 	for _, a := range f.Affected {
 		if visible(a.Job) {

@@ -108,7 +108,7 @@ func (g *Grid) listDevices() (devices []*reprisev1.Device) {
 		provider, _, _ := strings.Cut(d.name, "/")
 		info := &reprisev1.Device{
 			Name: d.name, Provider: provider, Domain: d.domain, Size: d.size,
-			Down: len(d.down) > 0, Reservations: uint32(d.held.Len()),
+			Down: len(d.down) > 0, Reservations: uint32(d.held.Len()), Faults: slices.Clone(d.down),
 		}
 		if until := d.held.End(); until != 0 {
 			info.BookedUntil = timestamp(until)

@@ -130,6 +130,9 @@ func (g *Grid) devicesDown(id uint64, author *agent, down *journalpb.DevicesDown
 		cause = reprisev1.Reason_REASON_DEVICE_CRASH
 	}
 	f := g.newFault(id, cause, down.Detail)
+	if end := g.statedEnd(down); end > g.now() && end != never && g.Rules().DatesOutages() {
+		f.info.ExpectedEnd = timestamp(end)
+	}
 	var lost []*reservation
 	for _, d := range devices {
 		f.info.Devices = append(f.info.Devices, d.name)

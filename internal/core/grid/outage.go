@@ -153,18 +153,34 @@ func (g *Grid) withhold(r *reservation, book *journalpb.Book, holdTogether bool)
 	g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Waiting{Waiting: waiting}}, r.part)
 }
 
+// noteEnd dates a fault that keeps no device down any more.
+func (g *Grid) noteEnd(id uint64) {
+	f, known := g.faults.Get(id)
+	if !known || !g.Rules().DatesOutages() {
+		return
+	}
+	for _, name := range slices.Backward(f.info.Devices) { // They come up in order.
+		if d, known := g.devices.Get(name); known && slices.Contains(d.down, id) {
+			return
+		}
+	}
+	f.info.EndedAt = timestamp(g.now())
+	g.touchFault(f)
+}
+
 // bringUp ends a device's faults.
 func (g *Grid) bringUp(d *device) {
 	if len(d.down) == 0 {
 		return
 	}
-	first := d.down[0]
-	for _, id := range d.down {
-		g.keepFault(id, g.now())
-	}
+	faults := d.down
 	d.down = nil
+	for _, id := range faults {
+		g.keepFault(id, g.now())
+		g.noteEnd(id)
+	}
 	g.touchAgent(d.agent)
-	g.recordDevice(d, first)
+	g.recordDevice(d, faults[0])
 	if !g.Rules().FollowsOutages() {
 		for _, r := range d.withheld.Values() {
 			g.preserve(r.part)

@@ -65,6 +65,7 @@ func (f *fault) snapshot() *reprisev1.Fault {
 	i := f.info
 	return &reprisev1.Fault{
 		Id: i.Id, Epoch: i.Epoch, At: i.At, Reason: i.Reason, Detail: i.Detail, Revoked: i.Revoked, FreedRoom: i.FreedRoom,
+		ExpectedEnd: i.ExpectedEnd, EndedAt: i.EndedAt,
 		Devices: slices.Clip(i.Devices), Affected: slices.Clip(i.Affected), Joined: slices.Clip(i.Joined), Heirs: slices.Clip(i.Heirs),
 		ExposedDevices: slices.Clip(i.ExposedDevices), ExposedJobs: slices.Clip(i.ExposedJobs),
 	}

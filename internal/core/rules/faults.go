@@ -24,3 +24,6 @@ func (s Set) FailsAtALostShot() bool { return s.Version() >= 3 }
 
 // WeighsMailAlone says that a census which is due comes before a message from outside is weighed. Before, what it freed was taken off that message's size.
 func (s Set) WeighsMailAlone() bool { return s.Version() >= 3 }
+
+// DatesOutages says that a device fault shows when its provider expects it to end, and later when it did.
+func (s Set) DatesOutages() bool { return s.Version() >= 4 }

@@ -110,6 +110,13 @@ func (ps *Programs) Get(bytecode []byte) *Program { return programIn(ps, bytecod
 // Recall is Get for what Program.Bytecode returned.
 func (ps *Programs) Recall(bytecode string) *Program { return programIn(ps, bytecode) }
 
+// Forget has later cells decode their programs again.
+func (ps *Programs) Forget() {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.decoded = nil
+}
+
 func programIn[T string | []byte](ps *Programs, bytecode T) *Program {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()

@@ -62,7 +62,7 @@ type shardCopy struct {
 	questions  questions
 	addressees addressees
 	// running and reviewing say that a runMore or a reviewOutputs is to come.
-	running, reviewing, leaving bool
+	running, reviewing, leaving, hasRun bool
 
 	loadSince, busy time.Duration
 	millicores      int
@@ -198,6 +198,10 @@ func (c *shardCopy) Restore(_ model.Epoch, checkpoint *journalpb.ShardCheckpoint
 }
 
 func (c *shardCopy) RestoreStaged(state, outboxed stored.Bytes) (err error) {
+	if c.hasRun {
+		c.programs.Forget() // The last run may have gone wrong by a flipped bit in a decoded program.
+	}
+	c.hasRun = true
 	c.closeCells()
 	c.questions, c.addressees = questions{}, addressees{}
 	news := c.subscriber.News

@@ -11,9 +11,6 @@ import (
 )
 
 func (w *world) check() {
-	if !w.awaitAudits() {
-		return
-	}
 	// Repairing replicas takes time, in which an agent may have more results saved.
 	w.journal.checkReplicas()
 	if w.journal.checkPacks(); !w.drained() && !w.settle() {
@@ -22,7 +19,7 @@ func (w *world) check() {
 	past := newPast(w)
 	w.checkSaved(past)
 	w.checkOutputs(past)
-	w.checkMismatches(past)
+	w.checkAgreement(past)
 	w.checkResultOrder(past)
 	w.checkDelivery(past)
 	w.checkWindows(past)
@@ -145,8 +142,7 @@ func (w *world) checkDelivery(p *past) {
 	w.checkStamps(p)
 }
 
-// checkStamps demands that every crossing sent was stamped once. After a
-// divergence, the stamps from that shard are recorded inputs, and may differ.
+// checkStamps demands that every crossing sent was stamped once.
 func (w *world) checkStamps(p *past) {
 	type crossing struct {
 		source model.CellID
@@ -203,7 +199,6 @@ func (w *world) checkWindows(p *past) {
 
 // checkResults demands that every part judges a device's result as the grid's records say: it is
 // never delivered once its window has been revoked, and never rejected for its window before.
-// A window that only a wrong copy has booked is the exception: the part must not take its results.
 func (w *world) checkResults(p *past) {
 	type window struct {
 		job model.JobID
@@ -221,7 +216,7 @@ func (w *world) checkResults(p *past) {
 			}
 		}
 	}
-	arrivals, forged := p.arrivals(), p.forgedBookings()
+	arrivals := p.arrivals()
 	for _, b := range p.blocks {
 		for _, r := range b.records {
 			d, rejected := r.GetDelivery(), r.GetRejection()
@@ -230,15 +225,12 @@ func (w *world) checkResults(p *past) {
 				continue
 			}
 			id := window{b.Cell.Job(), cmp.Or(d.GetSender(), rejected.GetSender())}
-			spread, unbooked := model.IsShared(id.id), b.Epoch <= forged[commandID{cell: b.Cell, reservation: id.id}]
+			spread := model.IsShared(id.id)
 			if !spread {
 				id.id = model.SharedReservation(b.Cell.Part(), id.id)
 			}
 			late := revoked[id] != 0 && revoked[id] <= arrivals[tag].epoch
 			switch reason := rejected.GetReason(); {
-			case unbooked && d != nil:
-				w.violated(Delivery, "%s delivered result %d, from a window that only a wrong copy had booked", b.Cell, tag)
-			case unbooked && reason == reprisev1.Reason_REASON_UNKNOWN_RESERVATION:
 			// A holder that had let go of the window is past being told that it is revoked.
 			case d != nil && late && (spread || !released[id]):
 				w.violated(Delivery, "%s delivered result %d, which came after its window was revoked", b.Cell, tag)

@@ -54,21 +54,10 @@ func (w *world) checkContainment(p *past) {
 		}
 	}
 	w.checkEndings(p)
-	// A divergence that names no job has acted on none.
-	var ordinary, mismatches []*reprisev1.Fault
-	for _, f := range p.faults {
-		if f.Reason != reprisev1.Reason_REASON_DIVERGENCE {
-			ordinary = append(ordinary, f)
-		} else if len(f.Affected) > 0 {
-			mismatches = append(mismatches, f)
-		}
-	}
+	ordinary := slices.DeleteFunc(slices.Clone(p.faults), func(f *reprisev1.Fault) bool { return f.Reason == reprisev1.Reason_REASON_DIVERGENCE })
 	if len(ordinary) > 0 {
 		w.result.Coverage.DeviceFaults++
 		w.checkWithout(p, pick(w.rand, ordinary...))
-	}
-	for _, f := range mismatches {
-		w.checkWithout(p, f)
 	}
 }
 

@@ -37,7 +37,7 @@ func newSpoiled(text string, bad model.NodeID, all bool) *world {
 		for _, place := range placesIn(w.net.Node(bad).Actor(from.Port), rotInCheckpoints.held) {
 			if piece, _ := reflect.TypeAssert[stored.Memory](place); bytes.Contains(piece, []byte(text)) {
 				place.Set(reflect.ValueOf(stored.Memory(bytes.Replace(piece, []byte(text), wrong, 1))))
-				w.corrupted = true
+				w.corrupted[bad] = true
 			}
 		}
 		return true

@@ -36,7 +36,9 @@ var faults = []fault{
 	{"bad network", (*world).badNetwork},
 	{"clock skew", (*world).skewClock},
 	{"clocks jump", (*world).jumpClocks},
-	{"bad memory", (*world).badMemory},
+	{"bad memory in inputs", (*world).badMemory},
+	rotting(rotInStates),
+	rotting(rotInOutputs),
 	rotting(rotInCheckpoints),
 	{"bad memory in the grid's checkpoints", (*world).rotGridCheckpoints},
 }
@@ -221,7 +223,7 @@ func (w *world) badMemory() (model.NodeID, func()) {
 	n, armed := w.workers[0].ID(), true
 	w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
 		if feed, ok := msg.(*meshpb.Feed); ok && armed && to.Node == n {
-			armed = !w.corrupt(feed)
+			armed = !w.corrupt(n, feed)
 		}
 		return true
 	})
@@ -229,11 +231,11 @@ func (w *world) badMemory() (model.NodeID, func()) {
 }
 
 // corrupt flips a bit in the payload of each client message in a feed, and reports whether there was one.
-func (w *world) corrupt(feed *meshpb.Feed) (found bool) {
+func (w *world) corrupt(node model.NodeID, feed *meshpb.Feed) (found bool) {
 	for in := range model.Inputs(feed.Inputs) {
 		if in.Kind == model.KindClient {
 			in.Body[len(in.Body)-1] ^= 1
-			found, w.corrupted = true, true
+			found, w.corrupted[node] = true, true
 		}
 	}
 	return found

@@ -5,6 +5,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/stored"
+	"github.com/reprise-grid/reprise/internal/core/vm"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -25,6 +26,41 @@ func is[T any](msg any) bool {
 }
 
 func takeAll(string, reflect.Value) verdict { return take }
+
+func reportsOrVouches(msg any) bool { return is[*meshpb.Report](msg) || is[*meshpb.Vouch](msg) }
+
+// rotInStates strikes the numbers that programs compute with. What follows from them is wrong before it is marked or hashed.
+var rotInStates = rot{
+	name:  "states",
+	after: reportsOrVouches,
+	held: func(_ string, v reflect.Value) verdict {
+		if v.Type() == reflect.TypeFor[vm.Value]() {
+			return take
+		}
+		return asAbove
+	},
+}
+
+// rotInOutputs strikes queued commands, the bodies and marks of replies and crossings that wait, and all that a copy vouches with.
+var rotInOutputs = rot{
+	name:  "outputs",
+	after: reportsOrVouches,
+	held: func(field string, v reflect.Value) verdict {
+		if v.Type() == reflect.TypeFor[meshpb.Output]() || field == "Input" || field == "reply" || field == "mark" || field == "assurance" {
+			return take
+		}
+		return asAbove
+	},
+	carried: func(msg any) []reflect.Value {
+		switch m := msg.(type) {
+		case *meshpb.Vouch:
+			return placesIn(m, takeAll)
+		case *meshpb.Report:
+			return placesIn(&m.Digests, takeAll)
+		}
+		return nil
+	},
+}
 
 // rotInCheckpoints strikes while one is saved, while it waits for its upload, and on its way out and back in.
 var rotInCheckpoints = rot{
@@ -56,7 +92,7 @@ func (w *world) rot(kind rot, node model.NodeID, bits, odds int) (stop func()) {
 			place := pick(w.rand, places...)
 			flip(w.rand, place)
 			w.log.Info("a bit flips", "at", w.net.Now(), "in", kind.name, "node", node, "port", at.Port, "type", place.Type())
-			bits, w.corrupted = bits-1, true
+			bits, w.corrupted[node] = bits-1, true
 			w.result.Coverage.Flips++
 		}
 	}

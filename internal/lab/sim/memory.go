@@ -46,8 +46,7 @@ func (w *world) checkEndings(p *past) {
 	}
 	for _, f := range p.faults {
 		for _, a := range f.Affected {
-			if a.Action == reprisev1.Action_ACTION_TERMINATE && a.ThroughJob == 0 && a.Revoked == 0 && !failed[model.JobID(a.Job)] &&
-				!p.isBroken(model.JobID(a.Job)) {
+			if a.Action == reprisev1.Action_ACTION_TERMINATE && a.ThroughJob == 0 && a.Revoked == 0 && !failed[model.JobID(a.Job)] {
 				w.violated(Containment, "fault %d terminated job %d for no failure of its own: %s", f.Id, a.Job, f.Detail)
 			}
 		}

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -40,22 +40,21 @@ func (w *world) noteOutputs(to actor.Addr, msg any) {
 	}
 }
 
-// checkDivergences demands that the journal records none, unless a copy has bad memory. One would hide a wrong crossing from replay.
-func (w *world) checkDivergences(recorded []*journalpb.Divergence) {
-	if len(recorded) > 0 && !w.corrupted {
-		d := recorded[0]
-		w.violated(Replay, "lane %d diverged in epochs %d to %d, though no copy was given a wrong input", d.Lane, d.FromEpoch, d.ThroughEpoch)
+// notePassed keeps what a gate gives its relay, which includes the replies that nobody listens for.
+func (w *world) notePassed(msg any) {
+	passed, _ := msg.(lane.Outputs)
+	for _, out := range passed {
+		w.outputs = append(w.outputs, proto.CloneOf(out))
 	}
 }
 
-// checkOutputs demands that all that left the cluster follows from the journal, or that a fault says that it does not.
+// checkOutputs demands that all that left the cluster follows from the journal.
 func (w *world) checkOutputs(p *past) {
 	for _, out := range w.outputs {
 		derived := p.outputs[idOf(out)]
 		plain := proto.CloneOf(out)
-		plain.OthersBefore = 0
-		right := derived != nil && bytes.Equal(model.Marshal(derived), model.Marshal(plain)) && p.followsOthers(out)
-		if !right && (!w.corrupted || !p.distrusts(model.CellID(out.Cell).Job(), model.Epoch(out.Epoch))) {
+		plain.OthersBefore, plain.Doubtful = 0, false
+		if derived == nil || !bytes.Equal(model.Marshal(derived), model.Marshal(plain)) || !p.followsOthers(out) {
 			w.violated(Saved, "%s sent out %v, but the journal gives %v", model.CellID(out.Cell), out, derived)
 		}
 	}

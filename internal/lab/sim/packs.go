@@ -37,7 +37,7 @@ func (p *past) addCheckpoint(lane model.LaneID, c *journalpb.Chunk, data []byte)
 	ref := &journalpb.CheckpointRef{Shard: c.Shard, Epoch: c.Epoch, ResumeIndex: c.ResumeIndex, Digest: c.Digest}
 	if id := (shardID{lane, int(c.Shard)}); packs.Check(lane, ref, stored.Memory(data)) == nil {
 		p.checkpoints[id] = append(p.checkpoints[id], savedCheckpoint{model.Epoch(c.Epoch), data})
-	} else if !p.world.corrupted {
+	} else if len(p.world.corrupted) == 0 {
 		p.world.violated(Replay, "the checkpoint of lane %d, shard %d, epoch %d does not match its digest", lane, c.Shard, c.Epoch)
 	}
 }

@@ -33,11 +33,10 @@ type past struct {
 	checkpoints map[shardID][]savedCheckpoint
 
 	// What the machines derive from inputs.
-	blocks     []block
-	crossings  []model.Input
-	outputs    map[outputID]*meshpb.Output
-	faults     []*reprisev1.Fault
-	mismatches map[model.JobID]*reprisev1.Mismatch
+	blocks    []block
+	crossings []model.Input
+	outputs   map[outputID]*meshpb.Output
+	faults    []*reprisev1.Fault
 }
 
 // placed is an input and the epoch that it lies in.
@@ -79,7 +78,7 @@ func emptyPast(w *world) *past {
 	return &past{
 		world: w, head: history.Head{Chained: control.Chained, Topology: w.latestTopology(), Divergences: control.Divergences},
 		inputs: make([][]placed, lanes), digests: make([][]model.CellDigest, lanes), checkpoints: map[shardID][]savedCheckpoint{},
-		outputs: map[outputID]*meshpb.Output{}, mismatches: map[model.JobID]*reprisev1.Mismatch{},
+		outputs: map[outputID]*meshpb.Output{},
 	}
 }
 
@@ -152,9 +151,6 @@ func (p *past) runGrid() {
 		outcome := g.Seal(seal)
 		if len(outcome.Records) > 0 {
 			p.Block(model.CellDigest{Epoch: seal.Epoch, Digest: record.Digest(outcome.Records)}, outcome.Records)
-		}
-		for _, job := range outcome.Jobs {
-			p.mismatches[model.JobID(job.Id)] = job.Mismatch
 		}
 		for _, fault := range outcome.Faults {
 			p.faults = append(slices.DeleteFunc(p.faults, func(f *reprisev1.Fault) bool { return f.Id == fault.Id }), fault)

@@ -95,9 +95,9 @@ var plantedBugs = map[Promise]func(*world){
 	},
 	// Every copy makes the same mistake, so that comparing them cannot help.
 	Replay: func(w *world) {
-		w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
+		w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
 			if feed, ok := msg.(*meshpb.Feed); ok {
-				w.corrupt(feed)
+				w.corrupt(to.Node, feed)
 			}
 			return true
 		})
@@ -209,7 +209,7 @@ func TestOneBadCopyIsOutvotedAndReplayStillMatches(t *testing.T) {
 	w.spared = "bad memory" // which would make a second bad copy
 	w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
 		if feed, ok := msg.(*meshpb.Feed); ok && to.Node.Number() == 2 && to.Node.Role() == model.Worker && w.net.Now() < faultsFor/2 {
-			w.corrupt(feed)
+			w.corrupt(to.Node, feed)
 		}
 		return true
 	})
@@ -242,7 +242,7 @@ func dyingUncompared() *world {
 		switch m := msg.(type) {
 		case *meshpb.Feed:
 			if to.Node == bad {
-				w.corrupt(m)
+				w.corrupt(to.Node, m)
 			}
 		case *meshpb.Report:
 			return from.Node != bad
@@ -259,7 +259,7 @@ func dyingUncompared() *world {
 func TestABadCopyThatDiesUncomparedLeavesNoTrace(t *testing.T) {
 	t.Parallel()
 	w := dyingUncompared()
-	if p := mustKeepPromises(t, w); !w.corrupted || len(p.wrongStamps())+len(w.journal.ledgers[0].Divergences) > 0 {
-		t.Errorf("a copy was misled: %t; wrong stamps: %v; divergences: %v", w.corrupted, p.wrongStamps(), w.journal.ledgers[0].Divergences)
+	if mustKeepPromises(t, w); len(w.corrupted) == 0 || len(w.journal.ledgers[0].Divergences) > 0 {
+		t.Errorf("misled: %v; divergences: %v", w.corrupted, w.journal.ledgers[0].Divergences)
 	}
 }

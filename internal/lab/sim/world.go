@@ -77,13 +77,10 @@ type world struct {
 	linger time.Duration
 	// tamper, if set, sees each message between nodes, may change it, and drops it by returning false.
 	tamper []func(from, to actor.Addr, msg any) bool
-	// corrupted says that some copy has been given a wrong input, and outputs are those that have left the cluster.
-	corrupted bool
+	// corrupted are the nodes in whose memory a bit has flipped, and outputs are those that have passed a gate.
+	corrupted map[model.NodeID]bool
 	outputs   []*meshpb.Output
 	heard     [providers]heardReplies
-	// forgetsEpochs says that a test keeps every copy from vouching for some stamps.
-	forgetsEpochs bool
-	starts        map[actor.Addr][]model.Epoch
 	// unbudgeted stands for a bug that leaves crossings out of the workers' accounts.
 	unbudgeted bool
 	// misread, if set, stands for a bug between the journal and its readers.
@@ -107,7 +104,11 @@ func newWorld(seed uint64, log *slog.Logger) *world {
 	if log != nil {
 		w.log, w.net.Log = log, log
 	}
-	w.rand, w.net.Observe = w.net.Rand(), w.noteRefusal
+	w.rand, w.corrupted = w.net.Rand(), map[model.NodeID]bool{}
+	w.net.Observe = func(from, to actor.Addr, msg any) {
+		w.noteRefusal(from, to, msg)
+		w.notePassed(msg)
+	}
 	w.net.Filter = func(from, to actor.Addr, msg any) bool {
 		for _, tamper := range w.tamper {
 			if !tamper(from, to, msg) {
@@ -116,7 +117,6 @@ func newWorld(seed uint64, log *slog.Logger) *world {
 		}
 		w.journal.noteOffer(to, msg)
 		w.noteOutputs(to, msg)
-		w.noteStart(to, msg)
 		return true
 	}
 	return w
@@ -164,7 +164,7 @@ func (w *world) start() {
 		w.forgetful = append(w.forgetful, w.journals[i])
 	}
 	w.managers = map[model.NodeID]*worker.Manager{}
-	for i := range cmp.Or(w.crew, pick(w.rand, 3, 3, 4, 7)) {
+	for i := range w.drawCrew() {
 		w.workers = append(w.workers, w.net.Add(model.NodeOf(model.Worker, i+1), func(n *simnet.Node) {
 			n.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor { return witness.New(env, n.Disk(), w.latestTopology) })
 			n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
@@ -187,6 +187,15 @@ func (w *world) start() {
 	})
 	w.overloadWorkers()
 	w.watch()
+}
+
+// drawCrew returns the number of workers. Some runs have only two, unless they would lose one for good.
+func (w *world) drawCrew() int {
+	drawn := pick(w.rand, 3, 3, 4, 7)
+	if w.seed%17 == 16 && !w.hampersAWorker() && !w.cutsOneSide() && !w.reshapes() {
+		drawn = 2
+	}
+	return cmp.Or(w.crew, drawn)
 }
 
 func (w *world) addJournal(cfg server.Config) {

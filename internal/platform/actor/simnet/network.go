@@ -120,13 +120,13 @@ func (n *Node) release(to model.NodeID, at time.Duration) {
 // transmit encodes a message at once, so that nothing is shared between nodes.
 func (s *Sim) transmit(n *Node, from, to actor.Addr, msg any, at time.Duration) {
 	s.stats.Sent++
-	frame := wire.NewFrame(from.Port, to.Port, msg)
-	if limit := wire.MaxBody(from.Node, to.Node); frame.Size > limit {
-		panic(fmt.Sprintf("simnet: %s sent a %T of %d bytes; the limit is %d", n.id, msg, frame.Size, limit))
-	}
 	if s.Filter != nil && !s.Filter(from, to, msg) {
 		s.stats.Dropped++
 		return
+	}
+	frame := wire.NewFrame(from.Port, to.Port, msg)
+	if limit := wire.MaxBody(from.Node, to.Node); frame.Size > limit {
+		panic(fmt.Sprintf("simnet: %s sent a %T of %d bytes; the limit is %d", n.id, msg, frame.Size, limit))
 	}
 	s.scratch = must(frame.Append(s.scratch[:0]))
 	s.stats.Bytes += uint64(len(s.scratch))

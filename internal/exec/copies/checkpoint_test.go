@@ -105,3 +105,13 @@ func TestTheOtherCopyKeepsACheckpointOnlyAfterOneWasMissed(t *testing.T) {
 		t.Error("checkpoints are kept in vain")
 	}
 }
+
+func TestACopyThatIsTwoCheckpointsBehindStartsFromTheLatest(t *testing.T) {
+	f, _ := started()
+	if give(f, &meshpb.Feed{CheckpointEpoch: 30}); !f.Restored() {
+		t.Fatal("one checkpoint ahead has ended the run")
+	}
+	if give(f, &meshpb.Feed{CheckpointEpoch: 60}); f.Restored() {
+		t.Error("the copy goes on from where it is")
+	}
+}

@@ -200,6 +200,8 @@ func (f *Subscriber) feed(m *meshpb.Feed) error {
 	if !f.expects(m) {
 		return nil
 	}
+	// Nothing waits for the third copy, so a slow one could fall too far behind to stand in for another.
+	lapped := f.lane != model.ControlLane && f.epoch < f.News.Checkpoint && f.News.Checkpoint < model.Epoch(m.CheckpointEpoch)
 	f.News.Verified = max(f.News.Verified, model.Epoch(m.VerifiedEpoch))
 	f.News.Checkpoint = max(f.News.Checkpoint, model.Epoch(m.CheckpointEpoch))
 	f.News.Settled = max(f.News.Settled, model.Epoch(m.SettledEpoch))
@@ -210,6 +212,10 @@ func (f *Subscriber) feed(m *meshpb.Feed) error {
 	switch {
 	case m.Gone:
 		f.gone()
+		return nil
+	case lapped:
+		f.env.Log().Warn("this copy is two checkpoints behind; starting again from the latest", "lane", f.lane, "shard", f.shard)
+		f.Begin()
 		return nil
 	case m.From > f.next && f.env.Uptime() >= f.rewound+rewindGap:
 		f.rewind()

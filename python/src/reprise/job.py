@@ -88,6 +88,7 @@ class Job(Replays, Portable):
         It gets the replies of this job, of those in ``hear``, and of the services that any of them has called.
         """
         named = tuple(job.id if isinstance(job, Job) else job for job in hear)
+        self.status()  # It raises if a recovery has taken the job back.
         # Nothing sent from now on is answered earlier, so an old job's log need not be read.
         since = int(self._transport.call("GetCluster", {}).get("verifiedEpoch", 0))
         connection = Connection(self._transport, self.id, part, self._status_by, since, self._line.confirm(), named)

@@ -155,7 +155,6 @@ func (l *Lane) adopt(topology *journalpb.Topology) {
 	replicas := nodeIDs(topology.Lanes[l.ID].Replicas)
 	l.raft.SetMembers(replicas)
 	l.raft.SetPreferred(replicas[0])
-	l.raft.SetRecoveries(topology.Lanes[l.ID].Recoveries)
 	l.raft.SetWitnesses(witness.Of(topology, l.Configured), topology.Version)
 	l.raft.AllowAbsences(true)
 	l.raft.UseCouriers(cmp.Or(l.CourierBytesPerS, defaultCourierBytesPerS))

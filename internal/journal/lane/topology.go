@@ -69,9 +69,6 @@ func NextTopology(current, wanted *journalpb.Topology, epoch model.Epoch) (*jour
 		next.Lanes[i] = &journalpb.LaneConfig{Replicas: lane.Replicas, Founders: lane.Replicas, FoundingRuns: lane.FoundingRuns, AfterEpoch: uint64(epoch)}
 		if i < len(current.Lanes) {
 			next.Lanes[i] = withReplicas(current.Lanes[i], lane)
-		} else if recoveries := current.Lanes[model.ControlLane].Recoveries; len(recoveries) > 0 {
-			// A recovery may have given up a lane of this number, which the archive or a lost node still holds.
-			next.Lanes[i].Recoveries = []*journalpb.Kept{{Term: recoveries[len(recoveries)-1].Term}}
 		}
 	}
 	return next, nil

@@ -99,7 +99,6 @@ type Group struct {
 	members    *journalpb.Members
 	wanted     []model.NodeID
 	promotable func(model.NodeID) bool
-	recoveries []*journalpb.Kept
 
 	voucher voucher
 

@@ -39,9 +39,6 @@ const (
 	// foundersWithin is how long an elder waits for the other founders.
 	foundersWithin = 300 * time.Millisecond
 
-	// eraTerms is how far the override moves the term, clear of any that an absent replica has used.
-	eraTerms = 1 << 32
-
 	overrideAdvice = "or accept that saved inputs may be lost, and restart every journal node with the override, --accept-loss"
 )
 
@@ -193,10 +190,6 @@ func (g *Group) fence(f floor) {
 		return
 	}
 	if !gd.fenced {
-		// A lane that is added after a recovery begins in its era, clear of any lane that it gave up.
-		if f.log.index == 0 && len(g.recoveries) == 1 && g.recoveries[0].Index == 0 {
-			f.term = max(f.term, g.recoveries[0].Term)
-		}
 		g.raiseTerm(f.term)
 		gd.floor, gd.fenced = f, true
 	} else if f.log.before(gd.floor.log) {
@@ -236,10 +229,7 @@ func (g *Group) override() {
 	if !gd.overridden {
 		gd.overridden, gd.fenced = true, false
 		g.moveAbsence(journalpb.Absence_STAGE_OVER)
-		// A replica that is late to a recovery joins the era that the others have begun.
-		if begun := kept.index > 0 && c.floor.term/eraTerms > kept.term/eraTerms; !begun {
-			c.floor.term = (max(c.floor.term, g.witnessed().term)/eraTerms + 1) * eraTerms
-		}
+		c.floor.term = max(c.floor.term, g.witnessed().term)
 		g.logger.Warn("going on by the operator's override; committed entries may be lost", "unheard", c.unheard, "last_index", c.floor.log.index)
 	}
 	g.fence(c.floor)

@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -219,35 +218,6 @@ func TestOverrideGoesOnAndExposesTheReplicaThatKnewMore(t *testing.T) {
 		leader.Start()
 		c.settle(2*time.Second, c.founders...)
 	})
-}
-
-func TestAReplicaThatKnewMoreIsExposedAfterTheLaneHasLetThatPlaceGo(t *testing.T) {
-	t.Parallel()
-	c := warm(t, 1, 3)
-	leader, forgetful, behind := forgetWhileLeaderIsDown(c, losses["wiped"])
-	kept, truth := c.logs[behind.ID()].Last(0), c.lanes[0]
-	truth.chain, truth.entries = truth.chain[:kept+1], truth.entries[:kept+1]
-	c.config = acceptLoss
-	c.started = func(g *Group) { g.SetRecoveries([]*journalpb.Kept{{Term: eraTerms, Index: kept}}) }
-	// The second leader's term begins after all that the old one holds.
-	for range 2 {
-		for _, n := range []*simnet.Node{forgetful, behind} {
-			n.Kill()
-			n.Start()
-		}
-		c.settle(10*time.Second, forgetful.ID(), behind.ID())
-		c.sim.Run(10 * time.Second)
-		c.on(forgetful.ID(), 0, (*host).compact)
-		c.on(behind.ID(), 0, (*host).compact)
-		c.sim.Run(time.Second)
-	}
-	c.config = func(*Config) {}
-	leader.Start()
-	c.sim.Run(5 * time.Second)
-	c.violations = nil // it applied its own past again before it could be told
-	if err := leader.Err(); err == nil || !strings.Contains(err.Error(), "start the node with an empty one") {
-		t.Fatalf("the old leader's error: %v", err)
-	}
 }
 
 func TestOverrideWaitsForTheBestLog(t *testing.T) {

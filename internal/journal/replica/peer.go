@@ -146,10 +146,6 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 	p.lateness, p.full, p.proven = time.Duration(m.GetLateness()), m.GetDiskFull(), m.GetProven()
 	p.exhausted = m.GetDiskExhausted()
 	g.measure(p, m)
-	if g.predates(m) {
-		g.tellDiverged(p)
-		return
-	}
 
 	g.learnAbsence(cmp.Or(m.GetProbe().GetAbsence(), m.GetReport().GetAbsence()))
 	if g.shunsAbsent(p.node) || g.shunsAbsent(g.self) {
@@ -157,7 +153,7 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 	}
 
 	if g.diverged(m) {
-		if !g.mayBeOutgrown(p, m) {
+		if !g.mayBeOutgrown(p) {
 			g.tellDiverged(p)
 		}
 		return
@@ -245,25 +241,6 @@ func (g *Group) receiveRaft(p *peer, envelope *meshpb.ReplicaMessage) {
 	}
 }
 
-// SetRecoveries says what recoveries kept of the lane, which its log cannot show once it has let those entries go.
-func (g *Group) SetRecoveries(recoveries []*journalpb.Kept) { g.recoveries = recoveries }
-
-// FirstTerm returns that of the recovery which a lane began at or after, or 0. An earlier entry is of a lane that was given up whole.
-func FirstTerm(recoveries []*journalpb.Kept) (term uint64) {
-	for _, kept := range recoveries {
-		if kept.Index == 0 {
-			term = kept.Term
-		}
-	}
-	return term
-}
-
-// predates reports whether a peer holds a lane that was given up whole. Its log would be the best of a lane that has yet to begin, so no replica may hear it.
-func (g *Group) predates(m *meshpb.ReplicaMessage) bool {
-	latest := max(m.GetCommittedTerm(), m.GetReport().GetLastTerm())
-	return latest > 0 && latest < FirstTerm(g.recoveries)
-}
-
 func (g *Group) tellDiverged(p *peer) {
 	g.send(p, &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Diverged{Diverged: new(meshpb.Diverged)}})
 }
@@ -275,8 +252,6 @@ func (g *Group) diverged(m *meshpb.ReplicaMessage) bool {
 		return false
 	}
 	switch index, term := m.GetCommittedIndex(), m.GetCommittedTerm(); {
-	case slices.ContainsFunc(g.recoveries, func(kept *journalpb.Kept) bool { return term < kept.Term && index > kept.Index }):
-		return true
 	case index >= g.lastTermFrom:
 		return index > g.last.index || term != g.term
 	case index <= g.applied:
@@ -288,10 +263,10 @@ func (g *Group) diverged(m *meshpb.ReplicaMessage) bool {
 }
 
 // mayBeOutgrown reports whether this leader, and not a peer that has diverged from it, may be the one at fault: its voters are
-// so few that all may be old disks from before the peer joined, and no operator has accepted a loss since the peer's entry.
+// so few that all may be old disks from before the peer joined.
 // Such a peer is not heard, but is not stopped either. It is sent no entries unless it becomes a member, and is then told.
-func (g *Group) mayBeOutgrown(p *peer, m *meshpb.ReplicaMessage) bool {
-	return len(g.members.GetVoters()) < selfReliant && !isMember(g.members, p.node) && g.term/eraTerms == m.GetCommittedTerm()/eraTerms
+func (g *Group) mayBeOutgrown(p *peer) bool {
+	return len(g.members.GetVoters()) < selfReliant && !isMember(g.members, p.node)
 }
 
 func (g *Group) probe(p *peer) {

@@ -3,7 +3,7 @@ package replica
 import "time"
 
 // What a replica holds as committed is the lane's history, unless an accepted loss has given it up. Its own disk
-// cannot show that. Each such loss begins an era, so a leader of the era of its last committed entry does.
+// cannot show that. Each such loss begins a lineage, and leaves the old one without a majority, so a leader does.
 
 const (
 	// vouchedFor outlasts an election, and is over before anyone has recovered a lane without this replica.
@@ -28,7 +28,7 @@ func (g *Group) checkVouched() {
 	}
 	// A leader need not wait once a majority has taken an entry that it has made since.
 	awake := g.now >= v.thawed || g.leader == g.self && g.committed.index > v.frozenAt
-	if v.renewed = awake && g.leader != 0 && g.committed.term/eraTerms == g.term/eraTerms; v.renewed {
+	if v.renewed = awake && g.leader != 0; v.renewed {
 		v.until = g.now + vouchedFor
 	}
 }

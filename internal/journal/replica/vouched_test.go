@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestOnlyARecentLeaderOfItsOwnEraVouchesForAReplica(t *testing.T) {
+func TestOnlyARecentLeaderVouchesForAReplica(t *testing.T) {
 	g := &Group{self: node(1), term: 3, committed: position{2, 10}}
 	for _, step := range []struct {
 		what    string
@@ -13,8 +13,7 @@ func TestOnlyARecentLeaderOfItsOwnEraVouchesForAReplica(t *testing.T) {
 		vouched bool
 	}{
 		{"at a start", func() {}, false},
-		{"under a leader that follows a recovery", func() { g.leader, g.term = node(2), eraTerms+1 }, false},
-		{"with an entry of that era", func() { g.committed = position{eraTerms, 11} }, true},
+		{"under a leader", func() { g.leader = node(2) }, true},
 		{"during an election", func() { g.leader, g.now = 0, g.now+time.Second }, true},
 		{"long without a leader", func() { g.now += vouchedFor }, false},
 		{"with a leader again", func() { g.leader = node(2) }, true},

@@ -162,7 +162,10 @@ class Channel(PerProcess):
     def listen(self) -> str:
         """Makes sure that replies are pushed, and returns their address."""
         listener = self._open_listener()
-        address = listener.address()
+        try:
+            address = listener.address()
+        finally:
+            self.check_history()  # After a recovery, that is why the job is not found.
         self._others.sessions.add(listener.session)
         self._addresses.add(address)
         return address

@@ -1,4 +1,6 @@
-# A process of a continuation can take another's outcome (open)
+# A process of a continuation took another's outcome
+
+Semantics 4 ends both bugs on this page, by [lending exactly](../exact-loans.md). The page describes semantics 3.
 
 **How it shows.** Two processes run the same command on one device. The rerun stops while the second still waits for its window. In the continuation that opens at once,
 so the second takes the outcome that the first had in the rerun, and the first's command runs on the device. No outcome is used twice, or for another command or device.
@@ -20,9 +22,9 @@ Arguments and keys could be summed, but the clock cannot. Two processes that tak
 **Why no rule decides it at once.** Up to the second's command, this is exactly a pool whose task has gone to another worker: the two differ only in whether the owner asks later.
 To hold the command was not built. In a pool the owner may never ask, and whoever hands out the tasks may be waiting for that command, so the hold needs a timeout, which stalls a sound program or trips its own timeouts.
 
-**Tests.** `TestAContinuationGivesNoOutcomeToAProcessThatTheRerunNeverReached` and `TestAContinuationKeepsAnOutcomeForAProcessThatAwaitsAMessage`, both expected to fail.
+**Tests.** `TestAContinuationGivesNoOutcomeToAProcessThatTheRerunNeverReached` and `TestAContinuationKeepsAnOutcomeForAProcessThatAwaitsAMessage`.
 
-## The reverse: a recorded task is measured again (open)
+## The reverse: a recorded task is measured again
 
 **How it shows.** A process whose last command failed or had no end in the rerun borrows nothing beyond its own entries, so that it tries that command on the device. If the continuation hands it another's task, it measures that again, and the recorded outcome goes unused.
 
@@ -31,4 +33,4 @@ To hold the command was not built. In a pool the owner may never ask, and whoeve
 **What failed.** Without that bar, many seeds of `TestAnUnchangedContinuationBorrowsAllThatEachProcessGot` fail, since such a process takes the outcomes of others.
 A bar on only the request that the process sent last passes that test and the one below. But in two seeds of `TestAnEventfulContinuationGivesEachProcessItsOwnOutcomes` a process then gets an outcome other than its own. Neither was kept.
 
-**Test.** `TestAProcessWhoseCommandHadNoEndBorrowsForAnotherTask`, expected to fail.
+**Test.** `TestAProcessWhoseCommandHadNoEndBorrowsForAnotherTask`.

@@ -19,8 +19,9 @@ With the first fix, the job above paid 7.96 s on real processes.
 
 **Cost.** 16 bytes of memory for each window and bill, and about as much for each stretch, in memory and when saved.
 
-**Bound.** A payment keeps its last 32 stretches. The sum is exact however many came before the release. If more than 32 separate losses are refunded while one request is held up, the first of those are refunded twice,
-though never beyond what was paid. No bounded state can do without such a case, since the grid learns the date only from that request.
+**Time was refunded twice.** Under semantics 3 a payment kept its last 32 stretches. If more were refunded while one request was held up, the first of them were refunded again.
+No state of a fixed size avoids that, since the grid learns the date only from that request. From semantics 4 a payment keeps every stretch, and those beyond 32 are charged to the owner's room.
+A bill with that many is settled at once. `TestNoTimeIsRefundedTwiceHoweverLongARequestIsHeldUp` has 50.
 
 **Whether `whatif` can miss a refund.** Some refunds have no record, and `whatif` compares only records. But a refund follows from a job's windows, its requests and the agents' reports, and never from whether a fault was raised.
 So it can differ only for a job whose records differ too. `TestDeletingAFaultChangesNoOutsider` now compares what each project has used in every epoch, with and without each fault.

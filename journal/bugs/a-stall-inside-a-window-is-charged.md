@@ -1,14 +1,25 @@
-# A stall of the workers inside a window is charged
+# A stall inside a window was charged
 
-**Open.**
-
-**How it shows.** A job runs commands in a loop, in a window of 20 s, and all workers are down from 2 s to 14 s. The device stands idle for 12 s, the job pays all 20 s, and no fault is logged. Had the window ended during the stall, it would have been refunded.
+**How it showed.** A job ran commands in a loop, in a window of 20 s, and all workers were down from 2 s to 14 s. The device stood idle for 12 s, the job paid all 20 s, and no fault was logged.
 
 **Found by.** A tester, on the running system.
 
-**Cause.** An agent reports idleness only [when a window closes](long-stall-costs-windows.md), so nobody hears of a wait that has ended.
+**Cause.** An agent reported idleness only [when a window closed](long-stall-costs-windows.md), so nobody heard of a wait that had ended.
 
-**What was tried.** In [a patch](../experiments/late-commands.patch), the agent remembers the times of recent seals, and reports a command of an old epoch for which its device has waited a second or more. The grid logs a fault, and refunds that time.
-The test below then passes, as do the simulator's other tests of stalls, workers and failovers. But any worker that lags by a second would raise a fault for each command, and neither the whole simulator nor real processes have been run with it to the end. It came too near the release, and was left out.
+**Fix.** From semantics 4, whoever can see a stall of a second or more reports it, and the grid logs a fault and refunds it. A payment refunds each stretch once, however many report it.
 
-**Test.** `TestAStallInsideAWindowIsAFault`, expected to fail.
+| What is held up | Who sees it | Told of a simulated stall of 6 s |
+|---|---|---|
+| The next command | The agent, by the epoch in which the cell sent it | 5.8 s |
+| Saving the last outcome | The agent, by the acknowledgement | 5.8 s |
+| The cell's reply to a client, who then sends the next command | The grid, by how late the cell's `Paused` comes | 5.5 s |
+
+The agent alone told 0 s of the third, which is how a Python session meets a stall: that command is sent after the stall, and is on time by its epoch.
+
+**Rejected.** One total at the window's close would make fewer faults. But it is lost with the agent, comes days late for a long window, and has no dates by which to avoid a second refund.
+A report needs a second of idleness, which bounds their rate. Judging by how far hashes lag would refund every job for one slow shard.
+
+**Limits.** Up to a second of each stall is charged. So is a stall that keeps a client from sending once its device has been idle for a second, since that looks like a slow client.
+If only the `Paused` is held up, and commands flow meanwhile, time that ran is refunded. An agent dates epochs for 18 hours, and refunds no more of one stall.
+
+**Tests.** `TestAStallInsideAWindowIsToldWithItsLength` and `TestAStallThatTheAgentAndTheCellBothReportIsRefundedOnce`.

@@ -1,4 +1,4 @@
-# A full room passes a fault on (open)
+# A full room passes a fault on
 
 **How it shows.** With a room of 48 KiB, containment test 2 finds breaches. A fault ends one job before it has booked its windows, and a job of another
 owner, on another device, then gets windows that would have met `limit`. Test 1 holds.
@@ -6,7 +6,7 @@ owner, on another device, then gets windows that would have met `limit`. Test 1 
 **Found by.** The author of the grid's room, while running the containment tests at its limit.
 
 **Cause.** The grid makes heirs of those who need room that a fault has freed. It cannot know what the jobs in the scope would have asked for later.
-Devices and quotas pass such changes on too, but they are on the documented exposure paths, and the room is not.
+Devices and quotas pass such changes on too, but they are on the documented exposure paths, and the room was not.
 
 **Who meets it.** Only a job that is at its owner's limit in one of the two runs. The workloads stay far from that (see `../grid-room.md`).
 
@@ -27,4 +27,10 @@ That holds for each of any number of such jobs. So either all of them can have t
 
 These were weighed on paper. What would work is a change for users: a job that wants many windows states how many when it is submitted. Even then its admission depends on which jobs have ended.
 
-**Tests.** `TestAFullRoomCarriesNoFaultToOtherDevices` and `TestARoomThatWouldHaveFilledCarriesNoFaultToOtherDevices` are expected to fail. In the second, the room is under 1% full in the run that happened.
+**The limit, as stated now.** Room is shared, like devices and quotas, so it is an exposure path. The grid reports each job that it refuses for want of room, beside its records.
+Once a fault has reached any job, test 2 excuses those jobs, of either run, from the epoch of their refusal, and `whatif` calls them `crowded`. A job that finds room in both runs must still not change.
+That holds for journals of semantics 3 too. From semantics 4 a fault also shows `freed_room`.
+
+The excuse does not depend on that mark. A job that only waits for a dead device holds its room for longer, and so can change who meets the limit though nothing was freed.
+
+**Tests.** `TestAFullRoomExposesOnlyTheJobThatMetItsLimit` and `TestARoomThatWouldHaveFilledExposesOnlyTheJobThatMetItsLimit`. In the second, the room is under 1% full in the run that happened.

@@ -14,5 +14,5 @@ out since a second before the end, it tells the grid (`Starved`). The grid logs 
 
 **Tests.** `TestAWindowThatALongStallOfItsLaneCostsIsAFault`, and the grid's `run_on.txt`.
 
-**Cost and limits.** The grid may have forgotten the window's payment, so the refund goes to the quota's present period. A wait in the middle of a window, after which its commands run, [counts as delay](a-stall-inside-a-window-is-charged.md).
-So does a command that was sent in a window's last second. A cell forgets a window ten minutes after its commands have had their outcomes, and a close that is saved later reports nothing.
+**Cost and limits.** The grid may have forgotten the window's payment, so the refund goes to the quota's present period. A wait in the middle of a window, after which its commands run, has [a rule of its own](a-stall-inside-a-window-is-charged.md).
+A command that was sent in a window's last second counts as delay. A cell forgets a window ten minutes after its commands have had their outcomes, and a close that is saved later reports nothing.

@@ -22,7 +22,6 @@ check out the commit beside one, and then `git apply` it.
 | [warming/objects-and-batches.patch](warming/objects-and-batches.patch) | Reading the next processes' registers and arrays before they run | `8fea529` | [interpreter-and-overlap](../interpreter-and-overlap.md) |
 | [warming/whole-cell.patch](warming/whole-cell.patch) | Reading all processes of a small cell at each batch of results | `92a2d7f` | [interpreter-and-overlap](../interpreter-and-overlap.md) |
 | [warming/one-array.patch](warming/one-array.patch) | Keeping the benchmark program's tally and state in one array | `ced75f2` | [interpreter-and-overlap](../interpreter-and-overlap.md) |
-| [late-commands.patch](late-commands.patch) | Logging and refunding a stall of the workers inside a window | `a19f5683` | [its bug](../bugs/a-stall-inside-a-window-is-charged.md) |
 | [forks-by-recovery.patch](forks-by-recovery.patch) | Ordering an archive's forks by their recoveries' numbers. Run `buf generate` after it. | `3275a4b3` | [its bug](../bugs/a-repeated-recovery-ends-the-archive.md) |
 | [leeway-after-a-pause.patch](leeway-after-a-pause.patch) | Following fresh clock samples at once after a leader has started from old ones | The commit that added it | [its bug](../bugs/logical-time-lags-after-a-paused-start.md) |
 

@@ -1,0 +1,17 @@
+# Exact loans
+
+**The problem.** Under semantics 3 a command took its own process's next outcome, or else the first equal one of any process. So [a process could take another's outcome](bugs/a-continuation-took-anothers-outcome.md),
+and the bar that limited this made others measure again. The cell cannot tell a pool, whose tasks change hands, from two processes that each want their own sample. Only the researcher knows.
+
+| Option | Another's outcome | An unchanged pool of two workers borrows |
+|---|---|---|
+| Its own, or else any | Taken in silence | 4 of 4 |
+| Only by process, position, device and request | Never | 1 of 4, and reports 3 unused |
+| Only by device and request | By definition | 4 of 4 |
+
+**The choice.** The second is the default, because its failure costs device time and is reported, while the first's changes an answer. The third is `--borrow-any`. A loan is wholly of one kind:
+the gateway leaves out the processes' names, with their bookings and failures, and the cell has no mode to save.
+
+**What failed.** Exactness was first applied to stand-ins too. A process that had queued more windows than it used then waited for a real one while its stand-ins ran out. A stand-in is no outcome, so its rule stayed.
+
+An outcome whose position has passed is kept without its items. So the count of unused ones needs no new field in a checkpoint.

@@ -1,7 +1,7 @@
 # Two live copies, or one and a checkpoint
 
 A cell is a function of its lane, so a dead worker loses nothing: another can restore the last checkpoint and run the rest again.
-Running every cell twice all the time doubles the workers' load. We had assumed that it pays, and had not measured it.
+Running every cell twice all the time doubles the workers' load. We had assumed that it pays, and had not measured it. A [third copy](three-copies.md) came later.
 
 ## The experiment
 

@@ -12,7 +12,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
-	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
 // journal holds each entry as the first replica to commit it had it. Any other
@@ -28,14 +27,11 @@ type journal struct {
 	holds map[uint64][]*journalpb.Pack
 	// lastActive is the latest epoch that holds an input for a machine.
 	lastActive model.Epoch
-	// copyStarts has the latest start of any copy of each shard.
-	copyStarts map[actor.Port]copyStart
 }
 
 func newJournal(w *world) *journal {
 	j := &journal{
 		world: w, unheld: map[uint64]bool{}, holds: map[uint64][]*journalpb.Pack{}, entries: make([][][]byte, len(w.topology.Lanes)),
-		copyStarts: map[actor.Port]copyStart{},
 	}
 	for lane := range w.topology.Lanes {
 		j.ledgers = append(j.ledgers, ledger.New(model.LaneID(lane)))

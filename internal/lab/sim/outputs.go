@@ -27,11 +27,8 @@ type outputID struct{ cell, reservation, number uint64 }
 
 func idOf(out *meshpb.Output) outputID { return outputID{out.Cell, out.Reservation, out.Number} }
 
-// noteOutputs keeps the commands and replies that leave the cluster, and when new copies come to answer for them.
+// noteOutputs keeps the commands and replies that leave the cluster.
 func (w *world) noteOutputs(to actor.Addr, msg any) {
-	if to.Node.Role() == model.Worker {
-		w.noteInheritance(to.Port, msg)
-	}
 	if detour, ok := msg.(*meshpb.Detour); ok {
 		msg = detour.GetOutputs()
 	}
@@ -88,41 +85,16 @@ func (w *world) missingReplies(p *past) (missing []*meshpb.Output) {
 	return missing
 }
 
-// copyStart is when a copy was given its checkpoint. It inherits the replies through an epoch.
-type copyStart struct {
-	at      time.Duration
-	through uint64
-}
-
-func (w *world) noteInheritance(shard actor.Port, msg any) {
-	if m, ok := msg.(*meshpb.FoundCheckpoint); ok {
-		w.journal.copyStarts[shard] = copyStart{w.net.Now(), max(m.VerifiedEpoch, m.Checkpoint.GetEpoch())}
-	}
-}
-
-// dueAt returns the time until which all these replies may be missing and untold: 0, unless new copies have inherited them.
-func (w *world) dueAt(missing []*meshpb.Output) time.Duration {
-	due := w.net.Now() + inheritedWithin
-	for _, reply := range missing {
-		cell := model.CellID(reply.Cell)
-		start := w.journal.copyStarts[actor.ShardPort(cell.Lane(), cell.Shard())]
-		if reply.Epoch > start.through {
-			return 0
-		}
-		due = min(due, start.at+inheritedWithin)
-	}
-	return due
-}
-
-// checkReplies demands that every reply to an agent came to it. The jobs may end while a new copy still waits for word of some.
+// checkReplies demands that every reply to an agent came to it. The jobs may end while a new leader still waits for word of
+// earlier replies, so one may yet be missing, but only until its lane calls it delivered.
 func (w *world) checkReplies(p *past) {
+	calledDelivered := func(reply *meshpb.Output) bool {
+		return model.Epoch(reply.Epoch) <= w.journal.ledgers[model.CellID(reply.Cell).Lane()].Delivered
+	}
 	missing := w.missingReplies(p)
-	for limit := w.net.Now() + inheritedWithin; len(missing) > 0; missing = w.missingReplies(p) {
-		wait := min(limit, w.dueAt(missing)) - w.net.Now()
-		if wait <= 0 {
-			break
-		}
-		w.net.Run(wait)
+	for limit := w.net.Now() + inheritedWithin; len(missing) > 0 && w.net.Now() < limit && !slices.ContainsFunc(missing, calledDelivered); {
+		w.net.Run(watchEvery)
+		missing = w.missingReplies(p)
 	}
 	if len(missing) > 0 {
 		first := slices.MinFunc(missing, func(a, b *meshpb.Output) int {

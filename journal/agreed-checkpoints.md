@@ -1,0 +1,27 @@
+# A checkpoint must match the digest on which two copies agreed
+
+Copies compared a digest of each checkpoint, and one of them supplied the bytes. [Nothing held the bytes against the digest](bugs/a-checkpoint-on-one-workers-word.md).
+
+## The digest
+
+The old digest could not serve. It left out the programs, the epochs of the outbox's crossings, and the entry at which a copy resumes.
+A hash of the stored bytes would be simplest, but only the uploader lays the bytes out. The other copies hash each cell as it is saved, in any order, and keep nothing.
+So the digest is built from sums, and `packs.Check` derives the same sums from stored bytes. `TestTheDigestCoversEveryBitOfACheckpoint` flips each bit in turn.
+
+The digest is in no epoch's hash, and all live copies are of one release. So it does not depend on the semantics, and the code that compared whole outboxes and sent checkpoints through the log in pieces is gone.
+
+## Who checks
+
+| Option | Verdict |
+|---|---|
+| The uploader, just before it sends | It is the worker in doubt, and a bit can flip after its check. |
+| The replicas, before the lane names a checkpoint | Each would read every checkpoint whole, though most are never loaded and only their changed chunks were sent. A loader would still have to check what it fetched. |
+| Whoever uses a checkpoint | Chosen. Loaders already fall back from one that they cannot load. |
+
+The leader takes a checkpoint only under a digest that the lane has journaled. The ledger holds a shard's last 64 digests for that, since an upload can outlast many later checkpoints.
+
+## Costs and limits
+
+- Reading one cell from a checkpoint reads the shard's whole checkpoint the first time. A node remembers its last 1,024 verdicts for each lane.
+- A worker that spoils every checkpoint keeps its lane's log from shrinking. The archiver's problem names the worker.
+- Checkpoints from before semantics 4 have no digest, and load unchecked.

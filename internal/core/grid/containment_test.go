@@ -136,6 +136,10 @@ func (g *generator) addLeaseInputs(inputs []model.Input, sealed uint64) []model.
 	if sealed%16 == 0 {
 		inputs = append(inputs, requests(cell, &journalpb.Request{Kind: &journalpb.Request_Starved{Starved: &journalpb.Starved{Device: "p0/0", Lost: int64(50 * ms), Id: g.lastID[cell] - 1}}}))
 	}
+	if sealed%16 == 8 {
+		pause := &journalpb.Paused{Device: "p0/0", Id: g.lastID[cell], At: int64(g.now - 1500*ms), End: int64(g.now)}
+		inputs = append(inputs, requests(cell, &journalpb.Request{Kind: &journalpb.Request_Paused{Paused: pause}}))
+	}
 	provider, ago := r.IntN(providerCount), g.now-model.Time(r.IntN(2000))*ms
 	if sealed%8 == 4 {
 		late := &journalpb.ReservationSet{Ids: []uint64{g.lastID[cell] - 1}, All: sealed%32 == 4, At: int64(ago)}
@@ -154,7 +158,7 @@ func (g *generator) addLeaseInputs(inputs []model.Input, sealed uint64) []model.
 	case n >= 40:
 		return inputs
 	case n >= 35:
-		heard.HeldUp = &journalpb.HeldUp{Cell: uint64(cell), Id: g.lastID[cell], Lost: int64(30 * ms)}
+		heard.HeldUp = &journalpb.HeldUp{Cell: uint64(cell), Id: g.lastID[cell], Lost: int64(30 * ms), Stalled: n == 39}
 	}
 	return append(inputs, control(agentSource(provider+1, g.incarnations[provider]), &journalpb.Control{Kind: &journalpb.Control_Heard{Heard: heard}}))
 }

@@ -2,7 +2,7 @@ package grid
 
 import "github.com/reprise-grid/reprise/internal/core/model"
 
-// Nobody knows how many job ids a lost stretch gave out, nor how many other histories go on from the same point.
+// Nobody knows how many ids a lost stretch gave out, nor how many other histories go on from the same point.
 // So a leap is longer than any such stretch, and random. These are part of the semantics.
 const (
 	shortestLeap = 1_000_000_000
@@ -11,7 +11,7 @@ const (
 	leapShare = 256
 )
 
-// leap skips job ids for each loss of the epoch. It comes before all admissions, since
+// leap skips ids of jobs and faults for each loss of the epoch. It comes before all admissions, since
 // the lost stretch may have numbered the waiting submissions differently.
 func (g *Grid) leap() {
 	if !g.Rules().LeapsIDs() {
@@ -22,7 +22,8 @@ func (g *Grid) leap() {
 		in.decodeKept(g.Rules())
 		if loss := in.control.GetLoss(); loss != nil && model.SourceNode(in.source).Role() == model.Journal {
 			length := shortestLeap + model.JobID(loss.Draw%(longestLeap-shortestLeap))
-			g.lastJob += length % ((model.MaxJob-g.lastJob)/leapShare + 1)
+			length %= (model.MaxJob-g.lastJob)/leapShare + 1
+			g.lastJob, g.lastInput = g.lastJob+length, g.lastInput+uint64(length)
 		}
 	}
 }

@@ -28,6 +28,14 @@ func TestJobIDsLeapAfterALoss(t *testing.T) {
 	}
 }
 
+func TestFaultIDsLeapAfterALoss(t *testing.T) {
+	d := newDriver()
+	d.apply(parseInput(t, "journal loss{draw:7}"))
+	if faults := d.seal(ms).Faults; len(faults) != 1 || faults[0].Id != 1_000_000_008 {
+		t.Errorf("the faults are %v", faults)
+	}
+}
+
 func TestLeapsNeverUseUpTheIDs(t *testing.T) {
 	d := newDriver()
 	for i := range uint64(2000) {

@@ -4,5 +4,5 @@ package rules
 // time. Before, such a job went on, and could run again the commands of the stretch that was lost.
 func (s Set) StopsRepeats() bool { return s.Version() >= 3 }
 
-// LeapsIDs says that a recovery or a restore skips a random number of job ids. Before, those of the lost stretch were given out again.
+// LeapsIDs says that a recovery or a restore skips a random number of ids of jobs and faults. Before, those of the lost stretch were given out again.
 func (s Set) LeapsIDs() bool { return s.Version() >= 4 }

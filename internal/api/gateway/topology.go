@@ -48,6 +48,7 @@ func (g *Gateway) ChangeTopology(ctx context.Context, req *connect.Request[repri
 	if wanted == nil {
 		return respond(&reprisev1.ChangeTopologyResponse{TopologyVersion: current.Version, Pending: pending}, nil)
 	}
+	g.logAct(ctx, "changes the topology", req.Msg)
 	saved, err := uplink.AskLeader[*journalpb.Topology](ctx, g.uplink, model.ControlLane, &meshpb.SetTopology{Topology: wanted})
 	if err != nil {
 		return nil, err

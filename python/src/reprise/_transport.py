@@ -11,7 +11,7 @@ import struct
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 
 import httpx
@@ -26,6 +26,11 @@ from .errors import ApiError, ConfigError, NotFound, Unavailable
 _FRAME_HEADER = struct.Struct(">BI")
 _END_OF_STREAM = 2
 _TRANSIENT_CODES = frozenset({"unavailable", "aborted", "deadline_exceeded", "canceled"})
+_CODES = (
+    _TRANSIENT_CODES
+    | {"unknown", "invalid_argument", "not_found", "already_exists", "permission_denied", "resource_exhausted"}
+    | {"failed_precondition", "out_of_range", "unimplemented", "internal", "data_loss", "unauthenticated"}
+)
 # A healthy node answers in milliseconds, so a silent one is soon left. The wait doubles with each
 # round of silence, so that a slow cluster still gets to finish.
 _FIRST_PATIENCE_S = 2.0
@@ -322,11 +327,13 @@ def _encode(request: Json) -> bytes:
 
 
 def _error_of(response: httpx.Response) -> Json:
-    if response.headers.get("Content-Type", "").startswith("application/json"):
-        error: Json = json.loads(response.read())
-        return error
+    with suppress(ValueError):
+        match json.loads(response.read()):
+            case {"code": str(code)} as error if code in _CODES:
+                return dict(error)
     # A load balancer answered, or something that is no journal node.
-    code = "unavailable" if response.is_server_error else "unimplemented"
+    busy = response.is_server_error or response.status_code == httpx.codes.TOO_MANY_REQUESTS
+    code = "unavailable" if busy else "unimplemented"
     return {"code": code, "message": f"HTTP {response.status_code} from {response.url}"}
 
 

@@ -124,9 +124,11 @@ class Replays:
         """Finds where this job and another first did something different."""
         other_id = other.id if isinstance(other, Replays) else other
         request = {"job": self.id, "otherJob": other_id, "kinds": list(kinds), "limit": limit}
-        comparison = result_of(self._line, "Diff", request, "comparison")
-        if isinstance(other, Replays):
-            other._line.confirm()
+        try:
+            comparison = result_of(self._line, "Diff", request, "comparison")
+        finally:
+            if isinstance(other, Replays):
+                other._line.confirm()
         return fill(Comparison, comparison)
 
     # overwrite saves removing the old file. Off, so that a mistyped name destroys nothing: set it to refresh a file

@@ -115,19 +115,19 @@ func (r *Record) read(journal bool) (_ *journalpb.Identity, err error) {
 	if r.saved, err = load(r.Disk); err == nil {
 		return r.saved, model.Later("the file "+FileName+" has format", uint64(r.saved.Format), format)
 	}
-	missing := errors.Is(err, fs.ErrNotExist)
-	kept, unkept := loadOrigin(r.Disk)
+	label, unlisted := readLabel(r.Disk)
 	switch {
-	case missing && errors.Is(unkept, fs.ErrNotExist): // as an earlier release leaves a folder
+	case unlisted != nil:
+		return nil, unlisted
+	case errors.Is(err, fs.ErrNotExist) && label == "": // as an earlier release leaves a folder
 		later, _ := server.LoadTopology(r.Disk)
 		return &journalpb.Identity{Blank: !journal && later == nil && !witness.Remembers(r.Disk)}, nil
 	case !journal:
 		return &journalpb.Identity{Blank: true}, forget(r.Disk)
-	case missing || unkept != nil && !errors.Is(unkept, fs.ErrNotExist):
-		return nil, fmt.Errorf("nothing shows whether its journal is of another cluster or lineage (%w); keep a copy of its folder, and start it with an empty one", err)
 	}
 	r.Log.Warn("cannot read which cluster this folder is of; going by its other files", "error", err)
-	return &journalpb.Identity{Name: &journalpb.ClusterName{Id: r.ID, Restore: kept.GetRestore()}}, nil
+	kept, _ := loadOrigin(r.Disk) // An earlier release left no label. Without this file either, the node is taken for a stray.
+	return &journalpb.Identity{Name: &journalpb.ClusterName{Id: r.ID, Restore: cmp.Or(label, kept.GetRestore())}}, nil
 }
 
 // resume takes up the record of a folder that is this cluster's.
@@ -198,6 +198,9 @@ func load(files disk.FS) (*journalpb.Identity, error) {
 }
 
 func write(files disk.FS, identity *journalpb.Identity) error {
+	if err := writeLabel(files, identity.Name.Restore); err != nil {
+		return err
+	}
 	return disk.WriteChecked(files, FileName, model.Marshal(identity))
 }
 
@@ -246,20 +249,16 @@ func (r *Record) change(edit func(*journalpb.Identity)) {
 	}
 }
 
-// save writes the files that differ. A journal node has its lineage in both, so that it outlasts damage to either.
+// save writes the record, unless the disk has it.
 func (r *Record) save(next *journalpb.Identity) error {
-	if r.isJournal() && !next.Blank && (r.kept == nil || r.kept.Restore != word(next.Name)) {
-		if err := r.keep(next.Name, nil); err != nil {
-			return err
-		}
+	if proto.Equal(next, r.saved) {
+		return nil
 	}
-	if !proto.Equal(next, r.saved) {
-		if err := write(r.Disk, next); err != nil {
-			return err
-		}
+	err := write(r.Disk, next)
+	if err == nil {
 		r.saved = next
 	}
-	return nil
+	return err
 }
 
 // NoteTopology tells a journal node's record the latest.

@@ -197,9 +197,11 @@ func TestAnEmptyNodeLearnsThatTheArchiveIsNotNew(t *testing.T) {
 	}
 }
 
-func TestARestoredFolderKnowsItsRestoreAlthoughItsRecordIsDamaged(t *testing.T) {
+func TestAFolderKnowsItsLineageAlthoughItsFilesAreDamaged(t *testing.T) {
 	survivor := journals(t, "first")[0]
-	survivor.must(disk.WriteFile(survivor.Disk, FileName, []byte("no longer a record")))
+	for _, name := range []string{FileName, originFile} {
+		survivor.must(disk.WriteFile(survivor.Disk, name, []byte("no longer a record")))
+	}
 	for range 2 {
 		if survivor.start(); survivor.Blank() || survivor.Name().Restore != "first" {
 			t.Fatalf("it says %v", survivor.Introduction())

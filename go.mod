@@ -3,6 +3,7 @@ module github.com/reprise-grid/reprise
 go 1.26.8
 
 require (
+	al.essio.dev/pkg/shellescape v1.6.1
 	connectrpc.com/connect v1.21.1
 	github.com/KimMachineGun/automemlimit v0.7.5
 	github.com/aws/aws-sdk-go-v2/service/s3 v1.114.3

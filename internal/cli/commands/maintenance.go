@@ -45,15 +45,15 @@ func newMaintenanceCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		text := fmt.Sprintf("%s takes no bookings from %s to %s.\nTo end that early: reprise maintenance remove %s %s\n",
-			args[0], cell(request.Start), cell(request.End), args[0], name)
+		text := fmt.Sprintf("%s takes no bookings from %s to %s.\nTo end that early: %s\n",
+			args[0], cell(request.Start), cell(request.End), format.Command("reprise maintenance remove", args[0], name))
 		if len(response.Overlapped) == 0 {
 			text += "It overlaps no booking."
 		} else {
 			text += "These bookings overlap it, and stay unless their jobs are cancelled:\n" + reservationTable(response.Overlapped)
 		}
 		if response.More {
-			defer r.note("There may be more; list them with `reprise reservations --device " + args[0] + "`")
+			defer r.note("There may be more; list them with `%s`", format.Command("reprise reservations --device", args[0]))
 		}
 		return r.result(object("name", name, "device", args[0], "start", format.Time(start), "end", format.Time(end),
 			"overlapped", format.List(response.Overlapped), "more", response.More), text)

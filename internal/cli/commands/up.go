@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"time"
 
+	"al.essio.dev/pkg/shellescape"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -93,7 +94,7 @@ func up(command *cobra.Command, cluster *local.Cluster) error {
 		fmt.Fprintf(command.ErrOrStderr(), "Check the date: %s.\n", problem)
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "%d nodes are running. To use them:\n", len(cluster.Nodes()))
-	fmt.Fprintf(command.OutOrStdout(), "export %s=%q\n", client.ConfigEnv, cluster.ClientPath())
+	fmt.Fprintf(command.OutOrStdout(), "export %s=%s\n", client.ConfigEnv, shellescape.Quote(cluster.ClientPath()))
 	if cluster.Detach {
 		return nil
 	}

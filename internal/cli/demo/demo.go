@@ -15,6 +15,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/cli/format"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/node/local"
 )
@@ -79,7 +80,7 @@ func Run(ctx context.Context, options Options) (Report, error) {
 		} else if ctx.Err() != nil {
 			err = errors.Join(errors.New("the demo was interrupted"), os.RemoveAll(dir))
 		} else {
-			err = fmt.Errorf("%w\nThe cluster's logs and journal are kept; `reprise up --dir %s` starts it again", err, dir)
+			err = fmt.Errorf("%w\nThe cluster's logs and journal are kept; `%s` starts it again", err, format.Command("reprise up --dir", dir))
 		}
 	}
 	if d.report.Seconds = time.Since(d.began).Round(time.Millisecond).Seconds(); err != nil {

@@ -393,7 +393,6 @@ type ChangeTopologyRequest struct {
 	//	*ChangeTopologyRequest_Resume
 	//	*ChangeTopologyRequest_Remove
 	//	*ChangeTopologyRequest_Balance
-	//	*ChangeTopologyRequest_Semantics
 	//	*ChangeTopologyRequest_Revoke
 	//	*ChangeTopologyRequest_TrueTime
 	//	*ChangeTopologyRequest_Claim
@@ -502,15 +501,6 @@ func (x *ChangeTopologyRequest) GetBalance() *BalanceReplicas {
 	return nil
 }
 
-func (x *ChangeTopologyRequest) GetSemantics() uint32 {
-	if x != nil {
-		if x, ok := x.Change.(*ChangeTopologyRequest_Semantics); ok {
-			return x.Semantics
-		}
-	}
-	return 0
-}
-
 func (x *ChangeTopologyRequest) GetRevoke() *RevokeCertificates {
 	if x != nil {
 		if x, ok := x.Change.(*ChangeTopologyRequest_Revoke); ok {
@@ -574,11 +564,6 @@ type ChangeTopologyRequest_Balance struct {
 	Balance *BalanceReplicas `protobuf:"bytes,7,opt,name=balance,proto3,oneof"`
 }
 
-type ChangeTopologyRequest_Semantics struct {
-	// Puts a semantics version in force. Every journal node and worker must support it.
-	Semantics uint32 `protobuf:"varint,8,opt,name=semantics,proto3,oneof"`
-}
-
 type ChangeTopologyRequest_Revoke struct {
 	Revoke *RevokeCertificates `protobuf:"bytes,20,opt,name=revoke,proto3,oneof"`
 }
@@ -605,8 +590,6 @@ func (*ChangeTopologyRequest_Resume) isChangeTopologyRequest_Change() {}
 func (*ChangeTopologyRequest_Remove) isChangeTopologyRequest_Change() {}
 
 func (*ChangeTopologyRequest_Balance) isChangeTopologyRequest_Change() {}
-
-func (*ChangeTopologyRequest_Semantics) isChangeTopologyRequest_Change() {}
 
 func (*ChangeTopologyRequest_Revoke) isChangeTopologyRequest_Change() {}
 
@@ -1230,7 +1213,7 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"grid_epoch\x18\n" +
 	" \x01(\x04R\tgridEpoch\x12#\n" +
 	"\rlacks_history\x18\v \x01(\bR\flacksHistory\x12$\n" +
-	"\rirreplaceable\x18\f \x01(\bR\rirreplaceable\"\x8c\x04\n" +
+	"\rirreplaceable\x18\f \x01(\bR\rirreplaceable\"\xf2\x03\n" +
 	"\x15ChangeTopologyRequest\x12\x16\n" +
 	"\x05lanes\x18\x01 \x01(\rH\x00R\x05lanes\x125\n" +
 	"\breplicas\x18\x02 \x01(\v2\x17.reprise.v1.SetReplicasH\x00R\breplicas\x129\n" +
@@ -1239,12 +1222,11 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\x05drain\x18\x04 \x01(\v2\x15.reprise.v1.DrainNodeH\x00R\x05drain\x12\x18\n" +
 	"\x06resume\x18\x05 \x01(\tH\x00R\x06resume\x12\x18\n" +
 	"\x06remove\x18\x06 \x01(\tH\x00R\x06remove\x127\n" +
-	"\abalance\x18\a \x01(\v2\x1b.reprise.v1.BalanceReplicasH\x00R\abalance\x12\x1e\n" +
-	"\tsemantics\x18\b \x01(\rH\x00R\tsemantics\x128\n" +
+	"\abalance\x18\a \x01(\v2\x1b.reprise.v1.BalanceReplicasH\x00R\abalance\x128\n" +
 	"\x06revoke\x18\x14 \x01(\v2\x1e.reprise.v1.RevokeCertificatesH\x00R\x06revoke\x129\n" +
 	"\ttrue_time\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\btrueTime\x12.\n" +
 	"\x05claim\x18\x16 \x01(\v2\x16.reprise.v1.ClaimNamesH\x00R\x05claimB\b\n" +
-	"\x06change\"N\n" +
+	"\x06changeJ\x04\b\b\x10\t\"N\n" +
 	"\n" +
 	"ClaimNames\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\tR\x05first\x12\x12\n" +
@@ -1344,7 +1326,6 @@ func file_reprise_v1_cluster_proto_init() {
 		(*ChangeTopologyRequest_Resume)(nil),
 		(*ChangeTopologyRequest_Remove)(nil),
 		(*ChangeTopologyRequest_Balance)(nil),
-		(*ChangeTopologyRequest_Semantics)(nil),
 		(*ChangeTopologyRequest_Revoke)(nil),
 		(*ChangeTopologyRequest_TrueTime)(nil),
 		(*ChangeTopologyRequest_Claim)(nil),

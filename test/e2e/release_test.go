@@ -5,11 +5,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/node/config"
 )
 
 // release is a commit that was released. The first also wrote version 1 of every stored format.
@@ -20,7 +23,7 @@ type release struct {
 	build func() (string, error)
 }
 
-var releases = []release{newRelease("6c412bb", 1), newRelease("ed40cd2", 2)}
+var releases = []release{newRelease("6c412bb", 1), newRelease("ed40cd2", 2), newRelease("09fbddb7", 3)}
 
 func newRelease(commit string, semantics int) release {
 	return release{commit, semantics, sync.OnceValues(func() (string, error) {
@@ -38,6 +41,9 @@ func newRelease(commit string, semantics int) release {
 
 // fromEachRelease gives a test one user with a release, who has started a cluster, and the same user with this source.
 func fromEachRelease(t *testing.T, test func(r release, old, upgraded user)) {
+	if testing.Short() {
+		t.Skip("it builds and runs each release")
+	}
 	t.Parallel()
 	for _, r := range releases {
 		t.Run(r.commit, func(t *testing.T) {
@@ -109,64 +115,140 @@ def main(args):
 
 const fragile = "def main(args):\n    recv(kind = 'client')\n    fail('a bug')\n"
 
-func TestRollingUpgradeFromEachRelease(t *testing.T) { fromEachRelease(t, upgradeNodeByNode) }
+// booker holds a window that starts some seconds after it does, with a command queued, and returns that's outcome.
+const booker = `
+def measure(args):
+    return run(book(args["device"], 60, at = now() + args["after"], wait = False), "qubit q; bit c; c = measure q;", shots = 8).ok
 
-func upgradeNodeByNode(r release, old, u user) {
-	u.change("restart", "agent-2")
-	l, latest := u.startLoad(), fmt.Sprint(model.Semantics)
+def main(args):
+    spawn(measure, args, domain = "quantum", watch = True)
+    return recv(kind = "exit").value
+`
+
+func (u user) books(device string, afterSeconds int) string {
+	u.Helper()
+	job := u.start("booker", booker, "--args", fmt.Sprintf(`{"device": %q, "after": %d}`, device, afterSeconds))
+	u.eventually("it has its window", func() bool { return u.json("reservations", "--job", job).number("reservations.#") == 1 })
+	return job
+}
+
+func (u user) killAll() {
+	cluster := u.cluster()
+	for _, id := range cluster.Nodes() {
+		u.must(cluster.Signal(id, syscall.SIGKILL))
+	}
+	u.must(cluster.Stop())
+}
+
+func TestEachReleaseUpgradesAfterAStopUnderLoad(t *testing.T) {
+	fromEachRelease(t, func(r release, old, u user) { upgradeUnderLoad(r, old, u, func() { old.ok("down") }) })
+}
+
+func TestEachReleaseUpgradesAfterACrashUnderLoad(t *testing.T) {
+	fromEachRelease(t, func(r release, old, u user) {
+		upgradeUnderLoad(r, old, u, func() {
+			// With one worker left, inputs are saved and run, and nothing is verified. That tail is the new release's to finish.
+			for _, name := range []string{"worker-1", "worker-2"} {
+				u.must(u.cluster().Kill(config.ID(name)))
+			}
+			u.eventually("verification lags", func() bool {
+				status := old.json("cluster")
+				return status.number("epoch") > status.number("verified_epoch")+300
+			})
+			u.killAll()
+		})
+	})
+}
+
+func upgradeUnderLoad(r release, old, u user, stop func()) {
+	l := u.startLoad()
 	elder, holding := old.start("language", language, "--request-id", "elder"), old.start("holder", holder)
 	old.asks(holding, true)
 	inGroup := []string{"--on-fault", "abort_owner", "--group", "sweep"}
 	failing, sibling := old.start("fragile", fragile, inGroup...), old.start("fragile", fragile, inGroup...)
+	ended := old.json("submit", filepath.Join(examples, "shots.star"), "--wait").text("job")
 	old.ok("checkpoint")
-
-	// Each mixture runs jobs, and takes a checkpoint that copies of both releases agree on.
-	for _, nodes := range [][]string{{"journal-1", "worker-1"}, {"journal-2", "worker-2"}} {
-		u.change(append([]string{"restart"}, nodes...)...)
-		u.fails("upgrade it first", "cluster", "semantics", latest)
-		u.ok("up", "--detach")
-		u.ok("checkpoint")
-		u.asks(holding, true)
-	}
-	u.change("restart", "journal-3", "worker-3")
-	u.json("cluster").is("semantics", r.semantics)
-	u.asks(u.start("language", language), r.semantics > 1)
-	old.json("replay").replayed()
-
-	u.fails("agent-1 runs release", "cluster", "semantics", latest)
-	u.change("restart", "agent-1")
-	u.faults().is("#", 0)
+	hash, log := old.json("replay", ended).replayed().at("hash"), u.ok("logs", ended, "--json")
 	old.ok("devices", "fail", "alpha/q0")
 	waiting := old.start("patient", patient)
-	u.eventually("it waits for its device", func() bool { return strings.Contains(u.ok("reservations"), "waiting") })
-	u.change("semantics", latest)
+	u.eventually("it waits for its device", func() bool { return strings.Contains(old.ok("reservations"), "waiting") })
+	u.fails("`reprise down`", "up", "--detach")
+	u.fails("stop every node", "cluster", "restart")
+	// Agents from before leases have been told of both windows.
+	far, near := old.books("beta/q1", 600), old.books("alpha/q1", 30)
+	window := old.json("reservations", "--job", far)
+
+	stop()
+	u.ok("up", "--detach")
+	u.json("cluster").is("semantics", model.Semantics)
 	u.json("submit", "language.star", "--request-id", "elder").is("job", u.json("status", elder).at("job"))
-	u.eventually("new jobs have the new language", func() bool {
-		return u.json("send", u.start("language", language), "0", "--reply").at("reply") == true
-	})
+	u.asks(u.start("language", language), true)
+	u.asks(elder, r.semantics > 1)
+	u.eventually("the open window is back", func() bool { return u.json("send", holding, "0", "--reply").at("reply") == true })
 	// The restarts make the older jobs go on from a checkpoint of the new rules.
 	u.ok("checkpoint")
 	u.change("restart", "worker-1", "worker-2", "worker-3")
 	u.asks(elder, r.semantics > 1)
 	u.asks(holding, true)
-	u.faults().is("#", 1, "0.reason", "device_crash")
-	old.ok("quota", "set", "lab", "90m")
-	old.ok("devices", "restore", "alpha/q0")
+	u.ok("quota", "set", "lab", "90m")
 	u.ok("send", failing, "0")
-	for job, state := range map[string]string{waiting: "succeeded", failing: "failed", sibling: "terminated"} {
+	l.verify()
+	for job, state := range map[string]string{waiting: "succeeded", near: "succeeded", failing: "failed", sibling: "terminated"} {
+		u.eventually("job "+job+" has ended", func() bool { return u.json("status", job).at("state") != "running" })
 		u.eventually("job "+job+" has "+state, func() bool { return u.json("status", job).at("state") == state })
 	}
-	u.faults().is("#", 2, "0.reason", "program_error")
-	u.change("restart", "agent-1", "agent-2")
-	u.eventually("the window is back", func() bool { return u.json("send", holding, "0", "--reply").at("reply") == true })
-	l.verify()
-	later := u.faults()
-	for i := range len(later.root.([]any)) - 2 {
-		u.contains(later.text(fmt.Sprint(i, ".reason")), "agent_")
+	u.json("status", near).is("result", true)
+	u.json("reservations", "--job", far).is("reservations.#", 1, "reservations.0.id", window.at("reservations.0.id"), "reservations.0.start", window.at("reservations.0.start"))
+	u.faults("--job", far).is("#", 0)
+	var reasons []string
+	for _, fault := range u.faults().root.([]any) {
+		if reason := (value{u.T, fault}).text("reason"); !strings.HasPrefix(reason, "agent_") {
+			reasons = append(reasons, reason)
+		}
+	}
+	if !slices.Equal(reasons, []string{"program_error", "device_crash"}) {
+		u.Errorf("besides those of restarted agents, the faults are %v", reasons)
+	}
+
+	u.json("replay", ended).is("hash", hash)
+	if now := u.ok("logs", ended, "--json"); now != log || log == "" {
+		u.Errorf("the log was\n%s\nand is\n%s", log, now)
+	}
+	for _, job := range []string{holding, near, waiting} {
+		u.json("replay", job).replayed()
 	}
 	u.ok("export", elder, "--out", "elder.evidence")
 	u.ok("verify", "elder.evidence")
-	old.fails([]string{1: "has format 2, and this release reads up to 1; use a newer reprise", 2: "upgrade"}[r.semantics], "verify", "elder.evidence")
+	old.fails(map[bool]string{true: "has format 2, and this release reads up to 1; use a newer reprise", false: "upgrade"}[r.semantics == 1], "verify", "elder.evidence")
+	u.archiveReplaysPast(u.json("cluster").number("epoch"))
+	u.change("wait")
+}
+
+func (u user) archiveReplaysPast(epoch float64) {
+	u.Helper()
+	u.eventually("the archive replays past the switch", func() bool {
+		u.ok("checkpoint")
+		verdict, err := u.command(u.Context(), "replay", "--archive", ".reprise/archive", "--json").Output()
+		return err == nil && u.lastLine(string(verdict)).number("through_epoch") > epoch
+	})
+}
+
+// refusesOldNodes starts a node of each role with the old release again.
+func refusesOldNodes(old, u user) {
+	cluster := u.cluster()
+	cluster.Binary = old.binary
+	for _, name := range []string{"journal-3", "worker-3", "agent-2"} {
+		u.must(cluster.StopNode(config.ID(name)))
+		u.must(os.RemoveAll(cluster.DataDir(config.ID(name))))
+		u.must(cluster.StartNode(config.ID(name)))
+	}
+	for _, name := range []string{"journal-3", "worker-3", "agent-2"} {
+		u.eventually("the cluster names "+name, func() bool {
+			return strings.Contains(u.ok("cluster"), "refuses "+name+", which runs an earlier release")
+		})
+		u.eventually(name+" asks for an upgrade", func() bool { return strings.Contains(u.read(cluster.LogPath(config.ID(name))), "upgrade the older") })
+	}
+	u.fails("`reprise down`", "up", "--detach")
 }
 
 func TestUpTakesOverEachReleasesFolder(t *testing.T) { fromEachRelease(t, takeOverFolder) }
@@ -181,8 +263,7 @@ func takeOverFolder(r release, old, u user) {
 	before := old.json("replay", ended.text("job")).replayed()
 	old.ok("down")
 
-	_, said := u.run(0, "up", "--detach")
-	u.contains(said, fmt.Sprint("semantics ", model.Semantics))
+	u.ok("up", "--detach")
 	u.json("cluster").is("semantics", model.Semantics)
 	ada.binary = ""
 	ada.json("send", counter, "1", "--reply").is("reply", 8)
@@ -191,4 +272,5 @@ func takeOverFolder(r release, old, u user) {
 	u.json("replay", ended.text("job")).is("hash", before.at("hash"))
 	u.contains(u.ok("logs", counter), "delivery")
 	u.json("replay").replayed()
+	refusesOldNodes(old, u)
 }

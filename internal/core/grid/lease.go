@@ -42,7 +42,10 @@ const anyJob = model.JobID(0)
 // beginLeases leaves with each running incarnation the windows that it has been told of.
 func (g *Grid) beginLeases() {
 	for _, a := range g.agents.Values() {
-		a.switched, a.toldUntil = g.Epoch(), g.announced
+		// While time is in doubt, it may be behind that at which the agent was stopped.
+		if !g.Rules().SwitchesAtAFullStop() || g.seal.Doubted {
+			a.switched, a.toldUntil = g.Epoch(), g.announced
+		}
 		g.touchAgent(a)
 	}
 	g.announced = min(g.announced, announcedAt(g.seal))

@@ -13,7 +13,6 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -44,8 +43,6 @@ func Step(current *journalpb.Topology, status *reprisev1.GetClusterResponse, req
 		err = p.remove(change.Remove)
 	case *reprisev1.ChangeTopologyRequest_Balance:
 		p.balance()
-	case *reprisev1.ChangeTopologyRequest_Semantics:
-		err = p.setSemantics(change.Semantics)
 	case *reprisev1.ChangeTopologyRequest_Revoke:
 		err = p.revoke(change.Revoke)
 	case *reprisev1.ChangeTopologyRequest_TrueTime:
@@ -214,29 +211,5 @@ func (p *plan) remove(text string) error {
 	p.next.Nodes = slices.DeleteFunc(p.next.Nodes, func(n *journalpb.JournalNode) bool { return n.Id == uint32(id) })
 	p.next.Drained, p.next.Removed = without(p.next.Drained, uint32(id)), append(p.next.Removed, uint32(id))
 	p.next.Unwanted = without(p.next.Unwanted, uint32(id))
-	return nil
-}
-
-func (p *plan) setSemantics(version uint32) error {
-	switch inForce := max(p.next.Semantics, 1); {
-	case version == inForce:
-		return nil
-	case version < inForce:
-		return fmt.Errorf("semantics version %d is in force, and there is no way back", inForce)
-	}
-	next, _ := rules.For(version) // Every node refuses an unknown one below.
-	for _, node := range p.status.Nodes {
-		known, _ := rules.For(min(node.Semantics, model.Semantics))
-		switch agent := roleOf(node) == model.Agent; {
-		case agent && node.Up && next.LeasesWindows() && !known.LeasesWindows():
-			return fmt.Errorf("%s runs release %s, and would be refused under semantics %d; upgrade it first, or have its provider stop it", node.Node, node.Release, version)
-		case agent:
-		case !node.Up:
-			return fmt.Errorf("%s is down, so its release is unknown; start it, or remove it", node.Node)
-		case node.Semantics < version:
-			return fmt.Errorf("%s runs release %s, which knows semantics only up to %d; upgrade it first", node.Node, node.Release, node.Semantics)
-		}
-	}
-	p.next.Semantics = version
 	return nil
 }

@@ -161,18 +161,17 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		}}
 	}
 	for want, request := range map[string]*reprisev1.ChangeTopologyRequest{
-		"names no change":         {},
-		"at least one replica":    onNodes(),
-		"each journal node once":  onNodes(1, 1),
-		"not a journal node":      onNodes(9),
-		"a name like journal-4":   add("worker-4", "new:1"),
-		"already at j1:1":         add("journal-1", "new:1"),
-		"already in use":          add("journal-4", "j2:1"),
-		"of the form HOST:PORT":   add("journal-4", "two words:1"),
-		"cells stay":              {Change: &reprisev1.ChangeTopologyRequest_Lanes{Lanes: 1}},
-		"drain journal-1 before":  {Change: &reprisev1.ChangeTopologyRequest_Remove{Remove: "journal-1"}},
-		"knows semantics only up": {Change: &reprisev1.ChangeTopologyRequest_Semantics{Semantics: 99}},
-		"which cannot move":       {Change: &reprisev1.ChangeTopologyRequest_Drain{Drain: &reprisev1.DrainNode{Node: "agent-1"}}},
+		"names no change":        {},
+		"at least one replica":   onNodes(),
+		"each journal node once": onNodes(1, 1),
+		"not a journal node":     onNodes(9),
+		"a name like journal-4":  add("worker-4", "new:1"),
+		"already at j1:1":        add("journal-1", "new:1"),
+		"already in use":         add("journal-4", "j2:1"),
+		"of the form HOST:PORT":  add("journal-4", "two words:1"),
+		"cells stay":             {Change: &reprisev1.ChangeTopologyRequest_Lanes{Lanes: 1}},
+		"drain journal-1 before": {Change: &reprisev1.ChangeTopologyRequest_Remove{Remove: "journal-1"}},
+		"which cannot move":      {Change: &reprisev1.ChangeTopologyRequest_Drain{Drain: &reprisev1.DrainNode{Node: "agent-1"}}},
 	} {
 		g := newGrid(t, 3, 2)
 		if g.change(request, want); g.topology.Version != 1 {

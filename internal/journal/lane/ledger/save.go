@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -19,7 +20,8 @@ const (
 
 // CheckTopology refuses a topology that only a later release can follow.
 func CheckTopology(t *journalpb.Topology) error {
-	return model.Later("the topology has format", uint64(t.GetFormat()), topologyFormat)
+	_, err := rules.For(t.GetSemantics())
+	return cmp.Or(model.Later("the topology has format", uint64(t.GetFormat()), topologyFormat), err)
 }
 
 // Save returns the ledger as an encoded journalpb.LaneState.

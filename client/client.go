@@ -69,6 +69,7 @@ func New(config Config) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
+	config.Founding = nil
 	roots := x509.NewCertPool()
 	if !roots.AppendCertsFromPEM([]byte(config.CA)) {
 		return nil, errors.New(`"ca" in the client configuration holds no PEM certificate; copy it from the cluster's client.json`)

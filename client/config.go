@@ -29,6 +29,8 @@ type Config struct {
 	FormerClusterKeys []ed25519.PublicKey `json:"former_cluster_keys,omitempty"`
 	// Growth is the cluster's word that it has had more journal nodes than it began with. It keeps an old copy of a founder from taking inputs.
 	Growth string `json:"growth,omitempty"`
+	// Founding is the right that `reprise init` grants, until the first `reprise cluster wait` has spent it. No client passes it on.
+	Founding json.RawMessage `json:"founding,omitempty"`
 	// Pinned keeps a client to Endpoints. Otherwise it follows the cluster as journal nodes come and go.
 	// It gives the answers of chosen nodes. It is off, as the client would be stranded once they are replaced: set it to test one node,
 	// or behind a proxy. Gain not measured, and no journal entry covers it.

@@ -2,9 +2,7 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -60,44 +58,24 @@ func (o Options) inOwnCluster(ctx context.Context, fs disk.FS, run func(context.
 	}
 }
 
-// consultArchive reports whether the lanes of an empty journal node have begun, or may have, so that it
-// must not found them again. A loss is accepted only beside the cluster's own archive, which may hold more than any log.
-func (o *Options) consultArchive(ctx context.Context) (begun bool, _ error) {
-	if o.ID.Role() != model.Journal || o.Cluster.Archive == "" || !o.AcceptLoss && !o.identity.Blank() {
-		return false, nil
+// consultArchive accepts a loss only beside the cluster's own archive, which may hold more than any log.
+func (o *Options) consultArchive(ctx context.Context) error {
+	if o.ID.Role() != model.Journal || o.Cluster.Archive == "" || !o.AcceptLoss {
+		return nil
 	}
 	kept, err := archive.Open(o.Cluster.ArchiveLocation())
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer kept.Close()
-	// A folder may need longer to be mounted, or to wake.
-	if !o.AcceptLoss && !kept.IsFolder() {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, archiveWait)
-		defer cancel()
-	}
 	standing, err := kept.Belongs(ctx, o.identity)
 	name := o.identity.Name()
 	// Only a cluster of an earlier release has an archive without a name.
 	if err == nil && !standing.Named && !standing.Damaged && name.Id+name.Restore != "" {
 		err = fmt.Errorf("archive %s does not bear this cluster's name; if it is the one to go on from, use `reprise restore`", kept.Location())
 	}
-	switch {
-	case o.AcceptLoss && err != nil:
-		return false, fmt.Errorf("%w. To accept a loss without the archive, remove its setting for this start", err)
-	case o.AcceptLoss || errors.Is(err, archive.ErrUnclaimed):
-		return false, nil
-	case err == nil:
-		begun, err = kept.Begun(ctx)
+	if err != nil {
+		return fmt.Errorf("%w. To accept a loss without the archive, remove its setting for this start", err)
 	}
-	if errors.Is(err, archive.ErrHung) {
-		o.unmarkable = fmt.Sprintf("its data folder is empty, and it could not read its archive (%v), so it founds no cluster. "+
-			"If the cluster is new, restart it once the archive answers", err)
-		o.Log.Warn(o.unmarkable, "data", o.DataDir)
-		return true, nil
-	}
-	// The archiver reports an error. The control lane names the archive once it has begun, which it does without other lanes' founders.
-	mayHave := err != nil || slices.Contains(o.Cluster.Topology().Lanes[model.ControlLane].Founders, uint32(o.ID))
-	return begun || mayHave && o.cannotTellItHasRun(), nil
+	return nil
 }

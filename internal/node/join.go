@@ -27,12 +27,7 @@ const (
 
 // members starts from the topology on the node's disk, or else the founding one. The node refuses what they revoke.
 func (o *Options) members(fs disk.FS) *access.Members {
-	o.begun = o.begun || o.lostItsJournal() || o.Cluster.Archive == "" && o.cannotTellItHasRun()
-	founding := o.Cluster.Topology()
-	for _, lane := range founding.Lanes {
-		lane.Moved = o.begun
-	}
-	members := access.NewMembers(founding)
+	members := access.NewMembers(o.founding.Topology())
 	o.keys.credentials.Refuse(members.Revoked)
 	// A journal node stops at the same error. For any other, the file is only a hint.
 	if saved, err := server.LoadTopology(fs); err != nil {

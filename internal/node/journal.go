@@ -89,7 +89,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 		return err
 	}
 	defer history.Close()
-	health := &journalHealth{mesh: mesh, journal: journal, history: history, fs: fs, strays: o.identity.Problems, acceptLoss: o.AcceptLoss, founding: o.foundingProblems}
+	health := &journalHealth{mesh: mesh, journal: journal, history: history, fs: fs, strays: o.identity.Problems, acceptLoss: o.AcceptLoss, founding: o.founding.Problems}
 	watcher, stopWatching, err := o.startMonitor(monitor.Config{Mesh: mesh, Members: members, Probe: health.probe})
 	if err != nil {
 		return err
@@ -101,7 +101,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	credentials.Refuse(told.refuses)
 	api := gateway.Start(gateway.Config{
 		Node: mesh, Topology: journal.Topology(), Bootstrap: bootstrap, SigningKey: o.keys.signingKey, History: history.Source(),
-		Problems: health.problems, Stuck: journal.Stuck, Removed: told.removed, Revoked: told.revoked, Log: o.Log,
+		Problems: health.problems, Stuck: o.founding.Stuck(journal), Removed: told.removed, Revoked: told.revoked, Log: o.Log,
 		Memory: memory, LargestPart: budget.LargestPart(memory), ReplayRoom: replayRoom(memory), Workers: o.Cluster.Workers,
 	})
 	defer api.Close()
@@ -113,6 +113,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	defer stopFollowing()
 	api.Remember(told)
 	api.KeepPartsIn(rerunFiles(fs))
+	api.Mux().Handle(o.founding.Handler(journal))
 	api.MountInternal(o.identity.Guard(history.Handler()))
 	recovery.Running(func(ctx context.Context) *historypb.StandResponse { return standing(ctx, mesh, journal) })
 	api.MountInternal(recovery.Handler())
@@ -126,7 +127,6 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	beside.Go(func() { health.filling.watch(ctx, fs, o.ID.String(), o.Log) })
 	beside.Go(func() { health.scrub(ctx, cmp.Or(o.Cluster.ScrubEvery.Duration, defaultScrubEvery), o.Log) })
 	beside.Go(func() { recovery.Watch(ctx) })
-	beside.Go(func() { o.markRun(ctx, journal) })
 	beside.Go(func() { o.inheritTokens(ctx, api) })
 	beside.Go(func() { o.repeatRevocations(ctx, api, told) })
 	beside.Go(func() {

@@ -39,7 +39,7 @@ type journalHealth struct {
 	// acceptLoss is the override, which should not outlast the emergency.
 	acceptLoss bool
 	filling    diskForecast
-	// founding lists what keeps the node from founding a cluster.
+	// founding says if the node waits for a history.
 	founding func() []string
 	strays   func() []string
 	// damage is what the last scrub could not get repaired.

@@ -21,6 +21,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/identity"
 	"github.com/reprise-grid/reprise/internal/journal/witness"
 	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/internal/node/founding"
 	"github.com/reprise-grid/reprise/internal/node/monitor"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
@@ -59,10 +60,7 @@ type Options struct {
 
 	keys     *keyring
 	identity *identity.Record
-	// begun says that the founding lanes have begun, or may have, so that this node must not found them.
-	begun bool
-	// unmarkable, unless empty, says why it cannot tell.
-	unmarkable string
+	founding *founding.Node
 }
 
 // Run runs the node until the context ends or the node fails.
@@ -99,11 +97,14 @@ func Run(ctx context.Context, o Options) error {
 			return err == nil
 		})
 	}
-	return o.inOwnCluster(ctx, fs, func(ctx context.Context, o Options) error { return runRole(ctx, o, credentials, fs) })
+	return o.inOwnCluster(ctx, fs, func(ctx context.Context, o Options) error {
+		o.founding = founding.NewNode(o.identity, o.Cluster.ArchiveLocation())
+		return o.founding.Run(ctx, func(ctx context.Context) error { return runRole(ctx, o, credentials, fs) })
+	})
 }
 
 func runRole(ctx context.Context, o Options, credentials *pki.Credentials, fs disk.FS) (err error) {
-	if o.begun, err = o.consultArchive(ctx); err != nil {
+	if err := o.consultArchive(ctx); err != nil {
 		return err
 	}
 	switch members := o.members(fs); o.ID.Role() {

@@ -16,7 +16,7 @@ import (
 // startOperators returns what a journal node knows the operators by while it has no majority.
 func (o *Options) startOperators(mesh *live.Node, journal *server.Node, history *keeper.Keeper, fs disk.FS) *operators.Book {
 	book := operators.Open(operators.Config{
-		Disk: fs, Mesh: mesh, Topology: journal.Topology, Begun: o.begun, Log: o.Log,
+		Disk: fs, Mesh: mesh, Topology: journal.Topology, Blank: o.identity.Blank(), Log: o.Log,
 		Derive: func(ctx context.Context) ([]*journalpb.Token, error) {
 			committed := journal.Log().State(model.ControlLane).Commit
 			if committed == 0 {

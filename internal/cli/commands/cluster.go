@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
+	"github.com/reprise-grid/reprise/internal/node/founding"
 )
 
 func newClusterCommand() *cobra.Command {
@@ -159,10 +160,20 @@ func patient(command *cobra.Command, run clusterFunc) *cobra.Command {
 }
 
 func newWaitCommand() *cobra.Command {
-	return patient(&cobra.Command{Use: "wait", Short: "Wait until the cluster has no problems", Args: cobra.NoArgs},
-		func(ctx context.Context, cluster operator.Cluster, _ []string) (string, error) {
-			return "The cluster is healthy.", cluster.AwaitHealthy(ctx)
-		})
+	command := &cobra.Command{
+		Use:   "wait",
+		Short: "Wait until the cluster has no problems",
+		Long: "Wait until the cluster has no problems. The first time, with the client.json from `reprise init`, this founds\n" +
+			"the cluster, as soon as all its journal nodes are up. It may be interrupted and repeated.",
+		Args: cobra.NoArgs,
+	}
+	return patient(command, func(ctx context.Context, cluster operator.Cluster, _ []string) (string, error) {
+		path := clientConfigPath(command.Flag("config").Value.String())
+		if err := cluster.Until(ctx, func() (string, error) { return founding.Step(ctx, cluster.API, path) }); err != nil {
+			return "", err
+		}
+		return "The cluster is healthy.", cluster.AwaitHealthy(ctx)
+	})
 }
 
 func newTargetsCommand() *cobra.Command {

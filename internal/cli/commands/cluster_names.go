@@ -2,41 +2,39 @@ package commands
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/node/founding"
 )
-
-// offlineAfter is how long --offline waits for a cluster that may be up after all.
-const offlineAfter = 3 * time.Second
 
 // offlineFlag is for a command that names a new node.
 func offlineFlag(command *cobra.Command) *bool {
-	// Issues credentials with no node up. Off, as an older copy of the folder would give out a name that another node has: set it
-	// before the cluster's first start. Gain not measured (journal/bugs/an-older-folder-gave-a-name-twice.md).
-	return command.Flags().Bool("offline", false, "go on if the cluster cannot say which names are taken, as before its first start")
+	// Issues credentials before the founding, which then claims their names. Off, as it is of no use afterwards: a running
+	// cluster is always asked. Gain not measured (journal/bugs/an-older-folder-gave-a-name-twice.md).
+	return command.Flags().Bool("offline", false, "do not ask the cluster which names are taken, if it has yet to be founded")
 }
 
-// newNames returns the first of so many that neither the folder nor the cluster has given out. If that does not answer, there is no status.
+// newNames returns the first of so many that neither the folder nor the cluster has given out. Before the founding, there is no status.
 func (f folder) newNames(ctx context.Context, role model.Role, count uint32, offline bool) (model.NodeID, *reprisev1.GetClusterResponse, error) {
 	if _, err := f.Authority(); err != nil {
 		return f.NextName(role), nil, err
 	}
-	asking, cancel := ctx, func() {}
+	advice := "start the cluster, or if it has yet to be founded, add --offline"
 	if offline {
-		asking, cancel = context.WithTimeout(ctx, offlineAfter)
+		if id, err := founding.Reserve(f.ClientPath(), f.NextName(role), int(count)); !errors.Is(err, founding.ErrFounded) {
+			return id, nil, err
+		}
+		advice = "start the cluster, since --offline does without it only before its founding"
 	}
-	defer cancel()
-	status, err := f.live.StatusWithNames(asking)
-	if err != nil && offline {
-		return f.NextName(role), nil, ctx.Err()
-	} else if err != nil {
-		return 0, nil, fmt.Errorf("cannot ask which names are taken: %w; if no other copy of this folder has added a node, --offline does without", err)
+	status, err := f.live.StatusWithNames(ctx)
+	if err != nil {
+		return 0, nil, fmt.Errorf("cannot ask which names are taken: %w; %s", err, advice)
 	}
 	id, err := f.live.ClaimNames(ctx, status, f.NextName(role), count)
 	return id, status, err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/internal/node/founding"
 	"github.com/reprise-grid/reprise/internal/node/local"
 )
 
@@ -27,7 +28,8 @@ func newInitCommand() *cobra.Command {
 		Short: "Create the configuration and credentials of a cluster on several machines",
 		Long: "Create the configuration and credentials of a cluster with a journal node on each HOST.\n\n" +
 			"A journal node serves the API on PORT (default 7400) and other nodes on the next port.\n" +
-			"Copy reprise.toml and its own credentials to each machine, and run `reprise node` there.",
+			"Copy reprise.toml and its own credentials to each machine, and run `reprise node` there.\n" +
+			"The first `reprise cluster wait` with the new client.json then founds the cluster.",
 		Example: "  reprise init --dir grid --workers 20 j1.example.org j2.example.org j3.example.org",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, hosts []string) error {
@@ -43,7 +45,7 @@ func newInitCommand() *cobra.Command {
 				shape.Replicas = productionReplicas
 			}
 			cluster := shape.Config(journals)
-			if err := config.Found(dir, cluster, shape.Providers); err != nil {
+			if err := config.Create(dir, cluster, shape.Providers, founding.NewRight()); err != nil {
 				return err
 			}
 			fmt.Fprintln(command.OutOrStdout(), cluster.Path())

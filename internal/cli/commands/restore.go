@@ -22,6 +22,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
 	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/internal/node/founding"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
@@ -99,6 +100,10 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 		if err := restore.MarkUnfinished(dirOf(name)); err != nil {
 			return err
 		}
+	}
+	// On a node's own machine, there is no client.json.
+	if err := founding.GiveUp(cluster.ClientPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	var end restore.End
 	for _, name := range names {

@@ -14,7 +14,7 @@ import (
 
 // AwaitAuthority waits until every node that is up trusts an authority, and with issued, shows only certificates of it.
 func (c Cluster) AwaitAuthority(ctx context.Context, name string, issued bool) error {
-	return c.until(ctx, func() (string, error) {
+	return c.Until(ctx, func() (string, error) {
 		status, err := c.Status(ctx)
 		var behind []string
 		for _, node := range status.GetNodes() {
@@ -40,7 +40,7 @@ func lacking(node *reprisev1.NodeStatus, authority string, issued bool) string {
 
 // Revoke refuses a node's certificates that end before its new one. With patience, it first waits until the node shows that one, or is down.
 func (c Cluster) Revoke(ctx context.Context, node string, ends time.Time, patient bool) error {
-	err := c.until(ctx, func() (string, error) {
+	err := c.Until(ctx, func() (string, error) {
 		status, err := c.Status(ctx)
 		if patient && slices.ContainsFunc(status.GetNodes(), func(n *reprisev1.NodeStatus) bool {
 			return n.Node == node && n.Up && n.CertificateEndsAt.AsTime().Before(ends)

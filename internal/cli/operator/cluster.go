@@ -41,11 +41,11 @@ func (c Cluster) Status(ctx context.Context) (*reprisev1.GetClusterResponse, err
 	return client.CallSlow(ctx, c.API, surveyTime, client.API.GetCluster, &reprisev1.GetClusterRequest{WithNodes: true})
 }
 
-// until repeats a step for as long as it names something to wait for.
-func (c Cluster) until(ctx context.Context, step func() (pending string, err error)) error {
+// Until repeats a step for as long as it names something to wait for.
+func (c Cluster) Until(ctx context.Context, step func() (pending string, err error)) error {
 	for last := "the cluster has yet to answer"; ; history.Sleep(ctx, surveyEvery) {
 		pending, err := step()
-		if err != nil && ctx.Err() != nil {
+		if (err != nil || pending != "") && ctx.Err() != nil {
 			return fmt.Errorf("stopped waiting: %s", last)
 		}
 		if cause := silence(err); cause != nil && c.outlastsSilence {
@@ -62,7 +62,7 @@ func (c Cluster) until(ctx context.Context, step func() (pending string, err err
 
 // Change repeats a request until the cluster says that it is complete.
 func (c Cluster) Change(ctx context.Context, request *reprisev1.ChangeTopologyRequest) error {
-	return c.until(ctx, func() (string, error) {
+	return c.Until(ctx, func() (string, error) {
 		response, err := client.CallSlow(ctx, c.API, surveyTime, client.API.ChangeTopology, request)
 		return response.GetPending(), err
 	})
@@ -70,7 +70,7 @@ func (c Cluster) Change(ctx context.Context, request *reprisev1.ChangeTopologyRe
 
 // DeclareLost says that some journal nodes are gone for good, and waits until the others serve without them.
 func (c Cluster) DeclareLost(ctx context.Context, nodes []string) error {
-	return c.until(ctx, func() (string, error) {
+	return c.Until(ctx, func() (string, error) {
 		response, err := client.CallSlow(ctx, c.API, surveyTime, client.API.DeclareLost, &reprisev1.DeclareLostRequest{Nodes: nodes})
 		return response.GetPending(), err
 	})
@@ -80,7 +80,7 @@ func (c Cluster) DeclareLost(ctx context.Context, nodes []string) error {
 // began after the first look without any. That shows two copies of every shard to be at work.
 func (c Cluster) await(ctx context.Context, objections func(*reprisev1.GetClusterResponse) []string) error {
 	var clearSince *uint64
-	return c.until(ctx, func() (string, error) {
+	return c.Until(ctx, func() (string, error) {
 		status, err := c.Status(ctx)
 		if err != nil {
 			return "", err
@@ -107,11 +107,16 @@ func (c Cluster) AwaitHealthy(ctx context.Context) error {
 
 // silence returns the error of a call that no node answered, or nil. A node that is not trusted has answered.
 func silence(err error) error {
-	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	if cause, ok := errors.AsType[*connect.Error](err); ok && cause.Code() == connect.CodeUnavailable && !untrusted {
+	if cause, ok := errors.AsType[*connect.Error](err); ok && cause.Code() == connect.CodeUnavailable && !Untrusted(err) {
 		return cause
 	}
 	return nil
+}
+
+// Untrusted reports whether a call failed for a node's certificate.
+func Untrusted(err error) bool {
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return untrusted
 }
 
 // AwaitMayStop waits until the cluster can carry on without a node, and take it back. A cluster that is too
@@ -154,7 +159,7 @@ func EarlierRelease(status *reprisev1.GetClusterResponse) *reprisev1.NodeStatus 
 
 // AwaitReady waits until a node that was started after that time, by its own clock, is ready.
 func (c Cluster) AwaitReady(ctx context.Context, node model.NodeID, startedAfter time.Time) error {
-	return c.until(ctx, func() (string, error) {
+	return c.Until(ctx, func() (string, error) {
 		status, err := c.Status(ctx)
 		if slices.ContainsFunc(status.GetNodes(), func(n *reprisev1.NodeStatus) bool {
 			return n.Node == node.String() && n.Ready && n.StartedAt.AsTime().After(startedAfter)

@@ -11,7 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
 )
 
-// StatusWithNames is Status, and needs a majority. A cluster that has yet to be upgraded leaves the names out.
+// StatusWithNames is Status, and needs a majority.
 func (c Cluster) StatusWithNames(ctx context.Context) (*reprisev1.GetClusterResponse, error) {
 	return client.CallSlow(ctx, c.API, surveyTime, client.API.GetCluster, &reprisev1.GetClusterRequest{WithNodes: true, WithNames: true})
 }
@@ -24,7 +24,7 @@ func NextName(status *reprisev1.GetClusterResponse, least model.NodeID) model.No
 // ClaimNames is NextName for so many nodes that have yet to start, and returns the first. Nobody else is given those names.
 func (c Cluster) ClaimNames(ctx context.Context, status *reprisev1.GetClusterResponse, least model.NodeID, count uint32) (model.NodeID, error) {
 	id := NextName(status, least)
-	if status.Names == nil || count == 0 {
+	if count == 0 {
 		return id, nil
 	}
 	claim := &reprisev1.ClaimNames{First: id.String(), Last: fmt.Sprintf("%s-%d", id.Role(), id.Number()+int(count)-1), Ticket: rand.Uint64()}
@@ -34,7 +34,7 @@ func (c Cluster) ClaimNames(ctx context.Context, status *reprisev1.GetClusterRes
 // CheckName refuses a name that the cluster has never had, so that a typing error does not pass for a success.
 func (c Cluster) CheckName(ctx context.Context, id model.NodeID) error {
 	status, err := c.StatusWithNames(ctx)
-	if err == nil && status.Names != nil && NextName(status, id) == id {
+	if err == nil && NextName(status, id) == id {
 		err = noSuchNode(id)
 	}
 	return err

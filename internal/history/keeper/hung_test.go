@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
+	"github.com/reprise-grid/reprise/internal/node/founding"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
 )
@@ -82,12 +83,16 @@ func TestAnEmptyNodeFoundsNoClusterBesideAnArchiveThatHangs(t *testing.T) {
 	name := filepath.Join(c.Archive, "cluster")
 	must(t, os.WriteFile(name, nil, 0o600))
 	hang(t, name)
+	c.Unfounded = true
 	c.Start(c.Nodes()...)
+	if pending, err := founding.Step(t.Context(), c.Client, c.ClientPath()); !strings.Contains(pending, c.Archive) {
+		t.Fatalf("the founding waits for %q; error %v", pending, err)
+	}
 	historytest.Eventually(t, "the problem", func() bool {
 		status, _ := client.Call(t.Context(), c.Client, client.API.GetCluster, &reprisev1.GetClusterRequest{})
 		if status.GetEpoch() > 0 {
 			t.Fatal("a cluster was founded")
 		}
-		return slices.ContainsFunc(status.GetProblems(), func(p string) bool { return strings.Contains(p, "founds no cluster") })
+		return slices.ContainsFunc(status.GetProblems(), func(p string) bool { return strings.Contains(p, "its data folder is empty") })
 	})
 }

@@ -38,7 +38,8 @@ const (
 // ErrNoLog is Derive's error on a node that holds nothing of the control lane.
 var ErrNoLog = errors.New("the node has no log of the control lane")
 
-var errBlank = errors.New("this node has no majority, and its disk is new or empty, so it cannot tell what has been revoked; start the other journal nodes")
+var errBlank = errors.New("this node has no majority, and its disk is new or empty, so it cannot tell what has been revoked; " +
+	"start the other journal nodes, and check each one's data folder. If the cluster is new, `reprise cluster wait` founds it")
 
 // Mesh reaches the other journal nodes.
 type Mesh interface {
@@ -55,8 +56,8 @@ type Config struct {
 	// Derive returns the tokens that the node's log shows. It stands in for a file that is lost, or was never
 	// written, as after a restore or an upgrade.
 	Derive func(context.Context) ([]*journalpb.Token, error)
-	// Begun says that the archive or the node's mark shows the cluster to have run, although the node's disk was empty.
-	Begun bool
+	// Blank says that the node began with an empty disk, and is not founding its cluster.
+	Blank bool
 	Log   *slog.Logger
 }
 
@@ -215,7 +216,7 @@ func (b *Book) Recall(forStatus bool) ([]*journalpb.Token, error) {
 		return 2*(1+int(answers.Load())) > len(nodes), nil
 	})
 	sum := b.merge(nil)
-	if sum.Format == 0 && most != true && (b.Begun || !forStatus) {
+	if sum.Format == 0 && most != true && (b.Blank || !forStatus) {
 		return nil, errBlank
 	}
 	return sum.Tokens, nil

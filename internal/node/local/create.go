@@ -7,6 +7,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/internal/node/founding"
 	"github.com/reprise-grid/reprise/internal/platform/ports"
 )
 
@@ -46,7 +47,7 @@ func (s Shape) Config(journals []config.Journal) *config.Cluster {
 	return c
 }
 
-// Create founds a cluster in dir, on free loopback ports. It starts nothing.
+// Create makes a cluster's folder, with free loopback ports. The first Start founds it, unless a restore has filled it by then.
 func Create(dir string, shape Shape) (*Cluster, error) {
 	count := cmp.Or(shape.Journals, max(3, shape.Replicas))
 	addresses, err := ports.Free(2 * count)
@@ -57,7 +58,9 @@ func Create(dir string, shape Shape) (*Cluster, error) {
 	for i := range journals {
 		journals[i] = config.Journal{Name: model.NodeOf(model.Journal, i+1).String(), Mesh: addresses[2*i], API: addresses[2*i+1]}
 	}
-	if err := config.Found(dir, shape.Config(journals), shape.Providers); err != nil {
+	right := founding.NewRight()
+	right.Local = true
+	if err := config.Create(dir, shape.Config(journals), shape.Providers, right); err != nil {
 		return nil, err
 	}
 	return Open(dir)

@@ -150,13 +150,21 @@ func (c *Cluster) AwaitReady(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defer api.Close()
 	for {
 		for _, id := range c.Nodes() {
 			if c.PID(id) == 0 {
 				return c.stopped(id)
 			}
 		}
-		missing := c.ready(ctx, api)
+		pending, err := c.found(ctx, api)
+		if err != nil {
+			return err
+		}
+		missing := errors.New(pending)
+		if pending == "" {
+			missing = c.ready(ctx, api)
+		}
 		if missing == nil || errors.Is(missing, errEarlierRelease) {
 			return missing
 		}

@@ -48,7 +48,7 @@ func (c *Cluster) hasJournal() bool {
 	})
 }
 
-// CheckData refuses a cluster that has run and has no journal left, since starting it would found an empty one in its place.
+// CheckData refuses a cluster that has run and has no journal left, since its nodes would wait in vain.
 func (c *Cluster) CheckData() error {
 	if !c.hasRun() || c.hasJournal() {
 		return nil

@@ -13,10 +13,12 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/node"
 	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/internal/node/founding"
 	"github.com/reprise-grid/reprise/internal/node/local"
 )
 
@@ -30,12 +32,14 @@ type Cluster struct {
 	Lost       []model.NodeID
 	Lineage    string
 	Skew       func() time.Duration
+	// Unfounded leaves the founding to the test.
+	Unfounded bool
 
 	t     testing.TB
 	stops map[model.NodeID]func()
 }
 
-// New founds a cluster and starts nothing, so its settings can still be changed.
+// New makes a cluster's folder and starts nothing, so its settings can still be changed.
 func New(t testing.TB, shape local.Shape) *Cluster {
 	t.Helper()
 	shape.Lanes = cmp.Or(shape.Lanes, 2) // so that crossings pass between lanes
@@ -55,7 +59,7 @@ func New(t testing.TB, shape local.Shape) *Cluster {
 	return c
 }
 
-// Start starts those nodes, and returns once the journal nodes among them listen.
+// Start starts those nodes, and returns once the journal nodes among them listen. It founds the cluster as soon as all journal nodes run.
 func (c *Cluster) Start(ids ...model.NodeID) {
 	for _, id := range ids {
 		ctx, cancel := context.WithCancel(context.Background())
@@ -73,6 +77,18 @@ func (c *Cluster) Start(ids ...model.NodeID) {
 		}
 		c.awaitListening(id, done)
 	}
+	if !c.Unfounded && !slices.ContainsFunc(c.Journals, func(j config.Journal) bool { return !j.Added && c.stops[config.ID(j.Name)] == nil }) {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+		defer cancel()
+		if err := c.Found(ctx, c.ClientPath()); err != nil {
+			c.t.Errorf("founding: %v", err)
+		}
+	}
+}
+
+// Found spends the right in a client.json, if it has one.
+func (c *Cluster) Found(ctx context.Context, path string) error {
+	return operator.Cluster{}.Until(ctx, func() (string, error) { return founding.Step(ctx, c.Client, path) })
 }
 
 // awaitListening is for the client, which gives up quickly on a cluster that it has never reached.

@@ -6,12 +6,13 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/reprise-grid/reprise/internal/node/founding"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
 func found(dir string) (*Cluster, error) {
 	c := &Cluster{Lanes: 1, Replicas: 1, Workers: 2, Journals: []Journal{{Name: "journal-1", API: "j1:7400", Mesh: "j1:7401"}}}
-	return c, Found(dir, c, nil)
+	return c, Create(dir, c, nil, founding.NewRight())
 }
 
 func must(t *testing.T, err error) {

@@ -3,7 +3,6 @@ package config
 import (
 	"cmp"
 	"crypto/ed25519"
-	"crypto/rand"
 	"fmt"
 	"net"
 	"os"
@@ -14,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/node/founding"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
@@ -21,20 +21,20 @@ import (
 // ClientFileName is the first operator's client configuration, beside the cluster's.
 const ClientFileName = "client.json"
 
-// draftName is that of the cluster's file while it is being founded. It shows that the keys beside it were never used.
+// draftName is that of the cluster's file while its folder is being made. It shows that the keys beside it were never used.
 const draftName = FileName + ".founding"
 
 // ClientPath returns where the first operator's client configuration is.
 func (c *Cluster) ClientPath() string { return filepath.Join(c.dir, ClientFileName) }
 
-// Found makes a new cluster in dir: its file, every node's credentials, and an
-// operator's client configuration. providers names each agent's provider.
-func Found(dir string, c *Cluster, providers []string) error {
+// Create makes a new cluster's folder: its file, every node's credentials, and an operator's
+// client configuration, which gets the right to found it. providers names each agent's provider.
+func Create(dir string, c *Cluster, providers []string, right *founding.Right) error {
 	c.dir, c.Credentials, c.Data = dir, "credentials", "data"
 	if err := c.checkVacant(); err != nil {
 		return err
 	}
-	c.ID, c.Semantics = rand.Text(), model.Semantics
+	c.ID, c.Semantics = founding.ClusterID(right.Key), model.Semantics
 	token := pki.NewToken()
 	c.OperatorTokenHash = pki.HashToken(token).String()
 	if err := cmp.Or(c.validate(), c.checkArchive()); err != nil {
@@ -46,11 +46,11 @@ func Found(dir string, c *Cluster, providers []string) error {
 	if err := disk.MakeDir(c.Resolve(c.Credentials)); err != nil {
 		return err
 	}
-	return c.alone(func() error { return c.writeFounding(token, providers) })
+	return c.alone(func() error { return c.writeFolder(token, providers, right) })
 }
 
-func (c *Cluster) writeFounding(token string, providers []string) error {
-	// Another command may have founded one meanwhile.
+func (c *Cluster) writeFolder(token string, providers []string, right *founding.Right) error {
+	// Another command may have made one meanwhile.
 	if err := c.checkVacant(); err != nil {
 		return err
 	}
@@ -70,6 +70,9 @@ func (c *Cluster) writeFounding(token string, providers []string) error {
 	for _, j := range c.Journals {
 		clientConfig.Endpoints = append(clientConfig.Endpoints, "https://"+j.API)
 	}
+	if err := right.GrantTo(&clientConfig, c.ClientPath(), c.Nodes()); err != nil {
+		return err
+	}
 	if err := clientConfig.Save(c.ClientPath()); err != nil {
 		return err
 	}
@@ -77,7 +80,7 @@ func (c *Cluster) writeFounding(token string, providers []string) error {
 	return disk.RenamePath(draft.Path(), c.Path())
 }
 
-// checkDistinct is only for a founding, since the file goes on to list removed nodes, whose addresses are free again.
+// checkDistinct is only for a new cluster, since the file goes on to list removed nodes, whose addresses are free again.
 func (c *Cluster) checkDistinct(providers []string) error {
 	holders := map[string]string{}
 	for _, j := range c.Journals {

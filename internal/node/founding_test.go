@@ -1,0 +1,257 @@
+package node_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/cli/operator"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb/journalpbconnect"
+	"github.com/reprise-grid/reprise/internal/history/historytest"
+	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/internal/node/founding"
+	"github.com/reprise-grid/reprise/internal/node/local"
+	"github.com/reprise-grid/reprise/internal/node/nodetest"
+)
+
+// unfounded returns a cluster that only the test can found. No node runs.
+func unfounded(t *testing.T, archive string) *nodetest.Cluster {
+	if testing.Short() {
+		t.Skip("it runs a cluster on the real clock")
+	}
+	t.Parallel()
+	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2, Archive: archive})
+	c.Unfounded = true
+	return c
+}
+
+// elsewhere copies the first client.json as to another machine, from which the original cannot be reached.
+func elsewhere(t *testing.T, c *nodetest.Cluster) string {
+	text, err := os.ReadFile(c.ClientPath())
+	must(t, err)
+	path := filepath.Join(t.TempDir(), "client.json")
+	must(t, os.WriteFile(path, []byte(strings.Replace(string(text), c.ClientPath(), path+".gone", 1)), 0o600))
+	return path
+}
+
+func foundAndRun(t *testing.T, c *nodetest.Cluster) {
+	c.Start(c.Nodes()...)
+	must(t, c.Found(t.Context(), c.ClientPath()))
+	c.Wait(c.Submit(returnsOne, nil))
+}
+
+func wantNoJob(t *testing.T, c *nodetest.Cluster) error {
+	t.Helper()
+	_, err := c.Client.RetryingFor(4*time.Second).Submit(t.Context(), &reprisev1.SubmitRequest{Source: returnsOne})
+	if err == nil {
+		t.Fatal("an empty cluster has taken a job")
+	}
+	return err
+}
+
+func wantErrorWith(t *testing.T, text string, err error) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), text) {
+		t.Fatalf("the error is %v, and should say %q", err, text)
+	}
+}
+
+func TestNodesFoundNothingByThemselves(t *testing.T) {
+	c := unfounded(t, "archive")
+	c.Start(c.Nodes()...)
+	wantErrorWith(t, "`reprise cluster wait` founds it", wantNoJob(t, c))
+	if status, err := (operator.Cluster{API: c.Client}).Status(t.Context()); !strings.Contains(status.String(), "`reprise cluster wait` founds it") {
+		t.Errorf("the status is %v; error %v", status, err)
+	}
+	if _, err := os.Stat(c.Resolve("archive/cluster")); err == nil {
+		t.Error("a node has claimed the archive")
+	}
+	// The first operator's token is not the right.
+	request := &journalpb.FoundRequest{Key: c.Client.Config().Token, Step: journalpb.FoundRequest_STEP_BEGIN, Lineage: "0123456789abcdef"}
+	_, err := journalpbconnect.NewFoundingServiceClient(c.Client.HTTP(), c.Client.Endpoints()[0]).Found(t.Context(), connect.NewRequest(request))
+	if connect.CodeOf(err) != connect.CodePermissionDenied {
+		t.Errorf("a founding without the key gave: %v", err)
+	}
+	must(t, c.Found(t.Context(), c.ClientPath()))
+	c.Wait(c.Submit(returnsOne, nil))
+}
+
+// Nothing outlasts the data folders on the nodes' machines, as in containers, and a script runs `cluster wait` at each start.
+func TestEmptyFoldersOnEveryNodeFoundNoSecondCluster(t *testing.T) {
+	t.Parallel()
+	for _, archive := range []string{"", "young", "unmounted", "unreadable"} {
+		t.Run("archive="+archive, func(t *testing.T) {
+			c := unfounded(t, archive)
+			backup := filepath.Join(t.TempDir(), "client.json")
+			granted, err := client.LoadConfig(c.ClientPath())
+			must(t, err)
+			must(t, granted.Save(backup))
+			foundAndRun(t, c)
+			c.Stop(c.Nodes()...)
+			hidden := strings.HasPrefix(archive, "un")
+			if hidden {
+				must(t, os.Rename(c.ArchiveLocation(), c.Resolve("hidden")))
+			}
+			if archive == "unreadable" {
+				must(t, os.WriteFile(c.ArchiveLocation(), nil, 0o600))
+			}
+			c.Data += "-mistyped"
+			for _, path := range []string{c.ClientPath(), backup} {
+				c.Start(c.Nodes()...)
+				must(t, c.Found(t.Context(), path))
+				_ = wantNoJob(t, c)
+				c.Stop(c.Nodes()...)
+			}
+			if c.Data = strings.TrimSuffix(c.Data, "-mistyped"); hidden {
+				must(t, os.RemoveAll(c.ArchiveLocation()))
+				must(t, os.Rename(c.Resolve("hidden"), c.ArchiveLocation()))
+			}
+			c.Start(c.Nodes()...)
+			if job := c.Wait(c.Submit(returnsOne, nil)); job.Id == 1 {
+				t.Error("the cluster has lost its first job")
+			}
+		})
+	}
+}
+
+func TestACopyOfTheRightFoundsNothingOverAHistory(t *testing.T) {
+	c := unfounded(t, "archive")
+	early, late := elsewhere(t, c), elsewhere(t, c)
+	foundAndRun(t, c)
+	first := model.NodeOf(model.Journal, 1)
+	c.Stop(c.Nodes()...)
+	must(t, os.Rename(c.Resolve(c.Data), c.Resolve("kept")))
+	c.Start(c.Nodes()...)
+	wantErrorWith(t, "reprise restore", c.Found(t.Context(), early))
+	c.Stop(c.Nodes()...)
+
+	// Without the archive, one folder with a history is enough.
+	c.Archive = ""
+	must(t, os.RemoveAll(c.DataDir(first)))
+	must(t, os.Rename(c.Resolve("kept/"+first.String()), c.DataDir(first)))
+	c.Start(c.Nodes()...)
+	must(t, c.Found(t.Context(), late))
+	if right, _, err := founding.Held(late); right != nil || err != nil {
+		t.Errorf("the copy still has the right %v; error %v", right, err)
+	}
+	_ = wantNoJob(t, c)
+}
+
+func TestAFoundingMayBeInterruptedAndRunTwiceAtOnce(t *testing.T) {
+	c := unfounded(t, "archive")
+	for patience := time.Millisecond; ; patience *= 2 {
+		c.Start(c.Nodes()...)
+		var both sync.WaitGroup
+		for range 2 {
+			both.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), patience)
+				defer cancel()
+				if err := c.Found(ctx, c.ClientPath()); err != nil && (ctx.Err() == nil || patience > time.Minute) {
+					t.Error(err)
+				}
+			})
+		}
+		both.Wait()
+		if right, _, _ := founding.Held(c.ClientPath()); right == nil || t.Failed() {
+			break
+		}
+		c.Stop(c.Nodes()...)
+	}
+	c.Wait(c.Submit(returnsOne, nil))
+	must(t, operator.Cluster{API: c.Client}.AwaitHealthy(t.Context()))
+	if lineages, _ := filepath.Glob(c.Resolve("archive/lineage-*")); len(lineages) != 1 {
+		t.Errorf("the archive has %v", lineages)
+	}
+}
+
+func TestTwoCopiesOfTheRightFoundOneCluster(t *testing.T) {
+	c := unfounded(t, "")
+	c.Start(c.Nodes()...)
+	var both sync.WaitGroup
+	for _, path := range []string{elsewhere(t, c), elsewhere(t, c)} {
+		both.Go(func() {
+			if err := c.Found(t.Context(), path); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	both.Wait()
+	c.Wait(c.Submit(returnsOne, nil))
+	must(t, operator.Cluster{API: c.Client}.AwaitHealthy(t.Context()))
+}
+
+func TestASpentRightIsGoodForNoOtherFolders(t *testing.T) {
+	c := unfounded(t, "")
+	c.Start(c.Nodes()...)
+	// The command dies before it has seen the lanes begin.
+	var spent []byte
+	var running sync.WaitGroup
+	running.Go(func() { _ = c.Found(t.Context(), c.ClientPath()) })
+	for !strings.Contains(string(spent), "lineage") {
+		var err error
+		if spent, err = os.ReadFile(c.ClientPath()); !strings.Contains(string(spent), `"founding"`) {
+			t.Fatalf("the right went without being seen as spent; error %v", err)
+		}
+	}
+	running.Wait()
+	must(t, os.WriteFile(c.ClientPath(), spent, 0o600))
+	c.Wait(c.Submit(returnsOne, nil))
+	c.Stop(c.Nodes()...)
+	c.Data += "-mistyped"
+	c.Start(c.Nodes()...)
+	wantErrorWith(t, "spent on another data folder", c.Found(t.Context(), c.ClientPath()))
+	_ = wantNoJob(t, c)
+}
+
+func TestAFoundingWaitsUntilEveryNodeSeesTheArchive(t *testing.T) {
+	c := unfounded(t, "archive")
+	shared, last := c.Cluster, model.NodeOf(model.Journal, 3)
+	c.Start(slices.DeleteFunc(c.Nodes(), func(id model.NodeID) bool { return id == last })...)
+	waitsFor := func(want string) {
+		t.Helper()
+		if pending, err := founding.Step(t.Context(), c.Client, c.ClientPath()); !strings.Contains(pending, want) {
+			t.Fatalf("it waits for %q; error %v", pending, err)
+		}
+	}
+	waitsFor("journal-3 is not ready")
+	unmounted := *shared
+	unmounted.Archive, c.Cluster = "mount-point", &unmounted
+	must(t, os.Mkdir(c.ArchiveLocation(), 0o700))
+	c.Start(last)
+	waitsFor("journal-3 does not see the archive")
+	if written, _ := os.ReadDir(c.ArchiveLocation()); len(written) > 0 {
+		t.Errorf("the mount point has %v", written)
+	}
+	c.Stop(last)
+	c.Cluster = shared
+	c.Start(last)
+	must(t, c.Found(t.Context(), c.ClientPath()))
+	c.Wait(c.Submit(returnsOne, nil))
+}
+
+func TestANewDiskIsFilledAfterAFullStop(t *testing.T) {
+	c, journals := unfounded(t, ""), nodes(model.Journal, 1, 2)
+	foundAndRun(t, c)
+	c.Stop(c.Nodes()...)
+	must(t, os.RemoveAll(c.DataDir(journals[0])))
+	c.Start(c.Nodes()...)
+	historytest.Eventually(t, "the new disk is filled", func() bool {
+		status, err := operator.Cluster{API: c.Client}.Status(t.Context())
+		return err == nil && slices.ContainsFunc(status.Nodes, func(node *reprisev1.NodeStatus) bool {
+			return config.ID(node.Node) == journals[0] && node.Ready && len(node.Problems) == 0
+		})
+	})
+	c.Stop(journals[1])
+	c.Wait(c.Submit(returnsOne, nil))
+}

@@ -71,7 +71,7 @@ func (o *Options) consultArchive(ctx context.Context) error {
 	standing, err := kept.Belongs(ctx, o.identity)
 	name := o.identity.Name()
 	// Only a cluster of an earlier release has an archive without a name.
-	if err == nil && !standing.Named && !standing.Damaged && name.Id+name.Restore != "" {
+	if err == nil && !standing.Named && !standing.Damaged && name.Id+name.Lineage != "" {
 		err = fmt.Errorf("archive %s does not bear this cluster's name; if it is the one to go on from, use `reprise restore`", kept.Location())
 	}
 	if err != nil {

@@ -76,7 +76,7 @@ func (g *Gateway) Witness(record *identity.Record) (stop func()) {
 
 func (w *growthGuard) sign(journals uint32) []byte {
 	mac, name := hmac.New(sha256.New, w.signer().Seed()), w.record.Name()
-	fmt.Fprintf(mac, "growth %q %q 0 %d", name.Id, name.Restore, journals)
+	fmt.Fprintf(mac, "growth %q %q 0 %d", name.Id, name.Lineage, journals)
 	return mac.Sum(nil)
 }
 

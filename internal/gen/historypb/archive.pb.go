@@ -410,7 +410,7 @@ type KeptOrigin struct {
 	// The version of this layout.
 	Format uint32 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	// As in the name of the cluster whose origin it is.
-	Restore       string  `protobuf:"bytes,2,opt,name=restore,proto3" json:"restore,omitempty"`
+	Lineage       string  `protobuf:"bytes,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	Origin        *Origin `protobuf:"bytes,3,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -453,9 +453,9 @@ func (x *KeptOrigin) GetFormat() uint32 {
 	return 0
 }
 
-func (x *KeptOrigin) GetRestore() string {
+func (x *KeptOrigin) GetLineage() string {
 	if x != nil {
-		return x.Restore
+		return x.Lineage
 	}
 	return ""
 }
@@ -508,7 +508,7 @@ const file_reprise_history_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"KeptOrigin\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
-	"\arestore\x18\x02 \x01(\tR\arestore\x122\n" +
+	"\alineage\x18\x02 \x01(\tR\alineage\x122\n" +
 	"\x06origin\x18\x03 \x01(\v2\x1a.reprise.history.v1.OriginR\x06originB8Z6github.com/reprise-grid/reprise/internal/gen/historypbb\x06proto3"
 
 var (

@@ -27,7 +27,7 @@ type ClusterName struct {
 	// The id in its configuration. A cluster that an earlier release founded has none.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Drawn by the founding, recovery or restore that began its present history. Lineages are only ever compared for equality.
-	Restore       string `protobuf:"bytes,2,opt,name=restore,proto3" json:"restore,omitempty"`
+	Lineage       string `protobuf:"bytes,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -69,9 +69,9 @@ func (x *ClusterName) GetId() string {
 	return ""
 }
 
-func (x *ClusterName) GetRestore() string {
+func (x *ClusterName) GetLineage() string {
 	if x != nil {
-		return x.Restore
+		return x.Lineage
 	}
 	return ""
 }
@@ -363,7 +363,7 @@ const file_reprise_journal_v1_identity_proto_rawDesc = "" +
 	"!reprise/journal/v1/identity.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\"7\n" +
 	"\vClusterName\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
-	"\arestore\x18\x02 \x01(\tR\arestore\"\xeb\x02\n" +
+	"\alineage\x18\x02 \x01(\tR\alineage\"\xeb\x02\n" +
 	"\bIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x123\n" +
 	"\x04name\x18\x02 \x01(\v2\x1f.reprise.journal.v1.ClusterNameR\x04name\x12\x14\n" +

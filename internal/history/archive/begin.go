@@ -30,7 +30,7 @@ func (a *Archive) CanFound(ctx context.Context, name *journalpb.ClusterName) err
 		return err
 	}
 	owner, err := a.owner(ctx)
-	if err == nil && (owner != nil && !proto.Equal(owner.Name, name) || slices.ContainsFunc(ids, func(id string) bool { return id != name.GetRestore() })) {
+	if err == nil && (owner != nil && !proto.Equal(owner.Name, name) || slices.ContainsFunc(ids, func(id string) bool { return id != name.GetLineage() })) {
 		err = fmt.Errorf("archive %s %w; to go on from its history, use `reprise restore`, and for a new cluster, set another `archive`", a.location, ErrHasHistory)
 	}
 	return err
@@ -107,7 +107,7 @@ func (a *Archiver) move(ctx context.Context, unclaimed error) error {
 	if err := CheckLocation(a.Archive.location); err != nil {
 		return err
 	}
-	if origin == nil && name.GetRestore() != "" && LineageOf(name) == Root && lane.Journal.First(lane.Lane) > 1 {
+	if origin == nil && name.GetLineage() != "" && LineageOf(name) == Root && lane.Journal.First(lane.Lane) > 1 {
 		return fmt.Errorf("%w. Only a node that has read the last archive of a restored cluster can begin another, and this one has not", unclaimed)
 	}
 	// A parent in the same archive was lost with it.

@@ -41,8 +41,8 @@ func isDrawn(id string) bool {
 
 // LineageOf returns the lineage in which a cluster of that name keeps its history.
 func LineageOf(name *journalpb.ClusterName) string {
-	if isDrawn(name.GetRestore()) {
-		return name.Restore
+	if isDrawn(name.GetLineage()) {
+		return name.Lineage
 	}
 	return Root
 }

@@ -152,8 +152,8 @@ func (a *Archive) name(ctx context.Context, name *journalpb.ClusterName) (*journ
 
 // NameRestored returns the name of the restored cluster whose origin the archive has. The first node to ask draws it.
 func (a *Archive) NameRestored(ctx context.Context, id string) (*journalpb.ClusterName, error) {
-	name, err := a.name(ctx, &journalpb.ClusterName{Id: id, Restore: fmt.Sprintf("%d-%s", time.Now().Unix(), rand.Text())})
-	if err == nil && (name.GetId() != id || name.GetRestore() == "") {
+	name, err := a.name(ctx, &journalpb.ClusterName{Id: id, Lineage: fmt.Sprintf("%d-%s", time.Now().Unix(), rand.Text())})
+	if err == nil && (name.GetId() != id || name.GetLineage() == "") {
 		err = fmt.Errorf("archive %s belongs to a cluster with the id %q; restore every node with the same configuration, and a new archive", a.location, name.GetId())
 	}
 	return name, err
@@ -162,12 +162,12 @@ func (a *Archive) NameRestored(ctx context.Context, id string) (*journalpb.Clust
 // RestoreNumber tells a cluster's restore from every other, and is 0 if it has had none. It begins
 // with the second since 1970, so that it rises with the restores of one configuration if the clocks do.
 func RestoreNumber(name *journalpb.ClusterName) *big.Int {
-	if name.GetRestore() == "" {
+	if name.GetLineage() == "" {
 		return new(big.Int)
 	}
-	second, _, _ := strings.Cut(name.Restore, "-")
+	second, _, _ := strings.Cut(name.Lineage, "-")
 	at, _ := strconv.ParseUint(second, 10, 32) // Without one, the digest is enough.
-	digest := sha256.Sum256([]byte(name.Restore))
+	digest := sha256.Sum256([]byte(name.Lineage))
 	return new(big.Int).SetBytes(append(binary.BigEndian.AppendUint64(nil, at), digest[:8]...))
 }
 
@@ -212,7 +212,7 @@ func (a *Archiver) nameOwn(ctx context.Context) error {
 
 // vouchedFor reports whether a prefix or the archive's name shows it to be the cluster's. Those of earlier releases all have the same name, which is empty.
 func (a *Archiver) vouchedFor() bool {
-	return a.Archive.Lineage() != Root || a.standing.Named && a.Cluster.Name().GetId()+a.Cluster.Name().GetRestore() != ""
+	return a.Archive.Lineage() != Root || a.standing.Named && a.Cluster.Name().GetId()+a.Cluster.Name().GetLineage() != ""
 }
 
 // checkHistory makes sure that a segment goes on from the archive's history, unless a name vouches for that.

@@ -38,7 +38,7 @@ func (a *Archive) BeginRestore(ctx context.Context, cluster string, wanted *hist
 		return nil, fmt.Errorf("archive %s belongs to a cluster restored from %s at epoch %d; use that restore's --from and configuration, or a new archive",
 			a.location, plan.Origin.GetArchive(), plan.Origin.GetEpoch())
 	}
-	return plan, a.Begin(ctx, &journalpb.ClusterName{Id: cluster, Restore: plan.Lineage}, plan.Origin)
+	return plan, a.Begin(ctx, &journalpb.ClusterName{Id: cluster, Lineage: plan.Lineage}, plan.Origin)
 }
 
 // NoteRestored records that a node of the archive's restore is done.

@@ -84,7 +84,7 @@ func Open(cfg Config) (*Record, error) {
 	r.known = &journalpb.Identity{Format: format, Name: &journalpb.ClusterName{Id: cfg.ID}, Blank: true}
 	// An earlier release's restore that was not told the id has left it to the first start.
 	switch id := saved.GetName().GetId(); {
-	case id == cfg.ID || id == "" && journal && isRestoreWord(saved.GetName().GetRestore()):
+	case id == cfg.ID || id == "" && journal && isRestoreWord(saved.GetName().GetLineage()):
 		err = r.resume(saved, journal)
 	case journal && !saved.Blank:
 		err = fmt.Errorf("its data folder holds the journal of another cluster: that has the id %q, and the configuration says %q; "+
@@ -127,12 +127,12 @@ func (r *Record) read(journal bool) (_ *journalpb.Identity, err error) {
 	}
 	r.Log.Warn("cannot read which cluster this folder is of; going by its other files", "error", err)
 	kept, _ := loadOrigin(r.Disk) // An earlier release left no label. Without this file either, the node is taken for a stray.
-	return &journalpb.Identity{Name: &journalpb.ClusterName{Id: r.ID, Restore: cmp.Or(label, kept.GetRestore())}}, nil
+	return &journalpb.Identity{Name: &journalpb.ClusterName{Id: r.ID, Lineage: cmp.Or(label, kept.GetLineage())}}, nil
 }
 
 // resume takes up the record of a folder that is this cluster's.
 func (r *Record) resume(saved *journalpb.Identity, journal bool) error {
-	r.known.Name.Restore, r.known.Archive, r.known.Blank = saved.GetName().GetRestore(), saved.Archive, saved.Blank
+	r.known.Name.Lineage, r.known.Archive, r.known.Blank = saved.GetName().GetLineage(), saved.Archive, saved.Blank
 	r.known.Growth = saved.Growth
 	if saved.Outgrown != nil && journal {
 		if r.known.Outgrown = saved.Outgrown; !r.AcceptLoss {
@@ -198,7 +198,7 @@ func load(files disk.FS) (*journalpb.Identity, error) {
 }
 
 func write(files disk.FS, identity *journalpb.Identity) error {
-	if err := writeLabel(files, identity.Name.Restore); err != nil {
+	if err := writeLabel(files, identity.Name.Lineage); err != nil {
 		return err
 	}
 	return disk.WriteChecked(files, FileName, model.Marshal(identity))
@@ -276,13 +276,13 @@ func (r *Record) Blank() bool { return r.introduction.Load().Blank }
 func (r *Record) Name() *journalpb.ClusterName { return r.introduction.Load().Name }
 
 // Lineage returns that of the node's history.
-func (r *Record) Lineage() string { return r.Name().GetRestore() }
+func (r *Record) Lineage() string { return r.Name().GetLineage() }
 
 // HasArchive reports whether some node has seen the configured archive to be the cluster's, so that it cannot be new.
 // A restored cluster has had one from the start, so a node that does not know which takes any to be that.
 func (r *Record) HasArchive() bool {
 	known := r.introduction.Load()
-	return known.Archive == r.Archive || known.Archive == "" && isRestoreWord(known.Name.Restore)
+	return known.Archive == r.Archive || known.Archive == "" && isRestoreWord(known.Name.Lineage)
 }
 
 // NoteArchive records that this node has seen that.
@@ -296,7 +296,7 @@ func (r *Record) NoteArchive() {
 func (r *Record) Found(lineage string) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.known.Blank && r.known.Name.Restore != lineage {
+	if !r.known.Blank && r.known.Name.Lineage != lineage {
 		return fmt.Errorf("%s is already of a cluster that was founded", r.Self)
 	}
 	return r.enter(lineage)
@@ -307,7 +307,7 @@ func (r *Record) Enter(lineage string, origin *historypb.Origin, topology *journ
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.topology = topology
-	if err := errors.Join(forgetHistory(r.Disk), server.SaveTopology(r.Disk, topology), r.keep(&journalpb.ClusterName{Restore: lineage}, origin)); err != nil {
+	if err := errors.Join(forgetHistory(r.Disk), server.SaveTopology(r.Disk, topology), r.keep(&journalpb.ClusterName{Lineage: lineage}, origin)); err != nil {
 		return err
 	}
 	return r.enter(lineage)
@@ -315,8 +315,8 @@ func (r *Record) Enter(lineage string, origin *historypb.Origin, topology *journ
 
 func (r *Record) enter(lineage string) error {
 	next := proto.CloneOf(r.known)
-	if next.Blank = false; next.Name.Restore != lineage {
-		next.Name.Restore, next.Growth, next.Outgrown = lineage, nil, nil
+	if next.Blank = false; next.Name.Lineage != lineage {
+		next.Name.Lineage, next.Growth, next.Outgrown = lineage, nil, nil
 	}
 	if err := r.save(next); err != nil {
 		return err

@@ -173,11 +173,11 @@ func TestAnEmptyOrDamagedFolderLearnsItsCluster(t *testing.T) {
 	for _, n := range []*node{damaged, alone} {
 		n.must(disk.WriteFile(n.Disk, FileName, []byte("no longer a record")))
 	}
-	if alone.start().Owns(&journalpb.ClusterName{Id: "theirs", Restore: "second"}) || !alone.Owns(all[0].Name()) {
+	if alone.start().Owns(&journalpb.ClusterName{Id: "theirs", Lineage: "second"}) || !alone.Owns(all[0].Name()) {
 		t.Error("it takes another's archive, or not its own")
 	}
 	for _, n := range []*node{empty, damaged, alone} {
-		if !meet(n.start(), all[0]) || n.work().start().Name().Restore != "first" || !meet(n, all[0]) {
+		if !meet(n.start(), all[0]) || n.work().start().Name().Lineage != "first" || !meet(n, all[0]) {
 			t.Errorf("%s is of %v", n.Self, n.Name())
 		}
 	}
@@ -203,7 +203,7 @@ func TestAFolderKnowsItsLineageAlthoughItsFilesAreDamaged(t *testing.T) {
 		survivor.must(disk.WriteFile(survivor.Disk, name, []byte("no longer a record")))
 	}
 	for range 2 {
-		if survivor.start(); survivor.Blank() || survivor.Name().Restore != "first" {
+		if survivor.start(); survivor.Blank() || survivor.Name().Lineage != "first" {
 			t.Fatalf("it says %v", survivor.Introduction())
 		}
 	}

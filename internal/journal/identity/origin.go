@@ -22,7 +22,7 @@ func (r *Record) Origin() *historypb.Origin {
 }
 
 func (r *Record) origin() *historypb.Origin {
-	if r.kept.GetRestore() != word(r.known.Name) {
+	if r.kept.GetLineage() != word(r.known.Name) {
 		return nil
 	}
 	return r.kept.GetOrigin()
@@ -36,7 +36,7 @@ func (r *Record) NoteOrigin(origin *historypb.Origin) error {
 }
 
 func (r *Record) keep(name *journalpb.ClusterName, origin *historypb.Origin) error {
-	next := &historypb.KeptOrigin{Format: originFormat, Restore: word(name), Origin: origin}
+	next := &historypb.KeptOrigin{Format: originFormat, Lineage: word(name), Origin: origin}
 	if proto.Equal(next, r.kept) {
 		return nil
 	}

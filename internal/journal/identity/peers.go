@@ -55,7 +55,7 @@ func (r *Record) Admit(from model.NodeID, introduction, _ proto.Message) error {
 
 func (r *Record) learn(next, said *journalpb.Identity) {
 	if next.Blank && !said.Blank {
-		next.Name.Restore, next.Blank = said.GetName().GetRestore(), false
+		next.Name.Lineage, next.Blank = said.GetName().GetLineage(), false
 	}
 	if next.Founding == nil && said.Founding != nil && shape(said.Founding) == shape(r.Founding) {
 		next.Founding = r.Founding

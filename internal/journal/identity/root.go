@@ -18,7 +18,7 @@ const beforeRecovery = "+"
 
 // word returns a lineage as stored names have it, without the number of a recovery.
 func word(name *journalpb.ClusterName) string {
-	word, _, _ := strings.Cut(name.GetRestore(), beforeRecovery)
+	word, _, _ := strings.Cut(name.GetLineage(), beforeRecovery)
 	return word
 }
 
@@ -33,8 +33,8 @@ func (r *Record) Owns(name *journalpb.ClusterName) bool {
 // nameEarlierRecovery completes the lineage of a folder that has been through one.
 func (r *Record) nameEarlierRecovery() {
 	name := r.known.Name
-	if last := lastRecovery(r.topology); last != nil && !r.known.Blank && name.Restore == word(name) {
-		name.Restore, r.known.Growth = fmt.Sprint(name.Restore, beforeRecovery, last.Number), nil
+	if last := lastRecovery(r.topology); last != nil && !r.known.Blank && name.Lineage == word(name) {
+		name.Lineage, r.known.Growth = fmt.Sprint(name.Lineage, beforeRecovery, last.Number), nil
 	}
 }
 

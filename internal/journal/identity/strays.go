@@ -19,10 +19,10 @@ const strayLasts = 10
 
 func (r *Record) otherLineage(from model.NodeID, said *journalpb.Identity) error {
 	own := r.introduction.Load()
-	if said == nil || own.Blank || said.Blank || said.GetName().GetRestore() == own.Name.Restore {
+	if said == nil || own.Blank || said.Blank || said.GetName().GetLineage() == own.Name.Lineage {
 		return nil
 	}
-	return fmt.Errorf("%s is of lineage %s, and %s of lineage %s", from, Shown(said.GetName().GetRestore()), r.Self, Shown(own.Name.Restore))
+	return fmt.Errorf("%s is of lineage %s, and %s of lineage %s", from, Shown(said.GetName().GetLineage()), r.Self, Shown(own.Name.Lineage))
 }
 
 // Shown returns a lineage as an operator reads and names it.
@@ -48,7 +48,7 @@ func (r *Record) strays() []model.NodeID {
 // holders lists the journal nodes that hold entries of a lineage.
 func (r *Record) holders(lineage string) (nodes []uint32) {
 	for node, v := range r.heard {
-		if len(v.said.Control) > 0 && v.said.GetName().GetRestore() == lineage {
+		if len(v.said.Control) > 0 && v.said.GetName().GetLineage() == lineage {
 			nodes = append(nodes, uint32(node))
 		}
 	}
@@ -63,7 +63,7 @@ func (r *Record) weighLineages() {
 	}
 	for _, node := range strays {
 		said := r.heard[node].said
-		theirs, lead := r.holders(said.GetName().GetRestore()), 0
+		theirs, lead := r.holders(said.GetName().GetLineage()), 0
 		for _, replica := range said.Control {
 			if slices.Contains(theirs, replica) {
 				lead++
@@ -71,8 +71,8 @@ func (r *Record) weighLineages() {
 				lead--
 			}
 		}
-		if lead > 0 && len(theirs) > len(r.holders(r.known.Name.Restore)) {
-			r.Stop(adrift{said.GetName().GetRestore()})
+		if lead > 0 && len(theirs) > len(r.holders(r.known.Name.Lineage)) {
+			r.Stop(adrift{said.GetName().GetLineage()})
 			return
 		}
 	}
@@ -117,5 +117,5 @@ func (r *Record) Rejoin(cause error) (bool, error) {
 	if err := forget(r.Disk); err != nil {
 		return true, err
 	}
-	return true, write(r.Disk, &journalpb.Identity{Format: format, Name: &journalpb.ClusterName{Id: r.ID, Restore: found.lineage}})
+	return true, write(r.Disk, &journalpb.Identity{Format: format, Name: &journalpb.ClusterName{Id: r.ID, Lineage: found.lineage}})
 }

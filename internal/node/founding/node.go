@@ -139,7 +139,7 @@ func (s service) Found(ctx context.Context, request *connect.Request[journalpb.F
 func (s service) holdsOtherThan(lineage string) bool {
 	r, log := s.node.record, s.journal.Log()
 	used := !r.Blank() || slices.ContainsFunc(log.Lanes(), func(lane model.LaneID) bool { return log.Last(lane) > 0 })
-	return used && (lineage == "" || lineage != r.Name().GetRestore())
+	return used && (lineage == "" || lineage != r.Name().GetLineage())
 }
 
 func (s service) hasBegun() bool {
@@ -162,7 +162,7 @@ func (n *Node) meetArchive(ctx context.Context, asked *journalpb.FoundRequest) (
 	}
 	ctx, cancel := context.WithTimeout(ctx, archiveLimit)
 	defer cancel()
-	name := &journalpb.ClusterName{Id: n.record.ID, Restore: asked.Lineage}
+	name := &journalpb.ClusterName{Id: n.record.ID, Lineage: asked.Lineage}
 	if err = kept.CanFound(ctx, name); err == nil && asked.Step == journalpb.FoundRequest_STEP_NAME_ARCHIVE {
 		err = kept.Found(ctx, name)
 	}

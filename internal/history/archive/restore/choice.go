@@ -24,7 +24,7 @@ func holds(a *historypb.StandResponse) bool { return len(a.Lanes) > 0 }
 
 // inArchive returns the name under which the archive has a folder's lineage.
 func inArchive(lineage string) string {
-	return archive.LineageOf(&journalpb.ClusterName{Restore: lineage})
+	return archive.LineageOf(&journalpb.ClusterName{Lineage: lineage})
 }
 
 // distinct lists what the answers that pass a test say of one thing.
@@ -45,7 +45,7 @@ func (s survey) chosen() []string {
 // choose returns the lineage that the operator has named, or else that of the logs. It is not known if there is neither.
 // Beside an error, it is only good for telling whom to wait for.
 func (s survey) choose() (lineage string, known bool, _ error) {
-	held, chosen := s.distinct(holds, func(a *historypb.StandResponse) string { return a.Name.GetRestore() }), s.chosen()
+	held, chosen := s.distinct(holds, func(a *historypb.StandResponse) string { return a.Name.GetLineage() }), s.chosen()
 	if len(chosen) > 1 {
 		return chosen[0], true, fmt.Errorf("--lineage names both %s", strings.Join(chosen, " and "))
 	} else if len(chosen) == 1 {
@@ -68,7 +68,7 @@ func (s survey) choose() (lineage string, known bool, _ error) {
 		for _, lane := range s.answers[node].Lanes {
 			epoch = max(epoch, lane.Chained)
 		}
-		fmt.Fprintf(&listing, "\n  %s: on %s, through epoch %d", identity.Shown(s.answers[node].Name.GetRestore()), model.NodeID(node), epoch)
+		fmt.Fprintf(&listing, "\n  %s: on %s, through epoch %d", identity.Shown(s.answers[node].Name.GetLineage()), model.NodeID(node), epoch)
 	}
 	return held[0], true, fmt.Errorf("the folders hold several histories; name the one to go on from with --lineage:%s", &listing)
 }
@@ -89,7 +89,7 @@ func (r *Recovery) ofOneLineage(ctx context.Context, s survey) survey {
 	}
 	s.topology = later(r.Cluster.Founding, r.learnt[s.lineage])
 	for _, node := range s.those(everyone) {
-		if a := s.answers[node]; !a.Blank && a.Name.GetRestore() == s.lineage {
+		if a := s.answers[node]; !a.Blank && a.Name.GetLineage() == s.lineage {
 			s.topology = later(s.topology, a.Topology)
 		} else if undecided(a) {
 			s.answers[node] = proto.CloneOf(a)
@@ -102,7 +102,7 @@ func (r *Recovery) ofOneLineage(ctx context.Context, s survey) survey {
 // in keeps the answers of the nodes that have entered a plan's lineage.
 func (s survey) in(plan *historypb.RecoveryPlan) survey {
 	s.topology, s.answers = plan.Topology, maps.Clone(s.answers)
-	maps.DeleteFunc(s.answers, func(_ uint32, a *historypb.StandResponse) bool { return a.Name.GetRestore() != plan.Lineage })
+	maps.DeleteFunc(s.answers, func(_ uint32, a *historypb.StandResponse) bool { return a.Name.GetLineage() != plan.Lineage })
 	return s
 }
 
@@ -170,7 +170,7 @@ func (s survey) brokenOff(own *historypb.StandResponse) *historypb.RecoveryPlan 
 		ran := func(a *historypb.StandResponse) bool {
 			return slices.ContainsFunc(slices.Collect(maps.Values(a.Lanes)), resumed(plan))
 		}
-		if holds(own) && own.Name.GetRestore() == plan.Parent && wasSeen(plan, own) && len(s.chosen()) == 0 && len(s.in(plan).those(ran)) == 0 {
+		if holds(own) && own.Name.GetLineage() == plan.Parent && wasSeen(plan, own) && len(s.chosen()) == 0 && len(s.in(plan).those(ran)) == 0 {
 			return plan
 		}
 	}

@@ -6,10 +6,11 @@
 
 **Cause.** The guide left out that the archive must be copied too. Only a later era may fork an archive, and a return to copies begins none.
 
-**Fix.** The guide's "Going back" has the archive copied, and says how to take the other run out of a copy if it was not. The error points there. That loses nothing, since a log lets go only of segments that it has found to be its own, and so still has each lane from the first that differs.
+**A first fix.** The guide had the operator delete the other run's objects from a copy of the archive, by hand.
 
-**Not chosen.** Forking without an operator's word would let a forgotten image of the cluster take the archive from the real one. `--accept-loss` begins an era, but terminates every job that holds a window.
+**Fix.** Putting folders back is a recovery, so it draws a [lineage](../lineages.md) with its own prefix. The archive then has two histories of which neither holds the other, and a restore refuses until the operator names one.
 
-**Test.** `TestALaneThatWasPutBackIsArchivedAgainAsItsProblemAdvises`. On real processes, from ed40cd2, the steps worked under that release and under this one, also when the other run had used `--accept-loss`. A node with an empty disk then caught up, and a restore had every job of the run that was kept.
+**Test.** `TestARestoreAfterFoldersWerePutBackReturnsTheRunThatIsNamed`, on real nodes.
 
-**Cost.** None. Until the steps are taken, a restore still returns the other run: nothing in the archive says that it was given up.
+**Limit.** Copies of all folders that start without `--accept-loss` look just like a restart. They archive nothing, `reprise cluster` says so, and until the recovery a restore returns the other run.
+To draw a lineage unasked would let a forgotten image pass for a recovery that nobody chose.

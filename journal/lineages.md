@@ -1,0 +1,43 @@
+# Lineages
+
+## Problem
+
+Nine things answered "which history is this?": the cluster's id, a restore's word, the era of a term, a recovery's number, forks, origins, growth, gaps, and marks of having run.
+Four known bugs came from one cause. Two recoveries that know nothing of each other have no order, and the code gave them one.
+
+| Order | How it failed |
+|---|---|
+| The era of a Raft term | Two recoveries [shared one](bugs/a-repeated-recovery-ends-the-archive.md), and archiving ended. |
+| The planner's clock | An [earlier clock](bugs/a-repeated-recovery-keeps-its-number.md) gave wrong results. To order forks by it failed three runs of three with sound clocks. |
+| A later era may undo forks | An [abandoned node](bugs/a-better-disk-needs-what-a-fork-hid.md) undid the wrong one. |
+
+## Rule
+
+Each founding, recovery and restore draws 64 random bits. Folders, links, reads between journal nodes and clients compare them only for equality. A lineage writes only under its own prefix of the archive. Where there are several, the operator names one.
+
+That deleted eras, clock numbers, leaps of the topology's version, gaps, the records of what each recovery kept, and the writing of forks.
+A recovery and a restore now share a plan, a builder of logs and an installer. They differ in how the nodes agree on the plan: by asking each other, or through one object in the new archive.
+
+## Choices
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Whom does a worker follow? | A lineage with most of its own lane 0, and more journal nodes than the worker's. Only nodes with entries count. | Any descendant: a stray child would take workers from a parent that was put back. Most of the founders: a cluster that has shrunk may never have that many. |
+| What does an outnumbered journal node do? | It refuses clients while that lasts. | To stop would let two strays stop the one sound node. |
+| When must the operator choose? | If the folders are of two lineages, or the archive has a history outside their ancestry | To ask only for mixed folders would let one stale disk silently drop all that a later lineage archived. |
+| What if a recovery breaks off? | Nodes of the parent carry out the saved plan, and then all make a new one. | To resume the plan would let a copy of a folder begin one lineage twice. To ask the operator would set aside logs that may be a lane's only ones. |
+| How are revocations kept? | The last notice of each other lineage is merged once. | To merge all notices always would keep a revocation from being taken back. |
+| Where does a folder keep its lineage? | In `identity`, and as the name of an empty file | A second checked file was tried. The audit damaged both, and the node could not start. No peer can say whose a log is. |
+| Who tells a client the lineage? | Calls that need a majority | A stray also answers `GetCluster`, and would end sound sessions. |
+
+## Earlier releases
+
+Nothing is moved. Their data is the root lineage, whose name follows from the restore's word and the last recovery's number, so a folder that missed either still differs.
+For each of the three releases, a cluster was recovered under that release, upgraded, recovered again, joined by a folder from before both, and restored. Every job replayed with no divergence. Each was run once, on real processes.
+
+## Costs and limits
+
+- A journal node that missed a recovery always needs an empty folder, even if its log would have fitted.
+- A majority of old folders is the old cluster. Workers and clients follow it if it outnumbers theirs, and open sessions end with `data_loss`. No rule could prefer one without an order.
+- Word of growth holds within a lineage, so after a recovery only journal nodes, and no longer clients or workers, expose an image from before the cluster grew.
+- An earlier release's client follows only a number that rises. After about half of all recoveries it gets `data_loss` until it is opened anew.

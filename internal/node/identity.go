@@ -69,9 +69,8 @@ func (o *Options) consultArchive(ctx context.Context) error {
 	}
 	defer kept.Close()
 	standing, err := kept.Belongs(ctx, o.identity)
-	name := o.identity.Name()
-	// Only a cluster of an earlier release has an archive without a name.
-	if err == nil && !standing.Named && !standing.Damaged && name.Id+name.Lineage != "" {
+	// Only a cluster of an earlier release that was never restored has an archive without a name.
+	if err == nil && !standing.Named && !standing.Damaged && o.Cluster.ID+o.identity.Origin().GetArchive() != "" {
 		err = fmt.Errorf("archive %s does not bear this cluster's name; if it is the one to go on from, use `reprise restore`", kept.Location())
 	}
 	if err != nil {

@@ -176,6 +176,9 @@ func TestAnEmptyOrDamagedFolderLearnsItsCluster(t *testing.T) {
 	if alone.start().Owns(&journalpb.ClusterName{Id: "theirs", Lineage: "second"}) || !alone.Owns(all[0].Name()) {
 		t.Error("it takes another's archive, or not its own")
 	}
+	if empty.start().Owns(&journalpb.ClusterName{Id: "theirs"}) || !empty.Owns(all[0].Name()) {
+		t.Error("an empty node takes another's archive, or not its own")
+	}
 	for _, n := range []*node{empty, damaged, alone} {
 		if !meet(n.start(), all[0]) || n.work().start().Name().Lineage != "first" || !meet(n, all[0]) {
 			t.Errorf("%s is of %v", n.Self, n.Name())

@@ -25,8 +25,11 @@ func word(name *journalpb.ClusterName) string {
 // isRestoreWord reports whether a lineage began with an earlier release's restore.
 func isRestoreWord(lineage string) bool { return strings.Contains(lineage, "-") }
 
-// Owns reports whether an archive that bears that name is that of the node's root lineage.
+// Owns reports whether an archive that bears that name is that of the node's root lineage. A blank node can go only by the id.
 func (r *Record) Owns(name *journalpb.ClusterName) bool {
+	if r.Blank() {
+		return name.GetId() == r.ID
+	}
 	return word(name) == word(r.Name()) && (word(name) != "" || name.GetId() == r.ID)
 }
 

@@ -163,14 +163,19 @@ func (s survey) origin() *historypb.Origin {
 	return nil
 }
 
-// brokenOff returns a plan that a node took part in, and that other nodes carried out before all were stopped, if no lane has run since.
+// brokenOff returns a plan that a node took part in, and that other nodes carried out before all were stopped,
+// if no lane has run since and no better log has turned up.
 func (s survey) brokenOff(own *historypb.StandResponse) *historypb.RecoveryPlan {
-	for _, node := range s.those(func(a *historypb.StandResponse) bool { return undecided(a) && a.LastPlan != nil }) {
+	for _, node := range s.those(func(a *historypb.StandResponse) bool { return holds(a) && a.LastPlan != nil }) {
 		plan := s.answers[node].LastPlan
-		ran := func(a *historypb.StandResponse) bool {
+		isNews := func(a *historypb.StandResponse) bool {
+			if a.Name.GetLineage() != plan.Lineage {
+				return !wasSeen(plan, a)
+			}
 			return slices.ContainsFunc(slices.Collect(maps.Values(a.Lanes)), resumed(plan))
 		}
-		if holds(own) && own.Name.GetLineage() == plan.Parent && wasSeen(plan, own) && len(s.chosen()) == 0 && len(s.in(plan).those(ran)) == 0 {
+		s.topology = plan.Topology
+		if holds(own) && own.Name.GetLineage() == plan.Parent && s.obstacle() == "" && len(s.chosen())+len(s.those(isNews)) == 0 {
 			return plan
 		}
 	}

@@ -34,6 +34,30 @@ def eventually(probe: Callable[[], T | None]) -> T:
     return value
 
 
+@contextmanager
+def nothing_verified(client: reprise.Client) -> Iterator[None]:
+    """Ends every log, for this client, at the epoch that is verified now. Stopping workers would stop replies too."""
+    transport, over = client._transport, threading.Event()
+    stream, last = transport.stream, int(transport.call("GetCluster", {})["verifiedEpoch"])
+
+    def held_back(method, request, takes_s, resumes=True, deadline=None, *rest):
+        asked = request() if method == "Logs" and not over.is_set() else None
+        if asked and asked["throughEpoch"] <= last and not asked["follow"]:
+            if asked["fromEpoch"] <= last:
+                yield from stream(method, lambda: asked | {"throughEpoch": asked["throughEpoch"] or last}, takes_s)
+            return
+        if asked and not over.wait(deadline.at_least(1).remaining(PATIENCE_S) if deadline else PATIENCE_S):
+            raise TimeoutError("the epoch is not verified")
+        yield from stream(method, request, takes_s, resumes, deadline, *rest)
+
+    transport.stream = held_back
+    try:
+        yield
+    finally:
+        over.set()
+        del transport.stream
+
+
 class Cluster:
     def __init__(self, binary: Path, folder: Path) -> None:
         self.binary, self.folder = binary, folder

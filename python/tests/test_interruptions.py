@@ -11,6 +11,7 @@ from queue import SimpleQueue
 
 import numpy
 import pytest
+from cluster import nothing_verified
 from programs import DICE, ECHO
 
 import reprise
@@ -107,11 +108,11 @@ def test_threads_get_the_answers_to_their_own_questions(client):
         assert list(pool.map(lambda n: connection.ask(n, timeout=60), range(200))) == list(range(200))
 
 
-def test_a_timeout_holds_while_nothing_is_verified_and_the_reply_is_kept(cluster, client, monkeypatch):
+def test_a_timeout_holds_while_nothing_is_verified_and_the_reply_is_kept(client, monkeypatch):
     # As after a change of workers, a push does not say whose the replies before it were.
     monkeypatch.setattr("reprise._channel._previous", lambda push: int(push["number"]) - 1)
     job = client.submit(source=ECHO)
-    with cluster.paused("worker-1", "worker-2"):
+    with nothing_verified(client):
         with job.connect() as first:
             first.ask("so that the next reply is not number 1", timeout=60)
         with pytest.raises(TimeoutError):
@@ -125,16 +126,16 @@ def test_a_timeout_holds_while_nothing_is_verified_and_the_reply_is_kept(cluster
     assert second.receive(60).value == "mine"
 
 
-def test_a_reply_that_follows_anothers_comes_while_nothing_is_verified(cluster, client):
+def test_a_reply_that_follows_anothers_comes_while_nothing_is_verified(client):
     job = client.submit(source=ECHO)
-    with cluster.paused("worker-1", "worker-2"), job.connect() as first, job.connect() as second:
+    with nothing_verified(client), job.connect() as first, job.connect() as second:
         first.ask("number 1", timeout=60)
         assert second.ask("number 2", timeout=1) == "number 2"
 
 
-def test_a_question_that_follows_a_timeout_is_answered_while_nothing_is_verified(cluster, client):
+def test_a_question_that_follows_a_timeout_is_answered_while_nothing_is_verified(client):
     with client.submit(source=LATE).connect() as connection:
-        with cluster.paused("worker-1", "worker-2"):
+        with nothing_verified(client):
             with pytest.raises(TimeoutError):
                 connection.ask(1, timeout=0.05)
             assert [connection.ask(n, timeout=30) for n in (10, 100)] == [20, 200]

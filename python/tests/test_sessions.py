@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from datetime import UTC, datetime, timedelta
 
 import pytest
-from cluster import events, eventually, granted
+from cluster import events, eventually, granted, nothing_verified
 from programs import BELL, DICE
 from qiskit import QuantumCircuit
 from qiskit.providers import JobStatus
@@ -202,9 +202,9 @@ def test_a_far_booking_outlives_an_outage_and_answers_while_it_waits(client, adm
     booking.cancel()
 
 
-def test_a_batch_is_listed_though_its_outcome_came_before_the_log_had_it(cluster, client):
+def test_a_batch_is_listed_though_its_outcome_came_before_the_log_had_it(client):
     with client.session() as session, ThreadPoolExecutor(1) as pool:
-        with cluster.paused("worker-1", "worker-2"):
+        with nothing_verified(client):
             batch = session.submit([BELL])
             batch.result(60)
             wait([listed := pool.submit(session.batches)], 1)

@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 )
@@ -200,6 +201,7 @@ func TestAStormOfFlippedBitsInOneWorkerChangesNothing(t *testing.T) {
 				t.Parallel()
 				w := newWorld(1, nil)
 				w.calm, w.crew = true, workers
+				w.tune = func(s *lane.Settings) { s.CheckpointEvery = 500 * time.Millisecond }
 				w.net.After(faultsFor, w.rot(kind, model.NodeOf(model.Worker, 1), 200, 5))
 				if mustKeepPromises(t, w); w.result.Coverage.Flips < 20 {
 					t.Errorf("only %d bits flipped", w.result.Coverage.Flips)

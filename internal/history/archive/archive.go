@@ -21,7 +21,6 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
@@ -214,7 +213,7 @@ func (a *Archive) place(ctx context.Context, id segmentID) (holder *Archive, ste
 	if _, parent := a.descent(); id.number < a.inherited(id.lane) {
 		return parent.place(ctx, id)
 	}
-	forks, err := a.forksOf(ctx, id.lane, false)
+	forks, err := a.forksOf(ctx, id.lane)
 	stem = a.key(id.stem())
 	if fork, _ := forkHolding(forks, id.number); fork > 0 {
 		stem += fmt.Sprintf("fork-%d.", fork)
@@ -232,24 +231,4 @@ func (a *Archive) Origin(ctx context.Context) (*historypb.Origin, error) {
 	}
 	origin, _ := a.descent()
 	return origin, nil
-}
-
-// SetOrigin makes an empty archive continue another. Nothing else may be using it.
-func (a *Archive) SetOrigin(ctx context.Context, origin *historypb.Origin) error {
-	if _, err := a.Origin(ctx); err != nil {
-		return err
-	}
-	if a.origin == nil {
-		if names, err := a.list(ctx, ""); err != nil || len(names) > 0 {
-			return errors.Join(fmt.Errorf("archive %s is not empty; give the restored cluster a new one", a.location), err)
-		}
-		if err := errors.Join(a.createMessage(ctx, originKey, origin, new(historypb.Origin)), a.connect(ctx)); err != nil {
-			return err
-		}
-	}
-	if !proto.Equal(a.origin, origin) {
-		return fmt.Errorf("archive %s belongs to a cluster restored from %s at epoch %d; use that restore's --from and configuration, or a new archive",
-			a.location, a.origin.Archive, a.origin.Epoch)
-	}
-	return nil
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,11 +45,12 @@ type replicaOptions struct {
 	keepLocal time.Duration
 	// compacted is the index through which the log is gone from the start.
 	compacted uint64
-	// era is that of every entry from eraFrom on. Those before are in era 0.
-	era, eraFrom uint64
+	// era is that of every entry.
+	era uint64
 	// Under semantics 2 the replica derives no bodies.
 	semantics uint32
 	cluster   Cluster
+	disk      *disk.Mem
 }
 
 func startReplica(t *testing.T, location string, script *historytest.Script, o replicaOptions) *replica {
@@ -57,7 +59,7 @@ func startReplica(t *testing.T, location string, script *historytest.Script, o r
 		t.Fatal(err)
 	}
 	kept.ReadFor(o.cluster)
-	r := &replica{journal: historytest.NewJournal(&journalpb.Topology{Semantics: o.semantics}), script: script, disk: disk.NewMem(1)}
+	r := &replica{journal: historytest.NewJournal(&journalpb.Topology{Semantics: o.semantics}), script: script, disk: cmp.Or(o.disk, disk.NewMem(1))}
 	r.disk.SetCapacity(1 << 40)
 	r.journal.Append(script.Lane, script.Entries...)
 	r.journal.Compact(script.Lane, o.compacted)
@@ -84,12 +86,7 @@ func startReplica(t *testing.T, location string, script *historytest.Script, o r
 		Await: func(context.Context, model.Epoch) (history.Head, error) {
 			return history.Head{Divergences: historytest.Divergences}, nil
 		},
-		Term: func(_ model.LaneID, index uint64) (uint64, error) {
-			if index < o.eraFrom {
-				return 0, nil
-			}
-			return o.era << 32, nil
-		},
+		Term:     func(model.LaneID, uint64) (uint64, error) { return o.era << 32, nil },
 		Snapshot: func(model.LaneID) wal.Snapshot { return wal.Snapshot{Index: r.first() - 1, Data: fold(r.first() - 1)} },
 		Compact: func(index uint64, state []byte) {
 			if !bytes.Equal(state, fold(index)) {
@@ -254,13 +251,13 @@ func TestAnArchiveContinuesOnlyOneOrigin(t *testing.T) {
 	old, fresh := t.TempDir(), t.TempDir()
 	startReplica(t, old, historytest.NewScript(1, 1, 0, lastEpoch, 100), replicaOptions{}).awaitCompacted(t)
 	origin := &historypb.Origin{Archive: old, Segments: []uint64{0, 3}, Epoch: 80}
-	if err := errors.Join(open(fresh).SetOrigin(t.Context(), origin), open(fresh).SetOrigin(t.Context(), origin)); err != nil {
+	if err := errors.Join(open(fresh).Begin(t.Context(), nil, origin), open(fresh).Begin(t.Context(), nil, origin)); err != nil {
 		t.Fatal(err)
 	}
 	if last, err := open(fresh).Last(t.Context(), 1); err != nil || last.GetNumber() != 2 {
 		t.Fatalf("the new archive ends with %v, %v", last, err)
 	}
-	if open(fresh).SetOrigin(t.Context(), &historypb.Origin{Archive: old, Epoch: 90}) == nil || open(old).SetOrigin(t.Context(), origin) == nil {
+	if open(fresh).Begin(t.Context(), nil, &historypb.Origin{Archive: old, Epoch: 90}) == nil || open(old).Begin(t.Context(), nil, origin) == nil {
 		t.Fatal("an archive in use took a new origin")
 	}
 }

@@ -68,10 +68,6 @@ type Archiver struct {
 	checkedAt time.Time
 	// spared has the packs of the latest lasting checkpoints that have been read back from the archive.
 	spared map[packs.ID]bool
-	// settledEra is one in which the archive is known to hold nothing that the lane gave up.
-	settledEra uint64
-	// joinedEra is one in which takeBack has nothing more to do.
-	joinedEra uint64
 
 	// segments is the most that archived has been.
 	segments atomic.Uint64
@@ -146,15 +142,8 @@ func (a *Archiver) Step(ctx context.Context) (busy bool, err error) {
 		}
 		a.owned = true
 	}
-	// It may also be waiting for segments that a fork hides.
-	if err := a.takeBack(ctx); err != nil {
-		return false, err
-	}
 	if behind != nil {
 		return false, behind
-	}
-	if err := a.leaveAbandoned(ctx); err != nil && !errors.Is(err, errDamaged) {
-		return false, err
 	}
 	if busy = a.archived < lane.Closed(); busy {
 		if err = a.archive(ctx, a.archived); err == nil {
@@ -217,14 +206,8 @@ func (a *Archiver) archive(ctx context.Context, number uint64) error {
 			return err
 		}
 	}
-	if err := a.leavePredecessor(ctx, segment); err != nil {
-		return err
-	}
 	for turn := a.turnAt(segment); ; history.Sleep(ctx, 2*pollEvery) {
-		if err = a.Archive.confirm(ctx, segment); errors.Is(err, errForeign) {
-			a.settledEra = 0
-		}
-		if !errors.Is(err, ErrMissing) && !errors.Is(err, errDamaged) {
+		if err = a.Archive.confirm(ctx, segment); !errors.Is(err, ErrMissing) && !errors.Is(err, errDamaged) {
 			return err
 		}
 		if time.Now().After(turn) || ctx.Err() != nil {

@@ -78,6 +78,9 @@ func (a *Archive) Begin(ctx context.Context, name *journalpb.ClusterName, origin
 	if owner.GetName().GetId() == "" && len(others) > 0 && !slices.Contains(others, lineage) && (located.Founded || located.Archive != "") {
 		return a.anothers()
 	}
+	if had, err := a.originOf(ctx, Root); lineage == Root && len(others) > 0 && had == nil {
+		return errors.Join(a.anothers(), err)
+	}
 	// The origin comes first, since whoever finds an archive in use looks for it only once.
 	stored := new(historypb.Origin)
 	if err := a.ensureMessage(ctx, prefixOf(lineage)+originKey, located, stored); err != nil {

@@ -143,16 +143,6 @@ func TestALaneThatEndsLongBeforeTheOthersIsNamed(t *testing.T) {
 	}
 }
 
-func TestALaneThatARecoveryBeganAgainIsArchivedBesideItsPast(t *testing.T) {
-	t.Parallel()
-	ours, folder := &owner{id: "ours"}, t.TempDir()
-	ours.start(t, folder, model.ControlLane)
-	past := ours.start(t, folder, 1)
-	past.awaitCompacted(t)
-	past.stop()
-	startReplica(t, folder, historytest.NewScript(2, 1, 3, lastEpoch, 100), replicaOptions{era: 1, cluster: ours}).awaitCompacted(t)
-}
-
 func TestAListingOutlastsFilesThatComeAndGo(t *testing.T) {
 	t.Parallel()
 	folder := filledFolder(t)

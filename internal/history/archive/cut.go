@@ -107,12 +107,13 @@ func latestIn(ctx context.Context, location, lineage string) (*historypb.Origin,
 
 // latest says what a restore would begin from now. It sets only the lineage, the epoch, the extent and the forks.
 func (a *Archive) latest(ctx context.Context) (*historypb.Origin, error) {
-	_, recovered, err := a.Recovery(ctx)
+	err := a.connect(ctx)
+	recovered, _ := a.descent()
+	if err == nil && a.Lineage() == Root {
+		recovered, err = a.lastReturn(ctx)
+	}
 	if err != nil {
 		return nil, err
-	}
-	if origin, _ := a.descent(); origin != nil && origin.Archive == "" {
-		recovered = origin
 	}
 	latest := &historypb.Origin{Lineage: a.Lineage()}
 	if latest.Extent, err = a.Extent(ctx); err == nil {
@@ -120,40 +121,14 @@ func (a *Archive) latest(ctx context.Context) (*historypb.Origin, error) {
 		cut, err = a.CutAt(ctx, latest.Extent)
 		latest.Epoch = uint64(cut.Epoch)
 	}
-	// After a return to the archive each lane inherits only the segments before its checkpoints, and takes a while to archive the rest again.
-	if recovered.GetEpoch() > latest.Epoch && (err == nil || errors.Is(err, ErrEmpty)) {
+	// After a recovery each lane inherits only the segments that its log lacks, and takes a while to archive the rest again.
+	if recovered.GetEpoch() > latest.Epoch && recovered.Archive == "" && (err == nil || errors.Is(err, ErrEmpty)) {
 		return &historypb.Origin{Lineage: cmp.Or(recovered.Lineage, Root), Epoch: recovered.Epoch, Extent: recovered.Extent, Forks: recovered.Forks}, nil
 	}
 	for lane := 0; lane < len(latest.Extent) && err == nil; lane++ {
 		var forks []*historypb.Fork
-		forks, err = a.forksOf(ctx, model.LaneID(lane), false)
+		forks, err = a.forksOf(ctx, model.LaneID(lane))
 		latest.Forks = append(latest.Forks, uint32(len(forks)))
 	}
 	return latest, err
-}
-
-func recoveryKey(number uint64) string { return fmt.Sprintf("recovery-%d", number) }
-
-// Recovery returns how often the cluster has gone back to its own archive, and to where it last did.
-func (a *Archive) Recovery(ctx context.Context) (count uint64, last *historypb.Origin, err error) {
-	if err := a.connect(ctx); err != nil {
-		return 0, nil, err
-	}
-	for {
-		next := new(historypb.Origin)
-		if err := a.readMessage(ctx, a.key(recoveryKey(count+1)), next); errors.Is(err, ErrMissing) {
-			return count, last, nil
-		} else if err != nil {
-			return 0, nil, fmt.Errorf("archive %s: %w", a.location, err)
-		}
-		count, last = count+1, next
-	}
-}
-
-// AddRecovery fixes where the recovery with that number begins, unless another node already has.
-func (a *Archive) AddRecovery(ctx context.Context, number uint64, at *historypb.Origin) error {
-	if err := a.connect(ctx); err != nil {
-		return err
-	}
-	return a.createMessage(ctx, recoveryKey(number), at, new(historypb.Origin))
 }

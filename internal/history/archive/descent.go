@@ -84,7 +84,7 @@ func locateIn(ctx context.Context, origin *historypb.Origin) (found bool, _ erro
 
 // leadingTo returns how many segments lead to a cut, and how many of the lane's forks are to be followed to find them.
 func (a *Archive) leadingTo(ctx context.Context, lane model.LaneID, cut *historypb.Position) (segments uint64, forks uint32, _ error) {
-	all, err := a.forksOf(ctx, lane, true)
+	all, err := a.forksOf(ctx, lane)
 	if err != nil || cut.GetIndex() == 0 {
 		return 0, uint32(len(all)), err
 	}

@@ -22,7 +22,7 @@ func TestAnArchiveThatHasTakenThePlaceOfItsParentSaysSo(t *testing.T) {
 	old, own := filepath.Join(t.TempDir(), "old"), filepath.Join(t.TempDir(), "own")
 	restored, err := Open(own)
 	must(err)
-	must(errors.Join(restored.SetOrigin(t.Context(), &historypb.Origin{Archive: old, Segments: []uint64{1}}), restored.Close()))
+	must(errors.Join(restored.Begin(t.Context(), nil, &historypb.Origin{Archive: old, Segments: []uint64{1}}), restored.Close()))
 	must(os.Symlink(own, old))
 	a, err := Open(own)
 	must(err)

@@ -41,7 +41,7 @@ func (a *Archive) listLane(ctx context.Context, lane model.LaneID) (l laneListin
 	if err != nil {
 		return l, err
 	}
-	forks, err := a.forksOf(ctx, lane, true)
+	forks, err := a.forksOf(ctx, lane)
 	if err != nil {
 		return l, err
 	}

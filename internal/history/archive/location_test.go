@@ -53,7 +53,7 @@ func TestAStoredPathStillMeansTheBucketsRoot(t *testing.T) {
 		kept, err := Open(location)
 		noError(t, err)
 		if location == restored {
-			noError(t, kept.SetOrigin(t.Context(), &historypb.Origin{Archive: "s3://journal" + path + store.URL, Segments: []uint64{3}}))
+			noError(t, kept.Begin(t.Context(), nil, &historypb.Origin{Archive: "s3://journal" + path + store.URL, Segments: []uint64{3}}))
 		}
 		_, err = kept.Summary(t.Context(), model.ControlLane, 2)
 		noError(t, errors.Join(err, kept.Close()))

@@ -3,9 +3,12 @@ package archive
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 )
 
@@ -60,4 +63,70 @@ func TestDamageToTheNewestSegmentsStopsNoArchiving(t *testing.T) {
 			}
 		})
 	}
+}
+
+// archivedOnly fills an archive, and lets nothing go.
+func archivedOnly(t *testing.T, folder string, script *historytest.Script) *replica {
+	r := startReplica(t, folder, script, replicaOptions{keepLocal: time.Hour})
+	historytest.Eventually(t, "every segment to be archived", func() bool { return r.Epoch() == 200 })
+	return r
+}
+
+func TestDamageIsMendedBeforeTheLogLetsGo(t *testing.T) {
+	t.Parallel()
+	folder, script := t.TempDir(), historytest.NewScript(1, 1, 0, lastEpoch, 100)
+	r := archivedOnly(t, folder, script)
+	flip := func(at func(*historypb.Receipt) uint64) func(*historypb.Receipt, []byte) []byte {
+		return func(receipt *historypb.Receipt, object []byte) []byte {
+			object[at(receipt)] ^= 4
+			return object
+		}
+	}
+	for number, damage := range []func(*historypb.Receipt, []byte) []byte{
+		flip(func(*historypb.Receipt) uint64 { return 20 }),
+		flip(func(*historypb.Receipt) uint64 { return 600 }),
+		flip(func(r *historypb.Receipt) uint64 { return r.Frames[0].Section.Offset + 200 }),
+		flip(func(r *historypb.Receipt) uint64 { return r.State.Offset }),
+		func(_ *historypb.Receipt, object []byte) []byte { return object[:len(object)/2] },
+		func(*historypb.Receipt, []byte) []byte { return nil },
+	} {
+		receipt, _, err := r.Archive.receipt(t.Context(), segmentID{1, uint64(number)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		name := filepath.Join(folder, receipt.Object)
+		object, err := os.ReadFile(name)
+		if object = damage(receipt, object); err == nil && object == nil {
+			err = os.Remove(name)
+		} else if err == nil {
+			err = os.WriteFile(name, object, 0o600)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := os.WriteFile(filepath.Join(folder, "lane-1/000000000006.receipt"), []byte("rot"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	r.disk.SetCapacity(1 << 30)
+	r.awaitCompacted(t)
+	startReplica(t, folder, script, replicaOptions{number: 1, compacted: r.first() - 1}).checkAnswers(t)
+}
+
+// The uploader's memory was bad: all checksums hold, and the index is the same.
+func TestAWrongEntryInTheArchiveKeepsTheLog(t *testing.T) {
+	t.Parallel()
+	folder, script := t.TempDir(), historytest.NewScript(1, 1, 0, lastEpoch, 100)
+	wrong := historytest.NewScript(1, 1, 0, lastEpoch, 100)
+	_ = slices.IndexFunc(wrong.Entries, func(entry []byte) bool {
+		for in := range model.Inputs(entry) {
+			if in.Kind == model.KindResults {
+				in.Body[0]++
+				return true
+			}
+		}
+		return false
+	})
+	archivedOnly(t, folder, wrong)
+	startReplica(t, folder, script, replicaOptions{number: 1}).awaitProblem(t, "is not the one in the log")
 }

@@ -3,15 +3,8 @@ package archive
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/big"
-	"strconv"
-	"strings"
-	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
@@ -148,27 +141,6 @@ func (a *Archive) name(ctx context.Context, name *journalpb.ClusterName) (*journ
 	}
 	err := a.ensureMessage(ctx, ownerKey, owner, stored)
 	return stored.Name, err
-}
-
-// NameRestored returns the name of the restored cluster whose origin the archive has. The first node to ask draws it.
-func (a *Archive) NameRestored(ctx context.Context, id string) (*journalpb.ClusterName, error) {
-	name, err := a.name(ctx, &journalpb.ClusterName{Id: id, Lineage: fmt.Sprintf("%d-%s", time.Now().Unix(), rand.Text())})
-	if err == nil && (name.GetId() != id || name.GetLineage() == "") {
-		err = fmt.Errorf("archive %s belongs to a cluster with the id %q; restore every node with the same configuration, and a new archive", a.location, name.GetId())
-	}
-	return name, err
-}
-
-// RestoreNumber tells a cluster's restore from every other, and is 0 if it has had none. It begins
-// with the second since 1970, so that it rises with the restores of one configuration if the clocks do.
-func RestoreNumber(name *journalpb.ClusterName) *big.Int {
-	if name.GetLineage() == "" {
-		return new(big.Int)
-	}
-	second, _, _ := strings.Cut(name.Lineage, "-")
-	at, _ := strconv.ParseUint(second, 10, 32) // Without one, the digest is enough.
-	digest := sha256.Sum256([]byte(name.Lineage))
-	return new(big.Int).SetBytes(append(binary.BigEndian.AppendUint64(nil, at), digest[:8]...))
 }
 
 // checkOwner comes before anything is written or let go. Its error matches history.ErrBehind while a new archive waits for its name.

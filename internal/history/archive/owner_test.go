@@ -21,16 +21,19 @@ import (
 
 // owner is a cluster whose nodes all know the same.
 type owner struct {
-	id       string
-	archived atomic.Bool
+	id, lineage string
+	origin      *historypb.Origin
+	archived    atomic.Bool
 }
 
-func (o *owner) Name() *journalpb.ClusterName          { return &journalpb.ClusterName{Id: o.id} }
+func (o *owner) Name() *journalpb.ClusterName {
+	return &journalpb.ClusterName{Id: o.id, Restore: o.lineage}
+}
 func (o *owner) Owns(name *journalpb.ClusterName) bool { return proto.Equal(name, o.Name()) }
 func (o *owner) Blank() bool                           { return false }
 func (o *owner) HasArchive() bool                      { return o.archived.Load() }
 func (o *owner) NoteArchive()                          { o.archived.Store(true) }
-func (o *owner) Origin() *historypb.Origin             { return nil }
+func (o *owner) Origin() *historypb.Origin             { return o.origin }
 func (o *owner) NoteOrigin(*historypb.Origin) error    { return nil }
 
 func (o *owner) start(t *testing.T, location string, lane model.LaneID) *replica {
@@ -98,7 +101,7 @@ func TestAnArchiveThatIsMountedLateHasItsOrigin(t *testing.T) {
 	restoring, err := Open(own)
 	noError(t, err)
 	defer restoring.Close()
-	noError(t, restoring.SetOrigin(t.Context(), &historypb.Origin{Archive: old, Segments: []uint64{0, 3}, Epoch: 80}))
+	noError(t, restoring.Begin(t.Context(), nil, &historypb.Origin{Archive: old, Segments: []uint64{0, 3}, Epoch: 80}))
 
 	node, err := Open(mountPoint)
 	noError(t, err)

@@ -56,11 +56,8 @@ func (a *Archive) receipt(ctx context.Context, id segmentID) (*historypb.Receipt
 	return receipt, holder, nil
 }
 
-// refresh drops what is remembered of a segment, since its lane may have forked, or its object been mended.
+// refresh drops what is remembered of a segment, since its object may have been lost or mended, or another archive mounted.
 func (a *Archive) refresh(ctx context.Context, id segmentID) error {
-	if _, err := a.forksOf(ctx, id.lane, true); err != nil {
-		return err
-	}
 	holder, stem, err := a.place(ctx, id)
 	if err == nil {
 		holder.receipts.Remove(stem)
@@ -96,7 +93,7 @@ func (a *Archive) noteDamage(ctx context.Context, key string) error {
 
 // ReadIndex implements index.Archive.
 func (a *Archive) ReadIndex(ctx context.Context, lane model.LaneID, segment, offset, size uint64) ([]byte, error) {
-	// A replica that takes its summaries from here has not seen the lane fork.
+	// A replica that takes its summaries from here keeps them.
 	if offset == 0 {
 		if err := a.refresh(ctx, segmentID{lane, segment}); err != nil {
 			return nil, err

@@ -154,13 +154,8 @@ func (a *Archiver) upload(ctx context.Context, segment *historypb.Summary, head 
 	if err := a.checkHistory(ctx, segment); err != nil {
 		return err
 	}
-	forks, err := a.Archive.forksOf(ctx, a.Index.Lane, false)
-	if err != nil {
+	if err := a.checkFork(ctx, segment); err != nil {
 		return err
-	}
-	// A log that has committed an entry of the fork's era holds its history, even in a segment that ends before that entry.
-	if _, era := forkHolding(forks, segment.Number); max(a.eraAt(segment.End.Index), a.eraAt(a.Index.Status().Position.Index)) < era {
-		return errors.New("this node holds a history that the cluster gave up; keep a copy of its folder, and start it with an empty one")
 	}
 	if err := a.securePacks(ctx, segment, false); err != nil {
 		return err

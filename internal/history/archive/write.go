@@ -44,7 +44,7 @@ func (a *Archive) confirm(ctx context.Context, segment *historypb.Summary) error
 	}
 	if !proto.Equal(archived, segment) {
 		return fmt.Errorf("archive %s %w (segment %d of lane %d differs); "+
-			`if the data folders were put back from a copy, follow "Going back" in docs/operations.md; otherwise give each cluster its own archive`,
+			`data folders that were put back from a copy need a recovery, as in "Going back" in docs/operations.md; otherwise give each cluster its own archive`,
 			a.location, errForeign, id.number, id.lane)
 	}
 	receipt, holder, err := a.receipt(ctx, id)

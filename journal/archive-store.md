@@ -1,0 +1,36 @@
+# The archive's store
+
+## Problem
+
+The archive called gocloud's buckets directly, and went around its folder driver for listing, syncing and exclusive creation. No simulator could stand in for either, so
+recoveries and restores were tested only on real processes, one sequence at a time. Mock servers also showed three wrong assumptions about S3:
+
+| Assumed | Seen | Now |
+|---|---|---|
+| Cancelling an upload discards it | Five parts of 44 MiB stayed, and no abort was sent. The SDK aborts under the cancelled context. | The abort gets 5 s of its own. |
+| A conditional write succeeds, or finds the object | S3 may answer 409 while another is under way. A restore, whose nodes start together, failed on that. | It is repeated until either happens. |
+| One limit of 5 s around a read detects silence | It counted the SDK's rests between attempts, so 2 of 40 throttled reads were called silent. It missed HEAD and LIST, so a first read waited 60 s. | Each attempt at a read or a listing has 5 s, silence is not retried, and no HEAD is sent. |
+
+## Options
+
+| Option | Why, or why not |
+|---|---|
+| Keep the bucket type, and add gocloud's driver for memory | It has no faults, and every caller would still ask whether it has a folder. |
+| An interface over `os` and the AWS SDK alone | gocloud reads about twenty settings from a location's URL, such as roles and encryption. Configurations and stored origins have those URLs, so we would write that parser again. |
+| **An interface over `os`, gocloud's S3 driver, and a map** | Nine methods. Every location means what it did. |
+
+gocloud takes SDK options only for some calls, so the store replaces the client that it has built with one that has ours.
+
+A process that is killed cannot abort its upload. So the guide still asks for a lifecycle rule that drops incomplete ones.
+
+## Noticing what is lost
+
+A restore needs the summary of every segment, and a running cluster reads almost none. With the oldest segment deleted, as an expiry rule does, `reprise cluster` showed no problem, and the restore failed.
+
+| Option | Why, or why not |
+|---|---|
+| Read only the oldest segment | It misses any other. |
+| Read one more segment every 10 s | A year has a million for each lane, so a round takes four months. |
+| **List the lane** | One request covers 500 segments. A replica does it every 10 s, and rests for a hundred times as long as it took. |
+
+A listing does not see bad bytes. `reprise replay --archive` does. A lost segment that a log still holds is now archived again at once, and not when the log lets it go.

@@ -1,0 +1,111 @@
+package lineages
+
+import (
+	"flag"
+	"log/slog"
+	"maps"
+	"reflect"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/journal/identity"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed")
+	seeds     = flag.Int("seeds", 60, "how many seeds to run")
+)
+
+func TestHistoriesStayApart(t *testing.T) {
+	summary := RunSeeds(t.Context(), *firstSeed, *seeds)
+	for _, v := range summary.Violations {
+		t.Errorf("seed %d breaks %q: %s", v.Seed, v.Rule, v.Detail)
+	}
+	for _, event := range []string{
+		"recoveries", "recoveries_refused", "restores", "lineages_asked_for", "folders_put_back", "returning_nodes", "nodes_that_followed", "archive_faults", "compactions", "segments_read",
+	} {
+		if summary.Coverage[event] == 0 {
+			t.Errorf("there were no %s", event)
+		}
+	}
+	t.Log(summary.Coverage)
+}
+
+func TestVerbose(t *testing.T) {
+	t.Log(Run(t.Context(), *firstSeed, slog.New(slog.NewTextHandler(t.Output(), nil))))
+}
+
+func TestASeedRepeats(t *testing.T) {
+	for seed := range uint64(5) {
+		a, b := newWorld(t.Context(), seed, nil), newWorld(t.Context(), seed, nil)
+		if !reflect.DeepEqual(a.run(), b.run()) || !maps.Equal(a.truth.before, b.truth.before) || !reflect.DeepEqual(a.site.store.Objects(), b.site.store.Objects()) {
+			t.Errorf("seed %d gives two runs", seed)
+		}
+	}
+}
+
+// keepsPrefix is a node that goes on writing where its parent did.
+type keepsPrefix struct{ *identity.Record }
+
+func (k keepsPrefix) Name() *journalpb.ClusterName {
+	if origin := k.Origin(); origin.GetLineage() != "" && origin.Archive == "" {
+		return &journalpb.ClusterName{Id: clusterID, Restore: origin.Lineage}
+	}
+	return k.Record.Name()
+}
+
+// inheritsAll is a node whose lineage takes all that its parent has archived, although it gave some up.
+type inheritsAll struct {
+	*identity.Record
+	world *world
+}
+
+func (i inheritsAll) Origin() *historypb.Origin {
+	origin := proto.CloneOf(i.Record.Origin())
+	if len(origin.GetCuts()) > 0 {
+		if _, at, err := archive.OpenAt(i.world.ctx, i.world.site.store.Location(), &historypb.Origin{Lineage: origin.Lineage}); err == nil {
+			origin.Segments = at.Extent
+		}
+	}
+	return origin
+}
+
+// forgetsAncestors is a node that knows only its parent, which may never have reached the archive.
+type forgetsAncestors struct{ *identity.Record }
+
+func (f forgetsAncestors) Origin() *historypb.Origin {
+	origin := proto.CloneOf(f.Record.Origin())
+	if origin != nil {
+		origin.Before = nil
+	}
+	return origin
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	for name, bug := range map[string]struct {
+		plant  func(*world, *identity.Record) archive.Cluster
+		breaks Rule
+	}{
+		"a recovery keeps its parent's prefix": {func(_ *world, r *identity.Record) archive.Cluster { return keepsPrefix{r} }, Apart},
+		"a lineage inherits what it gave up":   {func(w *world, r *identity.Record) archive.Cluster { return inheritsAll{r, w} }, Apart},
+		"a lineage forgets its grandparent":    {func(_ *world, r *identity.Record) archive.Cluster { return forgetsAncestors{r} }, GoesOn},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(200) {
+				w := newWorld(t.Context(), seed, nil)
+				w.asCluster = func(r *identity.Record) archive.Cluster { return bug.plant(w, r) }
+				if found := w.run().Violations; slices.ContainsFunc(found, func(v Violation) bool { return v.Rule == bug.breaks }) {
+					t.Log(found)
+					return
+				}
+			}
+			t.Error("no seed catches it")
+		})
+	}
+}

@@ -78,7 +78,7 @@ func (c *forkedCluster) wantWhole(t *testing.T, location string, at *historypb.O
 	a, err := keeper.OpenArchiveAt(t.Context(), location, t.TempDir(), at)
 	must(t, err)
 	defer a.Close()
-	must(t, a.Archive().Check(t.Context(), a.Extent))
+	must(t, a.Archive().Check(t.Context(), a.At.Extent))
 	hashes, err := a.Source().Hashes(t.Context(), c.archived.Through, c.archived.Through)
 	if err != nil || fmt.Sprintf("%x", hashes[0][:]) != c.archived.Hash {
 		t.Fatalf("epoch %d has the hash %x: %v", c.archived.Through, hashes, err)

@@ -117,7 +117,7 @@ func (o *replayOptions) replayArchive(ctx context.Context, out *printer) error {
 	defer release() //nolint:errcheck // The verdict stands.
 	// Whoever asks for a stretch need not wait for all the rest to be read.
 	if o.through == 0 && o.from == "0" {
-		if err := archived.Archive().Check(ctx, archived.Extent); err != nil {
+		if err := archived.Archive().Check(ctx, archived.At.Extent); err != nil {
 			return err
 		}
 	}
@@ -125,7 +125,7 @@ func (o *replayOptions) replayArchive(ctx context.Context, out *printer) error {
 		o.through = uint64(archived.End)
 	}
 	o.nodes = archived.Topology.GetNodes()
-	return o.replayGrid(ctx, out, archived.Source(), origin{Archive: archived.Archive().Location(), Lineage: archived.Lineage, Extent: archived.Extent, Forks: archived.Forks})
+	return o.replayGrid(ctx, out, archived.Source(), origin{Archive: archived.Archive().Location(), At: archived.At})
 }
 
 func (o *replayOptions) replayGrid(ctx context.Context, out *printer, src history.Source, where origin) error {

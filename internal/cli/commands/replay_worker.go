@@ -45,9 +45,7 @@ func newReplayWorkerCommand() *cobra.Command {
 type origin struct {
 	Cluster client.Config
 	Archive string
-	Lineage string
-	Extent  []uint64
-	Forks   []uint32
+	At      *historypb.Origin
 }
 
 // open sets release if there is anything to release.
@@ -59,7 +57,7 @@ func (o origin) open(ctx context.Context, release *func() error) (history.Source
 		}
 		return operator.History(api), nil
 	}
-	archived, closeArchive, err := openArchive(ctx, o.Archive, &historypb.Origin{Lineage: o.Lineage, Extent: o.Extent, Forks: o.Forks})
+	archived, closeArchive, err := openArchive(ctx, o.Archive, o.At)
 	if err != nil {
 		return nil, err
 	}

@@ -54,9 +54,8 @@ type Archive struct {
 	// reader, if set, is the cluster that must own it. Without one, lineage says which is read.
 	reader  Cluster
 	lineage string
-	// If pinned is set, each lane has only as many forks as pins says.
-	pinned bool
-	pins   []uint32
+	// pin, if set, says which earlier state of the lineage is read.
+	pin *historypb.Origin
 	// heirs has the lineages whose origins have led to this one, each after its location.
 	heirs []string
 
@@ -183,8 +182,13 @@ func (a *Archive) descent() (*historypb.Origin, *Archive) {
 
 // inherited returns how many of a lane's segments are the parent's. It comes after connect.
 func (a *Archive) inherited(lane model.LaneID) uint64 {
-	if origin, _ := a.descent(); int(lane) < len(origin.GetSegments()) {
-		return origin.Segments[lane]
+	origin, _ := a.descent()
+	counts := origin.GetSegments()
+	if a.pin.GetAsBegun() {
+		counts = origin.GetExtent()
+	}
+	if int(lane) < len(counts) {
+		return counts[lane]
 	}
 	return 0
 }
@@ -198,7 +202,7 @@ func (a *Archive) openParent(origin *historypb.Origin) (*Archive, error) {
 	parent, err := OpenLineage(location, lineage)
 	if err == nil {
 		parent.heirs = append(slices.Clip(a.heirs), location+lineage)
-		parent.Pin(origin.Forks)
+		parent.Pin(origin)
 	}
 	return parent, err
 }

@@ -73,10 +73,10 @@ func (a *Archive) Begin(ctx context.Context, name *journalpb.ClusterName, origin
 	if located.Archive == a.location {
 		located.Archive = ""
 	}
-	// Clusters of earlier releases have no id, so only a parent shows whose the archive is.
+	// A restore may keep the cluster's id, and clusters of earlier releases have none. So only a parent shows that a lineage belongs here.
 	lineage := LineageOf(name)
-	if owner.GetName().GetId() == "" && len(others) > 0 && !slices.Contains(others, lineage) && (located.Founded || located.Archive != "") {
-		return a.anothers()
+	if len(others) > 0 && !slices.Contains(others, lineage) && (located.Archive != "" || !slices.Contains(others, located.Lineage)) {
+		return fmt.Errorf("archive %s %w, and no ancestor of the lineage %s; check its location, and that no restore has left this node's folder behind", a.location, errForeign, lineage)
 	}
 	if had, err := a.originOf(ctx, Root); lineage == Root && len(others) > 0 && had == nil {
 		return errors.Join(a.anothers(), err)

@@ -89,7 +89,7 @@ func OpenAt(ctx context.Context, location string, at *historypb.Origin) (_ *Arch
 	if err != nil {
 		return nil, nil, err
 	}
-	a.Pin(at.Forks)
+	a.Pin(at)
 	return a, at, nil
 }
 
@@ -105,25 +105,27 @@ func latestIn(ctx context.Context, location, lineage string) (*historypb.Origin,
 	return a.latest(ctx)
 }
 
-// latest says what a restore would begin from now. It sets only the lineage, the epoch, the extent and the forks.
+// latest says what a restore would begin from now.
 func (a *Archive) latest(ctx context.Context) (*historypb.Origin, error) {
 	err := a.connect(ctx)
-	recovered, _ := a.descent()
+	var returned *historypb.Origin
 	if err == nil && a.Lineage() == Root {
-		recovered, err = a.lastReturn(ctx)
+		returned, err = a.lastReturn(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
+	origin, _ := a.descent()
 	latest := &historypb.Origin{Lineage: a.Lineage()}
 	if latest.Extent, err = a.Extent(ctx); err == nil {
 		var cut Cut
 		cut, err = a.CutAt(ctx, latest.Extent)
 		latest.Epoch = uint64(cut.Epoch)
 	}
-	// After a recovery each lane inherits only the segments that its log lacks, and takes a while to archive the rest again.
-	if recovered.GetEpoch() > latest.Epoch && recovered.Archive == "" && (err == nil || errors.Is(err, ErrEmpty)) {
-		return &historypb.Origin{Lineage: cmp.Or(recovered.Lineage, Root), Epoch: recovered.Epoch, Extent: recovered.Extent, Forks: recovered.Forks}, nil
+	// After a recovery or a restore each lane inherits only the segments that its log lacks, and takes a while to archive the rest again.
+	if max(returned.GetEpoch(), origin.GetEpoch()) > latest.Epoch && (err == nil || errors.Is(err, ErrEmpty)) {
+		began := cmp.Or(returned, origin)
+		return &historypb.Origin{Lineage: a.Lineage(), Epoch: began.Epoch, Extent: began.Extent, Forks: returned.GetForks(), AsBegun: returned == nil}, nil
 	}
 	for lane := 0; lane < len(latest.Extent) && err == nil; lane++ {
 		var forks []*historypb.Fork

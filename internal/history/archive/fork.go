@@ -17,9 +17,9 @@ func forkKey(lane model.LaneID, number int) string {
 	return fmt.Sprintf("lane-%d/fork-%d", lane, number)
 }
 
-// Pin makes the archive read as it did when each lane had that many forks. Nothing else may be using it.
-func (a *Archive) Pin(forks []uint32) {
-	a.pinned, a.pins = true, forks
+// Pin makes the lineage read as it did at an origin. Nothing else may be using it.
+func (a *Archive) Pin(at *historypb.Origin) {
+	a.pin = at
 	clear(a.forks)
 }
 
@@ -34,9 +34,9 @@ func (a *Archive) forksOf(ctx context.Context, lane model.LaneID) ([]*historypb.
 	if known {
 		return forks, nil
 	}
-	for !a.pinned || int(lane) < len(a.pins) && len(forks) < int(a.pins[lane]) {
+	for a.pin == nil || int(lane) < len(a.pin.Forks) && len(forks) < int(a.pin.Forks[lane]) {
 		next := new(historypb.Fork)
-		if err := a.readMessage(ctx, forkKey(lane, len(forks)+1), next); !a.pinned && errors.Is(err, ErrMissing) {
+		if err := a.readMessage(ctx, forkKey(lane, len(forks)+1), next); a.pin == nil && errors.Is(err, ErrMissing) {
 			break
 		} else if err != nil {
 			return nil, a.unreadable(err)

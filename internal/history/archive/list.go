@@ -55,7 +55,7 @@ func (a *Archive) listLane(ctx context.Context, lane model.LaneID) (l laneListin
 		} else if later, found := strings.CutPrefix(name, "fork-"); found {
 			fork, _ = strconv.Atoi(later) // 0 for a stray file
 		}
-		if fork > len(forks) && !a.pinned {
+		if fork > len(forks) && a.pin == nil {
 			return l, a.gap(forkKey(lane, len(forks)+1))
 		}
 		if holding, _ := forkHolding(forks, number); match == nil || fork != holding {

@@ -27,7 +27,7 @@ type owner struct {
 }
 
 func (o *owner) Name() *journalpb.ClusterName {
-	return &journalpb.ClusterName{Id: o.id, Restore: o.lineage}
+	return &journalpb.ClusterName{Id: o.id, Lineage: o.lineage}
 }
 func (o *owner) Owns(name *journalpb.ClusterName) bool { return proto.Equal(name, o.Name()) }
 func (o *owner) Blank() bool                           { return false }

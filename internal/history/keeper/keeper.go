@@ -124,7 +124,7 @@ func start(config Config, at *historypb.Origin) (*Keeper, error) {
 			config.Log.Warn("using the archive's location as earlier releases did", "problem", err)
 		}
 		if kept.ReadFor(config.Cluster); at != nil {
-			kept.Pin(at.Forks)
+			kept.Pin(at)
 		}
 	}
 	dir, closeDir := config.FS, func() error { return nil }

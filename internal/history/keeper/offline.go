@@ -23,11 +23,8 @@ type Archived struct {
 	End model.Epoch
 	// Topology is the latest in the archive.
 	Topology *journalpb.Topology
-	// Lineage is the one that is read.
-	Lineage string
-	// Extent and Forks count the segments and the forks of each lane that are read.
-	Extent []uint64
-	Forks  []uint32
+	// At names the lineage that is read, and its state.
+	At *historypb.Origin
 }
 
 // OpenArchive reads an archive, and never writes to it. dir is a folder for the indexes.
@@ -60,8 +57,8 @@ func openArchive(ctx context.Context, config Config, at *historypb.Origin) (*Arc
 	journal.topology = proto.CloneOf(topology)
 	journal.topology.Nodes = nil
 	journal.topology.Lanes = slices.DeleteFunc(journal.topology.Lanes, func(l *journalpb.LaneConfig) bool { return l.AfterEpoch >= end })
-	config.Journal = journal
-	k, err := start(config, &historypb.Origin{Lineage: at.Lineage, Epoch: end, Forks: at.Forks})
+	config.Journal, at = journal, &historypb.Origin{Lineage: kept.Lineage(), Epoch: end, Extent: at.Extent, Forks: at.Forks, AsBegun: at.AsBegun}
+	k, err := start(config, at)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +68,7 @@ func openArchive(ctx context.Context, config Config, at *historypb.Origin) (*Arc
 			return nil, errors.Join(err, k.Close())
 		}
 	}
-	return &Archived{Keeper: k, End: cut.Epoch, Topology: topology, Lineage: kept.Lineage(), Extent: at.Extent, Forks: at.Forks}, nil
+	return &Archived{Keeper: k, End: cut.Epoch, Topology: topology, At: at}, nil
 }
 
 // Index returns the index of a lane that began before End.

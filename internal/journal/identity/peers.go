@@ -60,8 +60,9 @@ func (r *Record) learn(next, said *journalpb.Identity) {
 	if next.Founding == nil && said.Founding != nil && shape(said.Founding) == shape(r.Founding) {
 		next.Founding = r.Founding
 	}
-	if said.Archive != "" && said.Archive == r.Archive {
-		next.Archive = r.Archive
+	// A node that runs without the setting, as in a recovery, learns it too.
+	if said.Archive != "" && (said.Archive == r.Archive || next.Archive == "") {
+		next.Archive = said.Archive
 	}
 }
 

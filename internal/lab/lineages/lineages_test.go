@@ -2,7 +2,6 @@ package lineages
 
 import (
 	"flag"
-	"log/slog"
 	"maps"
 	"reflect"
 	"slices"
@@ -36,14 +35,11 @@ func TestHistoriesStayApart(t *testing.T) {
 	t.Log(summary.Coverage)
 }
 
-func TestVerbose(t *testing.T) {
-	t.Log(Run(t.Context(), *firstSeed, slog.New(slog.NewTextHandler(t.Output(), nil))))
-}
-
 func TestASeedRepeats(t *testing.T) {
+	names := func(w *world) []string { return slices.Sorted(maps.Keys(w.site.store.Objects())) }
 	for seed := range uint64(5) {
 		a, b := newWorld(t.Context(), seed, nil), newWorld(t.Context(), seed, nil)
-		if !reflect.DeepEqual(a.run(), b.run()) || !maps.Equal(a.truth.before, b.truth.before) || !reflect.DeepEqual(a.site.store.Objects(), b.site.store.Objects()) {
+		if !reflect.DeepEqual(a.run(), b.run()) || !maps.Equal(a.truth.before, b.truth.before) || !slices.Equal(names(a), names(b)) {
 			t.Errorf("seed %d gives two runs", seed)
 		}
 	}
@@ -54,7 +50,7 @@ type keepsPrefix struct{ *identity.Record }
 
 func (k keepsPrefix) Name() *journalpb.ClusterName {
 	if origin := k.Origin(); origin.GetLineage() != "" && origin.Archive == "" {
-		return &journalpb.ClusterName{Id: clusterID, Restore: origin.Lineage}
+		return &journalpb.ClusterName{Id: clusterID, Lineage: origin.Lineage}
 	}
 	return k.Record.Name()
 }

@@ -59,11 +59,8 @@ func (w *world) start(i int, setting string) *node {
 	return n
 }
 
-// startAll starts every node, and has them meet in any order until none has to start again.
-func (w *world) startAll(setting string) (nodes []*node) {
-	for i := range w.ids {
-		nodes = append(nodes, w.start(i, setting))
-	}
+// introduce has the nodes meet in any order, until none has to start again. It returns those that are then of the site's lineage.
+func (w *world) introduce(nodes []*node) []*node {
 	for round, quiet := 0, 0; quiet < 2; round++ {
 		w.expect(round < 8, Unstopped, "nodes keep starting again")
 		quiet++
@@ -74,11 +71,11 @@ func (w *world) startAll(setting string) (nodes []*node) {
 				w.expect(got(n.record.Rejoin(n.stopped)), Unstopped, "%s is stopped: %v", w.ids[i], n.stopped)
 				w.note("nodes_that_followed", "node", w.ids[i])
 				n.stop()
-				nodes[i], quiet = w.start(i, setting), 0
+				nodes[i], quiet = w.start(i, n.record.Archive), 0
 			}
 		}
 	}
-	return nodes
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.record.Lineage() != w.site.now.run.lineage })
 }
 
 func (n *node) hears(from *node) bool {

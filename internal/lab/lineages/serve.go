@@ -31,14 +31,14 @@ type shift struct {
 // serve starts the site's folders, of which one may be a stray's, and runs them for a while. check, if set, is shown where the control lane begins.
 func (w *world) serve(stray int, check func(control *ledger.Ledger)) {
 	kind, now := pick(w, []weather{sound, sound, sound, flaky, flaky, down, unmounted, unset}), &w.site.now
-	nodes, s := w.startAll(kind.setting()), &shift{world: w}
-	for i, n := range nodes {
-		if i != stray || n.record.Lineage() == now.run.lineage {
-			s.members = append(s.members, n)
-		}
+	s, nodes := &shift{world: w}, make([]*node, len(w.ids))
+	for i := range nodes {
+		nodes[i] = w.start(i, kind.setting())
 	}
-	s.checkLinks(nodes)
-	if s.author = w.newAuthor(s.members); check != nil {
+	// A node of another lineage follows this one only once most of its replicas hold entries.
+	s.author = w.newAuthor(w.introduce(nodes))
+	s.members = w.introduce(nodes)
+	if s.checkLinks(nodes, stray); check != nil {
 		check(s.author.control())
 		w.truth.inherit(now.run.lineage, s.author.control().Hash)
 	}
@@ -63,13 +63,14 @@ func (w *world) serve(stray int, check func(control *ledger.Ledger)) {
 	}
 }
 
-// checkLinks wants the members to talk to each other, and to no stray.
-func (s *shift) checkLinks(nodes []*node) {
-	for _, n := range s.members {
-		s.expect(n.record.Lineage() == s.site.now.run.lineage && n.record.Outnumbered() == nil, Unstopped, "%s is left out, in lineage %q", n.record.Self, n.record.Lineage())
+// checkLinks wants all but a stray to be members, and to talk only to each other.
+func (s *shift) checkLinks(nodes []*node, stray int) {
+	for i, n := range nodes {
+		member := slices.Contains(s.members, n)
+		s.expect(i == stray || member && n.record.Outnumbered() == nil, Unstopped, "%s is left out, in lineage %q", n.record.Self, n.record.Lineage())
 		for _, other := range nodes {
-			if member := slices.Contains(s.members, other); other != n {
-				s.expect(n.hears(other) == member, Apart, "%s is wrong about whether %s is of its lineage: %v", n.record.Self, other.record.Self, n.stopped)
+			if same := member == slices.Contains(s.members, other); other != n {
+				s.expect(n.hears(other) == same, Apart, "%s is wrong about whether %s is of its lineage: %v", n.record.Self, other.record.Self, n.stopped)
 			}
 		}
 	}

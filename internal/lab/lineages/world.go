@@ -90,7 +90,7 @@ func newWorld(ctx context.Context, seed uint64, log *slog.Logger) *world {
 	var nodes []*journalpb.JournalNode
 	for number := range 3 + w.rand.IntN(3) {
 		id := model.NodeOf(model.Journal, number+1)
-		nodes, w.ids = append(nodes, &journalpb.JournalNode{Id: uint32(id), Address: id.String(), ApiAddress: id.String()}), append(w.ids, id)
+		nodes, w.ids = append(nodes, &journalpb.JournalNode{Id: uint32(id), ApiAddress: id.String()}), append(w.ids, id)
 	}
 	w.ids = append(w.ids, model.NodeOf(model.Worker, 1))
 	w.founding = lane.FirstTopology(nodes, 1+w.rand.IntN(2), 3, rules.Latest())
@@ -137,22 +137,22 @@ func (w *world) play() {
 }
 
 func (w *world) newName() *journalpb.ClusterName {
-	return &journalpb.ClusterName{Id: clusterID, Restore: archive.NewLineage(w.draws)}
+	return &journalpb.ClusterName{Id: clusterID, Lineage: archive.NewLineage(w.draws)}
 }
 
 func (s *site) open() *archive.Archive { return got(archive.Open(s.store.Location())) }
 
 func (w *world) found() {
 	name := w.newName()
-	w.note("foundings", "lineage", name.Restore)
+	w.note("foundings", "lineage", name.Lineage)
 	w.site = w.newSite()
 	must(w.site.open().Found(w.ctx, name))
 	for i := range w.journals() {
 		record := got(identity.Open(w.identityOf(i, archiveSetting)))
-		must(record.Found(name.Restore))
+		must(record.Found(name.Lineage))
 		record.NoteArchive()
 	}
-	w.begin(name.Restore)
+	w.begin(name.Lineage)
 	w.serve(nobody, nil)
 }
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -66,7 +68,8 @@ func (s *source) plan(ctx context.Context, plan *historypb.RecoveryPlan, wanted 
 	}
 	before, err := s.Archive().Origin(ctx)
 	plan.Topology, plan.FromArchive = next, true
-	plan.Origin = &historypb.Origin{Lineage: s.Lineage, Epoch: uint64(s.End), Extent: s.Extent, Forks: s.Forks, FirstTokens: slices.Clone(before.GetFirstTokens())}
+	plan.Origin = proto.CloneOf(s.At)
+	plan.Origin.FirstTokens = slices.Clone(before.GetFirstTokens())
 	for _, lane := range s.lanes {
 		plan.Origin.Segments = append(plan.Origin.Segments, lane.inherited)
 	}

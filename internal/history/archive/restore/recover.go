@@ -243,6 +243,10 @@ func (r *Recovery) takeUp(ctx context.Context, s survey, plan *historypb.Recover
 			"keep a copy of this node's data folder, then start the node with an empty one")
 	}
 	r.change(func(own *historypb.StandResponse) { own.Plan, own.Fulfilled = plan, fulfilled })
+	// If every folder was empty, nothing else would keep a mount point from passing for a new archive.
+	if plan.FromArchive {
+		r.Cluster.NoteArchive()
+	}
 	if r.Topology = plan.Topology; due {
 		if err := r.carryOut(ctx, plan); err != nil {
 			return err

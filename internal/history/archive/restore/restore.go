@@ -166,7 +166,7 @@ func (o Options) plan(ctx context.Context, from *source, begun *historypb.Recove
 
 // end says where the archive's history ends. Unless partial is set, no lane may lack its last segments.
 func (s *source) end(ctx context.Context, partial bool) (End, error) {
-	cut, err := s.Archive().CutAt(ctx, s.Extent)
+	cut, err := s.Archive().CutAt(ctx, s.At.Extent)
 	if err == nil && !partial {
 		err = cmp.Or(s.Archive().CheckEnds(ctx), cut.Lag)
 	}

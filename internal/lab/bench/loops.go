@@ -32,9 +32,9 @@ type LoopReport struct {
 	Jobs           int     `json:"jobs"`
 	Iterations     uint64  `json:"iterations"`
 	IterationsPerS float64 `json:"iterations_per_s"`
-	P50MS          float64 `json:"iteration_p50_ms"`
-	P99MS          float64 `json:"iteration_p99_ms"`
-	LongestMS      float64 `json:"longest_stall_ms"`
+	P50MS          Millis  `json:"iteration_p50_ms"`
+	P99MS          Millis  `json:"iteration_p99_ms"`
+	LongestMS      Millis  `json:"longest_stall_ms"`
 	Usage
 	WrongJobs int      `json:"wrong_jobs"`
 	Examples  []string `json:"examples,omitempty"`
@@ -44,7 +44,7 @@ type LoopReport struct {
 func (r *LoopReport) WriteText(out io.Writer) error {
 	w := newTable(out)
 	fmt.Fprintf(w, "load\t%.0f iterations/s in %d jobs, with seed %d\n", r.IterationsPerS, r.Jobs, r.Seed)
-	fmt.Fprintf(w, "iteration\tp50 %.1f ms, p99 %.1f ms, longest %.1f ms\n", r.P50MS, r.P99MS, r.LongestMS)
+	fmt.Fprintf(w, "iteration\tp50 %s ms, p99 %s ms, longest %s ms\n", r.P50MS, r.P99MS, r.LongestMS)
 	fmt.Fprintf(w, "system\t%.2f cores (%.2f in journal nodes), %.0f MB at peak\n", r.SystemCores, r.JournalCores, r.PeakMemoryMB)
 	fmt.Fprintf(w, "generator\t%.2f cores\n", r.GeneratorCores)
 	fmt.Fprintf(w, "journal\t%.1f MB/s (%.1f carried)\n", r.JournalBytesPerS/1e6, r.CarriedBytesPerS/1e6)

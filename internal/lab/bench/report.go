@@ -27,21 +27,21 @@ type Report struct {
 	InputsPerS          float64 `json:"inputs_per_s"`
 	TelemetryPerS       float64 `json:"telemetry_per_s"`
 
-	RouteP99MS        float64       `json:"route_p99_ms"`
-	Worst5sRouteP99MS float64       `json:"worst_5s_route_p99_ms"`
-	OutsideScopeP99MS float64       `json:"outside_scope_p99_ms"`
-	LongestStallMS    float64       `json:"longest_stall_ms"`
+	RouteP99MS        Millis        `json:"route_p99_ms"`
+	Worst5sRouteP99MS Millis        `json:"worst_5s_route_p99_ms"`
+	OutsideScopeP99MS Millis        `json:"outside_scope_p99_ms"`
+	LongestStallMS    Millis        `json:"longest_stall_ms"`
 	MissingReplies    int           `json:"missing_replies"`
 	Classes           []ClassReport `json:"classes"`
 	// RouteP99BySecondMS is of the worst class, from the start of the run.
-	RouteP99BySecondMS []float64 `json:"route_p99_by_second_ms"`
+	RouteP99BySecondMS []Millis `json:"route_p99_by_second_ms"`
 	// CalmRouteP99MS is of the worst class, in the seconds without a node fault or an event that changes the load.
-	CalmRouteP99MS float64 `json:"calm_route_p99_ms"`
+	CalmRouteP99MS Millis `json:"calm_route_p99_ms"`
 
 	DeviceIdleShare float64 `json:"device_idle_share"`
-	TelemetryLagMS  float64 `json:"telemetry_lag_ms"`
+	TelemetryLagMS  Millis  `json:"telemetry_lag_ms"`
 	ReplaySpeedup   float64 `json:"replay_speedup"`
-	JobReplayMS     float64 `json:"job_replay_ms"`
+	JobReplayMS     Millis  `json:"job_replay_ms"`
 
 	Usage
 	StampedShare float64           `json:"stamped_share"`
@@ -71,9 +71,9 @@ type NodeFaultReport struct {
 	Target string `json:"target"`
 	workload.Period
 	// RouteP99MS is of the worst class, in the seconds that the fault overlaps.
-	RouteP99MS float64 `json:"route_p99_ms"`
+	RouteP99MS Millis `json:"route_p99_ms"`
 	// SettledRouteP99MS is the same in the whole seconds from 1 s after it begins.
-	SettledRouteP99MS float64 `json:"settled_route_p99_ms"`
+	SettledRouteP99MS Millis `json:"settled_route_p99_ms"`
 	// Events says that one which changes the load overlaps those seconds too.
 	Events bool `json:"events"`
 }
@@ -84,11 +84,11 @@ func (f *NodeFaultReport) String() string {
 
 // WaitsReport summarises one kind of wait.
 type WaitsReport struct {
-	Samples      uint64  `json:"samples"`
-	P50MS        float64 `json:"p50_ms"`
-	P99MS        float64 `json:"p99_ms"`
-	Worst5sP99MS float64 `json:"worst_5s_p99_ms"`
-	LongestMS    float64 `json:"longest_ms"`
+	Samples      uint64 `json:"samples"`
+	P50MS        Millis `json:"p50_ms"`
+	P99MS        Millis `json:"p99_ms"`
+	Worst5sP99MS Millis `json:"worst_5s_p99_ms"`
+	LongestMS    Millis `json:"longest_ms"`
 }
 
 // Covered says how much the checks saw, so that none can pass on nothing unnoticed.
@@ -112,8 +112,6 @@ type Covered struct {
 func round(x float64, digits int) float64 {
 	return math.Round(x*math.Pow10(digits)) / math.Pow10(digits)
 }
-
-func ms(d time.Duration) float64 { return round(d.Seconds()*1000, 2) }
 
 func share(part, whole uint64) float64 { return round(float64(part)/float64(max(whole, 1)), 5) }
 
@@ -208,13 +206,6 @@ func (r *Report) addClass(plan *traffic.Plan, class int, w *load.Waits) {
 	}
 }
 
-func wait(value float64) string {
-	if value >= ms(waits.Infinite) {
-		return "infinite"
-	}
-	return fmt.Sprintf("%.1f", value)
-}
-
 func newTable(out io.Writer) *tabwriter.Writer { return tabwriter.NewWriter(out, 0, 0, 2, ' ', 0) }
 
 // writeMeasured writes what is known as soon as the load has ended.
@@ -222,22 +213,22 @@ func (r *Report) writeMeasured(w io.Writer) {
 	fmt.Fprintln(w, "WAITS (ms)\tSAMPLES\tFIRST P99\tROUTE P50\tROUTE P99\tWORST 5 S\tLONGEST\tOUTSIDE SCOPE\tSUBMIT P99\tDEVICES P50\tP99\tCLIENTS P50\tP99")
 	for _, c := range r.Classes {
 		fmt.Fprintf(w, "%s\t%d", c.Name, c.Route.Samples)
-		for _, value := range []float64{
+		for _, value := range []Millis{
 			c.First.P99MS, c.Route.P50MS, c.Route.P99MS, c.Route.Worst5sP99MS, c.Route.LongestMS, c.OutsideScope.Worst5sP99MS, c.Submit.P99MS,
 			c.DeviceRoute.P50MS, c.DeviceRoute.P99MS, c.ClientRoute.P50MS, c.ClientRoute.P99MS,
 		} {
-			fmt.Fprintf(w, "\t%s", wait(value))
+			fmt.Fprintf(w, "\t%s", value)
 		}
 		fmt.Fprintln(w)
 	}
-	fmt.Fprintf(w, "\ncalm\troute p99 %s ms\n", wait(r.CalmRouteP99MS))
+	fmt.Fprintf(w, "\ncalm\troute p99 %s ms\n", r.CalmRouteP99MS)
 	fmt.Fprint(w, "by second\troute p99")
 	for _, p99 := range r.RouteP99BySecondMS {
-		fmt.Fprintf(w, " %.0f", p99)
+		fmt.Fprintf(w, " %s", p99)
 	}
 	fmt.Fprintln(w)
 	for _, f := range r.NodeFaults {
-		fmt.Fprintf(w, "node fault\troute p99 %s ms (%s after a second) in the %s", wait(f.RouteP99MS), wait(f.SettledRouteP99MS), &f)
+		fmt.Fprintf(w, "node fault\troute p99 %s ms (%s after a second) in the %s", f.RouteP99MS, f.SettledRouteP99MS, &f)
 		if f.Events {
 			fmt.Fprint(w, ", beside an event")
 		}
@@ -246,7 +237,7 @@ func (r *Report) writeMeasured(w io.Writer) {
 	fmt.Fprintf(w, "system\t%.2f cores (%.2f in journal nodes), %.0f MB at peak\n", r.SystemCores, r.JournalCores, r.PeakMemoryMB)
 	fmt.Fprintf(w, "generator\t%.2f cores, %.0f MB at peak\n", r.GeneratorCores, r.GeneratorMemoryMB)
 	fmt.Fprintf(w, "devices\t%.2f%% idle\n", 100*r.DeviceIdleShare)
-	fmt.Fprintf(w, "telemetry\t%.0f ms behind at the end\n", r.TelemetryLagMS)
+	fmt.Fprintf(w, "telemetry\t%s ms behind at the end\n", r.TelemetryLagMS)
 }
 
 // WriteText writes the report for a person.
@@ -256,7 +247,7 @@ func (r *Report) WriteText(out io.Writer) error {
 	fmt.Fprintf(w, "load\t%.0f messages/s (%.0f offered), %.0f inputs/s, %.0f telemetry records/s\n",
 		r.MessagesPerS, r.OfferedMessagesPerS, r.InputsPerS, r.TelemetryPerS)
 	fmt.Fprintf(w, "journal\t%.1f MB/s (%.1f carried), %.1f%% of messages stamped\n", r.JournalBytesPerS/1e6, r.CarriedBytesPerS/1e6, 100*r.StampedShare)
-	fmt.Fprintf(w, "replay\t%.1f times real time on %d workers; slowest job %.0f ms\n", r.ReplaySpeedup, r.Covered.ReplayWorkers, r.JobReplayMS)
+	fmt.Fprintf(w, "replay\t%.1f times real time on %d workers; slowest job %s ms\n", r.ReplaySpeedup, r.Covered.ReplayWorkers, r.JobReplayMS)
 	if r.MissingReplies > 0 {
 		fmt.Fprintf(w, "replies\t%d never came\n", r.MissingReplies)
 	}

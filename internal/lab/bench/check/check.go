@@ -225,6 +225,7 @@ func (c *checker) checkTotals() {
 	for _, u := range o.Unanswered {
 		if j := c.byID[u.Job]; !j.terminated() && !j.rejected[u.Input.Tag] {
 			c.verdict.Missing = append(c.verdict.Missing, u)
+			c.violation(Delivery, "job %d took input %d, and its reply never came", u.Job, u.Input.Tag)
 		}
 	}
 }

@@ -2505,7 +2505,11 @@ type GetClusterResponse struct {
 	// Why submissions wait for room on the workers. Empty if they do not.
 	Shortage string `protobuf:"bytes,9,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	// Set with with_names.
-	Names         *NodeNames `protobuf:"bytes,10,opt,name=names,proto3" json:"names,omitempty"`
+	Names *NodeNames `protobuf:"bytes,10,opt,name=names,proto3" json:"names,omitempty"`
+	// The node that answered reaches no leader of lane 0. Another node may know more, and the cluster may be well.
+	CutOff bool `protobuf:"varint,20,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// The nodes that are not listed as up, but that may be: the one that answered is cut off, or a lane's leader reaches them.
+	Unreached     []string `protobuf:"bytes,21,rep,name=unreached,proto3" json:"unreached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2606,6 +2610,20 @@ func (x *GetClusterResponse) GetShortage() string {
 func (x *GetClusterResponse) GetNames() *NodeNames {
 	if x != nil {
 		return x.Names
+	}
+	return nil
+}
+
+func (x *GetClusterResponse) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
+}
+
+func (x *GetClusterResponse) GetUnreached() []string {
+	if x != nil {
+		return x.Unreached
 	}
 	return nil
 }
@@ -4334,7 +4352,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"with_nodes\x18\x01 \x01(\bR\twithNodes\x12\x1d\n" +
 	"\n" +
-	"with_names\x18\x02 \x01(\bR\twithNames\"\x85\x03\n" +
+	"with_names\x18\x02 \x01(\bR\twithNames\"\xbc\x03\n" +
 	"\x12GetClusterResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0everified_epoch\x18\x02 \x01(\x04R\rverifiedEpoch\x12,\n" +
@@ -4346,7 +4364,9 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x10largest_part_mib\x18\b \x01(\rR\x0elargestPartMib\x12\x1a\n" +
 	"\bshortage\x18\t \x01(\tR\bshortage\x12+\n" +
 	"\x05names\x18\n" +
-	" \x01(\v2\x15.reprise.v1.NodeNamesR\x05names\"\xb3\x04\n" +
+	" \x01(\v2\x15.reprise.v1.NodeNamesR\x05names\x12\x17\n" +
+	"\acut_off\x18\x14 \x01(\bR\x06cutOff\x12\x1c\n" +
+	"\tunreached\x18\x15 \x03(\tR\tunreached\"\xb3\x04\n" +
 	"\n" +
 	"LaneStatus\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x16\n" +

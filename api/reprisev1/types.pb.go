@@ -702,7 +702,9 @@ type Job struct {
 	Services    []uint64 `protobuf:"varint,70,rep,packed,name=services,proto3" json:"services,omitempty"`
 	SubmittedBy *Author  `protobuf:"bytes,71,opt,name=submitted_by,json=submittedBy,proto3" json:"submitted_by,omitempty"`
 	// Who told it to stop. It may have succeeded all the same.
-	CancelledBy   *Author `protobuf:"bytes,72,opt,name=cancelled_by,json=cancelledBy,proto3" json:"cancelled_by,omitempty"`
+	CancelledBy *Author `protobuf:"bytes,72,opt,name=cancelled_by,json=cancelledBy,proto3" json:"cancelled_by,omitempty"`
+	// It is admitted, but a part has not begun, since its lane is down. Set by GetJob, ListJobs and Submit.
+	Starting      bool `protobuf:"varint,80,opt,name=starting,proto3" json:"starting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -910,6 +912,13 @@ func (x *Job) GetCancelledBy() *Author {
 		return x.CancelledBy
 	}
 	return nil
+}
+
+func (x *Job) GetStarting() bool {
+	if x != nil {
+		return x.Starting
+	}
+	return false
 }
 
 // Who sent a control input, and for whom.
@@ -1527,7 +1536,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"memory_mib\x18\x0f \x01(\rR\tmemoryMib\x12\"\n" +
 	"\rno_freed_time\x18\x10 \x01(\bR\vnoFreedTime\x12\x1c\n" +
 	"\tcontinues\x18\x14 \x01(\x04R\tcontinues\x12+\n" +
-	"\x11continues_through\x18\x1f \x01(\x04R\x10continuesThrough\"\xa0\a\n" +
+	"\x11continues_through\x18\x1f \x01(\x04R\x10continuesThrough\"\xbc\a\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12'\n" +
@@ -1557,7 +1566,8 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\x0funused_outcomes\x18\x16 \x01(\rR\x0eunusedOutcomes\x12\x1a\n" +
 	"\bservices\x18F \x03(\x04R\bservices\x125\n" +
 	"\fsubmitted_by\x18G \x01(\v2\x12.reprise.v1.AuthorR\vsubmittedBy\x125\n" +
-	"\fcancelled_by\x18H \x01(\v2\x12.reprise.v1.AuthorR\vcancelledBy\"\x86\x01\n" +
+	"\fcancelled_by\x18H \x01(\v2\x12.reprise.v1.AuthorR\vcancelledBy\x12\x1a\n" +
+	"\bstarting\x18P \x01(\bR\bstarting\"\x86\x01\n" +
 	"\x06Author\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\bR\boperator\x12\x19\n" +

@@ -1724,8 +1724,10 @@ type Sealed struct {
 	// Set in the answer to GetSealed.
 	Topology *journalpb.Topology `protobuf:"bytes,4,opt,name=topology,proto3" json:"topology,omitempty"`
 	// Why submissions wait for room, if they do. Set in the answer to GetSealed.
-	Shortage      string        `protobuf:"bytes,5,opt,name=shortage,proto3" json:"shortage,omitempty"`
-	WrongClocks   []*WrongClock `protobuf:"bytes,6,rep,name=wrong_clocks,json=wrongClocks,proto3" json:"wrong_clocks,omitempty"`
+	Shortage    string        `protobuf:"bytes,5,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	WrongClocks []*WrongClock `protobuf:"bytes,6,rep,name=wrong_clocks,json=wrongClocks,proto3" json:"wrong_clocks,omitempty"`
+	// The data lanes that have fallen silent, each with the last epoch that it is known to have begun. Set in the answer to GetSealed.
+	SilentLanes   map[uint32]uint64 `protobuf:"bytes,20,rep,name=silent_lanes,json=silentLanes,proto3" json:"silent_lanes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1798,6 +1800,13 @@ func (x *Sealed) GetShortage() string {
 func (x *Sealed) GetWrongClocks() []*WrongClock {
 	if x != nil {
 		return x.WrongClocks
+	}
+	return nil
+}
+
+func (x *Sealed) GetSilentLanes() map[uint32]uint64 {
+	if x != nil {
+		return x.SilentLanes
 	}
 	return nil
 }
@@ -2242,14 +2251,18 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x04time\x18\x05 \x01(\x03R\x04time\"\x0f\n" +
 	"\rGetLaneStatus\"\x10\n" +
 	"\x0eTakeCheckpoint\"\v\n" +
-	"\tGetSealed\"\xf5\x01\n" +
+	"\tGetSealed\"\x82\x03\n" +
 	"\x06Sealed\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rchained_epoch\x18\x02 \x01(\x04R\fchainedEpoch\x12\x1a\n" +
 	"\bproblems\x18\x03 \x03(\tR\bproblems\x128\n" +
 	"\btopology\x18\x04 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x12\x1a\n" +
 	"\bshortage\x18\x05 \x01(\tR\bshortage\x12>\n" +
-	"\fwrong_clocks\x18\x06 \x03(\v2\x1b.reprise.mesh.v1.WrongClockR\vwrongClocks\"6\n" +
+	"\fwrong_clocks\x18\x06 \x03(\v2\x1b.reprise.mesh.v1.WrongClockR\vwrongClocks\x12K\n" +
+	"\fsilent_lanes\x18\x14 \x03(\v2(.reprise.mesh.v1.Sealed.SilentLanesEntryR\vsilentLanes\x1a>\n" +
+	"\x10SilentLanesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"6\n" +
 	"\n" +
 	"WrongClock\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -2282,7 +2295,7 @@ func file_reprise_mesh_v1_edge_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_mesh_v1_edge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_mesh_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_reprise_mesh_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_reprise_mesh_v1_edge_proto_goTypes = []any{
 	(OfferReply_Status)(0),                 // 0: reprise.mesh.v1.OfferReply.Status
 	(*Offer)(nil),                          // 1: reprise.mesh.v1.Offer
@@ -2316,15 +2329,16 @@ var file_reprise_mesh_v1_edge_proto_goTypes = []any{
 	(*SetTopology)(nil),                    // 29: reprise.mesh.v1.SetTopology
 	(*ControlDevice)(nil),                  // 30: reprise.mesh.v1.ControlDevice
 	(*DeviceControlled)(nil),               // 31: reprise.mesh.v1.DeviceControlled
-	(*reprisev1.Payload)(nil),              // 32: reprise.v1.Payload
-	(*journalpb.Schedule)(nil),             // 33: reprise.journal.v1.Schedule
-	(*journalpb.Query)(nil),                // 34: reprise.journal.v1.Query
-	(*journalpb.Answer)(nil),               // 35: reprise.journal.v1.Answer
-	(*reprisev1.Job)(nil),                  // 36: reprise.v1.Job
-	(*journalpb.Topology)(nil),             // 37: reprise.journal.v1.Topology
-	(*reprisev1.ControlDeviceRequest)(nil), // 38: reprise.v1.ControlDeviceRequest
-	(*reprisev1.DeviceTarget)(nil),         // 39: reprise.v1.DeviceTarget
-	(*journalpb.Standing)(nil),             // 40: reprise.journal.v1.Standing
+	nil,                                    // 32: reprise.mesh.v1.Sealed.SilentLanesEntry
+	(*reprisev1.Payload)(nil),              // 33: reprise.v1.Payload
+	(*journalpb.Schedule)(nil),             // 34: reprise.journal.v1.Schedule
+	(*journalpb.Query)(nil),                // 35: reprise.journal.v1.Query
+	(*journalpb.Answer)(nil),               // 36: reprise.journal.v1.Answer
+	(*reprisev1.Job)(nil),                  // 37: reprise.v1.Job
+	(*journalpb.Topology)(nil),             // 38: reprise.journal.v1.Topology
+	(*reprisev1.ControlDeviceRequest)(nil), // 39: reprise.v1.ControlDeviceRequest
+	(*reprisev1.DeviceTarget)(nil),         // 40: reprise.v1.DeviceTarget
+	(*journalpb.Standing)(nil),             // 41: reprise.journal.v1.Standing
 }
 var file_reprise_mesh_v1_edge_proto_depIdxs = []int32{
 	0,  // 0: reprise.mesh.v1.OfferReply.status:type_name -> reprise.mesh.v1.OfferReply.Status
@@ -2335,23 +2349,24 @@ var file_reprise_mesh_v1_edge_proto_depIdxs = []int32{
 	12, // 5: reprise.mesh.v1.Detour.outputs:type_name -> reprise.mesh.v1.Outputs
 	15, // 6: reprise.mesh.v1.Outputs.outputs:type_name -> reprise.mesh.v1.Output
 	13, // 7: reprise.mesh.v1.Outputs.batch:type_name -> reprise.mesh.v1.Batch
-	32, // 8: reprise.mesh.v1.Output.payload:type_name -> reprise.v1.Payload
-	33, // 9: reprise.mesh.v1.ScheduleUpdate.schedule:type_name -> reprise.journal.v1.Schedule
-	34, // 10: reprise.mesh.v1.GridQuery.query:type_name -> reprise.journal.v1.Query
-	35, // 11: reprise.mesh.v1.GridAnswer.answer:type_name -> reprise.journal.v1.Answer
-	36, // 12: reprise.mesh.v1.GridUpdate.jobs:type_name -> reprise.v1.Job
-	37, // 13: reprise.mesh.v1.Sealed.topology:type_name -> reprise.journal.v1.Topology
+	33, // 8: reprise.mesh.v1.Output.payload:type_name -> reprise.v1.Payload
+	34, // 9: reprise.mesh.v1.ScheduleUpdate.schedule:type_name -> reprise.journal.v1.Schedule
+	35, // 10: reprise.mesh.v1.GridQuery.query:type_name -> reprise.journal.v1.Query
+	36, // 11: reprise.mesh.v1.GridAnswer.answer:type_name -> reprise.journal.v1.Answer
+	37, // 12: reprise.mesh.v1.GridUpdate.jobs:type_name -> reprise.v1.Job
+	38, // 13: reprise.mesh.v1.Sealed.topology:type_name -> reprise.journal.v1.Topology
 	26, // 14: reprise.mesh.v1.Sealed.wrong_clocks:type_name -> reprise.mesh.v1.WrongClock
-	27, // 15: reprise.mesh.v1.Time.question:type_name -> reprise.mesh.v1.GetTime
-	37, // 16: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
-	38, // 17: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
-	39, // 18: reprise.mesh.v1.DeviceControlled.target:type_name -> reprise.v1.DeviceTarget
-	40, // 19: reprise.mesh.v1.DeviceControlled.standing:type_name -> reprise.journal.v1.Standing
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	32, // 15: reprise.mesh.v1.Sealed.silent_lanes:type_name -> reprise.mesh.v1.Sealed.SilentLanesEntry
+	27, // 16: reprise.mesh.v1.Time.question:type_name -> reprise.mesh.v1.GetTime
+	38, // 17: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
+	39, // 18: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
+	40, // 19: reprise.mesh.v1.DeviceControlled.target:type_name -> reprise.v1.DeviceTarget
+	41, // 20: reprise.mesh.v1.DeviceControlled.standing:type_name -> reprise.journal.v1.Standing
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_edge_proto_init() }
@@ -2371,7 +2386,7 @@ func file_reprise_mesh_v1_edge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_edge_proto_rawDesc), len(file_reprise_mesh_v1_edge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

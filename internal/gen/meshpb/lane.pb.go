@@ -1328,8 +1328,10 @@ type LaneReport struct {
 	Crew *Crew `protobuf:"bytes,44,opt,name=crew,proto3" json:"crew,omitempty"`
 	// As in Feed.
 	DeliveredEpoch uint64 `protobuf:"varint,45,opt,name=delivered_epoch,json=deliveredEpoch,proto3" json:"delivered_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The latest epoch that it has begun.
+	Epoch         uint64 `protobuf:"varint,50,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LaneReport) Reset() {
@@ -1460,6 +1462,13 @@ func (x *LaneReport) GetDeliveredEpoch() uint64 {
 	return 0
 }
 
+func (x *LaneReport) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // To the control lane's replicas: from each of them every second, and from other nodes with their status.
 type ClockSample struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1470,7 +1479,10 @@ type ClockSample struct {
 	// That time went on from a stop without following the clocks, and they have not met it since.
 	Doubted bool `protobuf:"varint,3,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	// The same for all nodes that read one clock, or 0 if the sender does not say.
-	ClockId       uint64 `protobuf:"fixed64,4,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
+	ClockId uint64 `protobuf:"fixed64,4,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
+	// Between control replicas: a question, which is the sender's time since its start; and the question that this answers.
+	Asks          int64 `protobuf:"varint,5,opt,name=asks,proto3" json:"asks,omitempty"`
+	Answers       int64 `protobuf:"varint,6,opt,name=answers,proto3" json:"answers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1529,6 +1541,20 @@ func (x *ClockSample) GetDoubted() bool {
 func (x *ClockSample) GetClockId() uint64 {
 	if x != nil {
 		return x.ClockId
+	}
+	return 0
+}
+
+func (x *ClockSample) GetAsks() int64 {
+	if x != nil {
+		return x.Asks
+	}
+	return 0
+}
+
+func (x *ClockSample) GetAnswers() int64 {
+	if x != nil {
+		return x.Answers
 	}
 	return 0
 }
@@ -1643,7 +1669,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\aMarkers\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12\x1b\n" +
-	"\tfrom_cell\x18\x03 \x01(\x04R\bfromCell\"\xd3\x03\n" +
+	"\tfrom_cell\x18\x03 \x01(\x04R\bfromCell\"\xe9\x03\n" +
 	"\n" +
 	"LaneReport\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
@@ -1662,12 +1688,15 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"millicores\x12\x14\n" +
 	"\x05cells\x18+ \x01(\rR\x05cells\x12)\n" +
 	"\x04crew\x18, \x01(\v2\x15.reprise.mesh.v1.CrewR\x04crew\x12'\n" +
-	"\x0fdelivered_epoch\x18- \x01(\x04R\x0edeliveredEpoch\"n\n" +
+	"\x0fdelivered_epoch\x18- \x01(\x04R\x0edeliveredEpoch\x12\x14\n" +
+	"\x05epoch\x182 \x01(\x04R\x05epoch\"\x9c\x01\n" +
 	"\vClockSample\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x18\n" +
 	"\alogical\x18\x02 \x01(\x03R\alogical\x12\x18\n" +
 	"\adoubted\x18\x03 \x01(\bR\adoubted\x12\x19\n" +
-	"\bclock_id\x18\x04 \x01(\x06R\aclockIdB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
+	"\bclock_id\x18\x04 \x01(\x06R\aclockId\x12\x12\n" +
+	"\x04asks\x18\x05 \x01(\x03R\x04asks\x12\x18\n" +
+	"\aanswers\x18\x06 \x01(\x03R\aanswersB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 
 var (
 	file_reprise_mesh_v1_lane_proto_rawDescOnce sync.Once

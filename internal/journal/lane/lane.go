@@ -88,11 +88,12 @@ type Lane struct {
 	wakeAt time.Duration
 
 	// What the control lane's replicas hear from others, so that any can take over at once.
-	clocks  wallClocks
-	logical logicalClock
-	sleep   sleep
-	reports []*laneReport
-	meter   balance.Meter
+	clocks     wallClocks
+	roundTrips roundTrips
+	logical    logicalClock
+	sleep      sleep
+	reports    []*laneReport
+	meter      balance.Meter
 	// chainNews says that a report has come since the leader last tried to extend the hash chain.
 	chainNews bool
 	// congested is what the grid host last said; see Congested.
@@ -113,7 +114,7 @@ const (
 
 // New starts a replica from what the node's disk holds.
 func New(env actor.Env, cfg Config) *Lane {
-	l := &Lane{Config: cfg, env: env, reach: reach{}, askers: askers{}, clocks: wallClocks{}, unvouched: true}
+	l := &Lane{Config: cfg, env: env, reach: reach{}, askers: askers{}, clocks: wallClocks{}, roundTrips: roundTrips{}, unvouched: true}
 	l.ledger = l.loadLedger()
 	kept, recovered := cfg.Recovered[cfg.ID]
 	l.raft = replica.New(env, replica.Config{
@@ -156,7 +157,6 @@ func (l *Lane) adopt(topology *journalpb.Topology) {
 	l.raft.SetMembers(replicas)
 	l.raft.SetPreferred(replicas[0])
 	l.raft.SetWitnesses(witness.Of(topology, l.Configured), topology.Version)
-	l.raft.AllowAbsences(true)
 	l.raft.UseCouriers(cmp.Or(l.CourierBytesPerS, defaultCourierBytesPerS))
 	if l.told != nil { // The store has started.
 		l.tellRoles()

@@ -11,8 +11,8 @@ import (
 
 // sleep is what a control replica knows of its machine's sleeps.
 type sleep struct {
-	// total is how long they have lasted, and latest how long the last one did, which was noticed at the uptime wokeAt.
-	total, latest, wokeAt time.Duration
+	// total is how long they have lasted.
+	total time.Duration
 	// vouched is the logical time with them counted.
 	vouched model.Time
 	// waking says that it has sealed nothing since. Until then it tells no agent the time.
@@ -26,15 +26,10 @@ func (l *Lane) watchForSleep() {
 	if slept <= clockTolerance {
 		return
 	}
-	*s = sleep{total: s.total + slept, latest: slept, wokeAt: uptime, vouched: s.vouched, waking: true}
+	*s = sleep{total: s.total + slept, vouched: s.vouched, waking: true}
 	clear(l.clocks)
 	if l.logical.known {
 		s.vouched, l.logical.doubted = max(s.vouched, l.logical.now(uptime))+model.Time(slept), true
 	}
 	l.tellClocks()
-}
-
-// outdates reports whether a reading may have lain in a socket throughout the last sleep.
-func (s *sleep) outdates(reading, own model.Time, uptime time.Duration) bool {
-	return s.latest > 0 && uptime < s.wokeAt+slowTickEvery && time.Duration(own-reading) > s.latest/2
 }

@@ -82,20 +82,53 @@ func judge(readings []model.Time, replicas int, own model.Time) wallTime {
 
 func (l *Lane) tellClocks() {
 	l.watchForSleep()
-	l.toControlReplicas(actor.LanePort(l.ID), &meshpb.ClockSample{
+	sample := l.clockSample()
+	sample.Asks = int64(l.age())
+	l.toControlReplicas(actor.LanePort(l.ID), sample)
+}
+
+func (l *Lane) clockSample() *meshpb.ClockSample {
+	return &meshpb.ClockSample{
 		Now: int64(l.env.Now()), Logical: int64(l.logical.now(l.env.Uptime())), Doubted: l.logical.doubted, ClockId: l.ClockID,
-	})
+	}
+}
+
+// age is the time since this node started, sleeps included. It is never 0.
+func (l *Lane) age() time.Duration { return l.env.Uptime() + l.env.Slept() + 1 }
+
+// roundTrips holds how long each control replica last took to tell its clock, and when its answer came.
+type roundTrips map[model.NodeID]struct{ took, at time.Duration }
+
+// prompt reports whether an answer came as soon as its link allows. A slow link delays the next one too, and a pause does not.
+func (r roundTrips) prompt(node model.NodeID, asked, now time.Duration) bool {
+	last := r[node]
+	if asked < last.at {
+		return now-asked <= clockTolerance // the same pause may have held both
+	}
+	limit := last.took + clockTolerance
+	last.took, last.at = now-asked, now
+	r[node] = last
+	return last.took <= limit
 }
 
 func (l *Lane) noteClock(node model.NodeID, m *meshpb.ClockSample) {
 	l.watchForSleep()
 	uptime := l.env.Uptime()
-	if l.sleep.outdates(model.Time(m.Now), l.env.Now(), uptime) {
-		return
-	}
-	if m.Logical != 0 && node.Role() == model.Journal && (!l.logical.known || l.leader == nil && node == l.knownLeader) {
+	// A sample may have lain in a socket for any time, so a replica's counts only as a prompt answer.
+	prompt := m.Answers != 0 && l.roundTrips.prompt(node, time.Duration(m.Answers), l.age())
+	if m.Logical != 0 && node.Role() == model.Journal && (prompt && !l.logical.known || l.leader == nil && node == l.knownLeader) {
 		l.logical.hear(model.Time(m.Logical), uptime)
 		l.logical.doubted = m.Doubted
+	}
+	answer, unread := l.clockSample(), !prompt && l.clocks[node] == nil
+	if answer.Answers = m.Asks; unread {
+		answer.Asks = int64(l.age())
+	}
+	if node.Role() == model.Journal && (m.Asks != 0 || m.Answers != 0 && unread) {
+		l.env.Send(actor.Addr{Node: node, Port: actor.LanePort(l.ID)}, answer)
+	}
+	if !prompt && slices.Contains(l.Topology.Lanes[model.ControlLane].Replicas, uint32(node)) {
+		return
 	}
 	// Devices are waiting for the clocks to be set right, and so large a step back is no delay.
 	if w := l.clocks[node]; w != nil && l.logical.doubted {

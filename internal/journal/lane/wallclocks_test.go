@@ -1,13 +1,13 @@
 package lane
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // lagAfterStart starts a cluster whose clocks are all right. Its leader first reads samples that have waited so long, and fresh ones
@@ -15,17 +15,21 @@ import (
 func lagAfterStart(t *testing.T, waited ...time.Duration) (lasted, lag time.Duration) {
 	t.Helper()
 	c, env := smallLeader()
-	c.clocks, c.helm = wallClocks{}, helm{logicalClock: &c.logical}
+	c.clocks, c.roundTrips, c.helm = wallClocks{}, roundTrips{}, helm{logicalClock: &c.logical}
 	first := uint32(env.Self().Node)
 	replicas := []uint32{first, first + 1, first + 2}
 	c.topology.Lanes[model.ControlLane] = &journalpb.LaneConfig{Replicas: replicas}
+	c.Topology = c.topology
 	env.Clock, c.seal.Time = time.Minute, model.Time(50*time.Second)
 	seal := func(ages ...time.Duration) time.Duration {
 		for i, age := range ages {
-			c.noteClock(model.NodeID(replicas[i+1]), &meshpb.ClockSample{Now: int64(env.Clock - age)})
+			c.noteClock(model.NodeID(replicas[i+1]), &meshpb.ClockSample{Now: int64(env.Clock - age), Answers: int64(c.age() - age)})
 		}
 		wall, uptime := c.wallTime()
 		now, known := c.helm.steer(wall, c.seal.Time, uptime)
+		if !known && slices.Min(ages) > 0 {
+			return 0 // it waits for a fresh one
+		}
 		if !known || c.helm.doubted {
 			t.Fatalf("at %v, no device runs", uptime)
 		}
@@ -52,8 +56,28 @@ func TestOneStaleSampleLeavesNoLag(t *testing.T) {
 
 // The samples lay in the leader's sockets while its process was paused.
 func TestFreshSamplesEndTheLagOfAPausedStart(t *testing.T) {
-	knownbug.Fails(t, `logical time was 890ms behind for 30s`)
 	if lasted, lag := lagAfterStart(t, 890*time.Millisecond, 3*time.Second); lasted != 0 {
 		t.Errorf("logical time was %v behind for %v", lag, lasted)
+	}
+}
+
+func TestOnlyAPromptAnswerTellsAClock(t *testing.T) {
+	const ms = time.Millisecond
+	trips := roundTrips{}
+	for _, step := range []struct {
+		what        string
+		asked, came time.Duration
+		prompt      bool
+	}{
+		{"a quick answer", 10 * ms, 11 * ms, true},
+		{"one that a pause held", 1000 * ms, 4000 * ms, false},
+		{"another that the same pause held", 1001 * ms, 4000 * ms, false},
+		{"the next", 4000 * ms, 4001 * ms, true},
+		{"the first over a slow link", 5000 * ms, 5600 * ms, false},
+		{"the second", 5600 * ms, 6200 * ms, true},
+	} {
+		if trips.prompt(1, step.asked, step.came) != step.prompt {
+			t.Errorf("%s: want prompt = %v", step.what, step.prompt)
+		}
 	}
 }

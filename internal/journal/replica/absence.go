@@ -35,7 +35,6 @@ const (
 )
 
 type absence struct {
-	allowed bool
 	// known is the newest that this replica has heard of, and saved the newest on its disk.
 	known, saved   *journalpb.Absence
 	movedAt, askAt time.Duration
@@ -49,9 +48,6 @@ type opening struct {
 	since   time.Duration
 	through uint64 // the last entry that an absent voter may have been sent; 0 until all shun it
 }
-
-// AllowAbsences lets this replica, as leader, agree with the others to do without a silent voter.
-func (g *Group) AllowAbsences(allow bool) { g.absence.allowed = allow }
 
 func inForce(a *journalpb.Absence) bool { return a != nil && a.Stage != journalpb.Absence_STAGE_OVER }
 
@@ -194,7 +190,7 @@ func (g *Group) watchAbsences() {
 			silent = append(silent, voter)
 		}
 	}
-	if !g.absence.allowed || len(silent) == 0 || g.now < g.lead.since+quietBeat {
+	if len(silent) == 0 || g.now < g.lead.since+quietBeat {
 		return
 	}
 	if g.now >= g.lead.pollAt {

@@ -133,7 +133,6 @@ func (c *cluster) newHost(env actor.Env, log *wal.Log, lane int) *host {
 	h.Group = New(env, config, h)
 	h.SetMembers(c.wanted)
 	h.SetWitnesses(c.witnesses, 0)
-	h.AllowAbsences(true)
 	h.UseCouriers(1)
 	c.started(h.Group)
 	c.hosts[env.Self().Node][lane] = h

@@ -60,7 +60,7 @@ func (g *Gateway) survey(ctx context.Context, withNodes bool) (*reprisev1.GetClu
 	status := &reprisev1.GetClusterResponse{
 		Epoch: max(sealed.GetEpoch(), g.uplink.Jobs.Epoch()), VerifiedEpoch: sealed.GetChainedEpoch(), Lanes: lanes,
 		TopologyVersion: topology.Version, Semantics: max(topology.Semantics, 1), LargestPartMib: g.largestPartMiB,
-		Shortage: sealed.GetShortage(),
+		Shortage: sealed.GetShortage(), CutOff: sealed == nil,
 	}
 	for _, lane := range lanes {
 		if lane.Leader == "" || lane.Lane == 0 && sealed == nil {
@@ -76,7 +76,7 @@ func (g *Gateway) survey(ctx context.Context, withNodes bool) (*reprisev1.GetClu
 		addNodes(status, topology, nodes)
 		status.Problems = append(status.Problems, reshape.UnwantedProblems(topology)...)
 		for _, node := range status.Nodes {
-			status.Problems = append(status.Problems, reshape.NodeProblems(node)...)
+			g.judge(status, node)
 		}
 	} else if g.problems != nil {
 		status.Problems = append(status.Problems, g.problems()...)

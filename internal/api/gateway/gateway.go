@@ -79,6 +79,7 @@ type Gateway struct {
 	saving   savingControls
 	lookUps  *lookUps
 	heard    *heardJobs
+	laneNews laneNews
 	// begun is the latest epoch that a lane or the grid is known to have begun.
 	begun highest
 

@@ -47,7 +47,7 @@ func (g *Gateway) ListJobs(ctx context.Context, r *connect.Request[reprisev1.Lis
 		return nil, err
 	}
 	for i, job := range answer.Jobs {
-		answer.Jobs[i] = grid.Abridge(job)
+		answer.Jobs[i] = g.markStarting(ctx, grid.Abridge(job))
 	}
 	jobs, next := paged(answer.Jobs, r.Msg.Limit)
 	return respond(&reprisev1.ListJobsResponse{Jobs: jobs, NextBefore: next}, g.addWaits(ctx, jobs))
@@ -58,7 +58,7 @@ func (g *Gateway) addWaits(ctx context.Context, jobs []*reprisev1.Job) error {
 	var ids []uint64
 	running := map[uint64]*reprisev1.Job{}
 	for _, job := range slices.Backward(jobs) {
-		if job.State == reprisev1.JobState_JOB_STATE_RUNNING {
+		if job.State == reprisev1.JobState_JOB_STATE_RUNNING && !job.Starting {
 			ids, running[job.Id] = append(ids, job.Id), job
 		}
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -63,6 +64,9 @@ func addNodes(status *reprisev1.GetClusterResponse, topology *journalpb.Topology
 	for _, id := range slices.Sorted(maps.Keys(latest)) {
 		node := latest[id]
 		node.Ready, node.Drained = node.Ready && node.Up, slices.Contains(topology.Drained, uint32(id))
+		if !node.Up {
+			node.Copies = 0
+		}
 		status.Nodes = append(status.Nodes, node)
 		for _, replica := range node.Replicas {
 			if id.Role() == model.Journal && int(replica.Lane) < len(status.Lanes) {
@@ -71,6 +75,23 @@ func addNodes(status *reprisev1.GetClusterResponse, topology *journalpb.Topology
 			}
 		}
 	}
+}
+
+// judge adds a node's problems. Only silence towards a node that is with the majority shows that it is down.
+func (g *Gateway) judge(status *reprisev1.GetClusterResponse, node *reprisev1.NodeStatus) {
+	serves := slices.ContainsFunc(status.Lanes, func(lane *reprisev1.LaneStatus) bool {
+		return slices.ContainsFunc(lane.Replicas, func(r *reprisev1.ReplicaStatus) bool { return r.Node == node.Node && r.Healthy })
+	})
+	if node.Up || node.Drained || !serves && !status.CutOff {
+		status.Problems = append(status.Problems, reshape.NodeProblems(node)...)
+		return
+	}
+	advice := "start it if it is down, or check the network between them"
+	if serves {
+		advice = "it serves its lanes, so check the network between them"
+	}
+	status.Unreached = append(status.Unreached, node.Node)
+	status.Problems = append(status.Problems, fmt.Sprintf("%s does not answer %s; %s", node.Node, g.node.ID(), advice))
 }
 
 func fresher(a, b *reprisev1.NodeStatus) bool {

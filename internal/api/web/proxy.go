@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -26,7 +27,7 @@ import (
 // maxRequestBytes is far more than any request of the page.
 const maxRequestBytes = 64 << 10
 
-// forwarded lists the methods that the page calls. None changes anything, so a
+// forwarded lists the methods that the page calls, besides GetCluster. None changes anything, so a
 // browser's session cannot be used to start a job or to make a token.
 var forwarded = []string{
 	reprisev1connect.RepriseServiceWhoAmIProcedure,
@@ -34,7 +35,6 @@ var forwarded = []string{
 	reprisev1connect.RepriseServiceListDevicesProcedure,
 	reprisev1connect.RepriseServiceListFaultsProcedure,
 	reprisev1connect.RepriseServiceListUsageProcedure,
-	reprisev1connect.RepriseServiceGetClusterProcedure,
 	reprisev1connect.RepriseServiceReplayJobProcedure,
 	reprisev1connect.RepriseServiceInspectProcedure,
 	reprisev1connect.RepriseServiceWhyProcedure,
@@ -80,6 +80,8 @@ func NewProxy(api *client.Client, port int, used func()) *Proxy {
 	for _, procedure := range forwarded {
 		p.routes.Handle("POST "+procedure, p.inSession(http.MaxBytesHandler(forward, maxRequestBytes)))
 	}
+	const status = reprisev1connect.RepriseServiceGetClusterProcedure // which may take the answers of several nodes
+	p.routes.Handle("POST "+status, p.inSession(connect.NewUnaryHandlerSimple(status, api.RetryingFor(time.Second).Cluster, connect.WithReadMaxBytes(maxRequestBytes))))
 	p.routes.HandleFunc("POST /session", p.openSession)
 	p.routes.Handle("/", Page())
 	return p

@@ -84,7 +84,8 @@ func TestADeepTracebackShowsItsErrorAndItsGap(t *testing.T) {
 	b.sees("main", "no such page")
 }
 
-func TestABreachIsCalledOne(t *testing.T) {
+// replayWithout shows a fault whose counterfactual has that verdict.
+func replayWithout(t *testing.T, verdict string) browser {
 	c := startCluster(t)
 	finish(t, c.Client, "failing", "def main(args): fail('no')")
 	proxy, _ := startProxy(t, c.Client, func(next http.Handler) http.Handler {
@@ -94,14 +95,26 @@ func TestABreachIsCalledOne(t *testing.T) {
 				return
 			}
 			w.Header().Set("Content-Type", "application/connect+json")
-			const breach = `{"counterfactual": {"tests": [{"test": 1, "compared": 2, "breaches": 1, "changed": [{"job": "9", "name": "bystander"}]}]}}`
-			for i, message := range []string{breach, "{}"} {
+			for i, message := range []string{verdict, "{}"} {
 				_, _ = w.Write(append(binary.BigEndian.AppendUint32([]byte{byte(2 * i)}, uint32(len(message))), message...))
 			}
 		})
 	})
 	b := openBrowser(t, proxy.Link()+"&to="+latestFault(t, c))
 	b.click("button", "Replay without it")
+	return b
+}
+
+func TestAChangedJobHasOneVerdict(t *testing.T) {
+	const job = `{"job": "9", "name": "holder", "excuse": "affected", "state": "JOB_STATE_TERMINATED", "stateWithout": "JOB_STATE_`
+	b := replayWithout(t, `{"counterfactual": {"contained": true, "tests": [`+
+		`{"test": 1, "changed": [`+job+`TERMINATED"}]}, {"test": 2, "changed": [`+job+`SUCCEEDED"}]}]}}`)
+	b.sees("tr", "affectedterminatedsucceeded")
+	b.until(`[...document.querySelectorAll("tr")].filter((row) => row.textContent.includes("holder")).length == 1`)
+}
+
+func TestABreachIsCalledOne(t *testing.T) {
+	b := replayWithout(t, `{"counterfactual": {"tests": [{"test": 1, "compared": 2, "breaches": 1, "changed": [{"job": "9", "name": "bystander"}]}]}}`)
 	b.sees(".verdict.bad", "Not contained")
 	b.sees("tr", "bystander")
 	b.sees(".pill", "breach")

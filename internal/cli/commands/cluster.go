@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/cli/format"
 	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -38,7 +37,7 @@ func newClusterCommand() *cobra.Command {
 func showCluster(ctx context.Context, r remote, _ []string) error {
 	status, err := operator.Cluster{API: r.api}.Status(ctx)
 	if connect.CodeOf(err) == connect.CodePermissionDenied {
-		status, err = client.CallSlow(ctx, r.api, time.Second, client.API.GetCluster, &reprisev1.GetClusterRequest{})
+		status, err = r.api.Cluster(ctx, &reprisev1.GetClusterRequest{})
 	}
 	if err != nil {
 		return err
@@ -48,7 +47,7 @@ func showCluster(ctx context.Context, r remote, _ []string) error {
 		laneTable(status.Lanes).String(),
 	}
 	if len(status.Nodes) > 0 {
-		sections = append(sections, nodeTable(status.Nodes).String())
+		sections = append(sections, nodeTable(status).String())
 	}
 	if status.Shortage != "" {
 		sections = append(sections, "Submissions wait: "+format.Text(status.Shortage)+".\n")
@@ -105,21 +104,23 @@ func describeReplica(lane *reprisev1.LaneStatus, replica *reprisev1.ReplicaStatu
 	return fmt.Sprintf("%s (%d)%s", replica.Node, replica.Lag, state)
 }
 
-func nodeTable(nodes []*reprisev1.NodeStatus) *table {
+func nodeTable(status *reprisev1.GetClusterResponse) *table {
 	rows := newTable("NODE", "STATE", "RELEASE", "SEMANTICS", "RUNS", "DISK FREE", "STARTED")
-	for _, node := range nodes {
+	for _, node := range status.Nodes {
 		state, runs, free := "down", "", ""
 		if node.Ready {
 			state = "ready"
 		} else if node.Up {
 			state = "not ready"
+		} else if slices.Contains(status.Unreached, node.Node) {
+			state = "unreached"
 		}
 		if node.Drained {
 			state += ", drained"
 		}
 		if len(node.Replicas) > 0 {
 			runs = fmt.Sprintf("%d lanes", len(node.Replicas))
-		} else if node.Copies > 0 && node.Up {
+		} else if node.Copies > 0 {
 			runs = fmt.Sprintf("%d copies", node.Copies)
 		}
 		if node.DiskFreeBytes > 0 {

@@ -68,7 +68,7 @@ func newJobsCommand() *cobra.Command {
 		}
 		rows := newTable("JOB", "NAME", "OWNER", "STATE", "SUBMITTED", "TOOK", "NOTE")
 		for _, job := range jobs {
-			rows.add(job.Id, job.Spec.GetName(), job.Owner, format.Name(job.State), job.SubmittedAt, took(job), noteOn(job))
+			rows.add(job.Id, job.Spec.GetName(), job.Owner, format.State(job), job.SubmittedAt, took(job), noteOn(job))
 		}
 		if next != 0 {
 			defer r.note("For older jobs, add --before %d", next)
@@ -200,7 +200,7 @@ func describeJob(job *reprisev1.Job) *table {
 	t.detail("continues job", nonZero(job.Spec.GetContinues()))
 	t.detail("unused outcomes", nonZero(uint64(job.UnusedOutcomes)))
 	t.detail("shared with", job.Spec.GetSharedWith())
-	t.detail("state", format.Name(job.State))
+	t.detail("state", format.State(job))
 	t.detail("waiting for", job.WaitingFor)
 	t.detail("behind", job.Behind)
 	t.detail("submitted", job.SubmittedAt)

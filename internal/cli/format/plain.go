@@ -91,7 +91,18 @@ func message(m protoreflect.Message, zeros bool) Object {
 			object = append(object, Field{key(field), fieldValue(field, m.Get(field), zeros)})
 		}
 	}
+	if job, is := m.Interface().(*reprisev1.Job); is && job.GetStarting() {
+		return object.With("state", State(job))
+	}
 	return object
+}
+
+// State names a job's state.
+func State(job *reprisev1.Job) string {
+	if job.GetStarting() {
+		return "starting"
+	}
+	return Name(job.GetState())
 }
 
 // key names a field as it is written: a job's or fault's id by what it is, and a duration with its unit.

@@ -38,7 +38,7 @@ type Cluster struct {
 
 // Status returns the state of every lane and node.
 func (c Cluster) Status(ctx context.Context) (*reprisev1.GetClusterResponse, error) {
-	return client.CallSlow(ctx, c.API, surveyTime, client.API.GetCluster, &reprisev1.GetClusterRequest{WithNodes: true})
+	return c.API.Cluster(ctx, &reprisev1.GetClusterRequest{WithNodes: true})
 }
 
 // Until repeats a step for as long as it names something to wait for.

@@ -97,6 +97,7 @@ func (c *controlDuties) receive(from actor.Addr, msg any) {
 			Epoch: uint64(c.ledger.Seal.Epoch), ChainedEpoch: uint64(c.ledger.Chained), Problems: c.problems(), Topology: c.ledger.Topology,
 			Shortage:    c.shortage(),
 			WrongClocks: c.wrongClocks(),
+			SilentLanes: c.silentLanes(),
 		})
 	case *meshpb.SetTopology:
 		if next, err := NextTopology(c.topology, m.Topology, c.epoch); err == nil {

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -51,8 +52,10 @@ func millicoresOf(survey balance.Survey) (millicores []float64) {
 func (c *controlDuties) spreadLoad() {
 	c.stateRoom()
 	survey, known := c.survey()
-	if !known || !c.raft.Writable() || c.raft.Pending() >= maxUnsealed {
-		c.spreading = spreading{}
+	if able := c.raft.Writable() && c.raft.Pending() < maxUnsealed; !known || !able {
+		if c.spreading = (spreading{steeredAt: c.spreading.steeredAt}); able && c.switched() {
+			c.steer(c.aroundSilentLanes())
+		}
 		return
 	}
 	limits := c.Limits.OrDefaults()
@@ -63,6 +66,29 @@ func (c *controlDuties) spreadLoad() {
 	if c.rosterWait == 0 {
 		c.lendWorkers(millicoresOf(survey), limits.Patience)
 	}
+}
+
+// silentLanes returns the data lanes that have stopped reporting, each with the last epoch that it is known to have begun.
+func (c *controlDuties) silentLanes() map[uint32]uint64 {
+	silent := map[uint32]uint64{}
+	for lane := 1; lane < len(c.topology.Lanes); lane++ {
+		if c.meter.Silent(c.env.Uptime(), model.LaneID(lane)) {
+			silent[uint32(lane)] = max(c.report(lane).GetEpoch(), uint64(c.seal.Settled))
+		}
+	}
+	return silent
+}
+
+// aroundSilentLanes has new jobs pass those over, unless there are no others.
+func (c *controlDuties) aroundSilentLanes() []uint32 {
+	silent, passes := c.silentLanes(), make([]uint32, len(c.topology.Lanes)-1)
+	if len(silent) == 0 || len(silent) == len(passes) {
+		return nil
+	}
+	for lane := range silent {
+		passes[lane-1] = math.MaxUint32
+	}
+	return passes
 }
 
 func (c *controlDuties) steer(passes []uint32) {

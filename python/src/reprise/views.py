@@ -12,6 +12,7 @@ from ._wire import Json, decode_payload, enum_name, parse_duration, parse_time
 class State(StrEnum):
     """A job's state. It equals its name in lower case."""
 
+    STARTING = "starting"
     RUNNING = "running"
     FINISHING = "finishing"
     CANCELLING = "cancelling"
@@ -25,7 +26,7 @@ class State(StrEnum):
     @property
     def final(self) -> bool:
         """A final state never changes."""
-        return self not in (State.RUNNING, State.FINISHING, State.CANCELLING, State.TERMINATING)
+        return self not in (State.STARTING, State.RUNNING, State.FINISHING, State.CANCELLING, State.TERMINATING)
 
 
 @dataclass(frozen=True)
@@ -76,7 +77,7 @@ class Status:
             id=int(job["id"]),
             name=job.get("spec", {}).get("name", ""),
             owner=job["owner"],
-            state=State(job["state"].removeprefix("JOB_STATE_").lower()),
+            state=State.STARTING if job.get("starting") else State(job["state"].removeprefix("JOB_STATE_").lower()),
             result=decode_payload(job.get("result")),
             reason=enum_name(job.get("reason"), "REASON_"),
             error=job.get("error"),

@@ -30,11 +30,14 @@ function laneRow(lane, before, seconds) {
   ];
 }
 
-function nodeRow(/** @type {api.NodeStatus} */ node) {
+/** @param {api.NodeStatus} node @param {string[]} unreached */
+function nodeRow(node, unreached) {
   return [
     node.node,
     !node.up
-      ? pill("down", "bad")
+      ? unreached.includes(node.node ?? "")
+        ? pill("unreached", "warn")
+        : pill("down", "bad")
       : node.drained
         ? pill("drained", "")
         : node.ready
@@ -42,9 +45,11 @@ function nodeRow(/** @type {api.NodeStatus} */ node) {
           : pill("not ready", "warn"),
     node.release,
     node.up && node.startedAt && duration(Date.now() - millis(node.startedAt)),
-    node.replicas
-      ? plural(node.replicas.length, "replica")
-      : node.copies !== undefined && plural(node.copies, "copy", "copies"),
+    !node.up
+      ? !unreached.includes(node.node ?? "") && muted("nothing")
+      : node.replicas
+        ? plural(node.replicas.length, "replica")
+        : node.copies !== undefined && plural(node.copies, "copy", "copies"),
     node.diskFreeBytes && bytes(node.diskFreeBytes),
     muted(node.problems?.join("; ")),
   ];
@@ -82,6 +87,7 @@ export async function showCluster(/** @type {import("./dom.js").Visit} */ { main
       problems: ofNodes = [],
       lanes = [],
       nodes = [],
+      unreached = [],
       ...cluster
     } = await call("RepriseService/GetCluster", { withNodes }, signal);
     const answered = performance.now();
@@ -138,7 +144,15 @@ export async function showCluster(/** @type {import("./dom.js").Visit} */ { main
             ),
           ),
         ),
-        nodes.length > 0 && card("Nodes", null, table(nodeHeadings, nodes.map(nodeRow))),
+        nodes.length > 0 &&
+          card(
+            "Nodes",
+            null,
+            table(
+              nodeHeadings,
+              nodes.map((node) => nodeRow(node, unreached)),
+            ),
+          ),
       ),
     );
     [before, asked] = [lanes, answered];

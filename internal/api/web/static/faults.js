@@ -19,7 +19,7 @@ import {
   worker,
 } from "./dom.js";
 import { eventList, progressBar } from "./events.js";
-import { bounds, clock, count, millis, number, plural, sentence, word } from "./format.js";
+import { bounds, clock, count, duration, millis, number, plural, sentence, word } from "./format.js";
 import { briefJob, pager } from "./jobs.js";
 
 const PAGE = 25;
@@ -208,6 +208,25 @@ const testMeanings = [
   "Messages between jobs are derived afresh. Jobs that the scope's later requests reach may change too.",
 ];
 
+/**
+ * Lists each job once. Only the second test says how it would have ended, as the first keeps its recorded messages.
+ * @param {api.ContainmentTest[]} tests
+ */
+function changedJobs(tests) {
+  /** @type {Map<string | undefined, api.ChangedJob>} */
+  const jobs = new Map();
+  for (const { test, changed = [] } of tests)
+    for (const change of changed) {
+      const earlier = jobs.get(change.job) ?? change;
+      jobs.set(change.job, {
+        ...earlier,
+        excuse: earlier.excuse && change.excuse,
+        stateWithout: test === 2 ? change.stateWithout : change.state,
+      });
+    }
+  return [...jobs.values()];
+}
+
 /** @param {string} fault @param {HTMLElement} target @param {AbortSignal} signal */
 async function whatIf(fault, target, signal) {
   const progress = (/** @type {api.WhatIfResponse} */ { progress }) =>
@@ -234,14 +253,13 @@ async function whatIf(fault, target, signal) {
       count(breaches),
     ]),
   );
-  const changes = tests.flatMap(({ test, changed = [] }) => changed.map((job) => ({ test, ...job })));
+  const changes = changedJobs(tests);
   changes.sort((a, b) => Number(Boolean(a.excuse)) - Number(Boolean(b.excuse)));
   const list = pagedTable(
-    ["Job", ">Test", ">From epoch", "Why it may differ", "What happened", "In the replay without it"],
+    ["Job", ">From epoch", "Why it may differ", "What happened", "In the replay without it"],
     changes,
     (change) => [
       link(`jobs/${change.job}`, h("bdi", "clip", change.name || `job ${change.job}`)),
-      change.test,
       count(change.epoch),
       change.excuse ?? pill("breach", "bad"),
       statePill(change.state),
@@ -272,15 +290,23 @@ async function whatIf(fault, target, signal) {
   );
 }
 
-/** Says whether a fault's devices are back. @param {string[]} names @param {api.Device[]} devices */
-function outage(names, devices) {
+/** Says whether a fault still keeps devices down, and for how long. @param {api.Fault} fault @param {api.Device[]} devices */
+function outage({ id = "", at, expectedEnd, endedAt, devices: names = [] }, devices) {
   const listed = devices.filter(({ name = "" }) => names.includes(name));
-  const down = listed.filter((device) => device.down).length;
+  const down = listed.filter(({ faults = [] }) => faults.includes(id)).length;
   if (down)
-    return [pill(`${down} of ${plural(names.length, "device")} down`, "bad"), muted(" by this fault or a later one")];
-  return listed.length === names.length
-    ? pill("over: every device is up", "good")
-    : `${listed.length} of ${names.length} are up, and the rest are no longer listed`;
+    return [
+      pill(`${down} of ${plural(names.length, "device")} down`, "bad"),
+      expectedEnd && muted(` expected back at ${clock(expectedEnd, "date")}`),
+    ];
+  if (!endedAt && listed.length < names.length)
+    return `${listed.length} of ${names.length} came back, and the rest are no longer listed`;
+  const again = listed.filter((device) => device.down).length;
+  return [
+    pill(again || listed.length < names.length ? "over" : "over: every device is up", "good"),
+    endedAt && muted(` after ${duration(millis(endedAt) - millis(at))}`),
+    again > 0 && muted(`; a later fault keeps ${plural(again, "device")} down`),
+  ];
 }
 
 export async function showFault(/** @type {import("./dom.js").Visit} */ { main, id, signal }) {
@@ -307,8 +333,7 @@ export async function showFault(/** @type {import("./dom.js").Visit} */ { main, 
     const latest = (again && (await read())) || fault;
     fill(rungs, ladder(latest));
     scope.show(latest);
-    const now =
-      latest.devices && outage(latest.devices, (await call("RepriseService/ListDevices", {}, signal)).devices ?? []);
+    const now = latest.devices && outage(latest, (await call("RepriseService/ListDevices", {}, signal)).devices ?? []);
     fill(
       summary,
       facts({

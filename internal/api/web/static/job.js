@@ -83,6 +83,8 @@ function describe(/** @type {api.Job} */ job) {
       Group: spec.group,
       Project: spec.project,
       "Shared with": spec.sharedWith?.join(", "),
+      "Submitted by": job.submittedBy?.actingFor && author(job.submittedBy),
+      "Cancelled by": job.cancelledBy && author(job.cancelledBy),
       Faults: faultLinks(job.faults, 8),
       Reason: word(job.reason),
       "Waits for": waiting(job.waitingFor),
@@ -92,6 +94,9 @@ function describe(/** @type {api.Job} */ job) {
     job.error && h("div", "error", excerpt(job.error)),
   ];
 }
+
+const author = (/** @type {api.Author} */ { user, node, operator, actingFor }) =>
+  `${user ?? node}${operator ? " (operator)" : ""}${actingFor ? ` for ${actingFor}` : ""}`;
 
 /** Replays a job, showing progress and then the verdict. @param {string} job @param {HTMLElement} target @param {AbortSignal} signal */
 async function replay(job, target, signal) {

@@ -33,7 +33,7 @@ const (
 	fallTime = 3 * time.Second
 	// Bytes are counted over at least sampleTime.
 	sampleTime = 100 * time.Millisecond
-	// Nothing is decided while some lane has been silent for staleAfter.
+	// No load is spread while some lane has been silent for staleAfter.
 	staleAfter = 1500 * time.Millisecond
 )
 
@@ -87,6 +87,11 @@ func (m *Meter) Note(now time.Duration, id model.LaneID, s Sample) {
 	l.last, l.at, l.measured = s, now, true
 }
 
+// Silent reports whether a lane has not been heard for some time.
+func (m *Meter) Silent(now time.Duration, id model.LaneID) bool {
+	return now-cmp.Or(m.lanes[id], &lane{}).at > staleAfter
+}
+
 // Survey is every data lane's load and leader, from lane 1.
 type Survey struct {
 	Loads   []Load
@@ -97,7 +102,7 @@ type Survey struct {
 func (m *Meter) Survey(now time.Duration, lanes int) (s Survey, known bool) {
 	for id := 1; id <= lanes; id++ {
 		l := m.lanes[model.LaneID(id)]
-		if l == nil || !l.measured || now-l.at > staleAfter {
+		if l == nil || !l.measured || m.Silent(now, model.LaneID(id)) {
 			return Survey{}, false
 		}
 		s.Loads, s.Leaders = append(s.Loads, l.Load), append(s.Leaders, l.last.Leader)

@@ -1,0 +1,34 @@
+package web_test
+
+import (
+	"testing"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+func TestADeadWorkerRunsNothing(t *testing.T) {
+	c := startCluster(t)
+	b := browse(t, c, "cluster")
+	const row = `[...document.querySelectorAll("tr")].find((row) => row.textContent.startsWith("worker-1"))?.textContent`
+	b.until(row + `.includes("copies")`)
+	c.Stop(model.NodeOf(model.Worker, 1))
+	b.until(`/down.*nothing/.test(` + row + `)`)
+}
+
+func TestAFaultStaysOverWhenItsDevicesFailAgain(t *testing.T) {
+	c := startCluster(t, "alpha")
+	finish(t, c.Client, "waits for the devices", "def main(args): book('alpha/q0', 1)")
+	_, err := client.Call(t.Context(), c.Client, client.API.ControlDevice, &reprisev1.ControlDeviceRequest{Target: "alpha", Action: "fail", ForMs: 600_000})
+	must(t, err)
+	b := browse(t, c, "cluster")
+	b.sees(".verdict.bad", "3 of 3 devices down")
+	b.visit(latestFault(t, c))
+	b.sees(".facts", "3 of 3 devices down", "expected back at")
+	control(t, c, "alpha", "restore")
+	b.sees(".facts", "over: every device is up after")
+	control(t, c, "alpha", "fail")
+	b.sees(".facts", "over after", "a later fault keeps 3 devices down")
+	b.until(`!document.querySelector(".facts .pill.bad")`)
+}

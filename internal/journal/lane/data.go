@@ -17,7 +17,7 @@ const (
 	// A new leader waits adoptTicks to hear what the workers already run.
 	adoptTicks = 5
 	// deadTicks without a hello, a worker's shards go elsewhere.
-	// Its twins carry on meanwhile, so only verification waits.
+	// The other two copies carry on meanwhile.
 	deadTicks = 20
 	// A copy within caughtUpEpochs of the lane can take over from another.
 	caughtUpEpochs = 30

@@ -16,7 +16,7 @@ const (
 	// strandedTicks in a row, another replica must be reached by more nodes before it is handed the lead.
 	strandedTicks = 2
 	// One node alone must say so for longer, as a single link may only have stalled.
-	// An agent has no twin to answer for it meanwhile.
+	// Nothing stands in for an agent meanwhile.
 	loneTicks, loneAgentTicks = 10, 4
 	// A worker whose link is too slow for its feeds complains of whoever leads, and each move begins the count of its
 	// progress again. So a leader has judgedWithin to find that out: before a move if it hears the worker, and after any.

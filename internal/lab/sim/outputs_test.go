@@ -54,15 +54,19 @@ func TestRepliesOutliveTheRelaysThatTookThem(t *testing.T) {
 	const deafFrom, deafUntil = 2 * time.Second, 5 * time.Second
 	w := newWorld(1, nil)
 	w.deafen(deafFrom, deafUntil)
-	w.net.After(deafUntil, func() {
+	w.restartJournalsAt(deafUntil)
+	if violations := w.run().Violations; len(violations) > 0 || w.heard[0].excused || w.heard[1].excused {
+		t.Errorf("violations: %v; agents told of a loss: %v and %v", violations, w.heard[0].excused, w.heard[1].excused)
+	}
+}
+
+func (w *world) restartJournalsAt(at time.Duration) {
+	w.net.After(at, func() {
 		for _, m := range w.journals {
 			m.Kill()
 			m.Start()
 		}
 	})
-	if violations := w.run().Violations; len(violations) > 0 || w.heard[0].excused || w.heard[1].excused {
-		t.Errorf("violations: %v; agents told of a loss: %v and %v", violations, w.heard[0].excused, w.heard[1].excused)
-	}
 }
 
 // deafen drops all that would bring an agent a reply, for a while.
@@ -86,12 +90,7 @@ func TestALossIsToldThoughEveryRelayHasRestarted(t *testing.T) {
 	const deafFrom, deafUntil = time.Second, 10 * time.Second
 	w := newWorld(1, nil)
 	w.deafen(deafFrom, deafUntil)
-	w.net.After(deafUntil, func() {
-		for _, m := range w.journals {
-			m.Kill()
-			m.Start()
-		}
-	})
+	w.restartJournalsAt(deafUntil)
 	if violations := w.run().Violations; len(violations) > 0 || !w.heard[0].excused && !w.heard[1].excused {
 		t.Errorf("violations: %v; agents told of a loss: %v and %v", violations, w.heard[0].excused, w.heard[1].excused)
 	}
@@ -156,12 +155,7 @@ func loseHoldersInTurn() *world {
 			worker.Start()
 		}
 	})
-	w.net.After(deafUntil, func() {
-		for _, m := range w.journals {
-			m.Kill()
-			m.Start()
-		}
-	})
+	w.restartJournalsAt(deafUntil)
 	return w
 }
 

@@ -6,7 +6,6 @@
 package vouch
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -23,6 +22,8 @@ const (
 	firstWait, longestWait = 100 * time.Millisecond, 400 * time.Millisecond
 	// disputeFor is how long a third copy gets to decide between two that differ in an output, though their digests agree.
 	disputeFor = 3 * time.Second
+	// An unkept body may stop the worker's cells from growing. If each worker is stopped by other cells' bodies, none is ever seconded, so it is held only for unkeptFor.
+	unkeptFor = 30 * time.Second
 )
 
 // Book holds the outputs of one run of a copy.
@@ -32,7 +33,7 @@ type Book struct {
 	byID  map[gate.StreamID]*stream
 	// streams are in the order of their first outputs, and due are those with something to send.
 	streams, due []*stream
-	// The book has no crossing through settled, and no reply through after. The leader needs no reply through covered.
+	// The book has no crossing through settled, and no reply through after. The present leader needs no reply through covered, and has said that those through delivered are.
 	settled, after, covered, delivered model.Epoch
 
 	load load
@@ -105,7 +106,7 @@ func (b *Book) SetTerm(term uint64) {
 	if term == b.term {
 		return
 	}
-	b.term, b.covered = term, 0
+	b.term, b.covered, b.delivered = term, 0, 0
 	for _, s := range b.streams {
 		for i := s.done; s.Channel == gate.Replies && i < s.passed; i++ {
 			b.load.add(s.StreamID, s.outputs[i].weight)
@@ -208,15 +209,14 @@ func (b *Book) Forget(settled, delivered model.Epoch) {
 	})
 }
 
-// Review has the streams that stand still repeated, and reports whether any is still open. It returns an error if the copy must start
-// again: digests settle a dispute between copies whose records differ, but nothing else settles one over an output of a verified epoch.
+// Review has the streams that stand still repeated, and reports whether any is still open. It returns an error if the copy must start again.
 func (b *Book) Review(now time.Duration, verified model.Epoch) (open bool, _ error) {
 	for _, s := range b.streams {
 		if !s.open() {
 			continue
 		}
-		if s.disputedAt != 0 && now-s.disputedAt > disputeFor && s.passed < len(s.outputs) && s.outputs[s.passed].epoch <= verified {
-			return true, fmt.Errorf("the copies of %v differ in what it has sent, and no third has decided; a worker may have bad memory", s.Cell)
+		if err := s.checkStuck(now, verified); err != nil {
+			return true, err
 		}
 		if open = true; now >= s.repeatAt {
 			s.wait = min(max(2*s.wait, 2*firstWait), longestWait)

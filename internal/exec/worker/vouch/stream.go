@@ -1,6 +1,8 @@
 package vouch
 
 import (
+	"cmp"
+	"fmt"
 	"sort"
 	"time"
 
@@ -39,8 +41,10 @@ type attempt struct {
 	repeatAt, wait time.Duration
 	repeating      bool
 	// wanted says that the gate lacks the next body. It is not sent again before supplyAt.
-	wanted               bool
-	supplyAt, disputedAt time.Duration
+	wanted   bool
+	supplyAt time.Duration
+	// The next output has waited since waitingAt, and been disputed since disputedAt, unless they are 0.
+	waitingAt, disputedAt time.Duration
 }
 
 // floor counts the outputs that the gate may skip.
@@ -53,6 +57,21 @@ func (s *stream) floor() int {
 
 // open reports whether the stream waits for word from the gate.
 func (s *stream) open() bool { return min(s.passed, s.floor()) < s.sent }
+
+// checkStuck returns why the next output may never pass. Digests settle a dispute between copies whose records differ, but not one in a verified epoch.
+func (s *stream) checkStuck(now time.Duration, verified model.Epoch) error {
+	if s.passed == len(s.outputs) {
+		return nil
+	}
+	s.waitingAt = cmp.Or(s.waitingAt, now)
+	switch next := &s.outputs[s.passed]; {
+	case s.disputedAt != 0 && now-s.disputedAt > disputeFor && next.epoch <= verified:
+		return fmt.Errorf("the copies of %v differ in what it has sent, and no third has decided; a worker may have bad memory", s.Cell)
+	case next.crossing != nil && next.crossing.Unkept && now-s.waitingAt > unkeptFor:
+		return fmt.Errorf("the messages of %v have room to wait neither in memory nor on the disk; free some of the worker's disk", s.Cell)
+	}
+	return nil
+}
 
 func (s *stream) countTo(number uint64) int {
 	return int(min(max(number+1, s.first)-s.first, uint64(len(s.outputs))))

@@ -1,13 +1,14 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-func TestASavedLedgerKnowsWhatIsLeftToAudit(t *testing.T) {
+func TestASavedLedgerKeepsTheAuditsOfAnOldLog(t *testing.T) {
 	receipts := model.Input{Kind: model.KindReceipts}
 	audits := func(before uint64, inquests ...uint64) model.Input {
 		return model.Input{Kind: model.KindAudits, Body: model.Marshal(&journalpb.Audits{BeforeIndex: before, Inquests: inquests})}
@@ -25,7 +26,8 @@ func TestASavedLedgerKnowsWhatIsLeftToAudit(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if a := &l.Audits; a.Open() != (step.first != 0) || a.Open() && a.First != step.first || !a.Closed(7) || a.Closed(8) {
+		a := &l.audits
+		if open := a.last != 0 && a.first <= a.last; open != (step.first != 0) || open && a.first != step.first || !slices.Equal(a.inquests, []uint64{7}) {
 			t.Errorf("after entry %d: %+v", i+1, a)
 		}
 	}

@@ -47,8 +47,6 @@ type Ledger struct {
 	States [][]*journalpb.StateDigest
 	// Divergences are a data lane's own, until the control lane has them. That keeps all, as every replay of their epochs needs them.
 	Divergences []*journalpb.Divergence
-	// Audits says what a new leader must still ask the copies about.
-	Audits Audits
 
 	Inputs, Crossings, Bytes, CarriedBytes uint64
 
@@ -59,6 +57,8 @@ type Ledger struct {
 	CheckpointTime model.Time
 	// Reshaped says that a topology follows the latest seal, as after a recovery or a restore. It is not saved.
 	Reshaped bool
+
+	audits audits
 }
 
 // New returns the ledger of an empty lane.
@@ -135,9 +135,9 @@ func (l *Ledger) apply(in *model.Input) error {
 			return nil
 		})
 	case model.KindReceipts:
-		l.Audits.noteReceipts(l.Index)
+		l.audits.noteReceipts(l.Index)
 	case model.KindAudits:
-		return decoded(in, l.Audits.apply)
+		return decoded(in, l.audits.apply)
 	case model.KindPiece:
 		l.Undecided = in.Cell
 	case model.KindDecision:

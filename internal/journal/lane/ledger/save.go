@@ -32,7 +32,7 @@ func (l *Ledger) Save() []byte {
 		LaneDigests: model.JoinHashes(l.Unchained), Balances: l.balances, Uploads: l.uploads, Divergences: l.Divergences,
 		Inputs: l.Inputs, Crossings: l.Crossings, Bytes: l.Bytes, CarriedBytes: l.CarriedBytes,
 		Topology: l.Topology, ChainedEpoch: uint64(l.Chained), Hash: l.Hash[:], CheckpointTime: int64(l.CheckpointTime),
-		ReceiptsIndex: l.Audits.Last, Audits: l.Audits.save(),
+		ReceiptsIndex: l.audits.last, Audits: l.audits.save(),
 	}
 	if l.Seal.Epoch > 0 {
 		seal := l.Seal.Input(model.KindSeal)
@@ -76,7 +76,7 @@ func Load(lane model.LaneID, saved []byte) (*Ledger, error) {
 	l.balances, l.uploads, l.Divergences = state.Balances, state.Uploads, state.Divergences
 	l.Inputs, l.Crossings, l.Bytes, l.CarriedBytes = state.Inputs, state.Crossings, state.Bytes, state.CarriedBytes
 	l.Topology, l.Chained, l.CheckpointTime = state.Topology, model.Epoch(state.ChainedEpoch), model.Time(state.CheckpointTime)
-	l.Audits, l.Delivered = loadAudits(&state), model.Epoch(state.DeliveredEpoch)
+	l.audits, l.Delivered = loadAudits(&state), model.Epoch(state.DeliveredEpoch)
 	copy(l.Hash[:], state.Hash)
 	return l, nil
 }

@@ -1,0 +1,163 @@
+package gate
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+)
+
+const term = 7
+
+var (
+	cell    = model.CellOf(1, 0, 1)
+	session = model.SessionAddress(1 << 40)
+)
+
+// runOf has some bodies of a cell's crossings to lane 1.
+func runOf(first uint64, bodies ...string) *meshpb.Run {
+	run := &meshpb.Run{Cell: uint64(cell), Channel: 1, First: first, Epoch: 5}
+	for _, body := range bodies {
+		run.Marks, run.Bodies = append(run.Marks, Mark([]byte(body))), append(run.Bodies, []byte(body))
+	}
+	return run
+}
+
+func with(run *meshpb.Run, change func(*meshpb.Run)) *meshpb.Run {
+	change(run)
+	return run
+}
+
+func terse(run *meshpb.Run) *meshpb.Run { return with(run, func(r *meshpb.Run) { r.Bodies = nil }) }
+
+func above(floor uint64, run *meshpb.Run) *meshpb.Run {
+	return with(run, func(r *meshpb.Run) { r.Floor = floor })
+}
+
+type word struct {
+	worker model.NodeID
+	run    *meshpb.Run
+}
+
+func tell(g *Gate, words ...word) Effects {
+	for _, w := range words {
+		g.Take(w.worker, &meshpb.Vouch{Shard: uint32(cell.Shard()), Coverage: &meshpb.Coverage{Term: term}, Runs: []*meshpb.Run{w.run}})
+	}
+	return g.Drain()
+}
+
+func TestOnlyWhatTwoWorkersVouchForPassesAndInOrder(t *testing.T) {
+	flipped := with(runOf(1, "a"), func(r *meshpb.Run) { r.Bodies[0] = []byte("x") })
+	for name, c := range map[string]struct {
+		words           []word
+		want            string
+		lacks, disputed bool
+	}{
+		"one worker, however often":     {words: []word{{1, runOf(1, "a")}, {1, runOf(1, "a")}}, want: "[]"},
+		"three workers":                 {words: []word{{1, runOf(1, "a", "b")}, {2, runOf(1, "a", "b")}, {3, runOf(1, "a", "b")}}, want: "[a b]"},
+		"a body and a mark":             {words: []word{{1, runOf(1, "a")}, {1, terse(runOf(1, "a"))}, {2, terse(runOf(1, "a"))}}, want: "[a]"},
+		"two marks":                     {words: []word{{1, terse(runOf(1, "a"))}, {2, terse(runOf(1, "a"))}}, want: "[]", lacks: true},
+		"a body changed after its mark": {words: []word{{1, flipped}, {2, terse(runOf(1, "a"))}}, want: "[]", disputed: true},
+		"a dispute holds what follows":  {words: []word{{1, runOf(1, "x", "b")}, {2, runOf(1, "a", "b")}}, want: "[]", disputed: true},
+		"the third decides":             {words: []word{{1, runOf(1, "x", "b")}, {2, runOf(1, "a", "b")}, {3, terse(runOf(1, "a"))}}, want: "[a b]"},
+		"the first is lost on its way":  {words: []word{{1, runOf(2, "b")}, {2, runOf(2, "b")}}, want: "[]"},
+		"one says that it is done":      {words: []word{{1, above(1, runOf(2, "b"))}, {2, runOf(1, "a", "b")}}, want: "[]"},
+		"two say that it is done":       {words: []word{{3, runOf(1, "a")}, {1, above(1, runOf(2, "b"))}, {2, above(1, runOf(2, "b"))}}, want: "[b]"},
+	} {
+		g := New(term, 0)
+		got := fmt.Sprintf("%s", tell(g, c.words...).Crossings)
+		if s := g.Answer(cell.Shard()).Streams[0]; got != c.want || s.LacksBody != c.lacks || s.Disputed != c.disputed {
+			t.Errorf("%s: %s passed, and the answer is %v", name, got, s)
+		}
+	}
+}
+
+func TestAReplyPromisesNoMoreThanBothVotersDo(t *testing.T) {
+	reply := func(out *meshpb.Output) *meshpb.Run {
+		assurance := Assurance(out)
+		return with(runOf(1, string(model.Marshal(out))), func(r *meshpb.Run) { r.Channel, r.Assurances = Replies, []uint64{assurance} })
+	}
+	out := tell(New(term, 0), word{1, reply(&meshpb.Output{Address: session, OthersBefore: 9})}, word{2, reply(&meshpb.Output{Address: session, OthersBefore: 2})})
+	if len(out.Outputs) != 1 || out.Outputs[0].OthersBefore != 2 {
+		t.Errorf("got %v", out.Outputs)
+	}
+	own := model.OwnAddress(session, 0, 1)
+	for _, doubtful := range []bool{false, true} {
+		out = tell(New(term, 0), word{1, reply(&meshpb.Output{Address: own})}, word{2, reply(&meshpb.Output{Address: own, Doubtful: doubtful})})
+		if len(out.Outputs) != 1 || out.Outputs[0].Doubtful != doubtful {
+			t.Errorf("with one copy in doubt (%t), got %v", doubtful, out.Outputs)
+		}
+	}
+}
+
+func TestACommandNeedsTwoWorkersEachTimeThatItPasses(t *testing.T) {
+	right, wrong := model.Marshal(&meshpb.Output{Reservation: 1, Number: 1}), model.Marshal(&meshpb.Output{Reservation: 1, Number: 1, Address: 1})
+	var c Commands
+	for i, step := range []struct {
+		worker model.NodeID
+		body   []byte
+		passes int
+	}{{1, right, 0}, {1, right, 0}, {2, wrong, 0}, {2, wrong, 0}, {3, right, 1}, {3, right, 0}, {1, right, 1}} {
+		for range keptSweeps / 4 {
+			c.Sweep()
+		}
+		if passed := c.Take(step.worker, [][]byte{step.body}); len(passed) != step.passes {
+			t.Errorf("step %d: %v passed", i, passed)
+		}
+	}
+}
+
+func TestALaneThatIsDownFillsNoMoreThanItsBounds(t *testing.T) {
+	const count, each = 100, 1 << 20
+	g, body, passed := New(term, 0), string(make([]byte, each)), 0
+	for n := range uint64(count) {
+		passed += len(tell(g, word{1, runOf(n+1, body)}, word{2, runOf(n+1, body)}).Crossings)
+	}
+	if lacks := g.Answer(cell.Shard()).Streams[0].LacksBody; passed*each > maxUnstampedBytes || g.waitingBytes > maxWaitingBytes || lacks {
+		t.Fatalf("%d MiB have passed, and %d wait; it asks for more: %t", passed, g.waitingBytes>>20, lacks)
+	}
+	for range count {
+		g.Stamped(1, uint64(passed))
+		if passed += len(g.Drain().Crossings); passed < count && g.Answer(cell.Shard()).Streams[0].LacksBody {
+			passed += len(tell(g, word{1, runOf(uint64(passed+1), body)}).Crossings)
+		}
+	}
+	g.Sweep(5, 0)
+	if g.Sweep(5, 0); passed != count || g.waitingBytes != 0 || len(g.streams) != 0 {
+		t.Errorf("%d have passed; %d bytes and %d streams are left", passed, g.waitingBytes, len(g.streams))
+	}
+}
+
+func TestRepliesCountAsDeliveredOnTwoWorkersWordAndTheRelays(t *testing.T) {
+	g := New(term, 10)
+	cover := func(worker model.NodeID, term, after, through uint64) {
+		for shard := range uint32(model.ShardsPerLane) {
+			g.Cover(worker, shard, &meshpb.Coverage{Term: term, After: after, Through: through})
+		}
+	}
+	want := func(when string, got, want model.Epoch) {
+		t.Helper()
+		if got != want {
+			t.Fatalf("%s: epoch %d, not %d", when, got, want)
+		}
+	}
+	cover(1, term, 10, 90)
+	cover(2, term-1, 10, 90)
+	want("on one worker's word", g.Delivered(), 10)
+	cover(2, term, 10, 20)
+	want("on two workers'", g.Delivered(), 20)
+
+	cover(2, term, 30, 40)
+	want("once the second has started again", g.Delivered(), 20)
+	want("given up while a third may speak", g.Abandon(0, 3, 100), 0)
+	want("given up beyond the lane's epoch", g.Abandon(0, 2, 25), 0)
+	for shard := range model.ShardsPerLane {
+		want("given up", g.Abandon(shard, 2, 100), 30)
+	}
+	cover(2, term, 30, 40)
+	want("before the loss is told", g.Delivered(), 20)
+	round, _ := g.EndRound()
+	g.Cleared(round)
+	want("afterwards", g.Delivered(), 40)
+}

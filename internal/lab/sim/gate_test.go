@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+// Both leaders keep their majorities, their markers and their workers. The planted bug is a replica that passes nothing on.
+func TestCrossingsGoAroundACutBetweenTwoLeaders(t *testing.T) {
+	t.Parallel()
+	for _, planted := range []bool{false, true} {
+		w := calmWorld(0, func(w *world) bool { return len(w.topology.Lanes) == 3 })
+		leaders := map[string]bool{w.laneStatus(1).Leader: true, w.laneStatus(2).Leader: true}
+		cut, bypassedAt := true, time.Duration(0)
+		w.drop(func(from, to actor.Addr, msg any) bool {
+			if _, bypass := msg.(*meshpb.Bypass); bypass {
+				if bypassedAt = w.net.Now(); planted {
+					return true
+				}
+			}
+			return cut && leaders[from.Node.String()] && leaders[to.Node.String()]
+		})
+		if lag := w.longestLag(4 * time.Second); (lag > time.Second) != planted {
+			t.Errorf("a hash took %v; the bug is planted: %t", lag, planted)
+		}
+		cut = false
+		mendedAt := w.net.Now()
+		if w.net.Run(2 * time.Second); bypassedAt > mendedAt+time.Second/2 {
+			t.Errorf("the bypass is still in use %v after the link is mended", bypassedAt-mendedAt)
+		}
+	}
+}
+
+// One worker says that all is stamped and delivered, while the others' vouches are lost in spells, and the agents are deaf until their relays restart.
+func TestNothingIsLostOnOneWorkersWordThatItIsDone(t *testing.T) {
+	t.Parallel()
+	const spell, deafUntil = time.Second, 5 * time.Second
+	boasting := func(liars int) *world {
+		w := newWorld(1, nil)
+		w.deafen(2*time.Second, deafUntil)
+		w.restartJournalsAt(deafUntil)
+		w.tamper = append(w.tamper, func(from, _ actor.Addr, msg any) bool {
+			lies := from.Node.Role() == model.Worker && from.Node.Number() <= liars
+			switch m := msg.(type) {
+			case *meshpb.Vouch:
+				return w.healed || w.net.Now()%spell > spell/2
+			case *meshpb.Report:
+				if lies {
+					m.Coverage.Through = m.Through
+					proto.Size(m) // The network has already measured it once.
+				}
+			case *meshpb.Hello:
+				for i := 0; lies && i < len(m.Running); i++ {
+					m.Running[i].Settled = uint64(w.journal.ledgers[0].Seal.Epoch)
+				}
+				proto.Size(m)
+			}
+			return true
+		})
+		return w
+	}
+	w := boasting(1)
+	if mustKeepPromises(t, w); w.heard[0].excused || w.heard[1].excused {
+		t.Error("an agent was told of a loss")
+	}
+	if len(boasting(99).run().Violations) == 0 {
+		t.Error("nothing is lost though every worker says so")
+	}
+}
+
+// Each leader in turn passes crossings and replies, and dies before the copies, or all but one of them, have heard so.
+func TestALeadersDeathLosesNothingThatItHadPassed(t *testing.T) {
+	t.Parallel()
+	for informed := range 2 {
+		t.Run(fmt.Sprint(informed, " informed"), func(t *testing.T) {
+			t.Parallel()
+			const every, muteFor = 2 * time.Second, 300 * time.Millisecond
+			w := newWorld(1, nil)
+			w.calm = true
+			w.drop(func(_, to actor.Addr, msg any) bool {
+				_, answer := msg.(*meshpb.Passed)
+				lost := answer && to.Node.Number() > informed || bringsReplies(msg) && to.Node.Role() == model.Agent
+				return lost && !w.healed && w.net.Now()%every > every-muteFor
+			})
+			for at := every; at < faultsFor; at += every {
+				w.restartJournalsAt(at)
+			}
+			if mustKeepPromises(t, w); w.heard[0].excused || w.heard[1].excused {
+				t.Error("an agent was told of a loss")
+			}
+		})
+	}
+}
+
+// The planted bug is a notice that comes later than new copies and leaders need.
+func TestALossOfRepliesThatNoTwoCopiesHaveIsToldPromptly(t *testing.T) {
+	t.Parallel()
+	holdUntil := func(until time.Duration) *world {
+		w := loseHoldersInTurn()
+		w.drop(func(_, _ actor.Addr, msg any) bool {
+			m, _ := msg.(*meshpb.Outputs)
+			if listening, ok := msg.(*meshpb.Listening); ok {
+				m = listening.Probe
+			}
+			if b := m.GetBatch(); b != nil && w.net.Now() < until {
+				b.Losses = 0
+				proto.Size(msg.(proto.Message))
+			}
+			return false
+		})
+		return w
+	}
+	mustKeepPromises(t, holdUntil(0))
+	mustViolate(t, holdUntil(14*time.Second), Delivery, "replies never came")
+}

@@ -25,5 +25,8 @@ There the names are already written, and an export with a parameter `pi` cannot 
 Reading the compiler showed a second cause. A gate's body looked names up when it was called, so a later global could hide a constant from it, even in
 the built-in library: an input named `pi` changed `ecr`. A definition now keeps the constants that it saw.
 
+Numbering the exporter's own `switch_dummy` broke switches on providers' devices, whose kit drops the copy by that name. So that one is kept. The kit
+would also have dropped an assignment to a user's bits of that name, and now checks the variable's type and that nothing else uses it.
+
 Qiskit's own `transpile` and `control` go by gates' names before a circuit reaches this package. Its `DataBin` cannot hold a register named
 `shape`, so the sampler refuses such a circuit before it spends device time.

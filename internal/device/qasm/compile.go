@@ -209,7 +209,7 @@ func (c *compiler) finish() *Circuit {
 
 func (c *compiler) statements(statements []statement) error {
 	if c.lister != nil {
-		statements = withoutSwitchDummies(statements)
+		statements = c.program.withoutSwitchDummies(statements)
 	}
 	for _, s := range statements {
 		if err := c.spend(s.line, 1); err != nil {

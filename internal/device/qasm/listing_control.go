@@ -1,6 +1,7 @@
 package qasm
 
 import (
+	"math/big"
 	"reflect"
 	"slices"
 	"strings"
@@ -65,12 +66,19 @@ func (c *compiler) listSelector(line int, s selector) error {
 // switchDummy begins the name of the variable into which Qiskit copies a switch's value, just before the switch.
 const switchDummy = "switch_dummy"
 
-// withoutSwitchDummies puts those values into their switches.
-func withoutSwitchDummies(statements []statement) []statement {
+// isSwitchDummy is false for an output, and for a variable so narrow that its author may want the value cut.
+func (d declaration) isSwitchDummy() bool {
+	size := d.typ.size
+	wide := size == nil || size.literal != nil && size.literal.integer != nil && size.literal.integer.Cmp(big.NewInt(64)) >= 0
+	return strings.HasPrefix(d.name, switchDummy) && (d.typ.name == "int" || d.typ.name == "uint") && wide
+}
+
+// withoutSwitchDummies puts those values into their switches, if only the declaration, the copy and the switch name the variable.
+func (p *Program) withoutSwitchDummies(statements []statement) []statement {
 	kept := make([]statement, 0, len(statements))
 	for _, next := range statements {
 		s, isSwitch := next.node.(selector)
-		if last := len(kept) - 1; isSwitch && last >= 0 && s.subject.kind == exprName && strings.HasPrefix(s.subject.text, switchDummy) {
+		if last := len(kept) - 1; isSwitch && last >= 0 && s.subject.kind == exprName && p.dummies[s.subject.text] == 3 {
 			a, _ := kept[last].node.(assignment)
 			if a.target != nil && a.target.kind == exprName && a.target.text == s.subject.text && a.source.kind != exprMeasure {
 				s.subject = a.source

@@ -64,6 +64,11 @@ func TestListings(t *testing.T) {
 
 		"int switch_dummy; switch_dummy = c[0]; switch (switch_dummy) { case 1 { x q[0]; } default { y q[0]; } }": "if_else b0 {x [0]} {y [0]}",
 
+		// A user's own variable of that name is like any other.
+		"bit switch_dummy; switch_dummy = c[0]; switch (switch_dummy) { case 1 { x q[0]; } }":                   "line 2: this device does not support classical variables",
+		"uint[1] switch_dummy; switch_dummy = uint[2](c); switch (switch_dummy) { case 1 { x q[0]; } }":         "line 2: this device does not support classical variables",
+		"int switch_dummy; switch_dummy = c; switch (switch_dummy) { case 1 { } } if (switch_dummy[0]) x q[0];": "line 2: this device",
+
 		"c = 1;":                "line 2: this device does not support classical variables",
 		"x q[0]; x $1;":         "line 2: this device does not support declared and physical qubits",
 		"delay[2 * 5ns] q[0];":  "line 2: this device supports only delays of a plain length",

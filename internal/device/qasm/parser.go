@@ -16,6 +16,8 @@ type Program struct {
 	// assigned holds the names that some statement writes to. Every other
 	// variable keeps its initial value, so it can be a gate argument.
 	assigned map[string]bool
+	// dummies holds the variables that are declared as Qiskit's for switches are, and how often each is named.
+	dummies map[string]int
 	// quantinuum says that it includes hqslib1.inc.
 	quantinuum bool
 }
@@ -27,7 +29,7 @@ func Parse(source string) (*Program, error) {
 	}
 	p := &parser{
 		lexer:     lexer{rest: usertext.Clean(source), line: 1},
-		program:   &Program{assigned: map[string]bool{}},
+		program:   &Program{assigned: map[string]bool{}, dummies: map[string]int{}},
 		durations: map[string]bool{},
 	}
 	p.advance()
@@ -98,6 +100,9 @@ func (p *parser) fail(format string, args ...any) {
 // advance returns the current token and reads the next.
 func (p *parser) advance() token {
 	current := p.token
+	if _, isDummy := p.program.dummies[current.text]; isDummy {
+		p.program.dummies[current.text]++
+	}
 	if p.err == nil {
 		p.token, p.err = p.lexer.next()
 	}
@@ -292,6 +297,8 @@ func (p *parser) declaration(qualifier string) any {
 		p.program.inputs = append(p.program.inputs, d.name)
 	} else if p.accept("=") {
 		d.initial = p.source()
+	} else if d.isSwitchDummy() {
+		p.program.dummies[d.name]++
 	}
 	return p.terminated(d)
 }

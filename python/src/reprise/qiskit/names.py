@@ -40,7 +40,8 @@ class _Numbered(SymbolTable):
         return inner
 
     def register_variable(self, name: str, variable: object, *, allow_rename: bool, **options: bool) -> Any:
-        if allow_rename:  # or else it is a physical qubit
+        # A provider's kit knows the exporter's own copy of a switch's value by its name, as it does physical qubits.
+        if allow_rename and not (variable is None and name == "switch_dummy"):
             is_qubits, is_bits = (
                 isinstance(variable, Qubit | QuantumRegister),
                 isinstance(variable, Clbit | ClassicalRegister),

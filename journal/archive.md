@@ -12,8 +12,7 @@ triple the traffic. So the uploader reads the object back and then writes a smal
 that receipt against their own index, until they [let go](#letting-go). Objects are named after their writer, so a slow second uploader cannot overwrite
 the bytes that a first one has verified. The same comparison refuses an archive that belongs to another cluster.
 
-gocloud's folder driver renames a file into place without syncing it, so reading back would only have tested the page
-cache. The archive syncs the file and its folders itself.
+Reading back a file that is not synced would only test the page cache, so the [store](archive-store.md) syncs it and its folders first.
 
 All lanes keep entries for the same *time*. A budget in bytes for each lane was the first idea, but lanes share log
 files, so a quiet lane under its budget would pin all of them.
@@ -81,9 +80,18 @@ Archived jobs vanished from the cluster, and a restore brought back those and no
 | Refuse, and name `reprise restore` | A second procedure, a new archive and new folders, in the worst hour of an operator's year. |
 | **Restore in place** | The cut of a restore is already consistent. The first node writes it to the archive, so all build the same bytes, with a term above any earlier one. |
 
-A node must not do that alone: a peer that starts a minute later may hold more than the archive. So it first runs without the override, and goes back only when a majority
-has answered and none reaches the cut. That also keeps two empty nodes from founding a new history while the survivor is still rebuilding.
+A node must not do that alone, since a peer that starts a minute later may hold more than the archive. So it is part of the recovery's one plan.
 
-Forks are separate from this, since a log can pass the cut and still trail one lane's archive, and since the first release left archives in that state.
-We first meant to fork whenever earlier segments match and a later one differs. But a copied cluster folder would then take over the original's archive. So a fork needs a later era of terms, which only an operator can begin.
-A lane forks as soon as one seal differs, without waiting for a segment of its own. The archive is then shorter for up to a minute, in which a restore uses the recovery's cut.
+## A prefix for each lineage
+
+A log can pass the cut and still trail one lane's archive, so two histories need the same segment numbers. Earlier releases forked the lane, and let the later era win. [That order failed](lineages.md). Now each lineage has its own names, and old forks are only read.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| What does a recovery inherit? | The segments that its logs have let go, named by their last entry and seal time. It archives up to `keep_local` again. | All that it shares with its parent: that needs the archive, and a recovery must work without. |
+| Where are they, if the parent never reached the archive? | With the nearest ancestor that did | Any lineage that has such a segment: two recoveries from one disk can end a segment at the same entry and time. |
+| Which lineage needs no naming? | One that holds the last hash of each of its ancestors, and has no rival | Any lineage without children: a recovery from a stale disk would hide a longer history. |
+| What does a restore of a young lineage give? | What that lineage began with | Only its own segments, which is less than its parent has |
+| What if folders are put back without a recovery? | One lineage then has two runs, and each may be first to archive a lane. Readers drop a data lane's segments whose seals are not lane 0's. | To have data lanes wait for lane 0 would hold a busy lane's log for up to a minute more. |
+
+A lineage writes its own copy of each pack that it needs, so that archiving does not wait for a parent's archive. A replica that has lost its index still does, as it needs the summary of every segment.

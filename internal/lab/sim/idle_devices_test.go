@@ -32,7 +32,9 @@ func TestAStallInsideAWindowIsToldWithItsLength(t *testing.T) {
 		_, feed := msg.(*meshpb.Feed)
 		return feed && to.Node.Role() == model.Worker
 	}
-	lane := func(from, to actor.Addr, _ any) bool { return ofDataLane(from) && ofDataLane(to) && from.Node != to.Node }
+	lane := func(from, to actor.Addr, _ any) bool {
+		return ofDataLane(from) && ofDataLane(to) && from.Node != to.Node
+	}
 	nothing := func(_, _ actor.Addr, _ any) bool { return false }
 	for name, c := range map[string]struct {
 		cut             func(from, to actor.Addr, msg any) bool

@@ -1,47 +1,36 @@
 package sim
 
 import (
-	"strings"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
-// shed is the input that workers of the first release sent when they ran short.
-func shed(job uint64) *journalpb.Control {
-	return &journalpb.Control{Kind: &journalpb.Control_Shed{Shed: &journalpb.Shed{Job: job}}}
-}
-
-type offerer struct{ *producer.Producer }
-
-func (o offerer) Receive(from actor.Addr, msg any) { o.Producer.Receive(from, msg) }
-
-func TestAJobThatIsTerminatedToMakeRoomIsNoticedAndStillReplays(t *testing.T) {
+func TestAJobThatIsTerminatedToMakeRoomIsNoticed(t *testing.T) {
 	t.Parallel()
 	w := newWorld(1, nil)
-	w.net.After(faultsFor/2, func() {
-		w.net.Node(clientNode).Spawn(actor.PortTemporary-1, func(env actor.Env) actor.Actor {
-			p := producer.New(env, w.topology)
-			p.Add(&model.Input{Kind: model.KindControl, Source: model.SourceOf(clientNode, 0), Body: model.Marshal(shed(w.client.jobs[0].job.GetId()))})
-			return offerer{p}
+	w.misread = func(p *past) {
+		sound := slices.IndexFunc(w.client.jobs, func(j *clientJob) bool { return j.job.GetState() == reprisev1.JobState_JOB_STATE_SUCCEEDED })
+		p.faults = append(p.faults, &reprisev1.Fault{
+			Reason: reprisev1.Reason_REASON_LIMIT, Affected: []*reprisev1.Affected{{Job: w.client.jobs[sound].job.Id, Action: reprisev1.Action_ACTION_TERMINATE}},
 		})
-	})
-	if violations := w.run().Violations; len(violations) != 1 || !strings.Contains(violations[0].Detail, "no failure of its own") {
-		t.Errorf("violations: %v", violations)
 	}
+	mustViolate(t, w, Containment, "no failure of its own")
 }
 
+// The refused input is the one that workers of the first release sent when they ran short.
 func TestNoWorkerCanEndAJobByAControlInput(t *testing.T) {
 	t.Parallel()
 	w := calmWorld(1, anyWorld)
 	worker, leader := w.workers[0].ID(), actor.Addr{Node: model.NodeID(w.topology.Lanes[0].Replicas[0]), Port: actor.LanePort(model.ControlLane)}
 	for want, control := range map[meshpb.OfferReply_Status]*journalpb.Control{
-		meshpb.OfferReply_STATUS_INVALID: shed(1),
+		meshpb.OfferReply_STATUS_INVALID: {Kind: &journalpb.Control_Shed{Shed: &journalpb.Shed{Job: 1}}},
 		meshpb.OfferReply_STATUS_SAVED:   {Kind: &journalpb.Control_Overload{Overload: new(journalpb.Overload)}},
 	} {
 		in := model.Input{Kind: model.KindControl, Source: model.SourceOf(worker, 0), Body: model.Marshal(control)}

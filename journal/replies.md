@@ -1,5 +1,7 @@
 # Replies that went missing
 
+[The gate](gate.md) has since replaced the hop from a copy to its relay, the margin and the wards. The hop from a relay to its listeners is as below.
+
 ## Problem
 
 On a starved host, four runs of the benchmark missed 35 to 2,908 replies, and nothing said so. Replies were sent once by each of two copies, which

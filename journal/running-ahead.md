@@ -1,5 +1,7 @@
 # Running ahead of the commit
 
+This was removed with [the gate](gate.md), which needs two copies to answer, and so two that run ahead.
+
 ## The problem
 
 With 20 ms between all machines and five replicas, an unlinked route took 3.1 round trips and a linked one 7.4. Each lane on a route cost

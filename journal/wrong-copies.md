@@ -1,5 +1,7 @@
 # A wrong copy that dies before it is caught
 
+[The gate](gate.md) has since replaced the waiting, receipts and audits below. The balance of each epoch remains.
+
 The first output wins, so a copy with bad memory can have a wrong crossing stamped before its digests are compared. The starting
 design answered that with a divergence fault, journaled when the copy is outvoted, which turns those stamps into recorded inputs.
 

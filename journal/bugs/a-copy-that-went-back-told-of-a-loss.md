@@ -1,5 +1,7 @@
 # Streams ended without need for seconds after a power cut
 
+[The gate](../gate.md) has since replaced the mechanism in which this bug lay.
+
 **How it showed.** Up to 10 s after a plain power cut, every stream of replies ended with word of a loss, though none had missed a reply.
 
 **Found by.** The promise check, in `device-one-clock` and `power-3`. The fix for [stamps that no copy remembers](stamps-that-no-copy-remembers.md) had made it common.

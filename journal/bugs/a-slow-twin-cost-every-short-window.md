@@ -1,5 +1,7 @@
 # A slow twin cost a job every short window
 
+[The gate](../gate.md) has since replaced the mechanism in which this bug lay.
+
 **How it showed.** One worker added 200 ms to all that it sent. That is too little to have it replaced, and just under the time for which a command
 [waits for the twin](../wrong-copies.md#what-it-has-already-said). So every command of its shards came 200 ms late for as long as it was slow, and most windows of 150 ms ended before theirs arrived.
 No release had this.

@@ -1,5 +1,7 @@
 # A wrong copy was asked what had been sent
 
+[The gate](../gate.md) has since replaced the mechanism in which this bug lay.
+
 **How it showed.** After a lane changed its leader, an audit could ask the copy with bad memory. That might deny a right send, whose job was then marked and ended, or vouch for its own wrong reply.
 
 **Found by.** The author of the audit of wrong sends, while listing its limits.

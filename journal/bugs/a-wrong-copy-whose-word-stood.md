@@ -1,5 +1,7 @@
 # What a copy with bad memory said stood
 
+[The gate](../gate.md) has since replaced the mechanism in which this bug lay.
+
 **How it showed.** One of three workers read a client's 6 as 7. A job's result was 7 for good, a sound program failed, a device ran 7 shots,
 a service logged a call that no job sent, and a job hung on a message that was dropped as a repeat. `verify` mostly passed. If the worker died first, a wrong reply left no fault at all.
 

@@ -1,5 +1,7 @@
 # A recovery could keep a crossing whose cause was lost
 
+[The gate](../gate.md) has since replaced the mechanism in which this bug lay.
+
 **How it showed.** By reading. A lane loses only the end of its last epoch, and another has stamped a crossing that this end caused. The epoch did not balance, which was
 recorded as a divergence, and the cell's next crossing to that lane passed for a repeat.
 

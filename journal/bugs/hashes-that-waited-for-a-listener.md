@@ -1,5 +1,7 @@
 # Hashes that waited for a listener
 
+[The gate](../gate.md) has since replaced the mechanism in which this bug lay.
+
 **How it showed.** With epochs of 2 ms, one job that replied to an address without a listener kept the whole cluster's verification 4 to 8 s behind, for as long as it ran.
 With the usual 10 ms and a deaf listener, the death of one journal node stopped all hashes for 2.7 s.
 

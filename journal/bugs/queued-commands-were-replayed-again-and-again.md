@@ -1,5 +1,7 @@
 # Queued commands made a journal node replay their job again and again
 
+[The gate](../gate.md) has since replaced the mechanism in which this bug lay.
+
 **How it showed.** With no fault at all, a journal node warned that "no copy remembers some sends". If the job's records had left the caches, it also replayed the job from a checkpoint for each warning.
 Four jobs of 220 MiB, with 3,000 commands each for windows 36 s ahead, brought 26 such appeals.
 

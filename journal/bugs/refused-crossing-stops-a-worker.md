@@ -6,9 +6,8 @@
 
 **Cause.** A producer survived only the refusal of an agent's results. A crossing cannot just be dropped, as its lanes' books would never balance.
 
-**Fix.** The lane names the cell that sent it. The producer drops all that this cell has in the stream, so the other cells' crossings go on. From that moment the manager vouches for no
-epoch of the copy, which is then treated like one that has panicked: it throws its cells away, names the problem, and starts from a checkpoint after 5 s. So it derives the
-crossing again, which cures damage. A lane of an earlier release names no cell, and every sender in the refused offer is treated so.
+**Fix.** The sender's own leader checks each crossing before [its gate](../gate.md) counts it, so no other waits behind a bad one. The copy is then treated like one that has panicked: it throws its cells away, names the problem, and starts from a checkpoint after 5 s. So it derives the
+crossing again, which cures damage.
 
 Sending the same bytes again was simpler, but a damaged body is in the copy's outbox too, and would reach its checkpoint.
 

@@ -1,0 +1,61 @@
+# One gate for all outputs
+
+## Problem
+
+Under semantics 3, a copy held its outputs back until its twin had claimed the same, but only for 250 ms, and not for a twin that was late. What left alone got a receipt and was audited.
+Audits needed copies that remembered, then copies that went back to older checkpoints, then a referee. Three known wrong answers remained, and a flipped bit in a queued command
+reached its agent beside a healthy twin, because the sender did the checking.
+
+## The rule
+
+A lane's leader passes a reply, command or crossing only when two different workers vouch for its bytes, and it hashes the bytes that it passes. [A third copy](three-copies.md) hides a slow or dead worker.
+
+No rule can let a lone copy act. Take one run with a right copy whose peers are dead, and another with a wrong copy whose peers are slow. Until a peer speaks, the leader gets messages of the same form in both, and
+cannot compute the right one itself. So whatever it passes after any wait in the first run, it also passes in the second. Likewise, nothing checks the leader or an agent after the match, so their memory is trusted.
+
+## Options
+
+Only the chosen ones were built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who matches? | The leader of the sender's lane | The sender: bytes can change after the match. Each receiver: three times the packets, and the logic again in gateways and agents. |
+| Who sends bodies? | Two of three. The gate asks if it has two marks and no body. | One: a slow worker would cost every hop a round trip. |
+| Commands | All three send them whole, and the gate keeps only hashes | Numbered streams: a relay could not use those without a leader, and agents sort commands anyway. |
+| Running ahead of the commit | Removed, for a round trip a hop | With two copies ahead, a leader's death would send both back to a checkpoint. To bring it back, hold each `Vouch` until its entry commits, and then give it to the same gate. |
+| Who knows that a reply is delivered? | The leader, from two copies' word and its own relay's. It journals the epoch. | Each copy with its own relay, as before: one worker's word made new copies skip replies. It also needed wards, inheritance, and a margin by which verification waited. |
+
+Two things followed that the sketch lacked. Leaders now offer crossings to each other, and two of them can be cut apart while both keep their majorities, so offers take a bypass through another replica.
+And a copy must keep an output's mark after it has heard that the output is done. Otherwise a copy that missed that news finds no second voice before the next leader, and its epoch never settles.
+
+## What one worker can still cause
+
+| Its word | Effect |
+|---|---|
+| A cell's end, failure or booking | None: these are crossings to the grid. |
+| An epoch is stamped, or its replies have passed; a stream is done up to some number | None: each takes the second highest word. |
+| A reply is a call's first, or follows so many to others | None: the gate passes the weaker of two claims, and a weak one only sends the listener to the log. |
+| It began after some replies | If only one other copy has them, listeners are told of a loss, and read the log. |
+| A control input | Refused, except for `Overload`, which slows cells and is journaled. |
+| Digests, a cell's progress, checkpoints, records | None: two must agree, or the bytes must match [an agreed digest](agreed-checkpoints.md). |
+| Load, memory, timers, troubles, whom it reaches | Placement, admission, the pace of epochs, the lead, and notes in status. No result depends on them. |
+
+## Numbers
+
+`reprise bench workloads/corvane.json --scale 0.1 --duration 12 --node-faults`, on 6 cores of a busy machine, in turn with the third release. All six runs carried their load and passed every check.
+
+| Route p99, ms | 09fbddb7 | The gate, with three copies |
+|---|---|---|
+| The whole run, fast loops | 115, 187, 185 | 114, 65, 44 |
+| While a worker is 200 ms slow | 177, 182, 160 | 38, 41, 32 |
+| While the data lane's leader is killed | 139, 150, 124 | 87, 112, 86 |
+| System cores | 3.4, 3.3, 3.4 | 3.1, 3.1, 3.5 |
+
+Nothing was measured with distance between the nodes, where the lost round trip will show.
+
+## What the tests found
+
+`vouch/book_test.go` runs the copies' books against gates under seeds, with lost and overtaken messages, elections, restarts and flipped bits. Seed 193 stalled: a copy carried one leader's word that
+replies were delivered over to the next, and so did not vouch for them. With that mended, 60,000 seeds pass, and three planted bugs are caught.
+
+Reading found one more stall. On full disks, each worker can be filled by the crossings of other cells than its peers are, so that none is seconded. Such a copy now starts again after 30 s, and names the problem.

@@ -70,6 +70,8 @@ class Status:
     submitted_by: Author | None = None
     """None for a job from before semantics 4."""
     cancelled_by: Author | None = None
+    unused_outcomes: int = 0
+    """How many of the outcomes that were lent to a continuation it had not taken when it ended."""
 
     @classmethod
     def _parse(cls, job: Json) -> Self:
@@ -90,6 +92,7 @@ class Status:
             program_hash=base64.b64decode(job.get("programHash", "")).hex(),
             mismatch=int(job["mismatch"].get("fault", 0)) if "mismatch" in job else None,
             parts=job.get("spec", {}).get("parts", 1),
+            unused_outcomes=job.get("unusedOutcomes", 0),
             links=tuple(job.get("spec", {}).get("links", ())),
             submitted_by=Author._parse(job.get("submittedBy")),
             cancelled_by=Author._parse(job.get("cancelledBy")),

@@ -3,6 +3,7 @@ package e2e
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
@@ -79,6 +80,7 @@ func TestAJobInADeadLaneIsNotCalledRunning(t *testing.T) {
 	}
 	wide := u.json("submit", waiter, "--parts", "2").text("job")
 	u.eventually("the job to read starting", func() bool { return u.json("status", wide).text("state") == "starting" })
+	time.Sleep(time.Second) // for every gateway to have asked
 	u.contains(u.ok("status", wide), "lane 2")
 	u.contains(u.ok("jobs"), "starting")
 	for _, job := range earlier {

@@ -2,6 +2,7 @@ package web
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"crypto/subtle"
 	"encoding/json"
@@ -20,12 +21,15 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
 	"github.com/reprise-grid/reprise/client"
 )
 
 // maxRequestBytes is far more than any request of the page.
 const maxRequestBytes = 64 << 10
+
+const silence = "no journal node answers; check that the cluster is up: "
 
 // forwarded lists the methods that the page calls, besides GetCluster. None changes anything, so a
 // browser's session cannot be used to start a job or to make a token.
@@ -73,7 +77,7 @@ func NewProxy(api *client.Client, port int, used func()) *Proxy {
 			if _, large := errors.AsType[*http.MaxBytesError](err); large {
 				refuse(w, r, connect.CodeResourceExhausted, "the request is too large")
 			} else {
-				refuse(w, r, connect.CodeUnavailable, "no journal node answers; check that the cluster is up: "+err.Error())
+				refuse(w, r, connect.CodeUnavailable, silence+err.Error())
 			}
 		},
 	}
@@ -81,10 +85,21 @@ func NewProxy(api *client.Client, port int, used func()) *Proxy {
 		p.routes.Handle("POST "+procedure, p.inSession(http.MaxBytesHandler(forward, maxRequestBytes)))
 	}
 	const status = reprisev1connect.RepriseServiceGetClusterProcedure // which may take the answers of several nodes
-	p.routes.Handle("POST "+status, p.inSession(connect.NewUnaryHandlerSimple(status, api.RetryingFor(time.Second).Cluster, connect.WithReadMaxBytes(maxRequestBytes))))
+	p.routes.Handle("POST "+status, p.inSession(connect.NewUnaryHandlerSimple(status, surveyor(api), connect.WithReadMaxBytes(maxRequestBytes))))
 	p.routes.HandleFunc("POST /session", p.openSession)
 	p.routes.Handle("/", Page())
 	return p
+}
+
+func surveyor(api *client.Client) func(context.Context, *reprisev1.GetClusterRequest) (*reprisev1.GetClusterResponse, error) {
+	api = api.RetryingFor(time.Second)
+	return func(ctx context.Context, request *reprisev1.GetClusterRequest) (*reprisev1.GetClusterResponse, error) {
+		status, err := api.Cluster(ctx, request)
+		if err != nil && !connect.IsWireError(err) {
+			err = connect.NewError(connect.CodeUnavailable, errors.New(silence+err.Error()))
+		}
+		return status, err
+	}
 }
 
 // Link returns an address that lets one browser in. Its secret is in the fragment, which is never sent or logged.

@@ -277,14 +277,6 @@ func (l *leader) committed(index uint64) {
 	}
 }
 
-// healthyAt is now, unless a commit is overdue.
-func (l *leader) healthyAt() time.Duration {
-	if len(l.proposedAts) == 0 {
-		return l.env.Uptime()
-	}
-	return min(l.env.Uptime(), l.proposedAts[0]+l.pace.floor())
-}
-
 // resign sends producers on at once. Whatever of theirs does commit, the next leader will see as a duplicate.
 func (l *leader) resign() {
 	for _, a := range l.answers {

@@ -175,7 +175,7 @@ func (s *Store) Receive(from actor.Addr, msg any) {
 		if int(m.Shard) < len(s.shards) {
 			ref := s.fallback(int(m.Shard), cmp.Or(m.Before, math.MaxUint64))
 			s.env.Send(from, &meshpb.FoundCheckpoint{
-				Session: m.Session, Checkpoint: ref, LogGone: max(1, ref.GetResumeIndex()) < s.log.First(s.files.Lane),
+				Session: m.Session, Checkpoint: ref,
 				VerifiedEpoch: uint64(s.roles.Verified), DeliveredEpoch: uint64(s.roles.Delivered),
 			})
 		}

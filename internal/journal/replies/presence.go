@@ -1,7 +1,6 @@
 package replies
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -68,10 +67,10 @@ func isRelay(topology *journalpb.Topology, id model.NodeID) bool {
 	return false
 }
 
-// stampOf returns when the Listen that m answers was sent. Relays of earlier releases do not say.
+// stampOf returns when the Listen that m answers was sent.
 func stampOf(m *meshpb.Listening, now time.Duration) time.Duration {
 	if stamp := time.Duration(m.Stamp); stamp <= now {
-		return cmp.Or(stamp, now)
+		return stamp
 	}
 	return 0 // It answers an earlier run of this node.
 }

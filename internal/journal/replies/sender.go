@@ -140,14 +140,14 @@ func (l Loss) And(other Loss) Loss {
 
 // Lost tells the receiver that replies which may have been its own never reached this sender.
 func (s *Sender) Lost(loss Loss) {
-	if s.Telling() {
+	if s.telling() {
 		loss = loss.And(s.lost)
 	}
 	s.losses, s.lost = s.losses+1, loss
 }
 
-// Telling reports whether a loss has yet to be confirmed.
-func (s *Sender) Telling() bool { return s.losses > s.told }
+// telling reports whether a loss has yet to be confirmed.
+func (s *Sender) telling() bool { return s.losses > s.told }
 
 func (s *Sender) forgetFirst() {
 	s.first, s.bytes = s.first+1, s.bytes-s.kept[0].bytes
@@ -155,7 +155,7 @@ func (s *Sender) forgetFirst() {
 }
 
 // Waiting reports whether anything is unconfirmed.
-func (s *Sender) Waiting() bool { return len(s.kept) > 0 || s.dropped != 0 || s.Telling() }
+func (s *Sender) Waiting() bool { return len(s.kept) > 0 || s.dropped != 0 || s.telling() }
 
 // Probe returns a message that asks how far the batches have come. It must travel the way that they did.
 func (s *Sender) Probe() *meshpb.Outputs { return s.message(s.last(), nil) }
@@ -175,11 +175,11 @@ func (s *Sender) Confirm(m *meshpb.OutputsTaken) []*meshpb.Outputs {
 	if m.Taken >= m.Probed || m.Round != s.round {
 		return nil
 	}
-	return slices.DeleteFunc(s.Unconfirmed(), func(again *meshpb.Outputs) bool { return again.Batch.Number <= m.Taken })
+	return slices.DeleteFunc(s.unconfirmed(), func(again *meshpb.Outputs) bool { return again.Batch.Number <= m.Taken })
 }
 
-// Unconfirmed returns the messages that a receiver may lack, to be sent again.
-func (s *Sender) Unconfirmed() (again []*meshpb.Outputs) {
+// unconfirmed returns the messages that a receiver may lack, to be sent again.
+func (s *Sender) unconfirmed() (again []*meshpb.Outputs) {
 	s.round++
 	for i, b := range s.kept {
 		again = append(again, s.message(s.first+uint64(i), b.replies))

@@ -41,11 +41,11 @@ type Run struct {
 	// Again says that the copy is to start again from its checkpoint. What this run has reported still counts.
 	Again bool
 
-	// The epochs after excused, through checked, have been compared.
-	excused, checked model.Epoch
-	pending          []model.CellDigest // for checked < epoch <= Have
-	lost             bool
-	age              int
+	// The epochs through checked have been compared, or were verified before it came.
+	checked model.Epoch
+	pending []model.CellDigest // for checked < epoch <= Have
+	lost    bool
+	age     int
 }
 
 // Loss names a run that was outvoted, and the first block on which it differed.
@@ -84,9 +84,9 @@ func (s *Shard) Run(node model.NodeID, session uint64, oldest model.Epoch) *Run 
 	}
 	r := s.runs[at]
 	r.age = 0
-	r.excuse(s.base)
+	r.skipTo(s.base)
 	if oldest > r.Have {
-		r.excuse(oldest)
+		r.skipTo(oldest)
 	}
 	return r
 }
@@ -204,7 +204,7 @@ func (s *Shard) Age(limit int, journaled model.Epoch) {
 	if base > s.base {
 		s.history, s.base = slices.Delete(s.history, 0, model.DigestsThrough(s.history, base)), base
 		for _, r := range s.runs {
-			r.excuse(base)
+			r.skipTo(base)
 		}
 	}
 }

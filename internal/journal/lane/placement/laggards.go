@@ -91,7 +91,7 @@ func (l *Lane) Judge(epoch model.Epoch, reached func(shard int, node model.NodeI
 			if m.delayedFor++; m.delayedFor == delayedTicks {
 				shun(m.node)
 			} else if m.delayedFor > delayedTicks {
-				l.Bar(m.node)
+				l.bar(m.node)
 			}
 		}
 	}
@@ -194,8 +194,8 @@ func (l *Lane) Uphold(v Verdict) {
 	l.shunned[v.Node] = shunning{until: l.now + v.Left, ticks: v.Length}
 }
 
-// Bar treats a worker as slow for as long as it is called at each tick.
-func (l *Lane) Bar(node model.NodeID) {
+// bar treats a worker as slow for as long as it is called at each tick.
+func (l *Lane) bar(node model.NodeID) {
 	if s := l.shunned[node]; l.member(node) != nil && s.until < l.now+barTicks {
 		l.Uphold(Verdict{node, barTicks, s.ticks})
 	}

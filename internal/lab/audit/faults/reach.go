@@ -49,8 +49,8 @@ func cutFrom(role model.Role) nodeScript {
 	}
 }
 
-// cutPeers parts a leader from the other journal nodes alone. It goes on taking inputs and
-// feeding them to the copies that run ahead, and nothing that comes of those may ever be seen.
+// cutPeers parts a leader from the other journal nodes alone. It goes on taking inputs,
+// and nothing that comes of those may ever be seen.
 func (s *Stage) cutPeers(ctx context.Context, id model.NodeID) error {
 	defer s.Injector.CutFrom(id, model.Journal)()
 	load.Sleep(ctx, takesEffect)

@@ -57,6 +57,14 @@ def test_a_session_queues_for_its_device_though_others_are_free(client):
         assert batch.result(60)[0].device == first
 
 
+def test_a_backends_session_keeps_the_device_of_a_booking_that_it_outlasts(client):
+    with client.book("beta/q1", 600) as booking, get_backend(client=client).session() as backend:
+        assert backend.run(MEASURED).batch.session.id == booking.id
+        booking.close()
+        booking.job.wait(60)
+        assert [backend.run(MEASURED).result(60).device for _ in range(4)] == ["beta/q1"] * 4
+
+
 def test_a_session_moves_if_its_owner_allows_it(client, fail):
     with get_backend(client=client).session(move=True) as backend:
         first = backend.run(MEASURED).result(60).device

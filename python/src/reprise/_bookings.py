@@ -47,7 +47,7 @@ class OwnBookings(PerProcess):
             if _MARK in spec.get("argsJson", "") and project in (None, spec.get("project")):
                 args = json.loads(spec["argsJson"])
                 key = self._key(int(job["id"]), args, device, seconds)
-                if key is not None and _takes_commands(session := self._session(int(job["id"]), args, key)):
+                if key is not None and takes_commands(session := self._session(int(job["id"]), args, key)):
                     return session
         return None
 
@@ -79,7 +79,7 @@ class OwnBookings(PerProcess):
             return self._sessions[job, key]
 
 
-def _takes_commands(booking: Session) -> bool:
+def takes_commands(booking: Session) -> bool:
     """A booking that was closed or cancelled a moment ago is still listed. One whose device is down answers late."""
     try:
         with suppress(TimeoutError):

@@ -12,6 +12,7 @@ from qiskit.providers import BackendV2, Options
 from qiskit.transpiler import Target
 from qiskit.transpiler.preset_passmanagers.plugin import list_stage_plugins
 
+from .._bookings import takes_commands
 from .._wire import Json, Seconds, seconds_of
 from ..client import Client, JobOptions, connect
 from ..errors import ApiError
@@ -69,6 +70,7 @@ class RepriseBackend(BackendV2):
         self._device = device
         self._seconds = seconds
         self._move = move
+        self._joined: Session | None = None
         self._job_options = job_options
         self.client = client
         self.held: Session | None = None
@@ -117,11 +119,16 @@ class RepriseBackend(BackendV2):
     @contextmanager
     def session(self, *, idle: Seconds = 30, expire: Seconds = 3600, move: bool | None = None) -> Iterator[Self]:
         """Yields a backend whose runs share one reservation; see ``Client.session``. ``move`` defaults to its own."""
-        if self.held or self._own_booking():
-            yield copy.deepcopy(self)
-            return
         bound = copy.deepcopy(self)
-        move = self._move if move is None else move
+        bound._move = move = self._move if move is None else move
+        if not self.held and (booking := self._own_booking()):
+            bound._joined = booking
+            if not move:  # Its runs may outlast the booking.
+                with as_qiskit():
+                    bound._device = booking.hold().device
+        if bound.held or bound._joined:
+            yield bound
+            return
         with as_qiskit():
             bound.held = self.client.session(
                 self._device, self._seconds, idle=idle, expire=expire, move=move, **self._job_options
@@ -172,6 +179,8 @@ class RepriseBackend(BackendV2):
 
     @as_qiskit()
     def _own_booking(self) -> Session | None:
+        if self._joined and takes_commands(self._joined):
+            return self._joined
         return self.client._bookings.in_the_way(self._device, self._seconds, self._job_options.get("project"))
 
     @as_qiskit()

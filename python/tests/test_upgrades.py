@@ -1,50 +1,80 @@
-"""A cluster that came from the first release keeps its rules until an operator switches them."""
+"""Bookings that a release's client made on a release's cluster go on under this source."""
 
-import re
-import shutil
+import dataclasses
+import os
+import subprocess
+import sys
 import time
+from pathlib import Path
 
 import pytest
-from cluster import Cluster, events, eventually, granted
+from cluster import ROOT, events, eventually, granted
 from programs import BELL
 
-from reprise import Command
+import reprise
+
+FIRST, SECOND, THIRD = "6c412bb", "ed40cd2", "09fbddb7"
 
 
-class Unswitched(Cluster):
-    def cli(self, *arguments, **environment):
-        printed = super().cli(*arguments, **environment)
-        if arguments[0] == "down":  # It is founded again, on the ports that `up` chose.
-            for each in self.folder.iterdir():
-                if each.is_dir() and each.name not in ("credentials", "logs"):
-                    shutil.rmtree(each)
-            settings = self.folder / "reprise.toml"
-            settings.write_text(re.sub(r"semantics = \d+", "semantics = 1", settings.read_text()))
-        return printed
+def run(*command: object, **options) -> str:
+    done = subprocess.run([str(word) for word in command], capture_output=True, text=True, timeout=600, **options)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
 
 
 @pytest.fixture(scope="module")
-def grid(cluster, tmp_path_factory):
-    grid = Unswitched(cluster.binary, tmp_path_factory.mktemp("grid"))
-    yield grid
-    grid.stop()
+def releases(tmp_path_factory) -> Path:
+    """A folder with each release's source."""
+    folder = tmp_path_factory.mktemp("releases")
+    for commit in (FIRST, SECOND, THIRD):
+        if subprocess.run(["git", "cat-file", "-e", commit], cwd=ROOT).returncode:
+            pytest.skip(f"this needs commit {commit}, from a clone with the whole history")
+        run("sh", "-ec", 'git archive --prefix "$0/" "$0" | tar -x -C "$1"', commit, folder, cwd=ROOT)
+    return folder
+
+
+@dataclasses.dataclass
+class Upgrade:
+    releases: Path
+    binary: Path
+    folder: Path
+
+    def __call__(self, server: str, library: str, script: str) -> tuple[reprise.Client, list[str]]:
+        """Runs a script on a release's cluster, and upgrades that. Returns a client, and the words printed."""
+        source = self.releases / server
+        building = os.environ | {"CGO_ENABLED": "0"}
+        run("go", "build", "-buildvcs=false", "-o", "reprise", "./cmd/reprise", cwd=source, env=building)
+        run(source / "reprise", "up", "--dir", self.folder, "--detach")
+        config = self.folder / "client.json"
+        environment = {"PYTHONPATH": str(self.releases / library / "python/src"), "REPRISE_CONFIG": str(config)}
+        preamble = f"import os, reprise\nclient, BELL = reprise.connect(), {BELL!r}\n"
+        printed = run(sys.executable, "-uc", f"{preamble}{script}\nos._exit(0)", env=os.environ | environment)
+        run(source / "reprise", "down", "--dir", self.folder)
+        run(self.binary, "up", "--dir", self.folder, "--detach")
+        return reprise.connect(reprise.Config.load(config)), printed.split()
 
 
 @pytest.fixture
-def client(grid):
-    """The last test switches the rules, which cannot be undone."""
-    assert grid.cli_json("cluster")["semantics"] == 1
-    return grid.operator
+def upgrade(cluster, releases, tmp_path):
+    yield Upgrade(releases, cluster.binary, tmp_path)
+    run(cluster.binary, "down", "--dir", tmp_path)
 
 
-def test_sessions_run_and_stream_under_the_first_semantics(client):
-    with client.book("alpha/q0", 30) as booking:
+OPEN = """
+booking = client.book("alpha/q1", 600)
+batch = booking.submit([reprise.Command(BELL, shots=7)])
+batch.result(60)
+print(booking.job.id, batch.id)
+"""
+
+
+@pytest.mark.parametrize("release", [FIRST, SECOND, THIRD])
+def test_an_open_booking_streams_and_takes_back_its_rest_after_an_upgrade(upgrade, release):
+    client, (job, batch) = upgrade(release, release, OPEN)
+    with client:
+        assert sum(client.batch(batch).result(60)[0].counts.values()) == 7
+        booking = client.attach(int(job))
         assert len(booking.run(BELL, shots=3, stream=True, timeout=60).shots) == 3
-
-
-def test_a_booking_takes_back_its_rest_under_the_first_semantics(client):
-    with client.book("alpha/q1", 600) as booking:
-        booking.run(BELL, timeout=60)
         client.admin.fail("alpha/q1")
         eventually(lambda: client.device("alpha/q1").down)
         batch = booking.submit([BELL])
@@ -54,36 +84,39 @@ def test_a_booking_takes_back_its_rest_under_the_first_semantics(client):
         assert batch.result(60)[0].error is None
 
 
-def test_a_booking_that_moves_after_the_switch_does_not_grow(grid, client):
-    client.admin.tune("beta/q0", shot_s=0.001)
-    ahead = client.book("beta/q0", 600)
-    booking = client.book("beta/q0", 20)
-    booking.submit([Command(BELL, shots=n) for n in (2100, 19_000)])
-    grid.cli("cluster", "semantics", 3)
-    ahead.cancel()
-    eventually(lambda: len(events(booking.job, "booked")) > 1)
-    log = [record.fields for record in booking.job.records("reservation")]
-    end = [each["end"] for each in log if each["kind"] == "moved"][-1]
-    # After a stall a late window is exchanged unused. It is paid for only until the next one starts.
-    released = {each["id"] for each in log if each["kind"] == "released"}
-    unused = released - {command.reservation for command in booking.job.commands()}
-    *between, last = granted(booking.job)[1:]
-    held = [each for each in between if each["id"] not in unused] + [last]
-    assert all(each["end"] <= end for each in held), "the booking has grown"
+def queued(seconds: int, *shots: int) -> str:
+    """A booking of the first semantics, whose language cannot ask where a window has moved to, waits behind another."""
+    return f"""
+ahead = client.book("beta/q0", 600)
+booking = client.book("beta/q0", {seconds})
+print(ahead.job.id, booking.job.id, booking.submit([reprise.Command(BELL, shots=n) for n in {shots}]).id)
+"""
 
 
-@pytest.mark.parametrize("semantics", [pytest.param(2, marks=pytest.mark.known_bug("the booking has grown")), 3])
-def test_a_booking_that_has_moved_does_not_grow_after_a_fault(cluster, tmp_path, semantics):
-    grid = Unswitched(cluster.binary, tmp_path)
-    try:
-        client = grid.operator
+def test_a_booking_that_moves_after_an_upgrade_does_not_grow(upgrade):
+    client, (ahead, job, _) = upgrade(FIRST, THIRD, queued(20, 2100, 19_000))
+    with client:
         client.admin.tune("beta/q0", shot_s=0.001)
-        ahead = client.book("beta/q0", 600)
-        booking = client.book("beta/q0", 300)
-        batch = booking.submit([Command(BELL, shots=2100)])
-        grid.cli("cluster", "semantics", semantics)
-        ahead.cancel()
-        batch.result(60)
+        booking = client.attach(int(job))
+        client.job(int(ahead)).cancel()
+        eventually(lambda: len(events(booking.job, "booked")) > 1)
+        log = [record.fields for record in booking.job.records("reservation")]
+        end = [each["end"] for each in log if each["kind"] == "moved"][-1]
+        # After a stall a late window is exchanged unused. It is paid for only until the next one starts.
+        released = {each["id"] for each in log if each["kind"] == "released"}
+        unused = released - {command.reservation for command in booking.job.commands()}
+        *between, last = granted(booking.job)[1:]
+        held = [each for each in between if each["id"] not in unused] + [last]
+        assert all(each["end"] <= end for each in held), "the booking has grown"
+
+
+def test_a_booking_that_has_moved_does_not_grow_after_a_fault(upgrade):
+    client, (ahead, job, batch) = upgrade(FIRST, THIRD, queued(300, 2100))
+    with client:
+        client.admin.tune("beta/q0", shot_s=0.001)
+        booking = client.attach(int(job))
+        client.job(int(ahead)).cancel()
+        client.batch(batch).result(60)
         client.admin.fail("beta/q0")
         eventually(lambda: client.device("beta/q0").down)
         batch = booking.submit([BELL])
@@ -93,5 +126,3 @@ def test_a_booking_that_has_moved_does_not_grow_after_a_fault(cluster, tmp_path,
         eventually(lambda: len(events(booking.job, "booked")) > 1)  # A reply can come before the log shows it.
         moves = [record.fields for record in booking.job.records("reservation") if record.fields["kind"] == "moved"]
         assert all(each["end"] <= moves[-1]["end"] for each in granted(booking.job)[1:]), "the booking has grown"
-    finally:
-        grid.stop()

@@ -42,9 +42,10 @@ const anyJob = model.JobID(0)
 // beginLeases leaves with each running incarnation the windows that it has been told of.
 func (g *Grid) beginLeases() {
 	for _, a := range g.agents.Values() {
+		a.switched, a.toldUntil = g.Epoch(), g.announced
 		// While time is in doubt, it may be behind that at which the agent was stopped.
-		if !g.Rules().SwitchesAtAFullStop() || g.seal.Doubted {
-			a.switched, a.toldUntil = g.Epoch(), g.announced
+		if g.Rules().SwitchesAtAFullStop() && !g.seal.Doubted {
+			a.toldUntil = 0
 		}
 		g.touchAgent(a)
 	}
@@ -78,7 +79,7 @@ func (g *Grid) vacate(r *reservation) {
 
 // outwait closes the devices of an incarnation that is being replaced, for as long as it may use them.
 func (g *Grid) outwait(a *agent) {
-	if !g.Rules().LeasesWindows() {
+	if !g.Rules().LeasesWindows() || a.switched != 0 && g.Rules().SwitchesAtAFullStop() {
 		return
 	}
 	for _, d := range a.devices {

@@ -9,6 +9,6 @@ func (s Set) LeasesWindows() bool { return s.Version() >= 3 }
 // as its job lives. Before, it took anyone's for cells of semantics 1, and for all but its 32,768 latest.
 func (s Set) GuardsEveryCell() bool { return s.Version() >= 3 }
 
-// SwitchesAtAFullStop says that no agent from before leases runs on after the switch, so its successor keeps the windows that have yet to start.
+// SwitchesAtAFullStop says that no agent from before leases runs on after the switch, so its successor need not wait, and keeps the windows that have yet to start.
 // Before, that agent was upgraded first, or its successor lost all that it had been told of.
 func (s Set) SwitchesAtAFullStop() bool { return s.Version() >= 4 }

@@ -21,7 +21,7 @@ type Source interface {
 	Checkpoint(ctx context.Context, lane model.LaneID, shard int, at model.Epoch) (model.Epoch, *journalpb.ShardCheckpoint, error)
 	// Lane yields the packed inputs that a lane's machines see in those epochs.
 	// Unless carried is set, the bodies of decisions are left out, and so are those of
-	// crossings that no divergence covers. Nodes of the first release leave out decisions altogether.
+	// crossings that no divergence covers.
 	Lane(ctx context.Context, lane model.LaneID, from, through model.Epoch, carried bool, yield func(inputs []byte) error) error
 	// Tape yields one cell's packed inputs in those epochs, with carried bytes and
 	// with every marker. Its cost follows the cell's inputs, not the lane's.

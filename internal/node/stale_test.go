@@ -243,8 +243,9 @@ func (introducer) Admit(model.NodeID, proto.Message, proto.Message) error { retu
 // A removed journal machine still holds the key that signs word of growth.
 func TestARemovedNodesWordOfGrowthStopsNobody(t *testing.T) {
 	t.Parallel()
-	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2})
+	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2, Archive: "archive"})
 	c.Start(c.Nodes()...)
+	lineage := c.OpenArchive().Lineage()
 	ctx, cluster, leaver := t.Context(), operator.Cluster{API: c.Client}, model.NodeOf(model.Journal, 4)
 	key := addJournal(t, c, cluster, leaver)
 	must(t, cluster.Remove(ctx, leaver, 0))
@@ -252,7 +253,7 @@ func TestARemovedNodesWordOfGrowthStopsNobody(t *testing.T) {
 	signing, err := c.SigningKey()
 	must(t, err)
 	mac := hmac.New(sha256.New, signing.Seed())
-	fmt.Fprintf(mac, "growth %q %q %d %d", c.ID, "", 0, 9)
+	fmt.Fprintf(mac, "growth %q %q %d %d", c.ID, lineage, 0, 9)
 	word := &journalpb.Growth{Journals: 9, Signature: mac.Sum(nil)}
 
 	holder := atFirst(t, c, c.Client.Config().Token)
@@ -269,7 +270,7 @@ func TestARemovedNodesWordOfGrowthStopsNobody(t *testing.T) {
 	for _, shown := range []*journalpb.Growth{nil, word} {
 		mesh, err := live.Start(live.Config{
 			TLS: key, Peers: c.MeshAddresses(), Log: slog.New(slog.DiscardHandler),
-			Introducer: introducer{&journalpb.Identity{Name: &journalpb.ClusterName{Id: c.ID}, Growth: shown}},
+			Introducer: introducer{&journalpb.Identity{Name: &journalpb.ClusterName{Id: c.ID, Lineage: lineage}, Growth: shown}},
 		})
 		must(t, err)
 		historytest.Eventually(t, "journal-2 tells it that it is removed", func() bool {

@@ -22,6 +22,8 @@ func TestAnAgentThatNeverTakesChargeIsAProblem(t *testing.T) {
 	defer cancel()
 	c := nodetest.New(t, local.Shape{Lanes: 1, Providers: []string{"alpha"}})
 	cluster, first := operator.Cluster{API: c.Client}, []model.NodeID{config.ID("journal-1"), config.ID("agent-1")}
+	c.Start(nodes(model.Journal, 1, 2, 3)...)
+	c.Stop(c.Nodes()...)
 	c.Start(first...)
 	historytest.Eventually(t, "the agent to be named", func() bool {
 		status, _ := cluster.Status(ctx)

@@ -52,6 +52,8 @@ type load struct {
 
 	acknowledged atomic.Int64
 	longestWait  time.Duration
+	// answered counts the replies, and misplaced those that did not come once and in order.
+	answered, misplaced atomic.Int64
 	// lanes holds those on which a short job has run.
 	lanes sync.Map
 	jobs  atomic.Int64
@@ -94,12 +96,16 @@ func (u user) startLoad() *load {
 }
 
 func (l *load) sendMessages(ctx context.Context) {
-	session, err := l.api.OpenSession(l.Context(), func(*reprisev1.Reply) {})
+	session, err := l.api.OpenSession(l.Context(), func(reply *reprisev1.Reply) {
+		if l.answered.Add(1) != reply.Tag {
+			l.misplaced.Add(1)
+		}
+	})
 	if err != nil {
 		l.Error(err)
 		return
 	}
-	defer session.Close()
+	context.AfterFunc(l.Context(), func() { session.Close() })
 	for tag := int64(1); ctx.Err() == nil; tag++ {
 		began := time.Now()
 		if err := session.Send(l.Context(), client.Message{Job: l.tally, Tag: tag, WantReply: true}); err != nil {
@@ -162,4 +168,13 @@ func (l *load) verifyAs(operator user) {
 	}
 	operator.ok("replay", job)
 	l.Logf("%d messages, the longest wait %v; %d jobs; %s", seen, l.longestWait, l.jobs.Load(), operator.ok("replay"))
+}
+
+// wantEveryReply follows verify.
+func (l *load) wantEveryReply() {
+	l.Helper()
+	l.eventually("every message has had its reply", func() bool { return l.answered.Load() >= l.acknowledged.Load() || l.misplaced.Load() > 0 })
+	if n := l.misplaced.Load(); n > 0 {
+		l.Errorf("%d of %d replies to %d messages are out of place", n, l.answered.Load(), l.acknowledged.Load())
+	}
 }

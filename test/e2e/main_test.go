@@ -252,3 +252,13 @@ func (v value) replayed() value {
 	}
 	return v
 }
+
+func must[T any](value T, err error) func(*testing.T) T {
+	return func(t *testing.T) T {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return value
+	}
+}

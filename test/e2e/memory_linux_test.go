@@ -44,16 +44,6 @@ type cappedCluster struct {
 	api *client.Client
 }
 
-func must[T any](value T, err error) func(*testing.T) T {
-	return func(t *testing.T) T {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-		return value
-	}
-}
-
 func newCappedCluster(t *testing.T) *cappedCluster {
 	c := &cappedCluster{Cluster: must(local.Create(t.TempDir(), local.Shape{}))(t), t: t}
 	c.Binary, c.NodeMemoryMiB = reprise, budgetMiB

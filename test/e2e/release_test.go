@@ -39,24 +39,28 @@ func newRelease(commit string, semantics int) release {
 	})}
 }
 
-// fromEachRelease gives a test one user with a release, who has started a cluster, and the same user with this source.
-func fromEachRelease(t *testing.T, test func(r release, old, upgraded user)) {
+// users returns one with the release, and the same user with this source.
+func (r release) users(t *testing.T) (old, upgraded user) {
 	if testing.Short() {
-		t.Skip("it builds and runs each release")
+		t.Skip("it builds and runs a release")
 	}
+	if output, err := exec.Command("git", "cat-file", "-e", r.commit+"^{commit}").CombinedOutput(); err != nil {
+		t.Skipf("this needs commit %s, from a clone with the whole history: %v: %s", r.commit, err, output)
+	}
+	upgraded = newUser(t)
+	old = upgraded
+	old.binary = must(r.build())(t)
+	t.Cleanup(func() { upgraded.ok("down") })
+	return old, upgraded
+}
+
+// fromEachRelease gives a test those users, of whom the first has started a cluster.
+func fromEachRelease(t *testing.T, test func(r release, old, upgraded user)) {
 	t.Parallel()
 	for _, r := range releases {
 		t.Run(r.commit, func(t *testing.T) {
 			t.Parallel()
-			if output, err := exec.Command("git", "cat-file", "-e", r.commit+"^{commit}").CombinedOutput(); err != nil {
-				t.Skipf("this needs commit %s, from a clone with the whole history: %v: %s", r.commit, err, output)
-			}
-			upgraded := newUser(t)
-			old := upgraded
-			var err error
-			old.binary, err = r.build()
-			old.must(err)
-			t.Cleanup(func() { upgraded.ok("down") })
+			old, upgraded := r.users(t)
 			old.ok("up", "--detach", "--lanes", "2", "--archive", "archive")
 			test(r, old, upgraded)
 		})
@@ -115,7 +119,7 @@ def main(args):
 
 const fragile = "def main(args):\n    recv(kind = 'client')\n    fail('a bug')\n"
 
-// booker holds a window that starts some seconds after it does, with a command queued, and returns that's outcome.
+// booker holds a window that starts some seconds after it does, with a command queued, and returns whether that ran.
 const booker = `
 def measure(args):
     return run(book(args["device"], 60, at = now() + args["after"], wait = False), "qubit q; bit c; c = measure q;", shots = 8).ok
@@ -193,6 +197,7 @@ func upgradeUnderLoad(r release, old, u user, stop func()) {
 	u.ok("quota", "set", "lab", "90m")
 	u.ok("send", failing, "0")
 	l.verify()
+	l.wantEveryReply()
 	for job, state := range map[string]string{waiting: "succeeded", near: "succeeded", failing: "failed", sibling: "terminated"} {
 		u.eventually("job "+job+" has ended", func() bool { return u.json("status", job).at("state") != "running" })
 		u.eventually("job "+job+" has "+state, func() bool { return u.json("status", job).at("state") == state })

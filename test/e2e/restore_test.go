@@ -12,7 +12,6 @@ import (
 
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/node/config"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // archivingOperator starts a cluster that archives every half second.
@@ -122,7 +121,7 @@ func TestAnOlderCopyOfTheFolderGivesNoNameTwice(t *testing.T) {
 	u.contains(u.change("add-journal"), "Added journal-5")
 
 	u.ok("down")
-	u.contains(u.change("add-agent", "cirq", "--dir", "backup", "--offline"), "agent-5")
+	u.fails("only before its founding", "cluster", "add-agent", "cirq", "--dir", "backup", "--offline")
 }
 
 func TestTheOfflineFlagStillTellsAClusterThatIsUp(t *testing.T) {
@@ -131,19 +130,6 @@ func TestTheOfflineFlagStillTellsAClusterThatIsUp(t *testing.T) {
 	u.copyFolder("backup")
 	u.contains(u.change("add-agent", "acme", "--offline"), "agent-3")
 	u.contains(u.change("add-agent", "bolt", "--dir", "backup"), "agent-4")
-}
-
-func TestANameThatWasIssuedOfflineIsNotGivenAgain(t *testing.T) {
-	t.Parallel()
-	knownbug.Fails(t, "agent-3 was given twice")
-	u := newOperator(t)
-	u.copyFolder("backup")
-	u.ok("down")
-	u.contains(u.change("add-agent", "acme", "--offline"), "agent-3")
-	u.ok("up", "--detach")
-	if strings.HasPrefix(u.change("add-agent", "bolt", "--dir", "backup"), "agent-3") {
-		t.Error("agent-3 was given twice")
-	}
 }
 
 func TestANodeThatNeverWasIsRefused(t *testing.T) {

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/lab/audit/trace"
+	"github.com/reprise-grid/reprise/internal/lab/audit/trials"
 	"github.com/reprise-grid/reprise/internal/node/config"
 )
 
@@ -58,4 +60,21 @@ func TestAnUpgradeToTheNextSemanticsUnderLoad(t *testing.T) {
 	}
 	upgraded.ok("up", "--detach", "--lanes", "2")
 	upgraded.change("wait")
+}
+
+// The trial's agent is of this source, so the cluster of semantics 2 is too.
+func TestNoCommandRunsTwiceThroughALossFromBeforeLeases(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs clusters on the real clock")
+	}
+	t.Parallel()
+	before, recorder := newUser(t).underSemantics(2), trace.NewRecorder("", 0)
+	for _, restore := range []bool{false, true} {
+		trials.Loss{Restore: restore, Dir: t.TempDir(), Before: before, Semantics: 2, Binary: reprise}.Try(t.Context(), recorder)
+	}
+	for _, trial := range recorder.Trace().Trials {
+		if trial.Got != trial.Want {
+			t.Errorf("%s: got %s, want %s", trial.What, trial.Got, trial.Want)
+		}
+	}
 }

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// progressWait bounds a question about one cell. Nodes of the first release do not answer it.
+	// progressWait bounds a question about one cell.
 	progressWait = 400 * time.Millisecond
 	// A part that has been held back for behindAfter is worth telling of.
 	behindAfter = time.Second

@@ -28,8 +28,6 @@ func (c Cluster) AwaitAuthority(ctx context.Context, name string, issued bool) e
 
 func lacking(node *reprisev1.NodeStatus, authority string, issued bool) string {
 	switch {
-	case len(node.TrustedAuthorities) == 0:
-		return "does not say whom it trusts; upgrade it"
 	case !slices.Contains(node.TrustedAuthorities, authority):
 		return "does not trust the new authority; copy ca.crt to it"
 	case issued && !slices.Equal(node.IssuingAuthorities, []string{authority}):

@@ -41,15 +41,13 @@ type Agent struct {
 	Provider string
 	// Up names its devices that are not down.
 	Up []string
-	// Outdated says that it ran before leases began, and has not shown since that it keeps them.
-	Outdated bool
 }
 
 // Agents lists every agent that has ever started, by node.
 func (g *Grid) Agents() []Agent {
 	var agents []Agent
 	for _, a := range g.agents.Values() {
-		known := Agent{Node: a.node, Incarnation: a.incarnation, Up: a.deviceNames(false), Outdated: a.switched != 0}
+		known := Agent{Node: a.node, Incarnation: a.incarnation, Up: a.deviceNames(false)}
 		if !a.gone() {
 			known.Provider = a.provider
 		}

@@ -64,6 +64,7 @@ func newDesk(t testing.TB, windows ...*journalpb.Window) *desk {
 	topology := &journalpb.Topology{Nodes: []*journalpb.JournalNode{{Id: uint32(journalNode)}}, Lanes: []*journalpb.LaneConfig{lane, lane}}
 	d.agent = agent.New(d, topology, d.driver)
 	d.agent.Flush()
+	d.agent.Receive(actor.Addr{Node: journalNode}, &meshpb.Time{Question: &meshpb.GetTime{Incarnation: d.source}, Time: int64(d.Now())})
 	d.change(0, 1, windows...)
 	return d
 }

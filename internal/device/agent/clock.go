@@ -7,9 +7,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
-// plausibleLag is more than an idle cluster's latest seal can be old.
-const plausibleLag = time.Second
-
 // longestStandstill is more than a new leader can be behind the time that its predecessor told. A larger step back is to another history.
 const longestStandstill = 10 * time.Second
 
@@ -25,8 +22,6 @@ type clock struct {
 	asking bool
 	// floor is where time stands until it has made up for a step back. A window that has ended must not open again.
 	floor model.Time
-	// told says that a leader has answered, which those of the first release never do.
-	told bool
 	// wall is the wall clock less the uptime, at the last look. slept is the uptime at which that last jumped forward, until the time is known again.
 	wall  model.Time
 	slept time.Duration
@@ -76,7 +71,7 @@ func (a *Agent) setTime(m *meshpb.Time) {
 		offset = a.env.Now() - model.Time(a.env.Uptime())
 	}
 	least, most := model.Time(m.GetTime())-model.Time(a.env.Uptime()), model.Time(m.GetTime()-m.GetQuestion().GetAsked())
-	next := clock{set: true, told: true, offset: min(max(offset, least), most), wall: a.clock.wall}
+	next := clock{set: true, offset: min(max(offset, least), most), wall: a.clock.wall}
 	if time.Duration(m.GetQuestion().GetAsked()) < a.clock.slept {
 		next.slept = a.clock.slept
 	}
@@ -92,16 +87,4 @@ func (a *Agent) catchUp(sealed model.Time) {
 	if behind := sealed - a.now(); behind > 0 {
 		a.clock.offset, a.due = sealed-model.Time(a.env.Uptime()), true
 	}
-	if !a.clock.told { // no leader will say more
-		a.clock.slept = 0
-	}
-}
-
-// mayBegin reports whether the clock is good enough to take up a first schedule. Journal nodes of the first release
-// tell no time, so a wall clock that fits the schedule's will do. Its later steps are not followed.
-func (a *Agent) mayBegin(sealed model.Time) bool {
-	if now := a.env.Now(); !a.clock.set && time.Duration(now-sealed).Abs() <= plausibleLag {
-		a.clock.set, a.clock.offset = true, now-model.Time(a.env.Uptime())
-	}
-	return a.clock.set
 }

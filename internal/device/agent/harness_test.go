@@ -44,6 +44,8 @@ type world struct {
 	epoch     uint64
 	schedule  *journalpb.Schedule
 	unapplied []model.Input
+	// stepped says that the test has taken over telling the time.
+	stepped bool
 	// frozen stops the seals, as an election in the control lane does.
 	frozen bool
 	seqs   map[[2]uint64]uint64 // by source and lane
@@ -85,6 +87,9 @@ func (w *world) runTo(d time.Duration) { w.sim.Run(d - w.sim.Now()) }
 func (w *world) serve(env actor.Env, from actor.Addr, msg any) {
 	if late, ok := msg.(*meshpb.OfferReply); ok { // A test has held it back.
 		env.Send(agentAddr, late)
+	}
+	if question, ok := msg.(*meshpb.GetTime); ok && !w.stepped {
+		env.Send(from, &meshpb.Time{Question: question, Time: int64(at(w.sim.Now()))})
 	}
 	offer, ok := msg.(*meshpb.Offer)
 	if !ok {
@@ -164,6 +169,7 @@ func (w *world) post(msg any) { w.journal.Post(agentAddr, msg) }
 
 // tellTime steps the agent's clock, by saying that logical time is that far ahead.
 func (w *world) tellTime(ahead time.Duration) {
+	w.stepped = true
 	question := &meshpb.GetTime{Incarnation: w.schedule.Incarnation, Asked: int64(w.sim.Now())}
 	w.post(&meshpb.Time{Question: question, Time: int64(at(w.sim.Now() + ahead))})
 }

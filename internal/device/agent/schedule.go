@@ -25,7 +25,7 @@ func (a *Agent) updateSchedule(update *meshpb.ScheduleUpdate) {
 	if epoch <= a.epoch || !update.GetWhole() && model.Epoch(update.GetSince()) > a.epoch {
 		return
 	}
-	if a.epoch == 0 && !a.mayBegin(model.Time(update.GetTime())) {
+	if a.epoch == 0 && !a.clock.set {
 		return
 	}
 	a.noteNews(update)

@@ -42,8 +42,6 @@ type agentWatch struct {
 	addr    actor.Addr
 	expires time.Duration
 	silent  int
-	// outdated says that its heartbeats do not count. Once its devices are down it reports them up, and is told why that is refused.
-	outdated bool
 	// changes are the latest updates, which together lead from the Since of the first to now.
 	changes []*meshpb.ScheduleUpdate
 	// changed is the epoch from which the schedule is known to have stayed the same.
@@ -104,9 +102,7 @@ func (h *Host) renewLeases() {
 func (h *Host) watchSchedule(from actor.Addr, have model.Epoch) {
 	a := h.agent(from.Node)
 	now := h.env.Uptime()
-	if a.addr, a.expires = from, now+watchLease; !a.outdated {
-		a.silent = 0
-	}
+	a.addr, a.expires, a.silent = from, now+watchLease, 0
 	if have >= h.seal.Epoch || h.unvouched {
 		return
 	}
@@ -133,7 +129,6 @@ func (h *Host) reportSilentAgents() {
 	counting := h.leading() && s.stuckTicks <= int(time.Second/copies.TickEvery)
 	for _, agent := range h.grid.Agents() {
 		a := h.agent(agent.Node)
-		a.outdated = agent.Outdated
 		if a.silent++; !counting || len(agent.Up) == 0 {
 			a.silent = 0
 		}
@@ -145,9 +140,6 @@ func (h *Host) reportSilentAgents() {
 		}
 		a.silent = 0
 		detail := agent.Node.String() + " has been silent for " + SilenceLimit.String()
-		if a.outdated {
-			detail += ", or runs a release that cannot keep the rules now in force"
-		}
 		down := model.Input{
 			Kind: model.KindControl, Source: model.SourceOf(h.env.Self().Node, 0),
 			Body: model.Marshal(&journalpb.Control{Kind: &journalpb.Control_DevicesDown{DevicesDown: &journalpb.DevicesDown{
@@ -170,7 +162,7 @@ func (h *Host) tellHeard(to model.NodeID, agent uint32) {
 }
 
 func (h *Host) heardElsewhere(m *meshpb.AgentHeard) {
-	if a := h.schedules.agents[model.NodeID(m.Agent)]; a != nil && !a.outdated {
+	if a := h.schedules.agents[model.NodeID(m.Agent)]; a != nil {
 		a.silent = min(a.silent, int(time.Duration(m.Ago)/copies.TickEvery))
 	}
 }

@@ -17,18 +17,9 @@ func TestALostMajorityLosesNothingThatWasArchived(t *testing.T) {
 
 func TestNoCommandRunsTwiceThroughALoss(t *testing.T) {
 	t.Parallel()
-	tryLosses(t, 0)
-}
-
-func TestBeforeSemantics3NoCommandRunsTwiceThroughALoss(t *testing.T) {
-	t.Parallel()
-	tryLosses(t, 2)
-}
-
-func tryLosses(t *testing.T, semantics uint32) {
 	recorder := trace.NewRecorder("", 0)
 	for _, restore := range []bool{false, true} {
-		trials.Loss{Restore: restore, Semantics: semantics, Dir: t.TempDir(), Binary: os.Args[0]}.Try(t.Context(), recorder)
+		trials.Loss{Restore: restore, Dir: t.TempDir(), Binary: os.Args[0]}.Try(t.Context(), recorder)
 	}
 	wantAllAsExpected(t, recorder)
 }

@@ -77,13 +77,19 @@ func (c *Cluster) Start(ids ...model.NodeID) {
 		}
 		c.awaitListening(id, done)
 	}
-	if !c.Unfounded && !slices.ContainsFunc(c.Journals, func(j config.Journal) bool { return !j.Added && c.stops[config.ID(j.Name)] == nil }) {
+	if !c.Unfounded && c.canBegin() {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 		defer cancel()
 		if err := c.Found(ctx, c.ClientPath()); err != nil {
 			c.t.Errorf("founding: %v", err)
 		}
 	}
+}
+
+// canBegin reports whether every founder runs. A sole replica needs a worker too.
+func (c *Cluster) canBegin() bool {
+	witnessed := c.Replicas > 1 || slices.ContainsFunc(c.Nodes(), func(id model.NodeID) bool { return id.Role() == model.Worker && c.stops[id] != nil })
+	return witnessed && !slices.ContainsFunc(c.Journals, func(j config.Journal) bool { return !j.Added && c.stops[config.ID(j.Name)] == nil })
 }
 
 // Found spends the right in a client.json, if it has one.

@@ -30,9 +30,9 @@ func copyWithout(t *testing.T, from, pattern, first string) string {
 	t.Helper()
 	to := t.TempDir()
 	err := os.CopyFS(to, os.DirFS(from))
-	names, _ := filepath.Glob(filepath.Join(to, pattern))
+	names, _ := filepath.Glob(filepath.Join(to, "lineage-*", pattern))
 	for _, name := range names {
-		if name >= filepath.Join(to, first) {
+		if name >= filepath.Join(name, "../..", first) {
 			err = errors.Join(err, os.Remove(name))
 		}
 	}
@@ -59,7 +59,7 @@ func TestAnArchiveThatLacksAnEndOrAPackIsNotWhole(t *testing.T) {
 	old.Submit(large, nil)
 	from := old.ArchiveLocation()
 	count := func(pattern string) int {
-		names, _ := filepath.Glob(filepath.Join(from, pattern))
+		names, _ := filepath.Glob(filepath.Join(old.ArchivePrefix(), pattern))
 		return len(names)
 	}
 	historytest.Eventually(t, "a pack", func() bool { return count("packs-1/*") > 0 })

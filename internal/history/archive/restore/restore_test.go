@@ -208,7 +208,11 @@ func TestAnArchiveThatHangsOrRefusesStallsNoJob(t *testing.T) {
 		}
 	}))
 	t.Cleanup(store.Close)
-	c := newCluster(t, local.Shape{Archive: "s3://journal?region=us-east-1&use_path_style=true&endpoint=" + store.URL})
+	// A founding waits for its archive.
+	c := newCluster(t, local.Shape{})
+	c.Start(c.Nodes()...)
+	c.Stop(c.Nodes()...)
+	c.Archive = "s3://journal?region=us-east-1&use_path_style=true&endpoint=" + store.URL
 	c.Start(c.Nodes()...)
 	job := c.Wait(c.Submit(nodetest.Relay, ring("60")))
 	wantJob(t, c, job, c.Logs(&reprisev1.LogsRequest{Job: job.Id, ThroughEpoch: job.EndEpoch}))

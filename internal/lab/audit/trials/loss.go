@@ -63,10 +63,11 @@ def main(args):
 // Loss is a way for a cluster of its own to lose the end of its journal, under load.
 type Loss struct {
 	// Restore has a new cluster go on from the archive. Otherwise two of three disks are lost, and the third is behind.
-	Restore bool
-	// Semantics, if set, is the version that the cluster is founded with.
-	Semantics   uint32
+	Restore     bool
 	Dir, Binary string
+	// Before, if set, is the executable that runs the cluster until the loss, and Semantics the version that it founds with.
+	Before    string
+	Semantics uint32
 }
 
 type lossRun struct {
@@ -132,7 +133,7 @@ func (r *lossRun) run(ctx context.Context) error {
 		return err
 	}
 	before := len(r.device.commands())
-	if !r.Restore {
+	if next.Binary = r.Binary; !r.Restore {
 		next.Flags = acceptLoss
 		err = errors.Join(os.RemoveAll(old.DataDir(first)), os.RemoveAll(old.DataDir(model.NodeOf(model.Journal, 2))))
 	}
@@ -246,7 +247,7 @@ func (r *lossRun) create(name string) (*local.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.Binary, c.Semantics = r.Binary, cmp.Or(r.Semantics, c.Semantics)
+	c.Binary, c.Semantics = cmp.Or(r.Before, r.Binary), cmp.Or(r.Semantics, c.Semantics)
 	return c, c.Save()
 }
 

@@ -55,5 +55,4 @@ whose version leaps at an accepted loss. They only ever refuse, so a missing or 
 ## What is left
 
 - An old image serves until something newer reaches it, if it has no archive. [That cannot be closed.](bugs/an-old-founder-forked-its-cluster.md) Nor can it check word that was signed with a later key than it has.
-- If the archive is unmounted when a cluster first uses it, the mount point becomes the archive. The nodes say so once the mount hides it, and it can be moved.
 - A recovery with no log left cannot tell the archives of two clusters of earlier releases apart.

@@ -14,7 +14,7 @@ gRPC streams: actors already retry and renew, so they need datagrams, and a seco
 ways to block. That choice was reasoned, not measured.
 
 A frame names its type by a 32-bit hash of the protobuf name, so packages add messages without a central table. A
-collision stops the program at its first send, and so fails every test. An unknown type is skipped, for rolling upgrades.
+collision stops the program at its first send, and so fails every test. An unknown type is skipped.
 
 ## Measured
 

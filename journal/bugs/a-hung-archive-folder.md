@@ -8,7 +8,7 @@
 
 **Fix.** Each call to a folder runs beside its caller (`internal/history/archive/store.go`). Once it has taken 250 ms, a probe asks for the folder's free space and reads the archive's name. If the probe has no answer for 20 s, the calls fail as in any other outage, and new ones fail at once until it has one. A caller whose context has ended leaves when the probe has waited 2 s, and after 10 s at most. The error never reads as a missing object or an empty archive.
 
-An empty journal node waits for that verdict, and then fills from its peers but founds no cluster. At first it left after about 4 s, and a tester of the fix had nodes that had lost their marks found an empty cluster beside a folder that took 8 s to wake.
+A [founding](../founding.md) waits until the folder answers.
 
 A plain time limit on calls was not used: a slow but sound store may need minutes to sync a segment, and would never archive it. Bounding the waits in the keeper would have left its goroutines running on a closed journal.
 

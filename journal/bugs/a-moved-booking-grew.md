@@ -15,7 +15,7 @@
 **A second case.** A booking that was made under semantics 1 can move once the cluster is switched, and still grew. A tester of this fix showed it on the running system. Its job keeps a language without `refresh`.
 From semantics 3 (`ShowsMovedWindows`), such a job gets the window's times with each outcome of a command, in a further field `window`, if that window may have moved. The session reads them there.
 To give them only with failures was tried, and missed a fault that comes between commands. To give up the rest would have failed the commands that wait.
-`test_a_booking_that_moves_after_the_switch_does_not_grow` shows it.
+`test_a_booking_that_moves_after_an_upgrade_does_not_grow` shows it.
 
-**Limit.** Semantics 2 is released, and tells such a job nothing. While that is in force, a booking from semantics 1 that has moved can still grow when it takes its rest after a fault.
-`test_a_booking_that_has_moved_does_not_grow_after_a_fault` is expected to fail for semantics 2. The session cannot tell when its first command began, and a lower guess would cut the booking short.
+**A third case.** Semantics 2 tells such a job nothing, so under it the booking still grew after a fault. No cluster [serves under old rules](../one-protocol.md) any longer.
+`test_a_booking_that_has_moved_does_not_grow_after_a_fault` shows it.

@@ -13,11 +13,9 @@ The same list lets `may-stop`, `drain` and `resume` refuse a name that the clust
 
 **Tests.** `TestAnOlderCopyOfTheFolderGivesNoNameTwice`, `TestOfTwoClaimsToANameOnlyTheFirstHolds`, `TestANodeThatNeverWasIsRefused`, `TestTheOfflineFlagStillTellsAClusterThatIsUp`, and the grid's `agent_keeps_provider.txt`.
 
-**Cost.** `add-agent` and `add-worker` need a majority of lane 0, or `--offline`, which still claims the name if the cluster answers within 3 s. The topology and the API have new fields.
+**A second case.** A name that `--offline` issued while the cluster was down was unknown to it until that node started, and an older folder gave it again. Now `--offline` does without the cluster only before
+the [founding](../founding.md). It notes the name in the right to found, and the first topology claims it. `TestTheFirstWaitFoundsTheClusterAndClaimsTheNamesIssued` shows that.
 
-**What is left.** A name that was issued while the cluster was down, or by an earlier release, is unknown to the cluster until its node starts. Such a worker's is forgotten again after an hour of silence.
-`TestANameThatWasIssuedOfflineIsNotGivenAgain` is expected to fail.
+**Cost.** After the founding, `add-agent` and `add-worker` need a majority of lane 0. The topology and the API have new fields.
 
-**Why no fix closes it while names go in order.** One folder issues a name while the cluster is down, and is not used again. The cluster and the older copy are then the same as if it had issued none, so they give the next name, which is that one.
-Only random names would avoid it, and the names of earlier releases only if every new name were random. That would break each script that follows the released guides and expects `agent-3`, so it was not tried.
-The grid refuses a second provider under one name, and tells it to get another.
+**Limit.** The cluster cannot know a name that an earlier release issued without it, until that node starts or the same folder issues another. The grid refuses a second provider under one name, and tells it to get another.

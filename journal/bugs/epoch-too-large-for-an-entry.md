@@ -12,7 +12,7 @@ the same one at each start, so a smaller order helps only later epochs.
 with. The ledger keeps that cell, so a new leader goes on from there. Until the last piece the leader admits nothing for cells, and copies do
 not run. A host sends a piece only when asked for it. Decisions and hashes are unchanged, and readers of history skip the new kind as bookkeeping.
 
-An epoch that fits is never cut, so nodes of an earlier release meet the new kind only where they would have stopped anyway.
+An epoch that fits is never cut.
 
 **Tests.** `TestAnEpochTooLargeForAnEntryRunsAndReplays`, `TestANewLeaderGoesOnBetweenTwoPiecesOfAnEpoch`,
 `TestACopyWaitsForTheLastPieceOfAnEpochAndIsFedMeanwhile`. The simulator's epochs are too small to be cut; it was run once with pieces of 60 bytes.

@@ -1,0 +1,13 @@
+# An unmounted mount point became the archive
+
+**How it showed.** If a journal node lacked the archive's mount when the cluster first used it, that node named the empty folder beneath, and could archive there and drop its log.
+
+**Found by.** A reading of the design.
+
+**Cause.** Each node claimed an empty archive by itself, and nothing checked that all saw the same one.
+
+**Fix.** The [founding](../founding.md) has the first node name the archive, and begins no lane until every other has seen that name.
+
+**Test.** `TestAFoundingWaitsUntilEveryNodeSeesTheArchive`.
+
+**Limit.** Nodes on one machine share its mounts, so they cannot check each other.

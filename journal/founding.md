@@ -1,0 +1,38 @@
+# Who founds a cluster
+
+## The problem
+
+Journal nodes with empty folders founded a cluster by themselves. A mistyped folder, a disk that was not mounted or a new container looks the same, and gave an empty cluster
+that took jobs. Each guard against that had a hole which the next one covered: a mark beside the configuration, a trial of whether that could be written, and a question to the archive
+with its own timeouts. [Containers still got through](bugs/an-empty-cluster-over-a-typing-error.md).
+
+Two more faults came from having no moment of founding. An unmounted mount point [became the archive](bugs/a-mount-point-became-the-archive.md), and names issued before the start
+[were given again](bugs/an-older-folder-gave-a-name-twice.md).
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| More marks on the nodes | Cannot work. A first start and a later start of the same images have the same files. |
+| A new command, like TigerBeetle's `format` | Breaks every set-up by the released guide. A script that runs it at each start brings the fault back. |
+| Any `cluster wait` founds, unless its file has seen a lineage | Every `client.json` of an earlier release could found, and so could a revoked token. |
+| **`init` grants one right, and the first `cluster wait` spends it** | Chosen. The guide stands, and what tells the two starts apart is on the operator's machine. |
+
+## The design
+
+- **The right is a key, and the cluster's id is its hash.** So nodes need no new setting, no token can found, and nobody has a key for a cluster of an earlier release.
+- **It is spent on named folders.** Deleting it first would strand an interrupted command. Deleting it last would leave it live after one, perhaps for years. So the command first saves a lineage
+  and a random word from each founder's folder, and no other folder takes its word. A word for each process was considered, but a node's restart would then strand the founding.
+- **A node's leave to begin lasts only for its process.** Nothing on its disk can found again. After a restart, the repeated command gives it anew. The node starts its actors afresh on getting it, so that no lane changes its mind while it runs.
+- **The first node names the archive, and every other must see that name** before any begins.
+- **Nodes begin in order.** Of two copies of a right that are used at once, only the one that has the first node gets any. Commands that share a file take turns by a lock.
+- **A copy goes by the original file, if it can reach it.** So a backup on the same machine does not hold a second right.
+
+## Cost
+
+A founding needs all journal nodes and the archive; before, each lane needed only its own replicas. `client.json` must be writable for the first wait. A script that never ran `cluster wait` must do so,
+and a folder from an earlier `init` that was never started must be made again.
+
+## What is left
+
+A copy of `client.json` from before the founding, on another machine, is the same as one that was moved there. It founds a second cluster if all disks and the archive are empty. That one has another lineage, so no node of the first mixes with it.

@@ -1,0 +1,32 @@
+# One protocol, and one live semantics
+
+## The problem
+
+Three releases spoke `reprise-mesh/1`, so that an upgrade could roll. Each change between nodes needed a flag, and eleven of the predicates in `core/rules` were such flags, which no machine asked.
+[The gate](gate.md) would have needed both hot paths in one binary, with the old one's faults. Serving under old rules also kept their bugs alive, such as [a booking that grew](bugs/a-moved-booking-grew.md).
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Keep rolling, with both protocols | Not built. A lane with one old worker could not promise that two workers vouch for each output. |
+| A command that converts stopped folders | Not built. The unverified tail needs workers and a grid, so it would be a second cluster. |
+| **A full stop, after which the cluster switches by itself** | Chosen. On one machine, clients waited 0.7 to 1.8 s across the stop, in six runs from three releases. |
+
+## The design
+
+- **Inputs meet the rules under which they were acknowledged.** A control input takes effect at the next seal, so the leader seals the open epoch under the old rules before it switches.
+  No lane admits an input until it has switched. So old rules meet only what an old release saved.
+- **Both sides of a refusal say why.** An old node logs that it needs an upgrade only if the handshake fails, and its certificate is seen only if the handshake succeeds. A journal node picks one at random for each
+  attempt, and sends nothing either way.
+- **The stop ends every agent.** Semantics 3 let an agent without leases confirm the switch while it ran, and else took from its successor all windows of the next 15 minutes, or of all time. After a full stop, that
+  would be every upgrade. So a switch to semantics 4 takes such an agent to have stopped, and the operator must see to that.
+
+## What failed
+
+At first the successor still waited the usual 4 s for an open window. A Python booking of the first release asks for its rest half a second later, was refused, and lost it.
+The tests with Starlark jobs had passed; one that made the booking with that release's own library found it.
+
+## What stays
+
+`SparesLeaders` gives the first topology of an old configuration. `AnswersForReplies` says what an old tail's verification promises. `ArchivesByCell` picks the layout for history of semantics 1.

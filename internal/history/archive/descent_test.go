@@ -152,3 +152,21 @@ func TestANodeThatAnOldForkGaveUpAddsNothing(t *testing.T) {
 	}
 	startReplica(t, folder, forked(80, lastEpoch), replicaOptions{era: 1}).awaitCompacted(t)
 }
+
+func TestARunDoesNotGoOnFromAnothersSegmentWithTheSameSummary(t *testing.T) {
+	t.Parallel()
+	folder, script, other := t.TempDir(), historytest.NewScript(1, 1, 0, lastEpoch, 100), historytest.NewScript(1, 1, 0, lastEpoch, 100)
+	end := archivedOnly(t, t.TempDir(), script).segment(t, 2).End
+	changed := false
+	for at := end.Index; !changed; at-- {
+		for in := range model.Inputs(other.Entries[at-1]) {
+			if in.Kind == model.KindResults || in.Kind == model.KindClient {
+				in.Body[0], changed = in.Body[0]+1, true
+			}
+		}
+	}
+	other.Entries = other.Entries[:end.Index+1]
+	first := startReplica(t, folder, other, replicaOptions{keepLocal: time.Hour})
+	historytest.Eventually(t, "three segments", func() bool { return uint64(first.Epoch()) == end.Epoch })
+	startReplica(t, folder, script, replicaOptions{keepLocal: time.Hour}).awaitProblem(t, "is not the one in the log")
+}

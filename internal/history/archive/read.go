@@ -244,30 +244,14 @@ func (a *Archive) Extent(ctx context.Context) ([]uint64, error) {
 		if extent[lane], err = a.count(ctx, model.LaneID(lane)); err != nil {
 			return nil, err
 		}
-		for ; extent[lane] > 0; extent[lane]-- {
-			// Damage is left to its readers.
-			if fits, err := a.fits(ctx, extent, model.LaneID(lane), topology.Lanes[lane].AfterEpoch, control.End.Epoch); fits || errors.Is(err, errDamaged) {
-				break
-			} else if err != nil {
+		// An earlier release's recovery may have left those of an earlier lane of that number.
+		if after := topology.Lanes[lane].AfterEpoch; after > 0 {
+			if shared, err := a.sharedThrough(ctx, extent, model.LaneID(lane), after); err != nil {
 				return nil, err
+			} else if shared <= after {
+				extent[lane] = 0
 			}
 		}
 	}
 	return extent, nil
-}
-
-// fits reports whether a data lane's segments are of the control lane's history, by the last epoch that both have. One lineage may have
-// two runs, if folders were put back and started without a recovery, and each may have been the first to archive some lane.
-func (a *Archive) fits(ctx context.Context, extent []uint64, lane model.LaneID, addedAfter, sealed uint64) (bool, error) {
-	last, err := a.Summary(ctx, lane, extent[lane]-1)
-	if err != nil || sealed <= addedAfter {
-		return err == nil, err
-	}
-	at, epoch := &historypb.Origin{Extent: extent}, min(last.End.Epoch, sealed)
-	seal, _, err := a.SealOf(ctx, at, model.ControlLane, epoch)
-	if err != nil {
-		return false, err
-	}
-	marker, _, err := a.SealOf(ctx, at, lane, epoch)
-	return err == nil && marker.Time == seal.Time, err
 }

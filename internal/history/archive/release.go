@@ -109,13 +109,25 @@ func (a *Archive) compare(ctx context.Context, lane *index.Lane, segment *histor
 	if !index.Intact(indexFile, segment) {
 		return damaged(receipt.Object)
 	}
-	differs := func(index uint64) error {
-		return fmt.Errorf("entry %d in the archive's object %s is not the one in the log; keep the journal nodes' disks, and delete that object's receipt to have it written again",
-			index, receipt.Object)
+	return a.compareEntries(ctx, lane, segment, divergences, 0)
+}
+
+// compareEntries holds an archived segment's entries against the replica's own, at least from one on.
+func (a *Archive) compareEntries(ctx context.Context, lane *index.Lane, segment *historypb.Summary, divergences []*journalpb.Divergence, from uint64) error {
+	receipt, holder, err := a.receipt(ctx, segmentID{lane.Lane, segment.Number})
+	if err != nil {
+		return err
 	}
-	next := segment.Start.Index + 1
+	differs := func(index uint64) error {
+		return fmt.Errorf("entry %d in the archive's object %s is not the one in the log; %s; otherwise keep the journal nodes' disks, and delete that object's receipt to have it written again",
+			index, receipt.Object, putBackAdvice)
+	}
+	next, frames := segment.Start.Index+1, framesOf(receipt)
+	for len(frames) > 1 && frames[1].FirstIndex <= from {
+		next, frames = frames[1].FirstIndex, frames[1:]
+	}
 	var stripped []byte
-	for _, frame := range framesOf(receipt) {
+	for _, frame := range frames {
 		entries, err := holder.readFrame(ctx, receipt.Object, frame)
 		if err != nil {
 			return err
@@ -180,7 +192,15 @@ func (a *Archiver) mendBefore(ctx context.Context, segment *historypb.Summary, h
 	if err != nil {
 		return err
 	}
-	if err = a.Archive.confirm(ctx, before); errors.Is(err, ErrMissing) || errors.Is(err, errDamaged) {
+	lastSeal, err := a.Index.EntryOf(ctx, model.Epoch(before.End.Epoch))
+	if err != nil {
+		return err
+	}
+	// Two runs that part after a segment's last seal may give it the same summary, and one must not go on from the other's entries.
+	if err = a.Archive.confirm(ctx, before); err == nil {
+		err = a.Archive.compareEntries(ctx, a.Index, before, head.Divergences, lastSeal)
+	}
+	if errors.Is(err, ErrMissing) || errors.Is(err, errDamaged) {
 		return a.upload(ctx, before, head, err)
 	}
 	return err

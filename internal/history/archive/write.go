@@ -27,6 +27,8 @@ const (
 	frameBytes = 4 << 20
 	// uploadTimeout bounds the writing and reading back of one segment.
 	uploadTimeout = 15 * time.Minute
+
+	putBackAdvice = `data folders that were put back from a copy need a recovery, as in "Going back to copies of the folders" in docs/recovery.md`
 )
 
 var errForeign = errors.New("holds another cluster's journal")
@@ -43,9 +45,7 @@ func (a *Archive) confirm(ctx context.Context, segment *historypb.Summary) error
 		return err
 	}
 	if !proto.Equal(archived, segment) {
-		return fmt.Errorf("archive %s %w (segment %d of lane %d differs); "+
-			`data folders that were put back from a copy need a recovery, as in "Going back" in docs/operations.md; otherwise give each cluster its own archive`,
-			a.location, errForeign, id.number, id.lane)
+		return fmt.Errorf("archive %s %w (segment %d of lane %d differs); %s; otherwise give each cluster its own archive", a.location, errForeign, id.number, id.lane, putBackAdvice)
 	}
 	receipt, holder, err := a.receipt(ctx, id)
 	if err == nil {

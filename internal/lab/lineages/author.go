@@ -98,7 +98,12 @@ func (a *author) chain() {
 	}
 	hashes := &journalpb.Hashes{FromEpoch: uint64(a.control().Chained + 1)}
 	for epoch := a.control().Chained + 1; epoch <= through; epoch++ {
-		next := epochHash(hash, epoch, a.tallies)
+		// A recovery may have cut off the hash of an epoch that a log has let go, so only the ledgers have its digests.
+		var digests []model.Hash
+		for _, t := range a.tallies {
+			digests = append(digests, t.books.Unchained[epoch-t.books.FirstUnchained()])
+		}
+		next := model.EpochHash(hash, epoch, digests)
 		a.truth.before[next], a.truth.hashes[a.lineage][next] = hash, true
 		hash, hashes.Hashes = next, append(hashes.Hashes, next[:]...)
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb/historypbconnect"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
-	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
@@ -52,20 +51,20 @@ func (w *world) recoverLoss() {
 	w.expect(named != "" || len(held) == 0, Named, "a recovery has chosen among the folders of %s", held)
 	w.note("recoveries", "from", named, "lineage", lineage)
 	w.begin(lineage)
-	w.serve(lost, func(control *ledger.Ledger) {
+	w.serve(lost, func(saved, whole model.Hash) {
 		if kind == unset {
 			archived = nil
 		}
-		w.checkGoesOnFrom(named, control.Hash, archived)
+		w.checkGoesOnFrom(named, saved, whole, archived)
 	})
 }
 
-// checkGoesOnFrom wants a history that begins with a hash to be the named one, with all that is archived of that. If none is named, it must give up nothing that is archived.
-func (w *world) checkGoesOnFrom(named string, hash model.Hash, archived []archive.Lineage) {
-	w.expect(named == "" || w.truth.hashes[named][hash], Named, "the cluster goes on from another history than %s", named)
+// checkGoesOnFrom wants a new lineage's history to be the named one, with all that is archived of that. If none is named, it must give up nothing that is archived.
+func (w *world) checkGoesOnFrom(named string, saved, whole model.Hash, archived []archive.Lineage) {
+	w.expect(named == "" || w.truth.hashes[named][saved], Named, "the cluster goes on from another history than %s", named)
 	for _, l := range archived {
 		due := named == "" || l.ID == named && !w.truth.split[named]
-		w.expect(!due || w.truth.leadsTo(l.Hash, hash), Named, "with %q named, the cluster gives up some of %v", named, l)
+		w.expect(!due || w.truth.leadsTo(l.Hash, whole), Named, "with %q named, the cluster gives up some of %v", named, l)
 	}
 }
 

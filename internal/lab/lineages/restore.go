@@ -4,9 +4,9 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
-	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 )
 
 // restore begins another site from the archive, as a drill or for good. The worker keeps its folder, and so may a journal node that is left out.
@@ -50,9 +50,9 @@ func (w *world) restore() {
 		w.expect(!writes, Apart, "a restored cluster writes %s in the old archive", key)
 		return false, nil
 	})
-	w.serve(stray, func(control *ledger.Ledger) {
-		w.expect(control.Hash == end.Hash, Named, "the restored log ends at epoch %d, and not as the restore said, at %d", control.Chained, end.Epoch)
-		w.checkGoesOnFrom(named, control.Hash, archived)
+	w.serve(stray, func(saved, whole model.Hash) {
+		w.expect(saved == end.Hash, Named, "the restored log does not end as the restore said, at epoch %d", end.Epoch)
+		w.checkGoesOnFrom(named, saved, whole, archived)
 	})
 	left := old
 	if w.oneIn(2) {

@@ -13,7 +13,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
-	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
@@ -28,8 +27,9 @@ type shift struct {
 	archivers []*archive.Archiver
 }
 
-// serve starts the site's folders, of which one may be a stray's, and runs them for a while. check, if set, is shown where the control lane begins.
-func (w *world) serve(stray int, check func(control *ledger.Ledger)) {
+// serve starts the site's folders, of which one may be a stray's, and runs them for a while. check, if set, is shown the last hash
+// that the logs hold, and that of the last epoch whose inputs they hold.
+func (w *world) serve(stray int, check func(saved, whole model.Hash)) {
 	kind, now := pick(w, []weather{sound, sound, sound, flaky, flaky, down, unmounted, unset}), &w.site.now
 	s, nodes := &shift{world: w}, make([]*node, len(w.ids))
 	for i := range nodes {
@@ -39,8 +39,13 @@ func (w *world) serve(stray int, check func(control *ledger.Ledger)) {
 	s.author = w.newAuthor(w.introduce(nodes))
 	s.members = w.introduce(nodes)
 	if s.checkLinks(nodes, stray); check != nil {
-		check(s.author.control())
-		w.truth.inherit(now.run.lineage, s.author.control().Hash)
+		saved := s.author.control().Hash
+		w.truth.inherit(now.run.lineage, saved)
+		for _, r := range s.author.lanes {
+			s.author.verify(r)
+		}
+		s.author.chain()
+		check(saved, s.author.control().Hash)
 	}
 	w.log.Info("serving", "lineage", now.run.lineage, "epoch", s.author.control().Seal.Epoch)
 	for _, n := range nodes {

@@ -26,6 +26,8 @@ import (
 
 const (
 	providers = 2
+	// One seed in pairEvery has only two workers.
+	pairEvery = 29
 	// watchEvery is how often the replicas' committed entries are compared.
 	watchEvery = 25 * time.Millisecond
 	// reserveBytes is the free space at which a simulated log refuses inputs.
@@ -192,7 +194,7 @@ func (w *world) start() {
 // drawCrew returns the number of workers. Some runs have only two, unless they would lose one for good.
 func (w *world) drawCrew() int {
 	drawn := pick(w.rand, 3, 3, 4, 7)
-	if w.seed%17 == 16 && !w.hampersAWorker() && !w.cutsOneSide() && !w.reshapes() {
+	if w.seed%pairEvery == pairEvery-1 && !w.hampersAWorker() && !w.cutsOneSide() && !w.reshapes() {
 		drawn = 2
 	}
 	return cmp.Or(w.crew, drawn)

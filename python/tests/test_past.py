@@ -62,11 +62,11 @@ def test_a_changed_program_on_the_cluster_and_offline(cluster, client, vqe, tmp_
 
 def test_another_researcher_gets_nothing(cluster, vqe):
     with reprise.connect(cluster.config, user="stranger") as stranger:
+        assert not list(stranger.jobs())
         job = reprise.Job(stranger._transport, vqe.status())
         for ask in (lambda: list(job.commands()), lambda: job.rerun(VQE), lambda: job.continue_with(VQE)):
             with pytest.raises(reprise.NotFound):
                 ask()
-        assert not list(stranger.jobs())
 
 
 def test_a_continuation_borrows_and_then_books(vqe):

@@ -23,6 +23,8 @@ const (
 	stagedLog = staging + "/" + wal.Dir
 	// gaveUp is there if the old log has entries that the new one lacks.
 	gaveUp = staging + "/gave-up"
+	// seeding is there once a restore has begun to write indexes, which are of no use without its log.
+	seeding = staging + "/seeding"
 
 	readyPlan   = staging + "/ready"
 	clearedPlan = staging + "/cleared"
@@ -81,9 +83,14 @@ func Finish(files disk.FS, cluster *identity.Record) error {
 			return fmt.Errorf("installing the log of a new lineage: %w", err)
 		}
 	}
-	// A restore that broke off may have left indexes.
-	if held, err := files.List(wal.Dir); err == nil && len(held) == 0 {
-		return errors.Join(dropDerived(files), files.RemoveAll(staging))
+	if _, err := disk.ReadFile(files, seeding); err == nil {
+		held, err := files.List(wal.Dir)
+		if err == nil && len(held) == 0 {
+			err = dropDerived(files)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return files.RemoveAll(staging)
 }

@@ -112,6 +112,9 @@ const mostCataloguing = time.Minute
 
 // writeHistory gives the node its indexes and its catalog, so that new work does not depend on the old archive.
 func (r *rebuilder) writeHistory(ctx context.Context) error {
+	if err := disk.WriteFile(r.files, seeding, nil); err != nil {
+		return err
+	}
 	err, folder := r.files.RemoveAll(keeper.Folder), disk.Sub(r.files, keeper.Folder)
 	for _, lane := range r.lanes {
 		if err == nil && r.replicates(lane.index.Lane) {

@@ -105,19 +105,15 @@ func (s *Session) recoverReplies() error {
 
 // passLogged passes on the logged replies of the epochs after the vouched one.
 func (s *Session) passLogged(ids []uint64, asked map[uint64]uint64, vouched uint64) error {
-	now, err := Call(s.ctx, s.client, API.GetCluster, &reprisev1.GetClusterRequest{})
-	if err != nil {
-		return err
-	}
-	jobs, through := make([]*reprisev1.ReadRepliesRequest_Job, len(ids)), now.Epoch+1 // The epoch after the last sealed one is open.
+	jobs := make([]*reprisev1.ReadRepliesRequest_Job, len(ids))
 	for i, id := range ids {
 		jobs[i] = &reprisev1.ReadRepliesRequest_Job{Id: id, AfterEpoch: max(asked[id]-1, vouched)}
-		through = max(through, jobs[i].AfterEpoch+1)
 	}
-	return s.readReplies(s.ctx, jobs, through, func(reply *reprisev1.Reply) { s.replies.pass(reply, asked[reply.Job] != 0) })
+	return s.readReplies(s.ctx, jobs, 0, s.replies.pass)
 }
 
-// readReplies yields from the logs what the session hears of some jobs and their services, through an epoch. It may repeat some.
+// readReplies yields from the logs what the session hears of some jobs and their services, through an epoch,
+// or with 0, through the one that is open. It may repeat some.
 func (s *Session) readReplies(ctx context.Context, jobs []*reprisev1.ReadRepliesRequest_Job, through uint64, yield func(*reprisev1.Reply)) error {
 	for some := range slices.Chunk(jobs, jobsPerRead) {
 		var read uint64
@@ -125,7 +121,7 @@ func (s *Session) readReplies(ctx context.Context, jobs []*reprisev1.ReadReplies
 			for _, job := range some {
 				job.AfterEpoch = max(job.AfterEpoch, read)
 			}
-			return &reprisev1.ReadRepliesRequest{Sessions: []string{s.name}, Jobs: some, ThroughEpoch: through}
+			return &reprisev1.ReadRepliesRequest{Sessions: []string{s.name}, Jobs: some, ThroughEpoch: through, ThroughNow: through == 0}
 		}
 		if err := streamFrom(ctx, s.client, API.ReadReplies, rest, (*reprisev1.RepliesResponse).GetThroughEpoch, func(response *reprisev1.RepliesResponse) error {
 			for _, reply := range response.Replies {

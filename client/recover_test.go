@@ -15,16 +15,12 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
-func (*node) GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error) {
-	return connect.NewResponse(&reprisev1.GetClusterResponse{Epoch: 9100}), nil
-}
-
 // openBroken opens a session whose streams push reply 1 and break once a message is sent. The next ones push all from 4.
 func openBroken(t *testing.T, last uint64, logs func(pushed <-chan struct{}, send func(*reprisev1.RepliesResponse) error) error) (*Session, chan uint64) {
 	sent, pushed := make(chan struct{}), make(chan struct{})
 	n := &node{send: func(*reprisev1.SendRequest) error { return nil }}
 	n.logged = func(r *reprisev1.ReadRepliesRequest, send func(*reprisev1.RepliesResponse) error) error {
-		if r.Jobs[0].AfterEpoch >= 9000 || r.ThroughEpoch <= 9100 {
+		if r.Jobs[0].AfterEpoch >= 9000 || !r.ThroughNow {
 			t.Errorf("the log is read after epoch %d through %d", r.Jobs[0].AfterEpoch, r.ThroughEpoch)
 		}
 		return logs(pushed, send)
@@ -137,6 +133,8 @@ type script struct {
 	logged []*reprisev1.Reply
 	// handling is how long each reply takes the session.
 	handling time.Duration
+	// forgets has the session forget its job as soon as the message is saved.
+	forgets bool
 }
 
 func oneByOne(replies ...*reprisev1.Reply) (responses []*reprisev1.RepliesResponse) {
@@ -187,7 +185,9 @@ func (c script) expect(t *testing.T, want int) uint64 {
 	})
 	if err == nil {
 		defer s.Close()
-		err = s.Send(t.Context(), Message{Job: 1, WantReply: true})
+		if err = s.Send(t.Context(), Message{Job: 1, WantReply: true}); c.forgets {
+			s.Forget(1)
+		}
 	}
 	if close(sent); err != nil {
 		t.Fatal(err)
@@ -212,6 +212,12 @@ func numbered(from, through uint64) (replies []*reprisev1.Reply) {
 func TestABacklogDoesNotVouchForANewStream(t *testing.T) {
 	t.Parallel()
 	script{pushed: [][]*reprisev1.RepliesResponse{nil, oneByOne(numbered(1, 20)...)}, logged: numbered(1, 21), handling: 100 * time.Millisecond}.expect(t, 21)
+}
+
+func TestAForgottenJobsRepliesAreReadFromTheLogOnce(t *testing.T) {
+	t.Parallel()
+	pushed := oneByOne(numbered(1, 2)...)
+	script{pushed: [][]*reprisev1.RepliesResponse{pushed, pushed}, logged: numbered(1, 5), forgets: true}.expect(t, 5)
 }
 
 func TestAReplyIsPassedOnHoweverFarItTrails(t *testing.T) {

@@ -22,12 +22,10 @@ type inbox struct {
 	mu      sync.Mutex
 	onReply func(*reprisev1.Reply)
 
-	// state guards the rest. It is free during onReply, which may therefore call Forget.
+	// state guards the rest. It is free during onReply, which may therefore send.
 	state sync.Mutex
-	// seen is by job and part.
-	seen map[uint64]map[uint32]seenReplies
-	// forgotten has the epoch of each forgotten job's latest reply. Until through passes that, seen is needed to tell a repeat.
-	forgotten map[uint64]uint64
+	// seen has the replies after through, by job and part.
+	seen map[jobPart]seenReplies
 	// endpoints holds each listener's node.
 	endpoints []int
 	streams   []replyStream
@@ -36,7 +34,7 @@ type inbox struct {
 	resumed bool
 	// through is an epoch through which a whole stream has brought every reply.
 	through uint64
-	// asked has, for each job that was written to or named, an epoch before which it has not replied.
+	// asked has, for each job that was written to or named, an epoch before which it has not replied. No job ever leaves it.
 	asked map[uint64]uint64
 	// lastAsked numbers those jobs by their latest message, of which there have been asks.
 	lastAsked map[uint64]uint64
@@ -47,9 +45,14 @@ type inbox struct {
 	gap chan struct{}
 }
 
+type jobPart struct {
+	job  uint64
+	part uint32
+}
+
 func newInbox(listeners int, resumed bool) *inbox {
 	return &inbox{
-		seen: map[uint64]map[uint32]seenReplies{}, forgotten: map[uint64]uint64{}, endpoints: slices.Repeat([]int{-1}, listeners),
+		seen: map[jobPart]seenReplies{}, endpoints: slices.Repeat([]int{-1}, listeners),
 		streams: make([]replyStream, listeners), asked: map[uint64]uint64{}, lastAsked: map[uint64]uint64{}, gap: make(chan struct{}, 1), resumed: resumed,
 	}
 }
@@ -90,7 +93,7 @@ func (s *Session) listen(ctx context.Context, onReply func(*reprisev1.Reply)) er
 					announce()
 					for _, reply := range response.Replies {
 						raise(&s.epoch, reply.Epoch)
-						s.replies.pass(reply, false)
+						s.replies.pass(reply)
 					}
 					s.replies.reached(listener, response.ThroughEpoch)
 					return nil
@@ -132,44 +135,36 @@ func (b *inbox) move(listener int, rotation func() int) int {
 func (b *inbox) reached(listener int, epoch uint64) {
 	b.state.Lock()
 	defer b.state.Unlock()
-	if b.streams[listener].whole && !b.resumed {
-		b.through = max(b.through, epoch)
-		for job, latest := range b.forgotten {
-			if latest <= b.through {
-				delete(b.seen, job)
-				delete(b.forgotten, job)
-			}
+	if !b.streams[listener].whole || b.resumed || epoch <= b.through {
+		return
+	}
+	b.through = epoch
+	for part, seen := range b.seen {
+		for len(seen) > 0 && seen[0].lastEpoch <= epoch {
+			seen = seen[1:]
+		}
+		if b.seen[part] = seen; len(seen) == 0 {
+			delete(b.seen, part)
 		}
 	}
 }
 
-func (b *inbox) pass(reply *reprisev1.Reply, fromLog bool) {
+func (b *inbox) pass(reply *reprisev1.Reply) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.fresh(reply, fromLog) {
+	if b.fresh(reply) {
 		b.onReply(reply)
 	}
 }
 
-func (b *inbox) fresh(reply *reprisev1.Reply, fromLog bool) (fresh bool) {
+func (b *inbox) fresh(reply *reprisev1.Reply) (fresh bool) {
 	b.state.Lock()
 	defer b.state.Unlock()
-	if _, asked := b.asked[reply.Job]; !asked && fromLog {
-		return false // The job has been forgotten.
-	} else if b.through != 0 && reply.Epoch <= b.through {
+	if b.through != 0 && reply.Epoch <= b.through {
 		return false
 	}
-	if latest, forgotten := b.forgotten[reply.Job]; forgotten {
-		b.forgotten[reply.Job] = max(latest, reply.Epoch)
-	}
-	if b.seen[reply.Job] == nil {
-		b.seen[reply.Job] = map[uint32]seenReplies{}
-	}
-	seen := b.seen[reply.Job][reply.Part]
-	for b.through != 0 && len(seen) > 0 && seen[0].lastEpoch <= b.through {
-		seen = seen[1:]
-	}
-	b.seen[reply.Job][reply.Part], fresh = seen.with(reply)
+	part := jobPart{reply.Job, reply.Part}
+	b.seen[part], fresh = b.seen[part].with(reply)
 	return fresh
 }
 
@@ -190,16 +185,4 @@ func (s seenReplies) with(reply *reprisev1.Reply) (_ seenReplies, fresh bool) {
 		return s, true
 	}
 	return slices.Insert(s, at, replyRun{n, n, reply.Epoch}), true
-}
-
-func (b *inbox) forget(job uint64) {
-	b.state.Lock()
-	defer b.state.Unlock()
-	for _, seen := range b.seen[job] {
-		for _, run := range seen {
-			b.forgotten[job] = max(b.forgotten[job], run.lastEpoch)
-		}
-	}
-	delete(b.asked, job)
-	delete(b.lastAsked, job)
 }

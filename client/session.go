@@ -218,14 +218,12 @@ func (s *Session) post(m queuedMessage) error {
 	return nil
 }
 
-// Forget frees what the session remembers about a job. Never post to that job afterwards.
+// Forget frees what the session needs to write to a job. Never post to that job afterwards.
+// The session still hears the job and its services, and loses none of their replies, for which it keeps a few numbers.
 func (s *Session) Forget(job uint64) {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	delete(s.streams, job)
-	s.mu.Unlock()
-	if s.replies != nil {
-		s.replies.forget(job)
-	}
 }
 
 // Done is closed when the session is closed, can no longer listen for replies, or has met a recovery.

@@ -1141,7 +1141,10 @@ type ReadRepliesRequest struct {
 	// Up to 1,024 of the jobs that the sessions have written to or named. One that the caller may not see is passed over.
 	Jobs []*ReadRepliesRequest_Job `protobuf:"bytes,2,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	// The stream ends once this epoch is verified and read. 0 means the latest verified one.
-	ThroughEpoch  uint64 `protobuf:"varint,3,opt,name=through_epoch,json=throughEpoch,proto3" json:"through_epoch,omitempty"`
+	ThroughEpoch uint64 `protobuf:"varint,3,opt,name=through_epoch,json=throughEpoch,proto3" json:"through_epoch,omitempty"`
+	// In place of that epoch, the one that is open now, by a majority's word. It covers all that an open Replies stream may have missed.
+	// It is off, since the stream then waits for that epoch to be verified (journal/bugs/a-recovery-of-replies-stopped-short.md).
+	ThroughNow    bool `protobuf:"varint,4,opt,name=through_now,json=throughNow,proto3" json:"through_now,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1195,6 +1198,13 @@ func (x *ReadRepliesRequest) GetThroughEpoch() uint64 {
 		return x.ThroughEpoch
 	}
 	return 0
+}
+
+func (x *ReadRepliesRequest) GetThroughNow() bool {
+	if x != nil {
+		return x.ThroughNow
+	}
+	return false
 }
 
 // The first response of Replies has no replies, and says that the session is listening.
@@ -4256,11 +4266,13 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x0eRepliesRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12'\n" +
 	"\rtell_withheld\x18\x02 \x01(\bB\x02\x18\x01R\ftellWithheld\x12\x12\n" +
-	"\x04jobs\x18\x03 \x03(\x04R\x04jobs\"\xc5\x01\n" +
+	"\x04jobs\x18\x03 \x03(\x04R\x04jobs\"\xe6\x01\n" +
 	"\x12ReadRepliesRequest\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\tR\bsessions\x126\n" +
 	"\x04jobs\x18\x02 \x03(\v2\".reprise.v1.ReadRepliesRequest.JobR\x04jobs\x12#\n" +
-	"\rthrough_epoch\x18\x03 \x01(\x04R\fthroughEpoch\x1a6\n" +
+	"\rthrough_epoch\x18\x03 \x01(\x04R\fthroughEpoch\x12\x1f\n" +
+	"\vthrough_now\x18\x04 \x01(\bR\n" +
+	"throughNow\x1a6\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vafter_epoch\x18\x02 \x01(\x04R\n" +

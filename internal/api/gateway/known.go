@@ -28,6 +28,7 @@ type outline struct {
 	sharedWith     []string
 	parts, lanes   int
 	start          model.Epoch
+	end            uint64
 	submitted      time.Time
 	refused, ended bool
 	serves         bool
@@ -45,7 +46,7 @@ func newKnownJobs() *knownJobs {
 func (k *knownJobs) note(job *reprisev1.Job) *outline {
 	o := &outline{
 		owner: job.Owner, sharedWith: job.Spec.GetSharedWith(), parts: max(1, int(job.Spec.GetParts())), lanes: int(job.Lanes),
-		start: model.Epoch(job.StartEpoch), refused: job.State == reprisev1.JobState_JOB_STATE_REFUSED,
+		start: model.Epoch(job.StartEpoch), end: job.EndEpoch, refused: job.State == reprisev1.JobState_JOB_STATE_REFUSED,
 		submitted: job.SubmittedAt.AsTime(), ended: final(job), serves: job.Spec.GetServes() != "", services: job.Services,
 	}
 	k.mu.Lock()

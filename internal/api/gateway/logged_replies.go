@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/records"
 )
 
@@ -39,6 +40,13 @@ func (g *Gateway) ReadReplies(ctx context.Context, r *connect.Request[reprisev1.
 		return err
 	}
 	defer g.door.release(caller, openLogs, 1)
+	if req.ThroughNow {
+		now, err := g.query(ctx, &journalpb.Query{})
+		if err != nil {
+			return err
+		}
+		reading.through = now.Epoch + 1
+	}
 	named, err := reading.findLogs(ctx, req.Jobs)
 	if err != nil {
 		return err
@@ -76,12 +84,8 @@ type replyLog struct {
 // Whether a service was called is asked only if it has replied.
 func (r *replyReading) findLogs(ctx context.Context, jobs []*reprisev1.ReadRepliesRequest_Job) (named []uint64, _ error) {
 	byID := map[uint64]*replyLog{}
-	var add func(context.Context, uint64, uint64) error
-	add = func(ctx context.Context, id, after uint64) error {
-		job, err := r.g.outline(ctx, id)
-		if err != nil {
-			return err
-		}
+	var add func(uint64, *outline, uint64) error
+	add = func(id uint64, job *outline, after uint64) error {
 		// What a service replied before its caller started is owed to some other job's client.
 		after = max(after, uint64(max(job.start, 1))-1)
 		if byID[id] == nil {
@@ -91,19 +95,33 @@ func (r *replyReading) findLogs(ctx context.Context, jobs []*reprisev1.ReadRepli
 			return nil
 		}
 		byID[id].through = after
-		for i := 0; i < len(job.services) && err == nil; i++ {
-			err = add(access.SeeingAll(ctx), job.services[i], after)
+		for _, id := range job.services {
+			service, err := r.g.outline(access.SeeingAll(ctx), id)
+			if err == nil {
+				err = add(id, service, after)
+			}
+			if err != nil {
+				return err
+			}
 		}
-		return err
+		return nil
 	}
-	for _, job := range jobs {
-		if err := add(ctx, job.Id, job.AfterEpoch); err == nil {
-			named = append(named, job.Id)
-		} else if connect.CodeOf(err) != connect.CodeNotFound {
-			return nil, err
+	ids := make([]uint64, len(jobs))
+	for i, job := range jobs {
+		ids[i] = job.Id
+	}
+	visible, err := r.g.outlines(ctx, ids, func(err error) bool { return connect.CodeOf(err) == connect.CodeNotFound })
+	for i := 0; i < len(jobs) && err == nil; i++ {
+		if visible[i] != nil {
+			named, err = append(named, ids[i]), add(ids[i], visible[i], jobs[i].AfterEpoch)
 		}
 	}
-	r.logs = slices.DeleteFunc(r.logs, func(log *replyLog) bool { return log.job.refused || r.through != 0 && log.through >= r.through })
+	if err != nil {
+		return nil, err
+	}
+	r.logs = slices.DeleteFunc(r.logs, func(log *replyLog) bool {
+		return log.job.refused || log.job.end != 0 && log.through >= log.job.end || r.through != 0 && log.through >= r.through
+	})
 	if len(r.logs) == 0 {
 		return named, r.send(&reprisev1.RepliesResponse{ThroughEpoch: r.through})
 	}

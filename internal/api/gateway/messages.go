@@ -138,22 +138,30 @@ func (g *Gateway) knownOutlines(ctx context.Context, messages []*reprisev1.Clien
 
 // lookUp adds jobs, if the caller may use them all.
 func (g *Gateway) lookUp(ctx context.Context, unknown []uint64, jobs map[uint64]*outline) error {
-	found := make([]*outline, len(unknown))
-	lookups, ctx := errgroup.WithContext(ctx)
-	lookups.SetLimit(parallelLookups)
-	for i, id := range unknown {
-		lookups.Go(func() (err error) {
-			if err = ctx.Err(); err == nil {
-				found[i], err = g.outline(ctx, id)
-			}
-			return err
-		})
-	}
-	err := lookups.Wait()
+	found, err := g.outlines(ctx, unknown, func(error) bool { return false })
 	for i, id := range unknown {
 		jobs[id] = found[i]
 	}
 	return err
+}
+
+// outlines looks jobs up side by side. One whose error is harmless is left nil.
+func (g *Gateway) outlines(ctx context.Context, ids []uint64, harmless func(error) bool) ([]*outline, error) {
+	found := make([]*outline, len(ids))
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(parallelLookups)
+	for i, id := range ids {
+		lookups.Go(func() (err error) {
+			if err = ctx.Err(); err == nil {
+				found[i], err = g.outline(ctx, id)
+			}
+			if harmless(err) {
+				return nil
+			}
+			return err
+		})
+	}
+	return found, lookups.Wait()
 }
 
 func itemOf(m *reprisev1.ClientMessage, job *outline) (model.Item, error) {

@@ -1,7 +1,5 @@
 # An old image of a grown cluster's founder forked it
 
-**This is closed only in part, and the rest is open.**
-
 **How it showed.** A cluster grew from one machine to three. The first was put back to an image from before, workers and configuration included, and started before the others. It acknowledged a job, which was later lost.
 
 **Found by.** The specification named it as a limit, and a tester showed it on the running system.
@@ -18,11 +16,4 @@ the founder, so a sole replica of lane 0 serves only 1.5 s after it began to lis
 
 **Cost.** Peers that start while the copy is stopped wait for it, until it is started with an empty folder or declared lost. A cluster of one journal node restarts 1.5 s later.
 
-**Still open.** While no newer node, client or archive reaches the image, it serves clients whose files are as old as itself, and what it acknowledges is lost.
-
-**Why no fix closes it.** Compare two runs. In one, a cluster of one machine stops, and starts again later. In the other it stops, is imaged, runs and grows, and the image is started at that same later
-time, while no newer node, client or archive reaches it. The machine's files, clock and messages are the same in both, so any program acts alike in both. In the first it must serve, or one machine
-could never restart unaided. So in the second it serves clients whose files are as old as itself.
-
-An earlier form of this argument left out the archive, which is no part of an image, and the moment before running peers have dialled. The other ways out all fail: the image does not know
-whom to ask, since growth chooses the new machines later; a limit on a stop's length breaks the first run too; and an inode, a boot id or a hardware counter is either restored with the image or changed by an ordinary move.
+**Limit.** While no newer node, client or archive reaches the image, it serves clients whose files are as old as itself, and what it acknowledges is lost. [No fix can end that](../limits.md#a-copy-of-a-whole-cluster).

@@ -17,9 +17,7 @@ The simulator checks on every seed that no two incarnations hold one device.
 
 **Cost.** A running command is lost if the control lane is down for 5 s. After an agent's restart, a device with a long window open stands idle for up to 5 s, and that time is refunded.
 
-**What remains.** An agent whose process is frozen cannot stop its equipment, and `TestADeviceIsLeftAloneThoughItsAgentIsFrozen` is expected to fail. No change to Reprise alone can close that. Only the agent reaches the equipment,
-and while it is frozen it sends nothing. To the grid it is the same as one that has died, perhaps for good, so a successor either gets the device in the end or never does. Waiting for the end of the old window would not do:
-a device that runs freely goes on past it, and each restart of an agent would idle its devices for hours. So the equipment has to act, by refusing a fence that it has seen replaced, as the providers' manual asks.
+**What remains.** An agent whose process is frozen cannot stop its equipment, and `TestADeviceIsLeftAloneThoughItsAgentIsFrozen` is expected to fail. [No fix can end that](../limits.md#a-frozen-agent).
 
 **Limits.** If a window is released before its cell has had any result of a device that runs freely,
 its time is handed on at once. An agent that is cut off just then never opens the next job's window, which is refunded.

@@ -22,6 +22,5 @@ of the start, with the wrong clock ten minutes ahead and with it a day behind.
 
 **Cost.** A clock sample has a new field, and agents send one to every control replica. At a start, a wrong journal node's clock now sets the time if most of the other machines are wrong alike.
 
-**What cannot be fixed.** If every node that is up runs on those two machines, there are only two clocks. Unless one is behind the last seal, a true stop with the earlier clock behind then reads the same as a brief one with the later clock ahead,
-so a rule that ends the doubt runs windows late in the first. Devices stay idle there, until the clock is set right or a third machine is up.
+**What cannot be fixed.** If every node that is up runs on those two machines, there are only two clocks. Unless one is behind the last seal, [nothing tells which is wrong](../limits.md#two-clocks). Devices stay idle there, until the clock is set right or a third machine is up.
 `TestOneClockThatIsAheadIdlesNoDeviceOnTwoMachines` is expected to fail, after a long stop, a brief one, and one after which every clock was ahead.

@@ -12,9 +12,4 @@
 
 **Cost.** The pipe to a Python provider carries a ping about every 50 ms of a command; either side may be of an earlier release, and then there are none. A device that is not isolated and holds Python's lock looks paused, so its overlong command fails as `window_ended` after three tries, not at the first. An isolated device's process [is pinged too](paused-simulator-blamed-the-command.md).
 
-**Open.** `test_a_device_that_keeps_the_providers_lock_is_not_taken_for_paused` is expected to fail. A signal would show that such a provider runs, but not whose call holds the lock, so the commands of its other devices would fail for good.
-
-**Why no observer can decide it.** Take two providers with one device each. In both, `run` waits while another thread keeps the lock past the window's end. In the first, that thread computes the command, as Aer's pool does, and the command is too long.
-In the second it loads a calibration once, and the command fits at the next try. Pings, signals, threads' states and their processor time are the same in both, so any rule gives both one verdict at the first try.
-To blame the command would fail the second for good, which is this bug again; `test_a_command_is_not_blamed_for_a_lock_that_another_thread_kept_once` guards against that. Only another try tells them apart, and sessions make it.
-A lock that `run`'s own thread keeps, as in the marked test, could be told only by guessing from the kernel's counts for each thread, since Python names the holder to no one who lacks the lock. That was not built.
+**Limit.** `test_a_device_that_keeps_the_providers_lock_is_not_taken_for_paused` is expected to fail. A signal would show that such a provider runs, but not whose call holds the lock, so the commands of its other devices would fail for good. [No observer can decide it](../limits.md#pythons-lock).

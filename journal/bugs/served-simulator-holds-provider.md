@@ -8,11 +8,7 @@
   again.
 - **Test.** `test_an_endless_circuit_fails_only_itself`, `test_a_provider_in_which_nothing_can_run_exits`.
 - **Cost and limits.** Two more processes for each simulator. The next window's first command can wait half a second for the kill.
-- **Open.** A simulator of the provider's own is isolated only if it asks to be. If it holds the lock, the provider's other devices wait.
+- **Limit.** A simulator of the provider's own is isolated only if it asks to be. If it holds the lock, the provider's other devices wait.
   `test_a_simulator_of_the_providers_own_holds_up_no_other_device` is expected to fail. A default that moved such backends
-  [gave wrong shots](a-backend-forked-unasked.md), and was undone.
-- **Why no default can fix it.** Let device A hold the lock, and let B have a command. Nothing else runs in A's interpreter, so one of the two must be in another process, with a copy of the program's objects.
-  A provider may write an A that changes B's calibration and then computes, which works in the last release. If A was moved, its change stays in the copy. If B was moved, it cannot learn of the change, since to read
-  or pickle it takes the lock. Either way B gives wrong shots in silence, or waits. That holds for a B that is [isolated already](a-forked-simulator-missed-changes.md), and no search can tell such a program from a harmless one.
-  Only the provider knows that A shares nothing, and `isolated=True` says so.
+  [gave wrong shots](a-backend-forked-unasked.md), and was undone. [No default can end that](../limits.md#pythons-lock).
 - **Found later.** When that default was undone, the only test of the kill after a quarter of a second's computing went with it. It is back as `test_a_simulator_that_has_heard_of_its_windows_end_and_computes_on_is_killed`.

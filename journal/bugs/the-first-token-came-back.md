@@ -16,15 +16,13 @@ A node that was down or cut off at a revocation, or is back on an old disk, lear
 
 **Cost.** A silent archive delays a journal node's start, and the creation or revocation of an operator's token, by 2 s.
 
-**Still open.** A node that missed the revocation honours the credential until it reaches the archive, or a journal node that knows. `TestALoneNodeWithNoArchiveRefusesWhatWasRevokedInItsAbsence` is expected to fail.
+**Limit.** A node that missed the revocation honours the credential until it reaches the archive, or a journal node that knows. `TestALoneNodeWithNoArchiveRefusesWhatWasRevokedInItsAbsence` is expected to fail.
 
 - The revoked token gets the status, and nothing else.
 - A revoked journal node's key can read its journal.
 - If a second replica of three is also back on a disk from before the revocation, the two take the token for `cluster lost`.
 
-**Why no fix closes it.** While nothing that knows reaches the node, its disk and its inputs are the same as if nothing had been revoked. So it must treat the credential as it would a valid one.
-A valid operator is promised the status at a node without a majority. A valid journal node must be able to catch up from it, or one dead node would stall the other two.
-Having `revoke` wait for every node would not help one that is back on an old disk, and would let a dead node hold up a revocation.
+[No fix can end that](../limits.md#a-missed-revocation).
 
-**What would only narrow it.** Neither of these has been built, since the argument above holds with both. Workers keep the topology with its revoked keys, but a journal node takes one only from journal nodes. They could bring it signed notices, of tokens too, as they do word of growth.
+**What would only narrow it.** Neither of these has been built, since the proof holds with both. Workers keep the topology with its revoked keys, but a journal node takes one only from journal nodes. They could bring it signed notices, of tokens too, as they do word of growth.
 And a node without a majority could keep its journal from the keys of nodes that share no lane with it.

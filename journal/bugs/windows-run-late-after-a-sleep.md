@@ -19,7 +19,4 @@ and now also has each system report the sleep. No real machine has been suspende
 `TestNoWindowRunsLateAfterEveryVirtualMachineWasPaused` shows that, and is marked as a known bug.
 
 **What failed for those.** We took a step of a replica's own clock for a wake, and doubted logical time whenever a majority was over 5 s ahead. That test then passed, and `TestJobsRunThroughWrongClocks` failed: no device gave a result while the clocks were wrong.
-With `reprise up`, one wrong clock would do that. It was dropped.
-
-**Why no fix closes it.** After a pause, and until some clock is set, every clock and message is the same as if there had been none, so devices must run, and run late. Once the clocks are set, all is the same as when they step ahead in error.
-A limit on the step's size would only choose which wrong clocks idle the devices.
+With `reprise up`, one wrong clock would do that. It was dropped. [No fix can end the limit](../limits.md#paused-virtual-machines).

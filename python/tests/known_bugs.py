@@ -1,4 +1,4 @@
-"""`@pytest.mark.known_bug(REASON)` marks a test that shows a bug which is still open. The README lists each such bug.
+"""`@pytest.mark.known_bug(REASON)` marks a test that shows a known issue or a proven limit.
 
 The test runs. It counts as an expected failure only if its error matches the regular expression REASON.
 """

@@ -1,4 +1,4 @@
-// Package knownbug marks a test that shows a bug which is still open. The README lists each such bug.
+// Package knownbug marks a test that shows a known issue or a proven limit.
 package knownbug
 
 import (

@@ -1,0 +1,74 @@
+# Limits that no fix can end
+
+## Problem
+
+The list of known issues mixed bugs with limits, so a reader could not tell which would ever go. We call something a limit only with a proof. Most of the proofs name two runs that give a
+program the same files, clocks and messages, and demand different things of it. Each was checked against the code after founding by command, lineages and three copies had come.
+
+| Limit | Stated in | Test |
+|---|---|---|
+| A copy of a whole cluster | [Concepts](../docs/concepts.md#the-five-promises) | `TestAnOldCopyOfAGrownClustersFounderRefusesAClientAsOld` |
+| One copy of a job | [Concepts](../docs/concepts.md#the-five-promises) | `TestNoCommandOfALoneCopyRunsWhileItsLaneIsDown` |
+| A machine that never returns | [When something breaks](../docs/recovery.md#a-dead-disk-or-machine) | `TestAMajorityGoesOnUnaidedAfterAPowerCutTakesAMachine` |
+| Two clocks | [When something breaks](../docs/recovery.md#wrong-clocks) | `TestOneClockThatIsAheadIdlesNoDeviceOnTwoMachines` |
+| Paused virtual machines | [When something breaks](../docs/recovery.md#wrong-clocks) | `TestNoWindowRunsLateAfterEveryVirtualMachineWasPaused` |
+| A missed revocation | [Running a cluster](../docs/operations.md#let-people-in) | `TestALoneNodeWithNoArchiveRefusesWhatWasRevokedInItsAbsence` |
+| A frozen agent | [Connecting devices](../docs/providers.md#serve-your-own-devices) | `TestADeviceIsLeftAloneThoughItsAgentIsFrozen` |
+| Python's lock | [Connecting devices](../docs/providers.md#serve-your-own-devices) | `test_a_simulator_of_the_providers_own_holds_up_no_other_device`, `test_a_device_that_keeps_the_providers_lock_is_not_taken_for_paused` |
+
+The second test demands the limit. The others demand its opposite, and are marked as expected to fail.
+
+## A copy of a whole cluster
+
+In one run, a cluster of one machine stops, and starts again later. In the other it stops, is imaged, runs and grows, and the image starts at that same later time, out of reach of any newer node, client or archive.
+The first must serve, or one machine could never restart unaided. So the image serves too, and the real cluster lacks what it accepts.
+
+Founding by command does not help: the image is of a founded cluster, and has its lineage. A new lineage at each growth would not either, since the image and its clients would share the old one.
+The image cannot know whom to ask, a bound on a stop's length breaks the first run, and a hardware counter is either copied with the image or changed by an ordinary move.
+
+## One copy of a job
+
+In one run, the only copy that speaks is right. In the other, a flipped bit has made it send the same bytes for a job that should have sent others. Only running the job again tells them apart, and that is a second copy.
+So a journal node passes both or neither. Three copies make the wait rarer, since it now takes two failures, but extend it from a lane's outage to every output.
+
+Whoever compares the copies, or hands a command to a device, acts last, and nothing checks its memory afterwards. So journal nodes and agents are trusted.
+
+## A machine that never returns
+
+Of N replicas, a commit has W. If u are unheard and s have old disks, every commit has a heard, sound holder exactly if u + s < W. After a stop of all, no disk can show that it is current, so s is the whole minority that the fault model allows.
+With one machine unheard, three replicas give 1 + 1 < 2 and five give 1 + 2 < 3, which are false. In one run the machine is dead and the disks are current. In the other it is only slow, and shared a commit with replicas whose disks were put back.
+Going on is right in the first and loses an input in the second. A witness would have to save each commit before it is acknowledged, which makes it a replica. So the operator says which run it is.
+
+**The proof covers odd numbers only.** Four or six replicas satisfy the inequality with one unheard, yet they wait too, because [the census](census.md) allows for W − 1 old disks and must hear the last leader. Going on would need a fence for an unheard leader, which is not built.
+A machine whose [absence](lost-machines.md#absences) was saved before the stop holds up nobody.
+
+## Two clocks
+
+A bare majority of journal nodes starts on two machines, no other machine is up, and both clocks are past the last epoch. In one run the stop was long, and the earlier clock is behind. In the other it was brief, and the later clock is ahead.
+Going by the earlier clock runs windows late in the first, and going by the later skips them for good in the second. So devices wait.
+
+## Paused virtual machines
+
+Until some clock is set, a pause that every machine has missed leaves all clocks and messages as if there had been none, so devices run, and run late. Once the clocks are set, all is as when they step ahead in error, through which jobs must go on.
+A bound on the step's size would only choose which wrong clocks idle the devices.
+
+## A missed revocation
+
+While nothing that knows of a revocation reaches a journal node, its disk and its inputs are as if there had been none. A valid operator is promised the status at a node without a majority, and a valid journal node must be able to catch up from it.
+So the revoked ones get the same. If a majority has missed it, the same holds for `cluster lost`. Having `revoke` wait for every node would let a dead node hold it up, and would not help one that is back on an old disk.
+Lineages change nothing, since a node of the same lineage is the one that is asked.
+
+## A frozen agent
+
+Only the agent reaches the equipment, and a frozen one sends nothing. To the grid it is the same as a dead one, so a successor gets the device in both runs or in neither. Waiting for the old window's end would not do:
+a device that runs freely goes on past it, and each restart would idle devices for hours. So the equipment must refuse the old fence.
+
+## Python's lock
+
+**It holds up other devices.** While device A holds the lock, nothing else runs in its interpreter, so A or its neighbour B must be in another process, with a copy of the program's objects. A provider may write an A that changes B's calibration and then computes.
+If A was moved, its change stays in the copy. If B was moved, it cannot learn of the change, since reading it takes the lock. So B waits or gives wrong shots, as [a default that moved such backends](bugs/a-backend-forked-unasked.md) did.
+Only the provider knows that A shares nothing, and `isolated=True` says so.
+
+**It looks like a pause.** In two providers, `run` waits while another thread keeps the lock past the window's end. In the first, that thread computes a command that is too long. In the second it loads a calibration once, and the command fits at the next try.
+Pings, signals and threads' times are the same, so any rule gives both one verdict. Blaming the command would fail the second for good, so sessions try again.
+The proof does not cover a lock that `run`'s own thread keeps. The kernel's counts for each thread would allow a guess there, which would save two tries and change no result.

@@ -8,6 +8,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -24,6 +25,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/lab/bench/check"
 	"github.com/reprise-grid/reprise/internal/lab/bench/load"
@@ -63,7 +65,11 @@ type Options struct {
 	Progress io.Writer
 }
 
-const maxDelay = 10 * time.Second
+const (
+	maxDelay = 10 * time.Second
+	// latePatience is how long the checks wait in vain for missing replies, before those count as never coming.
+	latePatience = 30 * time.Second
+)
 
 // run is one benchmark in progress.
 type run struct {
@@ -76,6 +82,10 @@ type run struct {
 	replayWorkers  int
 	replayMachines []replay.Machine
 	replaySpeedup  float64
+
+	// Tests set these.
+	latePatience time.Duration
+	wrap         func(agent.Driver) agent.Driver
 }
 
 // Run runs a benchmark. A failed check is in the report, and is no error.
@@ -145,13 +155,21 @@ func (r *run) offer(ctx context.Context) (err error) {
 		}
 	}
 	generator := load.New(plan, api, r.cluster.sites...)
+	r.cluster.generator = generator
 	for provider := 0; provider < plan.Providers && r.Sites == 0; provider++ {
-		if err := r.cluster.addAgent(plan.ProviderName(provider), generator.Driver(provider), errorLog(r.Progress)); err != nil {
+		driver := generator.Driver(provider)
+		if r.wrap != nil {
+			driver = r.wrap(driver)
+		}
+		if err := r.cluster.addAgent(plan.ProviderName(provider), driver, errorLog(r.Progress)); err != nil {
 			return err
 		}
 	}
 	r.meter = &meter{api: api.RetryingFor(clusterWait), nodes: map[string]*metered{}}
 	r.evidence = check.Evidence{Plan: plan, NodeFaults: r.NodeFaults || r.OutsideFaults}
+	r.evidence.Fates = func(ctx context.Context, missing []load.Unanswered) ([]load.Fate, error) {
+		return generator.Fates(ctx, missing, cmp.Or(r.latePatience, latePatience))
+	}
 	r.say("submitting the first jobs")
 	r.evidence.Outcome, err = generator.Run(ctx, load.Hooks{Ready: r.checkpoint, Running: r.accompany})
 	if err != nil && !r.cluster.owned {
@@ -246,7 +264,7 @@ func (r *run) preview() error {
 	o := r.evidence.Outcome
 	early := &Report{Usage: r.meter.usage, DeviceIdleShare: share(o.Idle, o.Results), TelemetryLagMS: ms(o.TelemetryLag)}
 	early.addWaits(&r.evidence, r.injected)
-	r.say("not yet checked, and without %d inputs that had no reply:", len(o.Unanswered))
+	r.say("not yet checked, and without %d inputs that were rejected or had no reply:", len(o.Unanswered))
 	table := newTable(r.Progress)
 	early.writeMeasured(table)
 	return table.Flush()

@@ -21,6 +21,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/lab/bench/check"
+	"github.com/reprise-grid/reprise/internal/lab/bench/load"
 	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
 	"github.com/reprise-grid/reprise/internal/lab/nodefault"
 	"github.com/reprise-grid/reprise/internal/node"
@@ -55,6 +56,8 @@ type cluster struct {
 	// listener is where they join, and replayers has their idle connections for replays.
 	listener  net.Listener
 	replayers chan io.ReadWriteCloser
+	// generator, if set, has sessions open.
+	generator *load.Generator
 }
 
 // openCluster starts a cluster in dir, or if the options give one, connects to that.
@@ -183,6 +186,9 @@ func (c *cluster) casualties() error {
 }
 
 func (c *cluster) close() (err error) {
+	if c.generator != nil {
+		c.generator.Close()
+	}
 	for _, running := range c.agents {
 		running.Close()
 	}

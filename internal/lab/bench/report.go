@@ -32,6 +32,9 @@ type Report struct {
 	OutsideScopeP99MS Millis        `json:"outside_scope_p99_ms"`
 	LongestStallMS    Millis        `json:"longest_stall_ms"`
 	MissingReplies    int           `json:"missing_replies"`
+	LateReplies       int           `json:"late_replies"`
+	ToldReplies       int           `json:"told_replies"`
+	LostReplies       int           `json:"lost_replies"`
 	Classes           []ClassReport `json:"classes"`
 	// RouteP99BySecondMS is of the worst class, from the start of the run.
 	RouteP99BySecondMS []Millis `json:"route_p99_by_second_ms"`
@@ -124,7 +127,8 @@ func newReport(e *check.Evidence, v *check.Verdict, faults []NodeFaultReport) *R
 		ChecksFailed: len(v.Failed()), Checks: v.Results[:], DurationS: e.Plan.DurationS,
 		MessagesPerS: rate(v.Delivered.Messages, o.WarmUp.Messages), OfferedMessagesPerS: round(e.Plan.MessagesPerS(), 0),
 		InputsPerS: rate(v.Delivered.Inputs, o.WarmUp.Inputs), TelemetryPerS: rate(v.Delivered.Telemetry, o.WarmUp.Telemetry),
-		MissingReplies: len(v.Missing), DeviceIdleShare: share(o.Idle, o.Results), TelemetryLagMS: ms(o.TelemetryLag),
+		MissingReplies: len(v.Missing), LateReplies: v.Fates[load.Late], ToldReplies: v.Fates[load.Told], LostReplies: v.Fates[load.Lost],
+		DeviceIdleShare: share(o.Idle, o.Results), TelemetryLagMS: ms(o.TelemetryLag),
 		StampedShare: share(v.Stamped, v.Delivered.Messages),
 		Covered: Covered{
 			Jobs: len(o.Jobs), Inputs: v.Delivered.Inputs + v.Rejected, RejectedInputs: v.Rejected,
@@ -249,7 +253,7 @@ func (r *Report) WriteText(out io.Writer) error {
 	fmt.Fprintf(w, "journal\t%.1f MB/s (%.1f carried), %.1f%% of messages stamped\n", r.JournalBytesPerS/1e6, r.CarriedBytesPerS/1e6, 100*r.StampedShare)
 	fmt.Fprintf(w, "replay\t%.1f times real time on %d workers; slowest job %s ms\n", r.ReplaySpeedup, r.Covered.ReplayWorkers, r.JobReplayMS)
 	if r.MissingReplies > 0 {
-		fmt.Fprintf(w, "replies\t%d never came\n", r.MissingReplies)
+		fmt.Fprintf(w, "replies\t%d missing: %d late, %d told of as lost, %d lost in silence\n", r.MissingReplies, r.LateReplies, r.ToldReplies, r.LostReplies)
 	}
 	c := r.Covered
 	fmt.Fprintf(w, "checked\t%d inputs of %d jobs, %d messages one by one, %d faults, %d windows, %d epochs\n\n",

@@ -54,6 +54,8 @@ type Evidence struct {
 	Outcome    *load.Outcome
 	NodeFaults bool
 	Logs       Logs
+	// Fates says what has become of some replies since the outcome.
+	Fates func(context.Context, []load.Unanswered) ([]load.Fate, error)
 	// Through is a verified epoch that is later than everything the run did.
 	Through uint64
 	Grid    GridReplay
@@ -85,8 +87,9 @@ type Verdict struct {
 	Stamped uint64
 	// Rejected counts the inputs that were validly rejected.
 	Rejected uint64
-	// Missing lists the replies that were owed and never came.
+	// Missing lists the replies that were owed and had not come by the end of the run, and Fates counts them by what became of them.
 	Missing []load.Unanswered
+	Fates   [load.Lost + 1]int
 
 	Faults, Affected, Windows, Moves int
 	AuditedJobs, AuditedMessages     uint64
@@ -137,6 +140,7 @@ func Run(ctx context.Context, e *Evidence) (*Verdict, error) {
 	c.stage("every job's inputs", func() { c.each(ctx, c.jobs, accountsAtOnce, c.account) })
 	c.stage("a sample of jobs", func() { c.each(ctx, c.sample(), auditsAtOnce, c.audit) })
 	c.checkTotals()
+	c.checkReplies(ctx)
 	c.checkReplays()
 	return &c.verdict, ctx.Err()
 }
@@ -222,11 +226,24 @@ func (c *checker) checkTotals() {
 	if !c.NodeFaults && float64(o.Idle) > maxIdleShare*float64(o.Results) {
 		c.violation(Devices, "%d of %d results were lost to idle time, over %.0f%%", o.Idle, o.Results, 100*maxIdleShare)
 	}
-	for _, u := range o.Unanswered {
+}
+
+// checkReplies demands the replies to every input that a job took, unless a fault terminated the job.
+func (c *checker) checkReplies(ctx context.Context) {
+	v := &c.verdict
+	for _, u := range c.Outcome.Unanswered {
 		if j := c.byID[u.Job]; !j.terminated() && !j.rejected[u.Input.Tag] {
-			c.verdict.Missing = append(c.verdict.Missing, u)
-			c.violation(Delivery, "job %d took input %d, and its reply never came", u.Job, u.Input.Tag)
+			v.Missing = append(v.Missing, u)
 		}
+	}
+	fates, err := c.Fates(ctx, v.Missing)
+	if err != nil {
+		c.violation(Delivery, "asking what became of %d missing replies: %v", len(v.Missing), err)
+		return
+	}
+	for i, u := range v.Missing {
+		v.Fates[fates[i]]++
+		c.violation(Delivery, "job %d took input %d, and its reply %v", u.Job, u.Input.Tag, fates[i])
 	}
 }
 

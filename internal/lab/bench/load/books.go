@@ -115,7 +115,7 @@ type Account struct {
 	Gaps          []Gap
 }
 
-// close hands over the books' content. Replies that come later are ignored.
+// close hands over the books' content. A reply that comes later only takes its input off the next account.
 func (b *books) close() Account {
 	b.Lock()
 	defer b.Unlock()
@@ -124,7 +124,7 @@ func (b *books) close() Account {
 		in.Outside = b.outside(in.Job)
 		a.Unanswered = append(a.Unanswered, in.Unanswered)
 	}
-	b.byJob, b.open, b.waits = map[uint64]*traffic.Totals{}, map[int64]*openInput{}, make([]Waits, len(b.waits))
+	b.byJob, b.waits = map[uint64]*traffic.Totals{}, make([]Waits, len(b.waits))
 	return a
 }
 

@@ -19,8 +19,9 @@ func senderOf(owner int) int { return owner % sendingResearchers }
 // clients sends every class's client messages.
 type clients struct {
 	*books
-	// sessions has one for each sending researcher.
+	// These have one for each sending researcher.
 	sessions []*client.Session
+	own      []*client.Client
 	senders  []*sender
 	stopped  bool
 }
@@ -48,24 +49,30 @@ func newClients(s *shared, slots [][]*slot) *clients {
 	return c
 }
 
-// open gives each sending researcher a session until the context ends, with its own connections and choice of gateway.
+// open gives each sending researcher a session, with its own connections and choice of gateway.
 func (c *clients) open(ctx context.Context) error {
 	for _, researcher := range c.researchers[:min(sendingResearchers, len(c.researchers))] {
 		own, err := client.New(researcher.Config())
 		if err != nil {
 			return err
 		}
+		c.own = append(c.own, own)
 		session, err := own.RetryingFor(retryFor).OpenSession(ctx, c.receive)
 		if err != nil {
 			return err
 		}
-		context.AfterFunc(ctx, func() {
-			session.Close()
-			own.Close()
-		})
 		c.sessions = append(c.sessions, session)
 	}
 	return nil
+}
+
+func (c *clients) hangUp() {
+	for _, session := range c.sessions {
+		session.Close()
+	}
+	for _, own := range c.own {
+		own.Close()
+	}
 }
 
 func (c *clients) receive(reply *reprisev1.Reply) {

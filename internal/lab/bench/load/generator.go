@@ -250,6 +250,15 @@ func (g *Generator) collect(ctx context.Context) (*Outcome, error) {
 	}
 	g.roster.mu.Unlock()
 
+	accounts, err := g.accounts(ctx)
+	for i := range accounts {
+		accounts[i].addTo(o, byID, g.plan.WarmUp())
+	}
+	return o, err
+}
+
+// accounts closes the books of all senders.
+func (g *Generator) accounts(ctx context.Context) ([]Account, error) {
 	accounts := []Account{g.clients.close()}
 	for _, p := range g.providers {
 		accounts = append(accounts, p.account())
@@ -261,11 +270,11 @@ func (g *Generator) collect(ctx context.Context) (*Outcome, error) {
 		}
 		accounts = append(accounts, theirs...)
 	}
-	for i := range accounts {
-		accounts[i].addTo(o, byID, g.plan.WarmUp())
-	}
-	return o, nil
+	return accounts, nil
 }
+
+// Close ends the clients' sessions, which listen on after Run.
+func (g *Generator) Close() { g.clients.hangUp() }
 
 func (g *Generator) note(change func(*Outcome)) {
 	g.mu.Lock()

@@ -82,6 +82,8 @@ type Unanswered struct {
 	Due          time.Duration
 	First, Route bool
 	Outside      bool
+	// Told says that its agent has reported a loss of replies since.
+	Told bool
 }
 
 // CountInfinite records the missing replies as infinite waits.

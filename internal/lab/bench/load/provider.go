@@ -246,8 +246,13 @@ func (p *provider) Saved(_ model.Time, _ *agent.Window, results int) {
 	p.saved += uint64(results)
 }
 
-// RepliesLost does nothing, as a reply that never comes is counted anyway.
-func (*provider) RepliesLost(model.Time) {}
+func (p *provider) RepliesLost(model.Time) {
+	p.Lock()
+	defer p.Unlock()
+	for _, in := range p.open {
+		in.Told = true
+	}
+}
 
 func (p *provider) Reply(_ model.Time, reply agent.Reply) {
 	p.Lock()

@@ -73,7 +73,7 @@ func (r *run) say(format string, args ...any) {
 }
 
 func (r *run) exercise(ctx context.Context) error {
-	r.recorder, r.random = trace.NewRecorder(r.Name, r.Seed), rand.New(rand.NewPCG(r.Seed, 0))
+	r.recorder, r.random = trace.NewRecorder(r.Name, r.Seed).Until(ctx.Done()), rand.New(rand.NewPCG(r.Seed, 0))
 	t := r.recorder.Trace()
 	first, err := r.checkpoint(ctx)
 	if err != nil {

@@ -12,8 +12,9 @@ import (
 
 // Recorder lets many goroutines add to a trace.
 type Recorder struct {
-	mu    sync.Mutex
-	trace *Trace
+	mu          sync.Mutex
+	trace       *Trace
+	interrupted <-chan struct{}
 }
 
 // NewRecorder starts a trace and its clock.
@@ -22,6 +23,12 @@ func NewRecorder(scenario string, seed uint64) *Recorder {
 		Scenario: scenario, Seed: seed, Began: time.Now(), Listed: map[string][]uint64{}, PeakMemory: map[string]uint64{},
 		Warned: map[string][]time.Duration{},
 	}}
+}
+
+// Until has the recorder take no experiment once a channel is closed, since calls that are cut short say nothing about the cluster.
+func (r *Recorder) Until(interrupted <-chan struct{}) *Recorder {
+	r.interrupted = interrupted
+	return r
 }
 
 // Now reads the trace's clock.
@@ -39,7 +46,11 @@ func (r *Recorder) Trace() *Trace { return r.trace }
 
 // Try records an experiment. Both outcomes are compared as printed.
 func (r *Recorder) Try(check Check, what string, want, got any) {
-	r.Edit(func(t *Trace) { t.Trials = append(t.Trials, Trial{check, what, fmt.Sprint(want), fmt.Sprint(got)}) })
+	select {
+	case <-r.interrupted:
+	default:
+		r.Edit(func(t *Trace) { t.Trials = append(t.Trials, Trial{check, what, fmt.Sprint(want), fmt.Sprint(got)}) })
+	}
 }
 
 // Must records an action that has to succeed, and reports whether it did.

@@ -23,12 +23,17 @@ func Catalogs(ctx context.Context, r *trace.Recorder, api *client.Client, catalo
 	wrong := make([][]uint64, len(catalogs))
 	for _, submitted := range r.Trace().Jobs {
 		want, err := api.Job(ctx, submitted.ID)
-		if err != nil || !client.Final(want.State) {
+		if err != nil {
+			r.Must(trace.Answers, fmt.Sprintf("asking for job %d", submitted.ID), err)
+			break
+		} else if !client.Final(want.State) {
 			continue // The judge reports a job that never ended.
 		}
 		for i, catalog := range catalogs {
 			answer, err := catalog.Catalog(ctx, &journalpb.Query{Kind: &journalpb.Query_Job{Job: submitted.ID}}, model.Epoch(r.Trace().LastEpoch))
-			if jobs := answer.GetJobs(); err != nil || len(jobs) != 1 || jobs[0].Id != submitted.ID || !sameEnd(jobs[0], want) {
+			if jobs := answer.GetJobs(); err != nil {
+				r.Must(trace.Answers, fmt.Sprintf("asking the catalog of node %d for job %d", i+1, submitted.ID), err)
+			} else if len(jobs) != 1 || jobs[0].Id != submitted.ID || !sameEnd(jobs[0], want) {
 				wrong[i] = append(wrong[i], submitted.ID)
 			}
 		}

@@ -17,14 +17,22 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-// Kept is how many of a thing's latest changes are known to have taken effect. It is part of the semantics.
-const Kept = 64
+// These are part of the semantics.
+const (
+	// Kept is how many of a thing's latest changes are known to have taken effect.
+	Kept = 64
+	// Round is a number of changes. At the end of each round, the things that did not change in it are forgotten.
+	// Every thing then gets a new version, or a late attempt could bring back what was removed.
+	Round = 8192
+)
 
-// Table holds the versions of things. It forgets none, or a late attempt could bring back what was removed.
+// Table holds the versions of at most twice Round things.
 type Table struct {
-	// Base is the version of what has never changed.
+	// Base is the first version of every thing.
 	Base   uint64
 	things btree.Map[string, *journalpb.Versions]
+	// turn counts the changes.
+	turn uint64
 }
 
 // Mark stands for a change to a version. All attempts of one change have the same.
@@ -37,7 +45,7 @@ func key(target, name string) string { return strconv.Itoa(len(name)) + " " + na
 // Standing returns a thing's version, and the marks of its latest changes.
 func (t *Table) Standing(target, name string) *journalpb.Standing {
 	provider, _, isDevice := strings.Cut(target, "/")
-	standing, sum := new(journalpb.Standing), t.Base
+	standing, sum := new(journalpb.Standing), t.Base+t.turn/Round
 	t.things.Ascend(key(provider, name), func(at string, thing *journalpb.Versions) bool {
 		if !strings.HasPrefix(at, key(provider, name)) {
 			return false
@@ -58,7 +66,15 @@ func (t *Table) Standing(target, name string) *journalpb.Standing {
 func (t *Table) Note(target, name string, mark uint64) {
 	before, _ := t.things.Get(key(target, name))
 	marks := slices.Concat([]uint64{mark}, before.GetMarks())
-	t.Load(&journalpb.Versions{Target: target, Name: name, Marks: marks[:min(len(marks), Kept)]})
+	t.Load(&journalpb.Versions{Target: target, Name: name, Marks: marks[:min(len(marks), Kept)], Turn: t.turn + 1})
+	if t.turn%Round != 0 {
+		return
+	}
+	for _, thing := range t.things.Values() {
+		if thing.Turn+Round <= t.turn {
+			t.things.Delete(key(thing.Target, thing.Name))
+		}
+	}
 }
 
 // Save returns what Load needs. The messages never change.
@@ -69,6 +85,7 @@ func (t *Table) Load(things ...*journalpb.Versions) {
 	for _, thing := range things {
 		if len(thing.Marks) > 0 {
 			t.things.Set(key(thing.Target, thing.Name), thing)
+			t.turn = max(t.turn, thing.Turn)
 		}
 	}
 }

@@ -311,7 +311,9 @@ type Versions struct {
 	Target string                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Those of the latest that took effect, newest first.
-	Marks         []uint64 `protobuf:"fixed64,3,rep,packed,name=marks,proto3" json:"marks,omitempty"`
+	Marks []uint64 `protobuf:"fixed64,3,rep,packed,name=marks,proto3" json:"marks,omitempty"`
+	// The number of the newest, counting the changes to all things from 1.
+	Turn          uint64 `protobuf:"varint,4,opt,name=turn,proto3" json:"turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +367,13 @@ func (x *Versions) GetMarks() []uint64 {
 		return x.Marks
 	}
 	return nil
+}
+
+func (x *Versions) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
 }
 
 // The version that a change to a thing must name, and the marks of its latest changes.
@@ -516,11 +525,12 @@ const file_reprise_journal_v1_bounds_proto_rawDesc = "" +
 	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x16\n" +
-	"\x06faults\x18\x04 \x03(\x04R\x06faults\"L\n" +
+	"\x06faults\x18\x04 \x03(\x04R\x06faults\"`\n" +
 	"\bVersions\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
-	"\x05marks\x18\x03 \x03(\x06R\x05marks\":\n" +
+	"\x05marks\x18\x03 \x03(\x06R\x05marks\x12\x12\n" +
+	"\x04turn\x18\x04 \x01(\x04R\x04turn\":\n" +
 	"\bStanding\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
 	"\x05marks\x18\x02 \x03(\x06R\x05marks\"m\n" +

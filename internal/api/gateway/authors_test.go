@@ -29,6 +29,10 @@ func TestEveryControlInputNamesWhoSentItAndForWhom(t *testing.T) {
 
 	call(t, olga, client.API.SetQuota, &reprisev1.SetQuotaRequest{Quota: &reprisev1.Quota{Project: "p"}, Remove: true})
 	call(t, olga, client.API.SetMaintenance, &reprisev1.SetMaintenanceRequest{RequestId: "m", Device: "alpha"})
+	call(t, olga, client.API.ControlDevice, setting(0.1, ""))
+	call(t, olga, client.API.ChangeTopology, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Claim{
+		Claim: &reprisev1.ClaimNames{First: "worker-90", Last: "worker-90", Ticket: 1},
+	}})
 	eve := call(t, olga, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: "eve"})
 	call(t, olga, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: eve.Info.Id})
 	inherited := pki.HashToken("inherited")
@@ -67,6 +71,7 @@ func TestEveryControlInputNamesWhoSentItAndForWhom(t *testing.T) {
 	}
 	want := map[protoreflect.Name]*reprisev1.Author{
 		"submit": forAda, "cancel": byOlga, "finish": byAda, "share": byAda, "grant_token": byOlga, "revoke_token": byOlga, "quota": byOlga, "maintenance": byOlga,
+		"change_topology": byOlga, "control_device": byOlga,
 	}
 	kinds := new(journalpb.Control).ProtoReflect().Descriptor().Oneofs().ByName("kind").Fields()
 	for i := range kinds.Len() {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,9 +75,11 @@ func (g *Gateway) control(ctx context.Context, controls ...*journalpb.Control) e
 
 // controlAsNode is control for what this node does by itself.
 func (g *Gateway) controlAsNode(ctx context.Context, controls ...*journalpb.Control) error {
-	_, err := g.uplink.SaveControls(ctx, g.packControls(&reprisev1.Author{Node: g.node.ID().String()}, controls), false)
+	_, err := g.uplink.SaveControls(ctx, g.packControls(g.ownAuthor(), controls), false)
 	return err
 }
+
+func (g *Gateway) ownAuthor() *reprisev1.Author { return &reprisev1.Author{Node: g.node.ID().String()} }
 
 // packControls makes every control input that a gateway saves, so each names its author.
 func (g *Gateway) packControls(author *reprisev1.Author, controls []*journalpb.Control) (packed []byte) {
@@ -105,8 +108,7 @@ func (g *Gateway) saveControls(ctx context.Context, controls ...*journalpb.Contr
 	return epoch, err
 }
 
-// logAct names, in the node's log, the author of an operator's request that is no control input.
-func (g *Gateway) logAct(ctx context.Context, does string, request fmt.Stringer) {
-	author := access.AuthorOf(ctx)
-	g.log.Info("an operator "+does, "user", author.User, "token_id", author.TokenId, "request", fmt.Sprintf("%.1000s", request))
+// describeRequest returns an operator's request as the subject of an act.
+func describeRequest(request fmt.Stringer) string {
+	return fmt.Sprintf("%.1000s", strings.Join(strings.Fields(request.String()), " ")) // Protobuf varies its spaces.
 }

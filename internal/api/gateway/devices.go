@@ -79,8 +79,9 @@ func (g *Gateway) ControlDevice(ctx context.Context, r *connect.Request[reprisev
 	}
 	if err := checkReplaces(change.Replaces); err != nil {
 		return nil, err
+	} else if err := g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_ControlDevice{ControlDevice: describeRequest(change)}}); err != nil {
+		return nil, err
 	}
-	g.logAct(ctx, "controls devices", change)
 	standing, err := g.tellAgent(ctx, change)
 	if err != nil {
 		return nil, err

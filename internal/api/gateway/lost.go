@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
@@ -36,7 +37,9 @@ func (g *Gateway) DeclareLost(ctx context.Context, req *connect.Request[reprisev
 		return nil, err
 	}
 	done()
-	g.logAct(ctx, "declares nodes lost", req.Msg)
+	// No lane need have a leader now, so the journal cannot take the author.
+	author := access.AuthorOf(ctx)
+	g.log.Info("an operator declares nodes lost", "user", author.User, "token_id", author.TokenId, "request", describeRequest(req.Msg))
 	for _, node := range topology.Nodes {
 		if !slices.Contains(lost, node.Id) {
 			g.node.Post(actor.Addr{Node: model.NodeID(node.Id), Port: actor.PortMain}, &meshpb.NodesLost{Nodes: lost})

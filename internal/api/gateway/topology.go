@@ -12,6 +12,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
+	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -48,8 +49,7 @@ func (g *Gateway) ChangeTopology(ctx context.Context, req *connect.Request[repri
 	if wanted == nil {
 		return respond(&reprisev1.ChangeTopologyResponse{TopologyVersion: current.Version, Pending: pending}, nil)
 	}
-	g.logAct(ctx, "changes the topology", req.Msg)
-	saved, err := uplink.AskLeader[*journalpb.Topology](ctx, g.uplink, model.ControlLane, &meshpb.SetTopology{Topology: wanted})
+	saved, err := g.setTopology(ctx, wanted, access.AuthorOf(ctx), describeRequest(req.Msg))
 	if err != nil {
 		return nil, err
 	}
@@ -70,10 +70,15 @@ func (g *Gateway) RefuseAgain(ctx context.Context, lineage string, notices []*jo
 	if wanted == nil {
 		return
 	}
-	saved, err := uplink.AskLeader[*journalpb.Topology](ctx, g.uplink, model.ControlLane, &meshpb.SetTopology{Topology: wanted})
+	saved, err := g.setTopology(ctx, wanted, g.ownAuthor(), "removals and revocations that a recovery gave up")
 	if err == nil && !proto.Equal(saved, current) {
 		g.log.Warn("repeating removals and revocations that a recovery gave up", "version", saved.Version)
 	}
+}
+
+// setTopology offers the next version of the topology, and returns the one in force afterwards.
+func (g *Gateway) setTopology(ctx context.Context, wanted *journalpb.Topology, author *reprisev1.Author, request string) (*journalpb.Topology, error) {
+	return uplink.AskLeader[*journalpb.Topology](ctx, g.uplink, model.ControlLane, &meshpb.SetTopology{Topology: wanted, Author: author, Request: request})
 }
 
 // advertise tells clients where the journal nodes are, since those in their configuration may be replaced.

@@ -40,6 +40,10 @@ func describeAct(control *journalpb.Control) (name, subject string) {
 		return "quota", "project " + kind.Quota.Project
 	case *journalpb.Control_Maintenance:
 		return "maintenance", "window " + kind.Maintenance.RequestId + " of " + kind.Maintenance.Device
+	case *journalpb.Control_ChangeTopology:
+		return "change_topology", kind.ChangeTopology
+	case *journalpb.Control_ControlDevice:
+		return "control_device", kind.ControlDevice
 	}
 	return "other", ""
 }

@@ -250,6 +250,7 @@ func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 		return g.setRoom(kind.Room)
 	case *journalpb.Control_Loss:
 		g.lose(in.ordinal, kind.Loss)
+	case *journalpb.Control_ChangeTopology, *journalpb.Control_ControlDevice: // Others carry these out.
 	default:
 		return reprisev1.Reason_REASON_DOMAIN_BREACH
 	}

@@ -96,6 +96,8 @@ type Control struct {
 	//	*Control_Steer
 	//	*Control_Room
 	//	*Control_Loss
+	//	*Control_ChangeTopology
+	//	*Control_ControlDevice
 	Kind isControl_Kind `protobuf_oneof:"kind"`
 	// Set by an agent that keeps the rule of leases, in each of its inputs. Since semantics 3.
 	Leased bool `protobuf:"varint,50,opt,name=leased,proto3" json:"leased,omitempty"`
@@ -317,6 +319,24 @@ func (x *Control) GetLoss() *Loss {
 	return nil
 }
 
+func (x *Control) GetChangeTopology() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_ChangeTopology); ok {
+			return x.ChangeTopology
+		}
+	}
+	return ""
+}
+
+func (x *Control) GetControlDevice() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_ControlDevice); ok {
+			return x.ControlDevice
+		}
+	}
+	return ""
+}
+
 func (x *Control) GetLeased() bool {
 	if x != nil {
 		return x.Leased
@@ -428,6 +448,16 @@ type Control_Loss struct {
 	Loss *Loss `protobuf:"bytes,60,opt,name=loss,proto3,oneof"`
 }
 
+type Control_ChangeTopology struct {
+	// These two only put a request and its author on record, as text. The control lane's leader saves the first with each
+	// topology that it was asked for, and a gateway saves the second before it asks a device's agent. Since semantics 4.
+	ChangeTopology string `protobuf:"bytes,72,opt,name=change_topology,json=changeTopology,proto3,oneof"`
+}
+
+type Control_ControlDevice struct {
+	ControlDevice string `protobuf:"bytes,73,opt,name=control_device,json=controlDevice,proto3,oneof"`
+}
+
 func (*Control_Submit) isControl_Kind() {}
 
 func (*Control_Cancel) isControl_Kind() {}
@@ -465,6 +495,10 @@ func (*Control_Steer) isControl_Kind() {}
 func (*Control_Room) isControl_Kind() {}
 
 func (*Control_Loss) isControl_Kind() {}
+
+func (*Control_ChangeTopology) isControl_Kind() {}
+
+func (*Control_ControlDevice) isControl_Kind() {}
 
 // A worker's cores cannot keep up with these cells, which should spend their fuel more slowly.
 type Overload struct {
@@ -1827,7 +1861,7 @@ var File_reprise_journal_v1_control_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a\x16reprise/v1/types.proto\"\xf7\b\n" +
+	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a\x16reprise/v1/types.proto\"\xcb\t\n" +
 	"\aControl\x124\n" +
 	"\x06submit\x18\x01 \x01(\v2\x1a.reprise.journal.v1.SubmitH\x00R\x06submit\x12\x18\n" +
 	"\x06cancel\x18\x02 \x01(\x04H\x00R\x06cancel\x12\x18\n" +
@@ -1853,7 +1887,9 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\boverload\x18\x1e \x01(\v2\x1c.reprise.journal.v1.OverloadH\x00R\boverload\x121\n" +
 	"\x05steer\x18) \x01(\v2\x19.reprise.journal.v1.SteerH\x00R\x05steer\x12\x14\n" +
 	"\x04room\x18* \x01(\x03H\x00R\x04room\x12.\n" +
-	"\x04loss\x18< \x01(\v2\x18.reprise.journal.v1.LossH\x00R\x04loss\x12\x16\n" +
+	"\x04loss\x18< \x01(\v2\x18.reprise.journal.v1.LossH\x00R\x04loss\x12)\n" +
+	"\x0fchange_topology\x18H \x01(\tH\x00R\x0echangeTopology\x12'\n" +
+	"\x0econtrol_device\x18I \x01(\tH\x00R\rcontrolDevice\x12\x16\n" +
 	"\x06leased\x182 \x01(\bR\x06leased\x12\x1d\n" +
 	"\n" +
 	"seen_epoch\x183 \x01(\x04R\tseenEpoch\x12\x1a\n" +
@@ -2078,6 +2114,8 @@ func file_reprise_journal_v1_control_proto_init() {
 		(*Control_Steer)(nil),
 		(*Control_Room)(nil),
 		(*Control_Loss)(nil),
+		(*Control_ChangeTopology)(nil),
+		(*Control_ControlDevice)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

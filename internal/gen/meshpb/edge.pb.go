@@ -1974,8 +1974,11 @@ func (x *Time) GetTime() int64 {
 // To the control lane: replace the topology with this next version. Its leader answers with the
 // topology in force, and other replicas with a Leader.
 type SetTopology struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Topology      *journalpb.Topology    `protobuf:"bytes,1,opt,name=topology,proto3" json:"topology,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Topology *journalpb.Topology    `protobuf:"bytes,1,opt,name=topology,proto3" json:"topology,omitempty"`
+	// Who asked, and for what. They are journaled with the topology.
+	Author        *reprisev1.Author `protobuf:"bytes,2,opt,name=author,proto3" json:"author,omitempty"`
+	Request       string            `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2015,6 +2018,20 @@ func (x *SetTopology) GetTopology() *journalpb.Topology {
 		return x.Topology
 	}
 	return nil
+}
+
+func (x *SetTopology) GetAuthor() *reprisev1.Author {
+	if x != nil {
+		return x.Author
+	}
+	return nil
+}
+
+func (x *SetTopology) GetRequest() string {
+	if x != nil {
+		return x.Request
+	}
+	return ""
 }
 
 // To an agent, which answers with a DeviceControlled.
@@ -2272,9 +2289,11 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x05asked\x18\x02 \x01(\x03R\x05asked\"P\n" +
 	"\x04Time\x124\n" +
 	"\bquestion\x18\x01 \x01(\v2\x18.reprise.mesh.v1.GetTimeR\bquestion\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x03R\x04time\"G\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\"\x8d\x01\n" +
 	"\vSetTopology\x128\n" +
-	"\btopology\x18\x01 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\"K\n" +
+	"\btopology\x18\x01 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x12*\n" +
+	"\x06author\x18\x02 \x01(\v2\x12.reprise.v1.AuthorR\x06author\x12\x18\n" +
+	"\arequest\x18\x03 \x01(\tR\arequest\"K\n" +
 	"\rControlDevice\x12:\n" +
 	"\arequest\x18\x01 \x01(\v2 .reprise.v1.ControlDeviceRequestR\arequest\"\x94\x01\n" +
 	"\x10DeviceControlled\x12\x14\n" +
@@ -2336,9 +2355,10 @@ var file_reprise_mesh_v1_edge_proto_goTypes = []any{
 	(*journalpb.Answer)(nil),               // 36: reprise.journal.v1.Answer
 	(*reprisev1.Job)(nil),                  // 37: reprise.v1.Job
 	(*journalpb.Topology)(nil),             // 38: reprise.journal.v1.Topology
-	(*reprisev1.ControlDeviceRequest)(nil), // 39: reprise.v1.ControlDeviceRequest
-	(*reprisev1.DeviceTarget)(nil),         // 40: reprise.v1.DeviceTarget
-	(*journalpb.Standing)(nil),             // 41: reprise.journal.v1.Standing
+	(*reprisev1.Author)(nil),               // 39: reprise.v1.Author
+	(*reprisev1.ControlDeviceRequest)(nil), // 40: reprise.v1.ControlDeviceRequest
+	(*reprisev1.DeviceTarget)(nil),         // 41: reprise.v1.DeviceTarget
+	(*journalpb.Standing)(nil),             // 42: reprise.journal.v1.Standing
 }
 var file_reprise_mesh_v1_edge_proto_depIdxs = []int32{
 	0,  // 0: reprise.mesh.v1.OfferReply.status:type_name -> reprise.mesh.v1.OfferReply.Status
@@ -2359,14 +2379,15 @@ var file_reprise_mesh_v1_edge_proto_depIdxs = []int32{
 	32, // 15: reprise.mesh.v1.Sealed.silent_lanes:type_name -> reprise.mesh.v1.Sealed.SilentLanesEntry
 	27, // 16: reprise.mesh.v1.Time.question:type_name -> reprise.mesh.v1.GetTime
 	38, // 17: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
-	39, // 18: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
-	40, // 19: reprise.mesh.v1.DeviceControlled.target:type_name -> reprise.v1.DeviceTarget
-	41, // 20: reprise.mesh.v1.DeviceControlled.standing:type_name -> reprise.journal.v1.Standing
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	39, // 18: reprise.mesh.v1.SetTopology.author:type_name -> reprise.v1.Author
+	40, // 19: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
+	41, // 20: reprise.mesh.v1.DeviceControlled.target:type_name -> reprise.v1.DeviceTarget
+	42, // 21: reprise.mesh.v1.DeviceControlled.standing:type_name -> reprise.journal.v1.Standing
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_edge_proto_init() }

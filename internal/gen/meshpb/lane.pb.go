@@ -92,10 +92,8 @@ type FoundCheckpoint struct {
 	VerifiedEpoch uint64                   `protobuf:"varint,3,opt,name=verified_epoch,json=verifiedEpoch,proto3" json:"verified_epoch,omitempty"`
 	// No copy need answer for the replies through this epoch.
 	DeliveredEpoch uint64 `protobuf:"varint,4,opt,name=delivered_epoch,json=deliveredEpoch,proto3" json:"delivered_epoch,omitempty"`
-	// From a store: its replica has left the entries that follow that checkpoint to the archive.
-	LogGone       bool `protobuf:"varint,5,opt,name=log_gone,json=logGone,proto3" json:"log_gone,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FoundCheckpoint) Reset() {
@@ -154,13 +152,6 @@ func (x *FoundCheckpoint) GetDeliveredEpoch() uint64 {
 		return x.DeliveredEpoch
 	}
 	return 0
-}
-
-func (x *FoundCheckpoint) GetLogGone() bool {
-	if x != nil {
-		return x.LogGone
-	}
-	return false
 }
 
 // To a lane's reader.
@@ -1567,15 +1558,14 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x0eFindCheckpoint\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
-	"\x06before\x18\x03 \x01(\x04R\x06before\"\xd9\x01\n" +
+	"\x06before\x18\x03 \x01(\x04R\x06before\"\xbe\x01\n" +
 	"\x0fFoundCheckpoint\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12A\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\v2!.reprise.journal.v1.CheckpointRefR\n" +
 	"checkpoint\x12%\n" +
 	"\x0everified_epoch\x18\x03 \x01(\x04R\rverifiedEpoch\x12'\n" +
-	"\x0fdelivered_epoch\x18\x04 \x01(\x04R\x0edeliveredEpoch\x12\x19\n" +
-	"\blog_gone\x18\x05 \x01(\bR\alogGone\"J\n" +
+	"\x0fdelivered_epoch\x18\x04 \x01(\x04R\x0edeliveredEpoch\"J\n" +
 	"\bGetChunk\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x04R\x06source\x12\x10\n" +

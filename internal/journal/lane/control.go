@@ -100,7 +100,10 @@ func (c *controlDuties) receive(from actor.Addr, msg any) {
 			SilentLanes: c.silentLanes(),
 		})
 	case *meshpb.SetTopology:
-		if next, err := NextTopology(c.topology, m.Topology, c.epoch); err == nil {
+		if next, err := NextTopology(c.topology, m.Topology, c.epoch); err == nil && c.admitting() {
+			if m.Author != nil { // It goes first, so that no topology is committed without it.
+				c.control(&journalpb.Control{Kind: &journalpb.Control_ChangeTopology{ChangeTopology: m.Request}, Author: m.Author})
+			}
 			c.topology, c.unbalanced = next, true
 			c.record(model.KindTopology, next)
 			c.tellRemovedAgents()

@@ -1,9 +1,12 @@
 package lane
 
 import (
+	"math"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -50,6 +53,23 @@ func offerCheckpoint(sim *simnet.Sim, grid actor.Env, lane *Lane, epoch uint32, 
 	grid.Send(actor.Addr{Node: self, Port: actor.LanePort(0)}, &meshpb.Offer{Id: uint64(epoch), Inputs: in.Append(nil)})
 	sim.Run(time.Second)
 	return lane.ledger.CheckpointEpoch() == model.Epoch(epoch)
+}
+
+func TestAFullLaneTakesACancellationWithTheLongestAuthor(t *testing.T) {
+	sim, grid, lane := fullLane(t)
+	self, name := model.NodeOf(model.Journal, 1), strings.Repeat("n", 255)
+	author := &reprisev1.Author{User: name, Operator: true, TokenId: strings.Repeat("f", 64), ActingFor: name}
+	for _, control := range []*journalpb.Control{
+		{Kind: &journalpb.Control_Finish{Finish: math.MaxUint64}, Author: author},
+		{Kind: &journalpb.Control_Cancel{Cancel: math.MaxUint64}, Author: author},
+	} {
+		in := model.Input{Kind: model.KindControl, Source: model.SourceOf(self, 0), Body: model.Marshal(control)}
+		grid.Send(actor.Addr{Node: self, Port: actor.LanePort(0)}, &meshpb.Offer{Id: 1, Inputs: in.Append(nil)})
+		sim.Run(time.Second)
+		if draining := lane.leader.reserve.bytes > 0; draining != (control.GetCancel() != 0) || lane.raft.Writable() {
+			t.Errorf("after %T, the reserve is open: %v; the disk has room: %v", control.Kind, draining, lane.raft.Writable())
+		}
+	}
 }
 
 func TestAFullLaneTakesARationOfCheckpointsForEachCompaction(t *testing.T) {

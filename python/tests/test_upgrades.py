@@ -43,7 +43,7 @@ class Upgrade:
         """Runs a script on a release's cluster, and upgrades that. Returns a client, and the words printed."""
         source = self.releases / server
         building = os.environ | {"CGO_ENABLED": "0"}
-        run("go", "build", "-buildvcs=false", "-o", "reprise", "./cmd/reprise", cwd=source, env=building)
+        run("go", "build", "-trimpath", "-buildvcs=false", "-o", "reprise", "./cmd/reprise", cwd=source, env=building)
         run(source / "reprise", "up", "--dir", self.folder, "--detach")
         config = self.folder / "client.json"
         environment = {"PYTHONPATH": str(self.releases / library / "python/src"), "REPRISE_CONFIG": str(config)}

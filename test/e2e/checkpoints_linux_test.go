@@ -70,10 +70,10 @@ func TestLargeStateIsStoredOnceAndOutlivesItsNodes(t *testing.T) {
 	renew(u, 0)
 	keep()
 	listed := func() int64 { return int64(u.json("checkpoint", "--list").number("checkpoints.#")) }
-	before, archived := listed(), u.bytesIn(".reprise/archive/packs-1")
+	before, archived := listed(), u.bytesIn(".reprise/archive/lineage-*/packs-1")
 	keep()
 	keep()
-	if added, more := u.bytesIn(".reprise/archive/packs-1")-archived, listed()-before; archived < heldMiB<<20 || more < 2 || added > more*heldMiB<<20/100 {
+	if added, more := u.bytesIn(".reprise/archive/lineage-*/packs-1")-archived, listed()-before; archived < heldMiB<<20 || more < 2 || added > more*heldMiB<<20/100 {
 		t.Errorf("the archive holds %d bytes of the state, and %d more checkpoints of it add %d", archived, more, added)
 	}
 	if logged := u.json("cluster").number("lanes.1.bytes"); logged > heldMiB<<20/10 {
@@ -87,7 +87,7 @@ func TestLargeStateIsStoredOnceAndOutlivesItsNodes(t *testing.T) {
 	}
 	want := renew(u, 1)
 	keep()
-	if added := u.bytesIn(".reprise/archive/packs-1") - archived; added > 3*heldMiB<<20/4 {
+	if added := u.bytesIn(".reprise/archive/lineage-*/packs-1") - archived; added > 3*heldMiB<<20/4 {
 		t.Errorf("the archive has gained %d bytes, so passing checkpoints are among them", added)
 	}
 	u.eventually("the replicas delete what they no longer need", func() bool {

@@ -19,6 +19,7 @@ func initialised(t *testing.T) user {
 	u.ok("init", "--dir", ".reprise", "--archive", "archive", "127.0.0.1:1", "127.0.0.1:3", "127.0.0.1:5")
 	for i, address := range must(ports.Free(6))(t) {
 		u.mistype(fmt.Sprintf("'127.0.0.1:%d'", i+1), "'"+address+"'")
+		u.write(".reprise/client.json", strings.Replace(u.read(".reprise/client.json"), fmt.Sprintf(`127.0.0.1:%d"`, i+1), address+`"`, 1))
 	}
 	return u
 }

@@ -10,7 +10,12 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/node/config"
 )
@@ -31,7 +36,7 @@ func newRelease(commit string, semantics int) release {
 		if err := os.Mkdir(source, 0o700); err != nil {
 			return "", err
 		}
-		const script = `git -C ../.. archive "$1" | tar -x -C "$2" && cd "$2" && go build -buildvcs=false -o "$3" ./cmd/reprise`
+		const script = `git -C ../.. archive "$1" | tar -x -C "$2" && cd "$2" && CGO_ENABLED=0 go build -trimpath -buildvcs=false -o "$3" ./cmd/reprise`
 		if output, err := exec.Command("sh", "-c", script, "sh", commit, source, binary).CombinedOutput(); err != nil {
 			return "", fmt.Errorf("building %s: %w\n%s", commit, err, output)
 		}
@@ -278,4 +283,29 @@ func takeOverFolder(r release, old, u user) {
 	u.contains(u.ok("logs", counter), "delivery")
 	u.json("replay").replayed()
 	refusesOldNodes(old, u)
+}
+
+func TestEachReleaseUpgradesAfterALongStop(t *testing.T) { fromEachRelease(t, upgradeAnHourLater) }
+
+func upgradeAnHourLater(r release, old, u user) {
+	missed, later := old.books("alpha/q0", 600), old.books("alpha/q1", 7200)
+	window := old.json("reservations", "--job", later).at("reservations.0.start")
+	old.ok("down")
+
+	cluster, skew := u.cluster(), filepath.Join(u.dir, u.write("skew", "1h"))
+	cluster.Flags = func(model.NodeID) []string { return []string{"--skew-clock-by", skew} }
+	u.must(cluster.Start(u.Context()))
+	// Agents without leases may have run the windows of the stop, so time jumps over those unasked.
+	if r.semantics >= 3 {
+		u.fails("accept-clocks", "cluster", "wait", "--timeout", "3s")
+		api := must(cluster.Client())(u.T)
+		defer api.Close()
+		accepted := &reprisev1.ChangeTopologyRequest_TrueTime{TrueTime: timestamppb.New(time.Now().Add(time.Hour))}
+		u.must(operator.Cluster{API: api}.Change(u.Context(), &reprisev1.ChangeTopologyRequest{Change: accepted}))
+	}
+	u.change("wait")
+	u.json("status", missed, "--wait").is("result", false)
+	u.json("reservations", "--job", later).is("reservations.0.start", window)
+	u.json("submit", filepath.Join(examples, "shots.star"), "--wait").is("state", "succeeded")
+	u.json("replay").replayed()
 }

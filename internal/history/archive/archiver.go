@@ -145,6 +145,10 @@ func (a *Archiver) Step(ctx context.Context) (busy bool, err error) {
 	if behind != nil {
 		return false, behind
 	}
+	// A restore from the first segment needs the token.
+	if err := a.noteFirstToken(ctx, false); err != nil {
+		return false, err
+	}
 	if busy = a.archived < lane.Closed(); busy {
 		if err = a.archive(ctx, a.archived); err == nil {
 			a.archived++

@@ -32,8 +32,10 @@ type reading struct {
 func (c *cluster) readNow(header string) {
 	if last := c.now.Load(); last.epoch == 0 || time.Since(last.taken) > rereadAfter {
 		digits, now, _ := strings.Cut(header, " ")
-		epoch, _ := strconv.ParseUint(digits, 10, 64) // A node that has heard of no epoch states none.
-		c.now.Store(&reading{epoch, now, time.Now()})
+		// A node that has heard of no epoch states none, and an old reading is of more use than that.
+		if epoch, _ := strconv.ParseUint(digits, 10, 64); epoch > 0 || last.epoch == 0 {
+			c.now.Store(&reading{epoch, now, time.Now()})
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 	"strconv"
@@ -72,7 +73,7 @@ func (g *Gateway) findRequest(ctx context.Context, submit *journalpb.Submit, epo
 	ctx, cancel := context.WithTimeout(ctx, catalogWait)
 	defer cancel()
 	past, err := g.lookUps.Ask(ctx, &journalpb.RequestName{Owner: submit.Owner, RequestId: submit.RequestId})
-	if err = cmp.Or(err, past.err); cluster.Damaged(err) && epoch == 0 {
+	if err = cmp.Or(err, past.err); (cluster.Damaged(err) || errors.Is(err, cluster.ErrArchiveDown)) && epoch == 0 {
 		return nil, 0, refuse(connect.CodeUnavailable, "this node has yet to hear of an epoch; retry the same request")
 	} else if cluster.Damaged(err) {
 		return nil, 0, refuse(connect.CodeDataLoss, "request_id %q may have been used: %v. If it is new, leave it out, or send %s", submit.RequestId, err, NewSinceHeader)

@@ -48,3 +48,4 @@ and [disks from before several changes](stale-disks.md#members-that-the-disks-mi
 - At first a leaver's log counted in the floor. It can be the longest while the leaver can no longer stand, so no replica ever reached the floor: 4 of 10 seeds of `TestALaneOutlivesACrashOfItsLeaderAsALeaverIsRemoved`.
 - The extra probes shifted the random stream, and `TestMovesThatDoNotHelpDieDown` saw 5 moves against its bound of 4. Over 40 seeds, the code before the change broke that bound in 11, with up to 7. The lead went back to the preferred replica and was taken again, too slowly
   to count as futile. It now counts so for 15 s after a return, and all 40 seeds keep the bound.
+- A witness that had forgotten an absence held up every census, though the specification allows one to be stale. The simulator met that once it drew clusters of two workers, where a journal node is the third witness: seed 22116. One may now have forgotten.

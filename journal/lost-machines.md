@@ -33,7 +33,7 @@ When an absent voter is heard, it stays shunned until the end has been saved by 
 1. If that majority did not include A, it lies among the voters that the census hears, and one of its members is not stale.
 2. If it included A before all shunned A, then P precedes the entry whose commit settled the absence. That commit was by a majority without A, so case 1 covers P too.
 3. Otherwise some replica dealt with A after the settling, and the end had been saved first. If by all other voters, one that is not stale
-   reports it. If by two witnesses, one that is not stale does: the census hears all of them, and one that was wiped vouches for nothing.
+   reports it. If by two witnesses, one that is not stale does: the census hears all of them, and takes one that has forgotten the absence for the stale one.
 4. No replica deals with A from forgetfulness. Its census hears a sound voter that holds the absence, and it is not proven until it has saved that.
 5. The voters cannot change meanwhile: a leader ends the absence first. Otherwise C might hold a change that it does not know to be committed, after which A and B commit under the new members.
 

@@ -105,7 +105,7 @@ func TestAReplicaThatWaitsForItsPeersSaysWhy(t *testing.T) {
 	u.must(cluster.StartNode(config.ID("journal-2")))
 	const why = "journal-2: lane 0: waiting to hear from journal-3"
 	u.eventually("the status says why", func() bool { return strings.Contains(u.ok("cluster"), why) })
-	u.contains(u.ok("cluster"), "lane 1 has no leader", "journal-3 is down")
+	u.contains(u.ok("cluster"), "lane 1 has no leader", "journal-3 does not answer journal-", "start it if it is down")
 	address := u.metricsAddresses()["journal-2"]
 	alive, _ := get(address + "/healthz")
 	if ready, body := get(address + "/readyz"); alive != http.StatusOK || ready != http.StatusServiceUnavailable || !strings.Contains(body, why) {

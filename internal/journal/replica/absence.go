@@ -115,20 +115,27 @@ func (g *Group) allHeldTheEnd() bool {
 	return false
 }
 
-func (g *Group) witnessesThatSaved(stage journalpb.Absence_Stage, since time.Duration) (count int) {
+func (g *Group) witnessesThatSaved(stage journalpb.Absence_Stage) (count int) {
 	for _, node := range g.absence.known.Witnesses {
-		if hasReached(g.savedBy(model.NodeID(node), since).GetAbsence(), g.absence.known, stage) {
+		if hasReached(g.testimony(model.NodeID(node), 0).GetRecord().GetAbsence(), g.absence.known, stage) {
 			count++
 		}
 	}
 	return count
 }
 
+// witnessesKnowNoEnd reports whether all have answered this census. One may have forgotten the absence, as any end is then with another.
+func (g *Group) witnessesKnowNoEnd() bool {
+	all := convert(g.absence.known.Witnesses, nodeID)
+	return g.witnessesThatSaved(journalpb.Absence_STAGE_OPEN) >= len(all)-1 &&
+		!slices.ContainsFunc(all, func(node model.NodeID) bool { return g.testimony(node, g.guard.censusSince) == nil })
+}
+
 // excuses reports whether a census needs none of the voters that it has not heard.
 func (g *Group) excuses(c census) bool {
 	a := g.absence.known // which any word of an end has moved on
 	return a.GetStage() == journalpb.Absence_STAGE_SETTLED && slices.Equal(a.Voters, c.members.GetVoters()) && c.lost < majority(c.members) &&
-		g.witnessesThatSaved(journalpb.Absence_STAGE_OPEN, g.guard.censusSince) == len(a.Witnesses) &&
+		g.witnessesKnowNoEnd() &&
 		!slices.ContainsFunc(c.unheard, func(node model.NodeID) bool { return !slices.Contains(a.Absent, uint32(node)) })
 }
 
@@ -136,7 +143,7 @@ func (g *Group) excuses(c census) bool {
 func (g *Group) checkAbsence() {
 	switch a := g.absence.known; {
 	case a.GetStage() == journalpb.Absence_STAGE_ENDING:
-		if g.allHeldTheEnd() || g.witnessesThatSaved(a.Stage, 0) >= endingWitnesses {
+		if g.allHeldTheEnd() || g.witnessesThatSaved(a.Stage) >= endingWitnesses {
 			g.moveAbsence(journalpb.Absence_STAGE_OVER)
 		} else {
 			g.spreadAbsence(endingInterval)
@@ -175,7 +182,7 @@ func (g *Group) settleAbsence() {
 			g.moveAbsence(journalpb.Absence_STAGE_SETTLED)
 			g.spreadAbsence(probeInterval)
 		}
-	case g.allSaved(a.Stage, o.since) && g.witnessesThatSaved(a.Stage, 0) == len(a.Witnesses):
+	case g.allSaved(a.Stage, o.since) && g.witnessesThatSaved(a.Stage) == len(a.Witnesses):
 		o.through = g.last.index
 	default:
 		g.spreadAbsence(endingInterval)
@@ -237,7 +244,7 @@ func (g *Group) fitWitnesses() (fit []uint32) {
 
 func (g *Group) lostAWitness() bool {
 	a := g.absence.known
-	return g.witnessesThatSaved(journalpb.Absence_STAGE_OPEN, 0) < len(a.Witnesses) ||
+	return g.witnessesThatSaved(journalpb.Absence_STAGE_OPEN) < len(a.Witnesses) ||
 		slices.ContainsFunc(a.Witnesses, func(node uint32) bool { return g.now-g.roll.answeredAt[model.NodeID(node)] > witnessLostAfter })
 }
 

@@ -227,3 +227,22 @@ func TestEldersBeginALaneWithoutADeadFounder(t *testing.T) {
 		c.settle(2*time.Second, c.founders...)
 	}
 }
+
+func TestAnAbsenceOutlastsOneWipedWitness(t *testing.T) {
+	t.Parallel()
+	for wiped := 1; wiped <= 2; wiped++ {
+		c := warm(t, 1, 3, withWorkers)
+		gone := c.others(c.leader(0).self)[0]
+		c.sim.Node(gone).Crash()
+		c.sim.Run(settledWithin)
+		c.cutPower()
+		for number := 1; number <= wiped; number++ {
+			losses["wiped"](c.sim.Node(worker(number)), nil)
+		}
+		if c.start(slices.Concat(c.others(gone), c.witnesses)...); wiped == 1 {
+			c.settle(3*time.Second, c.others(gone)...)
+		} else {
+			c.refuses(c.others(gone)[0], "waiting to hear from "+gone.String())
+		}
+	}
+}

@@ -355,7 +355,7 @@ func (l *modelLane) beginAbsence(w world, next func(world)) {
 }
 
 // endAbsence has a witness save the end or forget it, or all other voters hold it at once.
-// A witness that is wiped vouches for nothing, which does less harm than one that is rolled back.
+// A witness that is wiped does the same harm as one that is rolled back.
 func (l *modelLane) endAbsence(w world, next func(world)) {
 	stale := l.witnessesThat(&w, forgotEnd)
 	for i, witness := range w.witnesses[:l.witnesses] {

@@ -76,7 +76,7 @@ func (g *Group) callRoll() {
 		}
 	}
 	for _, node := range convert(g.absence.known.GetWitnesses(), nodeID) {
-		if inForce(g.absence.known) && g.savedBy(node, g.guard.censusSince) == nil {
+		if inForce(g.absence.known) && g.testimony(node, g.guard.censusSince) == nil {
 			g.toWitness(node, &meshpb.Attest{Run: g.run})
 		}
 	}
@@ -85,10 +85,10 @@ func (g *Group) callRoll() {
 	}
 }
 
-// savedBy returns what a witness has on its disk, if it has said so in answer to a question of that time or later.
-func (g *Group) savedBy(node model.NodeID, since time.Duration) *journalpb.LaneRecord {
+// testimony returns a witness's answer, if it tells what is on its disk, and is to a question of that time or later.
+func (g *Group) testimony(node model.NodeID, since time.Duration) *meshpb.Testimony {
 	if m := g.roll.answers[node]; !m.GetUnsaved() && time.Duration(m.GetStamp()) >= since {
-		return m.GetRecord()
+		return m
 	}
 	return nil
 }

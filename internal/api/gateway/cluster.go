@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -51,6 +52,13 @@ func (g *Gateway) survey(ctx context.Context, withNodes bool) (*reprisev1.GetClu
 		asking.Go(func() { nodes = g.askNodes(ctx, topology) })
 	}
 	sealed, _ := uplink.AskLeader[*meshpb.Sealed](ctx, g.uplink, model.ControlLane, &meshpb.GetSealed{}) // A failure shows as lane 0's.
+	asking.Wait()
+	// A node that has just died still looked healthy to its leaders before the wait for its answer.
+	for i, lane := range lanes {
+		if slices.ContainsFunc(nodes, func(node *reprisev1.NodeStatus) bool { return !node.Up && findsHealthy(lane, node) }) {
+			asking.Go(func() { lanes[i] = g.askLane(ctx, model.LaneID(i), topology) })
+		}
+	}
 	asking.Wait()
 	if inForce := sealed.GetTopology(); inForce.GetVersion() > topology.Version {
 		g.uplink.Learn(inForce)

@@ -77,11 +77,13 @@ func addNodes(status *reprisev1.GetClusterResponse, topology *journalpb.Topology
 	}
 }
 
+func findsHealthy(lane *reprisev1.LaneStatus, node *reprisev1.NodeStatus) bool {
+	return slices.ContainsFunc(lane.Replicas, func(r *reprisev1.ReplicaStatus) bool { return r.Node == node.Node && r.Healthy })
+}
+
 // judge adds a node's problems. Only silence towards a node that is with the majority shows that it is down.
 func (g *Gateway) judge(status *reprisev1.GetClusterResponse, node *reprisev1.NodeStatus) {
-	serves := slices.ContainsFunc(status.Lanes, func(lane *reprisev1.LaneStatus) bool {
-		return slices.ContainsFunc(lane.Replicas, func(r *reprisev1.ReplicaStatus) bool { return r.Node == node.Node && r.Healthy })
-	})
+	serves := slices.ContainsFunc(status.Lanes, func(lane *reprisev1.LaneStatus) bool { return findsHealthy(lane, node) })
 	if node.Up || node.Drained || !serves && !status.CutOff {
 		status.Problems = append(status.Problems, reshape.NodeProblems(node)...)
 		return

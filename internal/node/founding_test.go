@@ -191,10 +191,9 @@ func TestTwoCopiesOfTheRightFoundOneCluster(t *testing.T) {
 	must(t, operator.Cluster{API: c.Client}.AwaitHealthy(t.Context()))
 }
 
-func TestASpentRightIsGoodForNoOtherFolders(t *testing.T) {
-	c := unfounded(t, "")
+// foundAndDie founds the cluster, as a command that dies before it has seen the lanes begin.
+func foundAndDie(t *testing.T, c *nodetest.Cluster) {
 	c.Start(c.Nodes()...)
-	// The command dies before it has seen the lanes begin.
 	var spent []byte
 	var running sync.WaitGroup
 	running.Go(func() { _ = c.Found(t.Context(), c.ClientPath()) })
@@ -206,6 +205,33 @@ func TestASpentRightIsGoodForNoOtherFolders(t *testing.T) {
 	}
 	running.Wait()
 	must(t, os.WriteFile(c.ClientPath(), spent, 0o600))
+}
+
+func TestASpentRightFoundsNothingOverItsOwnHistory(t *testing.T) {
+	c := unfounded(t, "archive")
+	c.CheckpointEvery.Duration = 300 * time.Millisecond
+	foundAndDie(t, c)
+	c.Submit(ticker, nil)
+	historytest.Eventually(t, "the archive has a history", func() bool {
+		held, err := c.OpenArchive().Lineages(t.Context())
+		return err == nil && held[0].Epoch > 0
+	})
+	c.Stop(c.Nodes()...)
+	// The folders go back to just before the lanes began.
+	files, _ := filepath.Glob(c.Resolve("data/*/*"))
+	for _, file := range files {
+		if filepath.Base(file) != "founding" {
+			must(t, os.RemoveAll(file))
+		}
+	}
+	c.Start(c.Nodes()...)
+	wantErrorWith(t, "already has this founding's history", c.Found(t.Context(), c.ClientPath()))
+	_ = wantNoJob(t, c)
+}
+
+func TestASpentRightIsGoodForNoOtherFolders(t *testing.T) {
+	c := unfounded(t, "")
+	foundAndDie(t, c)
 	c.Wait(c.Submit(returnsOne, nil))
 	c.Stop(c.Nodes()...)
 	c.Data += "-mistyped"

@@ -54,7 +54,7 @@ func TestTheArchiveStopsAnOldCopyOfAGrownClustersFounder(t *testing.T) {
 	archive := t.TempDir()
 	u, image := grownFromOne(t, "--archive", archive)
 	u.eventually("the archive has word of the growth", func() bool {
-		posted, _ := filepath.Glob(filepath.Join(archive, "notices-*", "growth-*3"))
+		posted, _ := filepath.Glob(filepath.Join(archive, "notices-*", "growth_*-*3"))
 		return len(posted) > 0
 	})
 	u.ok("down")

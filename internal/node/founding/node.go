@@ -157,7 +157,7 @@ func (n *Node) meetArchive(ctx context.Context, asked *journalpb.FoundRequest) (
 		return false, refuse(err)
 	}
 	defer kept.Close()
-	if err := archive.CheckLocation(n.archive); err != nil {
+	if err := archive.CheckLocation(n.archive); err != nil { // No wait would mend that.
 		return false, refuse(err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, archiveLimit)
@@ -172,7 +172,12 @@ func (n *Node) meetArchive(ctx context.Context, asked *journalpb.FoundRequest) (
 		return false, connect.NewError(connect.CodeUnavailable, err)
 	}
 	held, _ := kept.Lineages(ctx) // One that is not there yet holds none.
-	return !slices.ContainsFunc(held, func(l archive.Lineage) bool { return l.ID == asked.Lineage }), nil
+	at := slices.IndexFunc(held, func(l archive.Lineage) bool { return l.ID == asked.Lineage })
+	// Only a founder of other lanes can be late to a history. Any other has an image of its folder from before that.
+	if at >= 0 && held[at].Epoch > 0 && slices.Contains(n.record.Founding.Lanes[model.ControlLane].Founders, uint32(n.record.Self)) {
+		return false, refuse(fmt.Errorf("archive %s already has this founding's history; to go on from it, use `reprise restore`", kept.Location()))
+	}
+	return at < 0, nil
 }
 
 // begin gives leave once the call has ended, since the node's new start closes its connections.

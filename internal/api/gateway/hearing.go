@@ -82,7 +82,9 @@ func (h *heardJobs) suspend(s *search) {
 type hearing struct {
 	g     *Gateway
 	named map[uint64]bool
-	tapes *semaphore.Weighted
+	// linked, if set, has the only jobs that can be heard, each with the epoch before which none of the others can have called it.
+	linked map[uint64]model.Epoch
+	tapes  *semaphore.Weighted
 }
 
 func (g *Gateway) newHearing(named []uint64) *hearing {
@@ -96,6 +98,14 @@ func (g *Gateway) newHearing(named []uint64) *hearing {
 // knows reports, without waiting, whether a session is already known to hear a job in an epoch.
 func (h *hearing) knows(session, job uint64, epoch model.Epoch) bool {
 	return h.named[job] || h.g.heard.has(session, job, epoch)
+}
+
+// horizon returns the first epoch in which a job's inputs can show that it is heard.
+func (h *hearing) horizon(t *trail) model.Epoch { return max(t.job.start, h.linked[t.id], 1) }
+
+func (h *hearing) mayHear(job uint64) bool {
+	_, linked := h.linked[job]
+	return linked || h.linked == nil
 }
 
 // sift returns those of one job's replies that a session hears, in their order.
@@ -176,9 +186,9 @@ func (s *search) walk(ctx context.Context, after, through model.Epoch) (more boo
 		}
 		jobs = nil
 		for _, t := range trails {
-			more = more || t.after >= max(t.job.start, 1)
+			more = more || t.after >= s.hearing.horizon(t)
 			for caller, called := range t.callers {
-				if called <= through && !reached[caller] {
+				if called <= through && !reached[caller] && s.hearing.mayHear(caller) {
 					jobs, reached[caller] = append(jobs, caller), true
 				}
 			}
@@ -242,13 +252,14 @@ func (g *Gateway) probe(ctx context.Context, session uint64, cell model.CellID) 
 func (s *search) read(ctx context.Context, trails []*trail, after, through model.Epoch) error {
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(parallelTapes / 4) // One long search must leave room for the others.
+	back := func(t *trail) model.Epoch { return min(t.after, max(after, s.hearing.horizon(t)-1)) }
 	for _, t := range trails {
 		for part := range t.job.parts {
 			readers.Go(func() error {
 				if err := s.readPart(ctx, t, part, t.through, through); err != nil {
 					return err
 				}
-				return s.readPart(ctx, t, part, after, t.after)
+				return s.readPart(ctx, t, part, back(t), t.after)
 			})
 		}
 	}
@@ -256,7 +267,7 @@ func (s *search) read(ctx context.Context, trails []*trail, after, through model
 		return err
 	}
 	for _, t := range trails {
-		t.after, t.through = min(t.after, after), max(t.through, through)
+		t.after, t.through = back(t), max(t.through, through)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -47,15 +48,18 @@ func (g *Gateway) ReadReplies(ctx context.Context, r *connect.Request[reprisev1.
 		}
 		reading.through = now.Epoch + 1
 	}
-	named, err := reading.findLogs(ctx, req.Jobs)
-	if err != nil {
+	if err := reading.findLogs(ctx, req.Jobs); err != nil {
 		return err
 	}
-	reading.hearing = g.newHearing(named)
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(parallelReplyLogs)
 	for _, log := range reading.logs {
-		readers.Go(func() error { return reading.read(ctx, log) })
+		readers.Go(func() error {
+			if err := reading.read(ctx, log); err != nil && !reading.passOver(ctx, log) {
+				return err
+			}
+			return nil
+		})
 	}
 	return readers.Wait()
 }
@@ -80,12 +84,17 @@ type replyLog struct {
 	job         *outline
 }
 
-// findLogs lists the jobs that the caller may see, which it returns, and then every service that links lead to from those.
+// findLogs lists the jobs that the caller may see, and then every service that links lead to from those.
 // Whether a service was called is asked only if it has replied.
-func (r *replyReading) findLogs(ctx context.Context, jobs []*reprisev1.ReadRepliesRequest_Job) (named []uint64, _ error) {
+func (r *replyReading) findLogs(ctx context.Context, jobs []*reprisev1.ReadRepliesRequest_Job) error {
+	r.hearing = r.g.newHearing(nil)
+	r.hearing.linked = map[uint64]model.Epoch{}
 	byID := map[uint64]*replyLog{}
-	var add func(uint64, *outline, uint64) error
-	add = func(id uint64, job *outline, after uint64) error {
+	var add func(uint64, *outline, uint64, model.Epoch) error
+	add = func(id uint64, job *outline, after uint64, callerStart model.Epoch) error {
+		if earliest, known := r.hearing.linked[id]; !known || callerStart < earliest {
+			r.hearing.linked[id] = callerStart
+		}
 		// What a service replied before its caller started is owed to some other job's client.
 		after = max(after, uint64(max(job.start, 1))-1)
 		if byID[id] == nil {
@@ -98,7 +107,7 @@ func (r *replyReading) findLogs(ctx context.Context, jobs []*reprisev1.ReadRepli
 		for _, id := range job.services {
 			service, err := r.g.outline(access.SeeingAll(ctx), id)
 			if err == nil {
-				err = add(id, service, after)
+				err = add(id, service, after, job.start)
 			}
 			if err != nil {
 				return err
@@ -113,19 +122,19 @@ func (r *replyReading) findLogs(ctx context.Context, jobs []*reprisev1.ReadRepli
 	visible, err := r.g.outlines(ctx, ids, func(err error) bool { return connect.CodeOf(err) == connect.CodeNotFound })
 	for i := 0; i < len(jobs) && err == nil; i++ {
 		if visible[i] != nil {
-			named, err = append(named, ids[i]), add(ids[i], visible[i], jobs[i].AfterEpoch)
+			r.hearing.named[ids[i]], err = true, add(ids[i], visible[i], jobs[i].AfterEpoch, 0)
 		}
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	r.logs = slices.DeleteFunc(r.logs, func(log *replyLog) bool {
 		return log.job.refused || log.job.end != 0 && log.through >= log.job.end || r.through != 0 && log.through >= r.through
 	})
 	if len(r.logs) == 0 {
-		return named, r.send(&reprisev1.RepliesResponse{ThroughEpoch: r.through})
+		return r.send(&reprisev1.RepliesResponse{ThroughEpoch: r.through})
 	}
-	return named, nil
+	return nil
 }
 
 func (r *replyReading) read(ctx context.Context, log *replyLog) error {
@@ -162,6 +171,21 @@ func (r *replyReading) read(ctx context.Context, log *replyLog) error {
 			})
 		},
 	}, func(progress *reprisev1.LogsResponse) error { return flush(progress.ThroughEpoch) })
+}
+
+// passOver does without a log that cannot be read, if no session hears that job, and reports whether it did.
+func (r *replyReading) passOver(ctx context.Context, log *replyLog) bool {
+	head, err := r.g.history.Head(ctx)
+	if err != nil {
+		return false
+	}
+	last := &reprisev1.Reply{Job: log.id, Epoch: cmp.Or(r.through, uint64(head.Chained))}
+	for session := range r.sessions {
+		if heard, err := r.hearing.sift(ctx, session, []*reprisev1.Reply{last}); err != nil || len(heard) > 0 {
+			return false
+		}
+	}
+	return r.respond(new(reprisev1.RepliesResponse), log, last.Epoch) == nil
 }
 
 // eachReply yields a block's replies to the sessions.

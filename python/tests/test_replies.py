@@ -224,3 +224,43 @@ def main(args):
     third = client.submit(source=f"def main(args): reply(call({user!r}, None).value, 7)", links=[user])
     for _ in range(2):  # The repeat reads it from the log.
         assert cluster.cli_json("send", served.id, "--reply", "--hear", third.id, "--request-id", user)["reply"] == 7
+
+
+def test_a_named_job_is_heard_after_the_connections_own_has_ended(client, user, pushes):
+    service = """
+def main(args):
+    address = recv(kind = "client").origin
+    reply(recv(kind = "call").origin, address)
+"""
+    caller = """
+def main(args):
+    address = call(args["service"], None).value
+    reply(address, recv(kind = "client").value)
+"""
+    served = client.submit(source=service, serves=user)
+    third = client.submit(source=caller, args={"service": user}, links=[user])
+    with served.connect(hear=[third]) as connection:
+        connection.send(None)
+        served.wait(20)
+        with pytest.raises(TimeoutError):
+            connection.receive(0.6)
+        third.send("late")
+        assert connection.receive(20).value == "late"
+        with pytest.raises(reprise.JobEnded):
+            connection.receive(20)
+
+
+def test_a_services_reply_is_received_after_its_caller_has_ended(client, user, pushes):
+    source = """
+def main(args):
+    m = recv()
+    reply(m.origin)
+    reply(m.value, recv().value)
+"""
+    service = client.submit(source=source, serves=user)
+    with client.submit(source=f"def main(args): call({user!r}, recv().origin)", links=[user]).connect() as connection:
+        with pytest.raises(reprise.JobEnded):
+            connection.ask(None, timeout=20)
+        service.send("late")
+        list(service.records(follow=True))
+        assert connection.receive(20).value == "late"

@@ -4,7 +4,7 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import takewhile
+from itertools import chain, takewhile
 from typing import TypeVar
 
 from ._fork import PerProcess
@@ -222,7 +222,7 @@ class Channel(PerProcess):
     def wait(self, find: Callable[[], T | None], keep: Keep, deadline: Deadline, posted: Posted | None) -> T | None:
         """Gives replies to ``keep`` until ``find`` returns something, or the deadline has passed.
 
-        One thread at a time is in ``keep``. It raises JobEnded once there can be no more replies.
+        One thread at a time is in ``keep``. It raises JobEnded once the job and those named have no more replies.
         """
         last_turn = False
         while not (found := find()) and not last_turn:
@@ -284,12 +284,23 @@ class Channel(PerProcess):
         if status.parts > 1 or status.links or self._hear:
             found_own |= self._look_at_others(keep, deadline)
             logs.append(self._others)
-        if status.state.final and all(self._await_log(keep, log, status.end_epoch, deadline) for log in logs):
+        end_epoch = self._last_end(status, deadline)
+        if end_epoch is not None and all(self._await_log(keep, log, end_epoch, deadline) for log in logs):
             return status
         if found_own and (listener := self._listener):
             listener.reconnect()
         self._looks.later()
         return None
+
+    def _last_end(self, own: Status, deadline: Deadline) -> int | None:
+        """The epoch by which the job and all those that it names have ended, if they have."""
+        named = (self._transport.call("GetJob", {"job": job}, deadline=deadline)["job"] for job in self._hear)
+        end_epoch = 0
+        for status in chain([own], map(Status._parse, named)):
+            if not status.state.final:
+                return None
+            end_epoch = max(end_epoch, status.end_epoch)
+        return end_epoch
 
     def _look_at_others(self, keep: Keep, deadline: Deadline) -> bool:
         """Their logs may have to be derived, and no push is taken meanwhile. So they get only the silence so far."""

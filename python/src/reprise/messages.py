@@ -104,7 +104,10 @@ class Connection(PerProcess, Portable):
                 pass
 
     def receive(self, timeout: Seconds | None = None) -> Reply:
-        """Returns the next reply. Raises JobEnded once there can be no more."""
+        """Returns the next reply. Raises JobEnded if none is left, and the job and those in ``hear`` have ended.
+
+        A service outlives its callers, so a later call still returns what one has replied since.
+        """
         return self._next(Deadline(timeout), None)
 
     def _next(self, deadline: Deadline, question: Posted | None) -> Reply:

@@ -51,6 +51,9 @@ And a copy must keep an output's mark after it has heard that the output is done
 | While the data lane's leader is killed | 139, 150, 124 | 87, 112, 86 |
 | System cores | 3.4, 3.3, 3.4 | 3.1, 3.1, 3.5 |
 
+Where cores are short, the third copy costs more than the gate saves. On the same 6 cores, in single runs of 8 s, the calm p99 went from 67 to 127 ms at `--scale 0.35`, and from 35 to 17 for `hot-service`.
+`one-huge-job` has its parts slowed as it starts in either build, but now left its devices over 5% idle in three runs of three, which fails a check. The third release passed all three.
+
 Nothing was measured with distance between the nodes, where the lost round trip will show.
 
 ## What the tests found

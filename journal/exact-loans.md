@@ -9,8 +9,8 @@ and the bar that limited this made others measure again. The cell cannot tell a 
 | Only by process, position, device and request | Never | 1 of 4, and reports 3 unused |
 | Only by device and request | By definition | 4 of 4 |
 
-**The choice.** The second is the default, because its failure costs device time and is reported, while the first's changes an answer. The third is `--borrow-any`. A loan is wholly of one kind:
-the gateway leaves out the processes' names, with their bookings and failures, and the cell has no mode to save.
+**The choice.** The second, because its failure costs device time and is reported, while the others' changes an answer. The third was built as an option and removed:
+it made two kinds of loan, and a pool borrows everything once each worker has a fixed share of the tasks.
 
 **What failed.** Exactness was first applied to stand-ins too. A process that had queued more windows than it used then waited for a real one while its stand-ins ran out. A stand-in is no outcome, so its rule stayed.
 

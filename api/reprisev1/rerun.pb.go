@@ -646,10 +646,8 @@ func (*Emitted_Float) isEmitted_Kind() {}
 type ContinueRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in a SubmitRequest.
-	RequestId string        `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Rerun     *RerunRequest `protobuf:"bytes,2,opt,name=rerun,proto3" json:"rerun,omitempty"`
-	// Lends each outcome to the first command with the same device and request, whichever process sends it.
-	BorrowAny     bool `protobuf:"varint,3,opt,name=borrow_any,json=borrowAny,proto3" json:"borrow_any,omitempty"`
+	RequestId     string        `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Rerun         *RerunRequest `protobuf:"bytes,2,opt,name=rerun,proto3" json:"rerun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -696,13 +694,6 @@ func (x *ContinueRequest) GetRerun() *RerunRequest {
 		return x.Rerun
 	}
 	return nil
-}
-
-func (x *ContinueRequest) GetBorrowAny() bool {
-	if x != nil {
-		return x.BorrowAny
-	}
-	return false
 }
 
 type ContinueResponse struct {
@@ -866,13 +857,11 @@ const file_reprise_v1_rerun_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
 	"\x05value\x18\x03 \x01(\v2\x13.reprise.v1.PayloadH\x00R\x05value\x12\x16\n" +
 	"\x05float\x18\x04 \x01(\x01H\x00R\x05floatB\x06\n" +
-	"\x04kind\"\x7f\n" +
+	"\x04kind\"`\n" +
 	"\x0fContinueRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12.\n" +
-	"\x05rerun\x18\x02 \x01(\v2\x18.reprise.v1.RerunRequestR\x05rerun\x12\x1d\n" +
-	"\n" +
-	"borrow_any\x18\x03 \x01(\bR\tborrowAny\"\x82\x01\n" +
+	"\x05rerun\x18\x02 \x01(\v2\x18.reprise.v1.RerunRequestR\x05rerun\"\x82\x01\n" +
 	"\x10ContinueResponse\x120\n" +
 	"\bprogress\x18\x01 \x01(\v2\x14.reprise.v1.ProgressR\bprogress\x12<\n" +
 	"\fcontinuation\x18\x02 \x01(\v2\x18.reprise.v1.ContinuationR\fcontinuation\"Q\n" +

@@ -15,10 +15,11 @@ def main(args):
 """
 
 
-def test_an_outcome_changes_hands_only_if_that_is_asked_for(client):
-    job = client.submit(source=HANDOVER, args={"swap_at": time.time() + 3600})
+def test_an_outcome_never_changes_hands(client):
+    same = {"swap_at": time.time() + 3600}
+    job = client.submit(source=HANDOVER, args=same)
     swapped = {"swap_at": job.wait(60).ended_at.timestamp()}
-    for borrow_any, unused in (False, 1), (True, 0):
-        continuation = job.continue_with(source=HANDOVER, args=swapped, borrow_any=borrow_any)
+    for args, unused in (swapped, 1), (same, 0):
+        continuation = job.continue_with(source=HANDOVER, args=args)
         assert continuation.wait(60).unused_outcomes == unused
-        assert [bool(command.borrowed_job) for command in continuation.commands()] == [borrow_any]
+        assert [bool(command.borrowed_job) for command in continuation.commands()] == [not unused]

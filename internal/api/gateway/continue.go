@@ -37,9 +37,6 @@ func (g *Gateway) Continue(ctx context.Context, r *connect.Request[reprisev1.Con
 	}
 	err = runReplay(ctx, g, g.records.replays, stream, progress, func(ctx context.Context) (*reprisev1.ContinueResponse, error) {
 		result, err := recorder.rerun(ctx, program)
-		if r.Msg.BorrowAny {
-			result = result.Unowned()
-		}
 		loan = result.Loan()
 		return progress(), err
 	})

@@ -23,7 +23,6 @@ type rerunOptions struct {
 	submitOptions
 	program   string
 	continues bool
-	borrowAny bool
 }
 
 func newRerunCommand() *cobra.Command {
@@ -48,9 +47,6 @@ func newRerunCommand() *cobra.Command {
 	// Goes on past the record, and spends no device time on the outcomes that it borrows. Off, as it starts a job and uses quota: set it
 	// when a rerun stops for lack of outcomes. The time saved is not measured; borrowing 280 MiB took 11 s (journal/rerun.md).
 	flags.BoolVar(&o.continues, "continue", false, "start a new job that books real time where the record ends")
-	// Saves a pool of workers from measuring again the tasks that change hands. Off, as a process may then get the outcome that another had:
-	// set it when equal commands are interchangeable. The tests' pool borrows 4 of 4 outcomes with it, and 1 without (journal/exact-loans.md).
-	flags.BoolVar(&o.borrowAny, "borrow-any", false, "with --continue, lend an outcome to whichever process first sends the same command to its device")
 	// Gives the result in the same command. Off, as a window may be days away: set it when the next step needs the result. Gain not
 	// measured (journal/cli.md).
 	flags.BoolVar(&o.wait, "wait", false, "with --continue, wait for that job to end, and print its result")
@@ -88,7 +84,7 @@ func (o *rerunOptions) onCluster(ctx context.Context, r remote, id uint64, _ []s
 		}
 		return r.showRerun(result)
 	}
-	continuation, err := r.api.Continue(ctx, &reprisev1.ContinueRequest{RequestId: o.requestID, Rerun: request, BorrowAny: o.borrowAny}, progress)
+	continuation, err := r.api.Continue(ctx, &reprisev1.ContinueRequest{RequestId: o.requestID, Rerun: request}, progress)
 	if end(); err != nil {
 		return err
 	}
@@ -99,8 +95,8 @@ func (o *rerunOptions) onCluster(ctx context.Context, r remote, id uint64, _ []s
 			return err
 		}
 	}
-	if job.UnusedOutcomes > 0 && !o.borrowAny {
-		r.note("It left %d of those outcomes unused. If its processes hand tasks to each other, add --borrow-any.", job.UnusedOutcomes)
+	if job.UnusedOutcomes > 0 {
+		r.note("It left %d of those outcomes unused, since the processes that had them did not send the same commands again.", job.UnusedOutcomes)
 	}
 	return r.showOutcome(job)
 }

@@ -17,7 +17,7 @@ import (
 // command in it that has no recorded outcome turns it into a request for real time, under the same id.
 //
 // A loan also says what each process got when the program was rerun: the device of each booking, and each command's
-// outcome or failure. A process that does the same again gets the same. An outcome that names no process goes to any that asks for it.
+// outcome or failure. A process that does the same again gets the same. Any other command runs on a device.
 
 // lender is the agent of a stand-in. No node has that id.
 var lender = model.NodeOf(model.Agent, 0)
@@ -237,14 +237,11 @@ func (c *Cell) lentFor(r *reservation, cmd *command) int {
 	if !c.rules.KeepsLentDevices() {
 		return c.findLent(&r.want, request)
 	}
-	if at := c.ownLent(cmd, r.window.device, request); at >= 0 || c.lendsNoMore(cmd.process) || c.loan.outcomes.passed.Contains(cmd.id) {
+	at := c.ownLent(cmd, r.window.device, request)
+	if at >= 0 || c.rules.LendsExactly() || c.lendsNoMore(cmd.process) || c.loan.outcomes.passed.Contains(cmd.id) {
 		return at
 	}
-	at := c.findLent(&wish{device: r.window.device}, request)
-	if at >= 0 && c.loan.outcomes.all[at].process != 0 && c.rules.LendsExactly() { // All of a loan's outcomes name a process, or none does.
-		return -1
-	}
-	return at
+	return c.findLent(&wish{device: r.window.device}, request)
 }
 
 // ownLent returns the index of the next outcome of a command's process, if that answers it on the device, or else -1.

@@ -76,36 +76,36 @@ def main(args):
     join()
 `
 
-// wantSecondStageBorrowed runs a program, and continues it as another.
-func wantSecondStageBorrowed(t *testing.T, source, continued string) {
+// wantSecondStageMeasuredAgain runs a program, and continues it as another.
+func wantSecondStageMeasuredAgain(t *testing.T, source, continued string) {
 	t.Helper()
 	l := newLab(t, 1, rules.Latest())
-	l.SlowShots, l.borrowsAny = 50, true
+	l.SlowShots = 50
 	next, asked := l.wait(l.continued(l.wait(l.submit(source, nil)), continued)), 0
 	for _, c := range l.commands(next) {
 		if !strings.Contains(c.Request.GetJson(), "second") {
 			continue
 		}
-		if asked++; c.BorrowedJob == 0 {
-			t.Errorf("process %d measured a recorded task again", c.Process)
+		if asked++; c.BorrowedJob != 0 || c.Value == nil {
+			t.Errorf("the task changed hands, and got %v", c)
 		}
 	}
-	if asked != 1 {
-		t.Errorf("the second stage ran %d times, want once", asked)
+	if asked != 1 || next.UnusedOutcomes != 1 {
+		t.Errorf("the second stage ran %d times and left %d outcomes, want 1 and 1", asked, next.UnusedOutcomes)
 	}
 	l.wantReplays(next)
 }
 
-func TestAContinuationBorrowsHoweverATaskChangesHands(t *testing.T) {
+func TestNoOutcomeFollowsATaskThatChangesHands(t *testing.T) {
 	for name, source := range map[string]string{"spawn": bySpawn, "key": byKey, "clock": byClock} {
-		t.Run(name+", finished rerun", func(t *testing.T) { wantSecondStageBorrowed(t, source, source) })
+		t.Run(name+", finished rerun", func(t *testing.T) { wantSecondStageMeasuredAgain(t, source, source) })
 		t.Run(name+", stopped rerun", func(t *testing.T) {
-			wantSecondStageBorrowed(t, source, strings.Replace(source, "pass # after all", `start(further); recv(kind = "exit")`, 1))
+			wantSecondStageMeasuredAgain(t, source, strings.Replace(source, "pass # after all", `start(further); recv(kind = "exit")`, 1))
 		})
 	}
 }
 
 // The rerun stops at the new command of task "a". In the continuation, the process that sent it has task "b".
-func TestAProcessWhoseCommandHadNoEndBorrowsForAnotherTask(t *testing.T) {
-	wantSecondStageBorrowed(t, bySpawn, strings.Replace(bySpawn, "pass # after the second stage", `if name == "a": further()`, 1))
+func TestAProcessWhoseCommandHadNoEndTakesNoOutcomeOfAnother(t *testing.T) {
+	wantSecondStageMeasuredAgain(t, bySpawn, strings.Replace(bySpawn, "pass # after the second stage", `if name == "a": further()`, 1))
 }

@@ -34,23 +34,6 @@ type Loan struct {
 	parts [][]*dealing
 }
 
-// Unowned returns the result with outcomes that belong to no process, for a program whose tasks change hands.
-// Bookings and failures are left out, since they make sense only for the process that met them.
-func (r Result) Unowned() Result {
-	owned := r.taken
-	r.taken = nil
-	for _, d := range owned {
-		if d.stream != 0 {
-			r.taken = append(r.taken, d)
-		} else if d.measured && !d.booking {
-			free := *d
-			free.process = 0
-			r.taken = append(r.taken, &free)
-		}
-	}
-	return r
-}
-
 // Loan returns the outcomes that the program took.
 func (r Result) Loan() *Loan {
 	l := &Loan{Submitted: new(journalpb.Loan)}

@@ -3,6 +3,7 @@ package rerun_test
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -19,11 +20,7 @@ import (
 func (l lab) submitContinuation(job *reprisev1.Job, source string) (model.JobID, *rerun.Loan) {
 	program, hash, err := cell.CompileUnder(l.Rules, "new.star", []byte(source))
 	l.must(err)
-	result := l.rerun(job, source)
-	if l.borrowsAny {
-		result = result.Unowned()
-	}
-	loan := result.Loan()
+	loan := l.rerun(job, source).Loan()
 	spec := &reprisev1.JobSpec{Seed: cmp.Or(job.Spec.GetSeed(), job.Id), Parts: job.Spec.GetParts(), ArgsJson: job.Spec.GetArgsJson(), MemoryMib: job.Spec.GetMemoryMib()}
 	if spec.MemoryMib != 0 && loan.PartBytes > 0 { // as a gateway does
 		spec.MemoryMib += uint32(loan.PartBytes>>20 + 1)
@@ -170,7 +167,7 @@ func TestAContinuationsQueuedStandInsLastUntilTheirTurn(t *testing.T) {
 }
 
 // Whoever holds the device takes all the tasks. In the continuation both hold it at once, so the tasks change hands.
-func TestAContinuationBorrowsForTasksThatChangeHands(t *testing.T) {
+func TestAPoolBorrowsOnlyTheTasksThatKeepTheirWorker(t *testing.T) {
 	const source = `
 def work(boss):
     window = book("p/0", 1.0)
@@ -190,10 +187,9 @@ def main(args):
 	job := l.wait(l.submit(source, nil))
 	exact := l.wait(l.continued(job, source))
 	if got := l.borrowings(exact); got != "[1 0 0 0]" || exact.UnusedOutcomes != 3 {
-		t.Errorf("by default it borrowed %s, and left %d", got, exact.UnusedOutcomes)
+		t.Errorf("it borrowed %s, and left %d", got, exact.UnusedOutcomes)
 	}
-	l.borrowsAny = true
-	l.wantBorrowed(l.wait(l.continued(job, source)), job, 4, 4)
+	l.wantReplays(exact)
 }
 
 // borrowings lists the recorded command that answered each of a job's, or 0.
@@ -226,6 +222,51 @@ def main(args):
 		t.Errorf("it borrowed %s, and left %d", got, next.UnusedOutcomes)
 	}
 	l.wantReplayFromEachEpoch(next)
+}
+
+// Every command is the same, so only its position tells which outcome is its own.
+func TestPositionsHoldAcrossRestartsRefusalsAndPendingWindows(t *testing.T) {
+	for name, between := range map[string]string{
+		"restart":        `fail("again")`,
+		"ended window":   `release(window); run(window, "circuit")`,
+		"pending window": `emit("got", run(book("p/1", 0.1, wait = False), "circuit").value)`,
+		"joint windows":  `emit("got", [run(w, "circuit").value for w in book(["p/0", "p/1"], 0.1, wait = False)])`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			source := `
+def sample(boss):
+    while True:
+        window = book("p/0", 0.1)
+        send(boss, run(window, "circuit").value)
+        recv(kind = "message")
+        ` + between + `
+
+def main(args):
+    pid = spawn(sample, me(), domain = "quantum", supervisor = supervisor(restarts = 9, within = 60.0))
+    for i in range(3):
+        if i:
+            send(pid, None)
+        emit("got", recv(kind = "message").value)
+`
+			l := newLab(t, 1, rules.Latest())
+			job := l.wait(l.submit(source, nil))
+			next := l.wait(l.continued(job, l.changed(source, "range(3)", "range(5)")))
+			var got []uint64
+			for _, c := range l.commands(next) {
+				if c.Value != nil {
+					got = append(got, c.BorrowedCommand)
+				}
+			}
+			recorded, want := l.commands(job), make([]uint64, len(got))
+			for i, c := range recorded {
+				want[i] = c.Id
+			}
+			if !slices.Equal(got, want) || len(recorded) < 3 || len(got) == len(recorded) || next.UnusedOutcomes != 0 {
+				t.Errorf("it borrowed %v and left %d, want %v", got, next.UnusedOutcomes, want)
+			}
+			l.wantReplays(next)
+		})
+	}
 }
 
 // wantNoOutcomeTaken continues two processes that run the same command, each after some lines. The rerun stops while the second

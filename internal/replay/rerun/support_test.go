@@ -14,8 +14,6 @@ import (
 
 // lab is a journal with two quantum devices, which answer each command with a random sample.
 type lab struct {
-	// borrowsAny has continuations borrow outcomes whichever process had them.
-	borrowsAny bool
 	*journaltest.Journal
 	t *testing.T
 }

@@ -76,10 +76,9 @@ class Replays:
         args: Mapping[str, object] | None,
         source: str | None,
         request_id: str | None,
-        borrow_any: bool,
     ) -> Json:
         request = {"requestId": request_id or secrets.token_hex(16), "rerun": self._rerun_request(path, args, source)}
-        job: Json = result_of(self._line, "Continue", {**request, "borrowAny": borrow_any}, "continuation")["job"]
+        job: Json = result_of(self._line, "Continue", request, "continuation")["job"]
         return job
 
     def _rerun_request(

@@ -126,13 +126,12 @@ class Job(Replays, Portable):
         *,
         source: str | None = None,
         request_id: str | None = None,
-        borrow_any: bool = False,
     ) -> "Job":
         """Starts a new job that borrows this one's outcomes as far as they match, and then books real time.
 
-        Each process gets only its own. With ``borrow_any``, an outcome goes to the first equal command on its device.
+        Each process gets only its own, so a task that changes hands is measured again.
         """
-        status = Status._parse(self._continue(path, args, source, request_id, borrow_any))
+        status = Status._parse(self._continue(path, args, source, request_id))
         if status.state == State.REFUSED:
             raise JobFailed(status)
         return Job(self._transport, status)

@@ -40,3 +40,9 @@ def test_a_nodes_own_refusal_with_that_status_is_final(client, monkeypatch):
     answer_first(client, monkeypatch, status_code=429, json={"code": "resource_exhausted", "message": "split it"})
     with pytest.raises(reprise.ApiError, match="split it"):
         client.devices()
+
+
+def test_an_answer_that_states_no_epoch_is_not_taken_for_a_recent_reading(client, monkeypatch):
+    answer_first(client, monkeypatch, status_code=200, json={})
+    client.devices()
+    assert client._transport.recently()[1]

@@ -207,7 +207,8 @@ class Transport(PerProcess, Portable):
         with self._http.stream("POST", url, content=body, headers=headers, timeout=attempts.timeout) as response:
             self.reached = True
             epoch, _, now = response.headers.get("Reprise-Now", "0").partition(" ")
-            self._now, self._heard_at = (max(int(epoch) - _EPOCH_SLACK, 0), now), time.time()
+            # A node that has just started states no time, so the next request that needs one asks again.
+            self._now, self._heard_at = (max(int(epoch) - _EPOCH_SLACK, 0), now), time.time() if now else 0.0
             said = int(response.headers.get("Reprise-Recovery", self.recovery))
             if said != self.recovery:  # Neither lineages nor the versions of their topologies have an order.
                 self.recovery, self._topology_version = said, 0

@@ -71,7 +71,6 @@ func (a *Agent) holdLeft() time.Duration {
 
 // noteNews comes before an update is applied.
 func (a *Agent) noteNews(update *meshpb.ScheduleUpdate) {
-	a.catchUp(model.Time(update.GetTime()))
 	now, schedule := a.now(), update.GetSchedule()
 	switch sealed := model.Time(update.GetTime()); {
 	case !schedule.GetLeased():

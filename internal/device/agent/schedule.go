@@ -22,10 +22,11 @@ func (w *Window) id() windowID { return windowID{w.Cell, w.Reservation} }
 func (a *Agent) updateSchedule(update *meshpb.ScheduleUpdate) {
 	epoch := model.Epoch(update.GetEpoch())
 	a.newest = max(a.newest, epoch)
-	if epoch <= a.epoch || !update.GetWhole() && model.Epoch(update.GetSince()) > a.epoch {
+	if epoch <= a.epoch || a.epoch == 0 && !a.clock.set {
 		return
 	}
-	if a.epoch == 0 && !a.clock.set {
+	// An update that follows a gap still shows how late it is.
+	if a.catchUp(model.Time(update.GetTime())); !update.GetWhole() && model.Epoch(update.GetSince()) > a.epoch {
 		return
 	}
 	a.noteNews(update)

@@ -30,10 +30,11 @@ import (
 
 const (
 	// requestTimeout bounds each request but those for a whole object.
-	requestTimeout = time.Minute
-	cachedReceipts = 256
-	cachedFrames   = 8
-	originKey      = "origin"
+	requestTimeout  = time.Minute
+	cachedReceipts  = 256
+	cachedFrames    = 8
+	cachedTimelines = 4
+	originKey       = "origin"
 )
 
 var (
@@ -47,10 +48,11 @@ var (
 
 // Archive is one lineage's view of an open archive. It is safe for concurrent use.
 type Archive struct {
-	location string
-	store    store.Store
-	receipts *lru.Cache[string, *historypb.Receipt]
-	frames   *lru.Cache[frameID, [][]byte]
+	location  string
+	store     store.Store
+	receipts  *lru.Cache[string, *historypb.Receipt]
+	frames    *lru.Cache[frameID, [][]byte]
+	timelines *lru.Cache[string, *historypb.Timeline]
 	// reader, if set, is the cluster that must own it. Without one, lineage says which is read.
 	reader  Cluster
 	lineage string
@@ -80,6 +82,7 @@ func OpenLineage(location, lineage string) (*Archive, error) {
 	a := &Archive{location: objects.Location(), store: objects, lineage: lineage, forks: map[model.LaneID][]*historypb.Fork{}}
 	// The only error is for a size that is not positive.
 	a.receipts, _ = lru.New[string, *historypb.Receipt](cachedReceipts)
+	a.timelines, _ = lru.New[string, *historypb.Timeline](cachedTimelines)
 	a.frames, _ = lru.New[frameID, [][]byte](cachedFrames)
 	return a, nil
 }

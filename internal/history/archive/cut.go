@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"sort"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -64,38 +62,14 @@ func (a *Archive) CutAt(ctx context.Context, extent []uint64) (Cut, error) {
 		}
 		cut.Epoch, cut.Ends = min(cut.Epoch, model.Epoch(max(whole, config.AfterEpoch))), append(cut.Ends, at.GetIndex())
 	}
+	// Damage is left to its readers.
+	if cut.Epoch, err = a.vouchedThrough(ctx, extent, cut.Epoch); err != nil && !errors.Is(err, errDamaged) {
+		return Cut{}, err
+	}
 	if cut.Epoch == 0 {
 		return Cut{}, fmt.Errorf("archive %s %w yet", a.location, ErrEmpty)
 	}
 	return cut, nil
-}
-
-// sharedThrough returns the epoch after which a lane's markers contradict the control lane's seals, or the greatest number if none does.
-// One lineage has two runs if folders were put back and started without a recovery, and each may have been the first to archive some lane.
-func (a *Archive) sharedThrough(ctx context.Context, extent []uint64, lane model.LaneID, addedAfter uint64) (uint64, error) {
-	if lane == model.ControlLane || int(lane) >= len(extent) || extent[lane] == 0 {
-		return math.MaxUint64, nil
-	}
-	control, failure := a.Summary(ctx, model.ControlLane, extent[model.ControlLane]-1)
-	own, err := a.Summary(ctx, lane, extent[lane]-1)
-	if failure = cmp.Or(failure, err); failure != nil || control.End.Epoch <= addedAfter {
-		return math.MaxUint64, failure
-	}
-	differs := func(epoch uint64) bool {
-		seal, _, unsealed := a.SealOf(ctx, &historypb.Origin{Extent: extent}, model.ControlLane, epoch)
-		marker, _, err := a.SealOf(ctx, &historypb.Origin{Extent: extent}, lane, epoch)
-		// Damage is left to its readers.
-		if err = cmp.Or(unsealed, err); !errors.Is(err, errDamaged) {
-			failure = cmp.Or(failure, err)
-		}
-		return err == nil && marker.Time != seal.Time
-	}
-	last := max(min(own.End.Epoch, control.End.Epoch), addedAfter+1)
-	if !differs(last) {
-		return math.MaxUint64, failure
-	}
-	shared := sort.Search(int(last-addedAfter), func(i int) bool { return differs(addedAfter + 1 + uint64(i)) })
-	return addedAfter + uint64(shared), failure
 }
 
 // mostLag is more than a segment's age and its replicas' turns to archive it.

@@ -37,12 +37,18 @@ func (a *Archive) timeline(ctx context.Context, segment *historypb.Summary) (*hi
 	if err != nil {
 		return nil, err
 	}
+	if timeline, cached := holder.timelines.Get(string(receipt.Sha256)); cached {
+		return timeline, nil
+	}
 	data, err := holder.readSection(ctx, receipt.Object, segment.Timeline)
 	if err != nil {
 		return nil, err
 	}
 	timeline := new(historypb.Timeline)
-	return timeline, proto.Unmarshal(data, timeline)
+	if err = proto.Unmarshal(data, timeline); err == nil {
+		holder.timelines.Add(string(receipt.Sha256), timeline)
+	}
+	return timeline, err
 }
 
 // SealOf returns a lane's seal or marker of an epoch, and its entry, or zeros if the archive has none.

@@ -1,0 +1,118 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"sort"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// One lineage has two runs if folders were put back and started without a recovery, and each may have been the first to archive some lane.
+// Seals show roughly where they part. A lane that was behind may differ in earlier epochs too, which only the hashes show.
+
+// sharedThrough returns the epoch after which a lane's markers contradict the control lane's seals, or the greatest number if none does.
+func (a *Archive) sharedThrough(ctx context.Context, extent []uint64, lane model.LaneID, addedAfter uint64) (uint64, error) {
+	if lane == model.ControlLane || int(lane) >= len(extent) || extent[lane] == 0 {
+		return math.MaxUint64, nil
+	}
+	control, failure := a.Summary(ctx, model.ControlLane, extent[model.ControlLane]-1)
+	own, err := a.Summary(ctx, lane, extent[lane]-1)
+	if failure = cmp.Or(failure, err); failure != nil || control.End.Epoch <= addedAfter {
+		return math.MaxUint64, failure
+	}
+	differs := func(epoch uint64) bool {
+		seal, _, unsealed := a.SealOf(ctx, &historypb.Origin{Extent: extent}, model.ControlLane, epoch)
+		marker, _, err := a.SealOf(ctx, &historypb.Origin{Extent: extent}, lane, epoch)
+		// Damage is left to its readers.
+		if err = cmp.Or(unsealed, err); !errors.Is(err, errDamaged) {
+			failure = cmp.Or(failure, err)
+		}
+		return err == nil && marker.Time != seal.Time
+	}
+	last := max(min(own.End.Epoch, control.End.Epoch), addedAfter+1)
+	if !differs(last) {
+		return math.MaxUint64, failure
+	}
+	shared := sort.Search(int(last-addedAfter), func(i int) bool { return differs(addedAfter + 1 + uint64(i)) })
+	return addedAfter + uint64(shared), failure
+}
+
+// vouchedThrough returns the last epoch, up to end, whose hash follows from the lanes' digests. No lane's seals may differ through the epoch after end.
+func (a *Archive) vouchedThrough(ctx context.Context, extent []uint64, end model.Epoch) (model.Epoch, error) {
+	at := &historypb.Origin{Extent: extent}
+	// What a shared seal calls hashed was so before the runs parted.
+	shared, _, err := a.SealOf(ctx, at, model.ControlLane, uint64(end+1))
+	if err != nil || shared.Chained >= end {
+		return end, err
+	}
+	lanes := make([]map[model.Epoch][]model.CellDigest, len(extent))
+	for lane, count := range extent {
+		if lanes[lane], err = a.digests(ctx, model.LaneID(lane), count, shared.Chained+1, end); err != nil {
+			return end, err
+		}
+	}
+	var hash model.Hash
+	if shared.Chained > 0 {
+		hash, err = a.hashOf(ctx, at, shared.Chained)
+	}
+	for epoch := shared.Chained + 1; epoch <= end && err == nil; epoch++ {
+		seal, _, unsealed := a.SealOf(ctx, at, model.ControlLane, uint64(epoch))
+		saved, unhashed := a.hashOf(ctx, at, epoch)
+		var sums []model.Hash
+		for _, lane := range lanes[:min(seal.Lanes+1, len(lanes))] {
+			sums = append(sums, model.LaneDigest(lane[epoch]))
+		}
+		if hash, err = model.EpochHash(hash, epoch, sums), cmp.Or(unsealed, unhashed); err == nil && hash != saved {
+			return epoch - 1, nil
+		}
+	}
+	return end, err
+}
+
+// digests returns at least those of some epochs, from a lane's first count segments.
+func (a *Archive) digests(ctx context.Context, lane model.LaneID, count uint64, from, through model.Epoch) (map[model.Epoch][]model.CellDigest, error) {
+	byEpoch := map[model.Epoch][]model.CellDigest{}
+	for epoch := uint64(from); count > 0 && epoch <= uint64(through); {
+		segment, err := a.find(ctx, lane, count, (*historypb.Position).GetVerifiedEpoch, epoch)
+		if err != nil || segment.End.VerifiedEpoch < epoch {
+			return byEpoch, err
+		}
+		timeline, err := a.timeline(ctx, segment)
+		for i, index := range timeline.GetDigestEntries() {
+			if err == nil && timeline.DigestEpochs[i] >= epoch && (i == 0 || timeline.DigestEpochs[i-1] < uint64(through)) {
+				err = a.readDigests(ctx, segment, index, timeline.DigestEpochs[i], byEpoch)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		epoch = segment.End.VerifiedEpoch + 1
+	}
+	return byEpoch, nil
+}
+
+// readDigests adds those of the input in an entry that ends with an epoch.
+func (a *Archive) readDigests(ctx context.Context, segment *historypb.Summary, index, last uint64, byEpoch map[model.Epoch][]model.CellDigest) error {
+	entries, err := a.ReadEntries(ctx, model.LaneID(segment.Lane), segment.Number, index, index+1)
+	if err != nil {
+		return err
+	}
+	for in := range model.Inputs(entries[0]) {
+		var saved journalpb.Digests
+		if in.Kind == model.KindDigests && proto.Unmarshal(in.Body, &saved) == nil && saved.ThroughEpoch == last {
+			digests, err := model.ReadDigests(saved.Cells)
+			for _, d := range digests {
+				byEpoch[d.Epoch] = append(byEpoch[d.Epoch], d)
+			}
+			return err
+		}
+	}
+	return nil
+}

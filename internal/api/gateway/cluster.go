@@ -68,7 +68,7 @@ func (g *Gateway) survey(ctx context.Context, withNodes bool) (*reprisev1.GetClu
 	status := &reprisev1.GetClusterResponse{
 		Epoch: max(sealed.GetEpoch(), g.uplink.Jobs.Epoch()), VerifiedEpoch: sealed.GetChainedEpoch(), Lanes: lanes,
 		TopologyVersion: topology.Version, Semantics: max(topology.Semantics, 1), LargestPartMib: g.largestPartMiB,
-		Shortage: sealed.GetShortage(), CutOff: sealed == nil,
+		Shortage: sealed.GetShortage(), CutOff: sealed == nil || lanes[model.ControlLane].Leader == "",
 	}
 	for _, lane := range lanes {
 		if lane.Leader == "" || lane.Lane == 0 && sealed == nil {
@@ -82,6 +82,7 @@ func (g *Gateway) survey(ctx context.Context, withNodes bool) (*reprisev1.GetClu
 	status.Problems = append(status.Problems, sealed.GetProblems()...)
 	if withNodes {
 		addNodes(status, topology, nodes)
+		status.CutOff = status.CutOff || !mostAreUp(lanes[model.ControlLane].WantedReplicas, nodes) // a leader that has yet to step down
 		status.Problems = append(status.Problems, reshape.UnwantedProblems(topology)...)
 		for _, node := range status.Nodes {
 			g.judge(status, node)

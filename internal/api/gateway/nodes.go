@@ -77,6 +77,16 @@ func addNodes(status *reprisev1.GetClusterResponse, topology *journalpb.Topology
 	}
 }
 
+func mostAreUp(replicas []string, nodes []*reprisev1.NodeStatus) bool {
+	up := 0
+	for _, replica := range replicas {
+		if slices.ContainsFunc(nodes, func(node *reprisev1.NodeStatus) bool { return node.Node == replica && node.Up }) {
+			up++
+		}
+	}
+	return 2*up > len(replicas)
+}
+
 func findsHealthy(lane *reprisev1.LaneStatus, node *reprisev1.NodeStatus) bool {
 	return slices.ContainsFunc(lane.Replicas, func(r *reprisev1.ReplicaStatus) bool { return r.Node == node.Node && r.Healthy })
 }

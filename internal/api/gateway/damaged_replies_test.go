@@ -35,6 +35,16 @@ func (h damagedPast) CellDigests(ctx context.Context, cell model.CellID, from, t
 	return h.Saved.CellDigests(ctx, cell, from, through, yield)
 }
 
+// readReplies reads those to the operator's session "s".
+func (c *testCluster) readReplies(node int, job, after, through uint64) (replies []*reprisev1.Reply, _ error) {
+	request := &reprisev1.ReadRepliesRequest{Sessions: []string{"s"}, Jobs: []*reprisev1.ReadRepliesRequest_Job{{Id: job, AfterEpoch: after}}, ThroughEpoch: through}
+	stream := must(c.client(c.token, c.endpoints[node]).API().ReadReplies(c.t.Context(), connect.NewRequest(request)))
+	for stream.Receive() {
+		replies = append(replies, stream.Msg().Replies...)
+	}
+	return replies, stream.Err()
+}
+
 func TestDamageFailsAReadingOfRepliesOnlyIfItCouldHideOne(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs a cluster on the real clock")
@@ -51,27 +61,19 @@ func TestDamageFailsAReadingOfRepliesOnlyIfItCouldHideOne(t *testing.T) {
 	third := start("def main(args):\n    call('uncalled', None)\n", &reprisev1.JobSpec{Links: []string{"uncalled"}})
 	end := max(must(c.operator.Wait(t.Context(), asked.Id)).EndEpoch, must(c.operator.Wait(t.Context(), third.Id)).EndEpoch)
 
-	read := func(node int, after uint64) (replies []*reprisev1.Reply, _ error) {
-		request := &reprisev1.ReadRepliesRequest{Sessions: []string{"s"}, Jobs: []*reprisev1.ReadRepliesRequest_Job{{Id: asked.Id, AfterEpoch: after}}, ThroughEpoch: end}
-		stream := must(c.client(c.token, c.endpoints[node]).API().ReadReplies(t.Context(), connect.NewRequest(request)))
-		for stream.Receive() {
-			replies = append(replies, stream.Msg().Replies...)
-		}
-		return replies, stream.Err()
-	}
 	for node, log := range []uint64{0, uncalled, called} {
 		c.gateways[node].history = damagedPast{c.gateways[node].history, model.Epoch(asked.StartEpoch), model.JobID(log)}
 	}
 	var after uint64
 	for node := range 2 {
-		replies, err := read(node, after)
+		replies, err := c.readReplies(node, asked.Id, after, end)
 		if err != nil || !slices.EqualFunc(replies, []uint64{called}, func(r *reprisev1.Reply, job uint64) bool { return r.Job == job }) {
 			t.Errorf("node %d reads %v: %v", node, replies, err)
 		} else {
 			after = replies[0].Epoch - 1 // The next reading begins after the call.
 		}
 	}
-	if replies, err := read(2, 0); connect.CodeOf(err) != connect.CodeDataLoss {
+	if replies, err := c.readReplies(2, asked.Id, 0, end); connect.CodeOf(err) != connect.CodeDataLoss {
 		t.Errorf("without the called service's log, the reading gives %v: %v", replies, err)
 	}
 }

@@ -31,7 +31,7 @@ type outline struct {
 	end            uint64
 	submitted      time.Time
 	refused, ended bool
-	serves         bool
+	serves, links  bool
 	services       []uint64
 }
 
@@ -47,7 +47,7 @@ func (k *knownJobs) note(job *reprisev1.Job) *outline {
 	o := &outline{
 		owner: job.Owner, sharedWith: job.Spec.GetSharedWith(), parts: max(1, int(job.Spec.GetParts())), lanes: int(job.Lanes),
 		start: model.Epoch(job.StartEpoch), end: job.EndEpoch, refused: job.State == reprisev1.JobState_JOB_STATE_REFUSED,
-		submitted: job.SubmittedAt.AsTime(), ended: final(job), serves: job.Spec.GetServes() != "", services: job.Services,
+		submitted: job.SubmittedAt.AsTime(), ended: final(job), serves: job.Spec.GetServes() != "", links: len(job.Spec.GetLinks()) > 0, services: job.Services,
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()

@@ -104,7 +104,11 @@ func (r *replyReading) findLogs(ctx context.Context, jobs []*reprisev1.ReadRepli
 			return nil
 		}
 		byID[id].through = after
-		for _, id := range job.services {
+		services, err := r.g.servicesOf(ctx, id, job)
+		if err != nil {
+			return err
+		}
+		for _, id := range services {
 			service, err := r.g.outline(access.SeeingAll(ctx), id)
 			if err == nil {
 				err = add(id, service, after, job.start)

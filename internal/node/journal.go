@@ -48,6 +48,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	settings := o.Cluster.LaneSettings()
 	settings.MemoryBytes = MemoryBudget(o.Cluster)
 	settings.Recovered, settings.ClockID = recovery.Resumed(), o.clockID()
+	settings.Objection = o.objection(ctx, len(members.Topology().Lanes))
 	journal, err := server.Open(server.Config{
 		ID: o.ID, Topology: members.Topology(), Configured: o.seeds(), Disk: fs, Lanes: settings, TelemetryBytes: o.Cluster.TelemetryMiB << 20,
 		OnTopology: func(topology *journalpb.Topology) {

@@ -45,6 +45,8 @@ type Options struct {
 	Lost []model.NodeID
 	// Lineage is the history that it then goes on from, if there are several.
 	Lineage string
+	// Rewind has it then go on from the folders, although the archive holds more.
+	Rewind bool
 	// SlowDiskFile, if set, names a file while whose existence the node's disk is slowed.
 	SlowDiskFile string
 	// Skew, if set, is added to the wall clock that the node's actors see. SkewFile is where it comes from.

@@ -35,7 +35,7 @@ func (o *Options) recovery(credentials *pki.Credentials, members *access.Members
 	peers := &http.Client{Transport: credentials.APITransport()}
 	r := &restore.Recovery{
 		Archive: o.Cluster.ArchiveLocation(), Node: o.ID, Cluster: o.identity, Topology: members.Topology(), Configured: map[model.NodeID]string{},
-		Lost: o.Lost, Lineage: o.Lineage, Board: o.board, FS: fs, Rand: rand.Reader, Log: o.Log,
+		Lost: o.Lost, Lineage: o.Lineage, Rewind: o.Rewind, Board: o.board, FS: fs, Rand: rand.Reader, Log: o.Log,
 		Peer: func(address string) historypbconnect.RecoveryServiceClient {
 			return historypbconnect.NewRecoveryServiceClient(peers, "https://"+address)
 		},

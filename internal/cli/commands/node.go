@@ -2,6 +2,7 @@ package commands
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -51,6 +52,9 @@ func newNodeCommand() *cobra.Command {
 			if options.Lineage != "" && !options.AcceptLoss {
 				return fmt.Errorf("--lineage %s: it goes with --accept-loss", options.Lineage)
 			}
+			if options.Rewind && !options.AcceptLoss {
+				return errors.New("--rewind: it goes with --accept-loss")
+			}
 			options.Log, options.Release = node.NewLog(command.ErrOrStderr(), options.ID), version()
 			ctx, stop := context.WithCancel(command.Context())
 			defer stop()
@@ -80,6 +84,8 @@ func newNodeCommand() *cobra.Command {
 		"after a lost majority, go on from the logs that are left; give it to every journal node. Confirmed inputs may be lost")
 	flags.StringSliceVar(&lost, "lost", nil, "with --accept-loss, do not wait for the journal node `NAME`, whose disk is gone and which cannot be started")
 	flags.StringVar(&options.Lineage, "lineage", "", "with --accept-loss, the history to go on from, if the folders and the archive hold several")
+	// Off, as it gives up confirmed inputs that the archive holds. It has no gain to measure (journal/lineages.md).
+	flags.BoolVar(&options.Rewind, "rewind", false, "with --accept-loss, go on from the folders although the archive holds more; give it to every journal node")
 	// Rehearses a slow disk. Off, as it harms the node: set it only in a test cluster. It has no gain to measure (journal/bench.md).
 	flags.StringVar(&options.SlowDiskFile, "slow-disk-while", "", "to rehearse a failing disk, allow only 20 writes and syncs a second while `FILE` exists")
 	// Rehearses a wrong clock. Off, as it harms the node: set it only in a test cluster. It has no gain to measure (journal/clocks.md).

@@ -86,7 +86,9 @@ type StandResponse struct {
 	// What its own lineage goes on from.
 	Origin *Origin `protobuf:"bytes,14,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The plan that an earlier process carried out in its folder.
-	LastPlan      *RecoveryPlan `protobuf:"bytes,15,opt,name=last_plan,json=lastPlan,proto3" json:"last_plan,omitempty"`
+	LastPlan *RecoveryPlan `protobuf:"bytes,15,opt,name=last_plan,json=lastPlan,proto3" json:"last_plan,omitempty"`
+	// Its operator gives up what only the archive holds.
+	Rewind        bool `protobuf:"varint,16,opt,name=rewind,proto3" json:"rewind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +226,13 @@ func (x *StandResponse) GetLastPlan() *RecoveryPlan {
 		return x.LastPlan
 	}
 	return nil
+}
+
+func (x *StandResponse) GetRewind() bool {
+	if x != nil {
+		return x.Rewind
+	}
+	return false
 }
 
 type EntryId struct {
@@ -905,7 +914,7 @@ var File_reprise_history_v1_recovery_proto protoreflect.FileDescriptor
 const file_reprise_history_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"!reprise/history/v1/recovery.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/archive.proto\x1a reprise/history/v1/segment.proto\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/identity.proto\x1a\x1dreprise/journal/v1/lane.proto\"\x0e\n" +
-	"\fStandRequest\"\x95\x05\n" +
+	"\fStandRequest\"\xad\x05\n" +
 	"\rStandResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x128\n" +
@@ -922,7 +931,8 @@ const file_reprise_history_v1_recovery_proto_rawDesc = "" +
 	"\x05blank\x18\f \x01(\bR\x05blank\x12\x16\n" +
 	"\x06chosen\x18\r \x01(\tR\x06chosen\x122\n" +
 	"\x06origin\x18\x0e \x01(\v2\x1a.reprise.history.v1.OriginR\x06origin\x12=\n" +
-	"\tlast_plan\x18\x0f \x01(\v2 .reprise.history.v1.RecoveryPlanR\blastPlan\x1aZ\n" +
+	"\tlast_plan\x18\x0f \x01(\v2 .reprise.history.v1.RecoveryPlanR\blastPlan\x12\x16\n" +
+	"\x06rewind\x18\x10 \x01(\bR\x06rewind\x1aZ\n" +
 	"\n" +
 	"LanesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x126\n" +

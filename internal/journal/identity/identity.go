@@ -53,6 +53,7 @@ type Record struct {
 	Config
 	introduction atomic.Pointer[journalpb.Identity]
 	outnumbered  atomic.Bool
+	heir         atomic.Value
 
 	mu sync.Mutex
 	// known is replaced and never changed. saved is what the disk has.

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -34,7 +33,7 @@ func (r *Record) Meet(from model.NodeID, msg proto.Message) error {
 	if err == nil {
 		r.hearOfGrowth(from, said.Growth)
 	}
-	if from.Role() != model.Journal {
+	if r.hearOfHeir(from, said); from.Role() != model.Journal {
 		return err
 	}
 	if err == nil {
@@ -68,7 +67,7 @@ func (r *Record) learn(next, said *journalpb.Identity) {
 
 // learnOrigin needs no archive, so that any node of a lineage can be the one that a later recovery goes on from.
 func (r *Record) learnOrigin(said *journalpb.Identity) {
-	if origin := new(historypb.Origin); r.isJournal() && r.origin() == nil && len(said.Origin) > 0 && proto.Unmarshal(said.Origin, origin) == nil {
+	if origin := originIn(said); origin != nil && r.origin() == nil {
 		_ = r.keep(r.known.Name, origin) // The next link brings it again.
 	}
 }

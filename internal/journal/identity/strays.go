@@ -56,6 +56,7 @@ func (r *Record) holders(lineage string) (nodes []uint32) {
 }
 
 // weighLineages has a node without entries follow a lineage that has most of its control lane, and more journal nodes than the node's own.
+// It never goes back to one that a recovery has ended.
 func (r *Record) weighLineages() {
 	strays := r.strays()
 	if r.outnumbered.Store(r.areMost(len(strays), r.topology)); len(strays) == 0 || r.holdsEntries() {
@@ -71,7 +72,7 @@ func (r *Record) weighLineages() {
 				lead--
 			}
 		}
-		if lead > 0 && len(theirs) > len(r.holders(r.known.Name.Lineage)) {
+		if lead > 0 && len(theirs) > len(r.holders(r.known.Name.Lineage)) && !hasEnded(r.origin(), said.GetName().GetLineage()) {
 			r.Stop(adrift{said.GetName().GetLineage()})
 			return
 		}

@@ -25,6 +25,8 @@ type Settings struct {
 	// Recovered has, for each lane that has yet to go on after a recovery, the entry that it goes on from.
 	// Its replica may vote although its peers cannot show its disk to be current.
 	Recovered map[model.LaneID]wal.Entry
+	// Objection is as in replica.Config.
+	Objection func(lane model.LaneID, last uint64) string
 	// Limits say when a lane counts as heavy.
 	Limits balance.Limits
 	// CourierBytesPerS is the load above which followers pass entries on to each other.
@@ -119,7 +121,7 @@ func New(env actor.Env, cfg Config) *Lane {
 	kept, recovered := cfg.Recovered[cfg.ID]
 	l.raft = replica.New(env, replica.Config{
 		Lane: cfg.ID, Log: cfg.Log, Founders: nodeIDs(cfg.Topology.Lanes[cfg.ID].Founders),
-		Applied: l.ledger.Index, Begun: cfg.Topology.Lanes[cfg.ID].Moved, Elder: cfg.Elder,
+		Applied: l.ledger.Index, Begun: cfg.Topology.Lanes[cfg.ID].Moved, Elder: cfg.Elder, Objection: cfg.Objection,
 		AcceptLoss: recovered, KeptTerm: kept.Term, KeptIndex: kept.Index,
 	}, l)
 	l.adopt(cfg.Topology)

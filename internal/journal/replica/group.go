@@ -49,6 +49,8 @@ type Config struct {
 	Begun bool
 	// Elder says that this process began before the lane did, and has not run it yet. So it has forgotten nothing.
 	Elder bool
+	// Objection, if set, says why logs that end at an index cannot be the lane's latest, or nothing.
+	Objection func(lane model.LaneID, last uint64) string
 	// AcceptLoss is the operator's override. It lets a bare majority of replicas go on
 	// from the best log among them, even though that may lack committed entries.
 	AcceptLoss bool

@@ -150,6 +150,11 @@ func (g *Group) doubt(c census) string {
 	if len(c.unheard)+c.unproven < majority(c.members) {
 		return "" // every majority has a voter that has been running, so no disk is trusted
 	}
+	if g.config.Objection != nil {
+		if objection := g.config.Objection(g.config.Lane, c.floor.log.index); objection != "" {
+			return objection
+		}
+	}
 	if seen := g.witnessed(); c.floor.log.before(seen) {
 		return fmt.Sprintf("other nodes saw this lane commit entry %d, and the logs of %s end at %d; restore their disks, %s",
 			seen.index, names(convert(c.members.GetVoters(), nodeID)), c.floor.log.index, overrideAdvice)

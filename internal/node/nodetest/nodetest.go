@@ -27,10 +27,11 @@ type Cluster struct {
 	*config.Cluster
 	// Client is an operator's.
 	Client *client.Client
-	// AcceptLoss, Lost, Lineage and Skew are given to the nodes that start while they are set.
+	// AcceptLoss, Lost, Lineage, Rewind and Skew are given to the nodes that start while they are set.
 	AcceptLoss bool
 	Lost       []model.NodeID
 	Lineage    string
+	Rewind     bool
 	Skew       func() time.Duration
 	// Unfounded leaves the founding to the test.
 	Unfounded bool
@@ -64,7 +65,7 @@ func (c *Cluster) Start(ids ...model.NodeID) {
 	for _, id := range ids {
 		ctx, cancel := context.WithCancel(context.Background())
 		log := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", id.String())
-		done, options := make(chan struct{}), node.Options{Cluster: c.Cluster, ID: id, Log: log, AcceptLoss: c.AcceptLoss, Lost: c.Lost, Lineage: c.Lineage, Skew: c.Skew}
+		done, options := make(chan struct{}), node.Options{Cluster: c.Cluster, ID: id, Log: log, AcceptLoss: c.AcceptLoss, Lost: c.Lost, Lineage: c.Lineage, Rewind: c.Rewind, Skew: c.Skew}
 		go func() {
 			defer close(done)
 			if err := node.Run(ctx, options); err != nil {

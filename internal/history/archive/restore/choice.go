@@ -83,8 +83,11 @@ func (r *Recovery) ofOneLineage(ctx context.Context, s survey) survey {
 	if ids := s.distinct(everyone, func(a *historypb.StandResponse) string { return a.Name.GetId() }); len(ids) > 1 {
 		s.doubt = fmt.Errorf("the nodes are of clusters with the ids %q; give every node the same configuration", ids)
 	}
+	if others := s.those(func(a *historypb.StandResponse) bool { return undecided(a) && a.Rewind != r.Rewind }); len(others) > 0 {
+		s.doubt = fmt.Errorf("%s differs from %s in --rewind; give it to every journal node, or to none", r.Node, names(others))
+	}
 	if _, read := r.learnt[s.lineage]; !read {
-		b, _ := readBackup(ctx, r.Archive, s.lineage) // The planner reads it again, and reports an error.
+		b, _ := r.readBackup(ctx, s.lineage) // The planner reads it again, and reports an error.
 		r.learnt[s.lineage] = b.topology
 	}
 	s.topology = later(r.Cluster.Founding, r.learnt[s.lineage])
@@ -122,7 +125,7 @@ func (r *Recovery) onlyArchived(ctx context.Context) (string, error) {
 
 // checkNoRival has the operator choose if the archive holds a history that the logs' lineage never knew, as when they missed a recovery.
 func (r *Recovery) checkNoRival(ctx context.Context, s survey) error {
-	if r.Archive == "" || len(s.chosen()) > 0 {
+	if r.Archive == "" || r.Rewind || len(s.chosen()) > 0 {
 		return nil
 	}
 	kept, err := archive.Open(r.Archive)

@@ -75,3 +75,13 @@ func TestARecoveryThatBrokeOffIsRepeatedWithEveryLog(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryNodeMustRewindOrNone(t *testing.T) {
+	for odd := range 3 {
+		all := partiesOn(t, folderOf(t, 1, "a", 0, 1, 2), folderOf(t, 2, "a", 0, 1, 2), disk.NewMem(3))
+		all[odd].Rewind, all[odd].own.Rewind = true, true
+		if err := planBy(t, all); err == nil || !strings.Contains(err.Error(), "--rewind") || all[0].Cluster.Lineage() != "a" {
+			t.Errorf("with the flag on %s alone: %v", all[odd].Node, err)
+		}
+	}
+}

@@ -31,11 +31,11 @@ type backup struct {
 	needs []uint64
 }
 
-func readBackup(ctx context.Context, location, lineage string) (b backup, _ error) {
-	if location == "" {
+func (r *Recovery) readBackup(ctx context.Context, lineage string) (b backup, _ error) {
+	if r.Archive == "" || r.Rewind {
 		return b, nil
 	}
-	kept, at, err := archive.OpenAt(ctx, location, &historypb.Origin{Lineage: inArchive(lineage)})
+	kept, at, err := archive.OpenAt(ctx, r.Archive, &historypb.Origin{Lineage: inArchive(lineage)})
 	if errors.Is(err, archive.ErrEmpty) {
 		return b, nil
 	} else if err != nil {
@@ -61,7 +61,7 @@ func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryP
 		return nil, refusal{s.doubt}
 	}
 	// The archive may have grown until the last node stopped.
-	b, err := readBackup(ctx, r.Archive, s.lineage)
+	b, err := r.readBackup(ctx, s.lineage)
 	refusals, unread := r.readRefusals(ctx)
 	if err = cmp.Or(err, unread); err != nil {
 		return nil, refusal{fmt.Errorf("the logs cannot be compared with the archive: %w. To accept a loss without the archive, remove its setting for this start", err)}
@@ -252,7 +252,7 @@ func (r *Recovery) checkContinues(ctx context.Context, s survey, b backup) error
 	defer kept.Close()
 	seal, _, err := kept.SealOf(ctx, b.at, model.ControlLane, end.First)
 	if err == nil && seal.Epoch != 0 && int64(seal.Time) != end.Times[0] {
-		err = refusal{fmt.Errorf("archive %s holds another history than %s; if that is the one to keep, start the nodes with empty folders, and otherwise remove its setting for this start", kept.Location(), model.NodeID(best.Node))}
+		err = refusal{fmt.Errorf("archive %s holds another history than %s; if that is the one to keep, start the nodes with empty folders, and otherwise add --rewind", kept.Location(), model.NodeID(best.Node))}
 	}
 	return err
 }

@@ -47,6 +47,8 @@ type Recovery struct {
 	Lost []model.NodeID
 	// Lineage is the one to go on from. The operator must name it if there are several.
 	Lineage string
+	// Rewind gives up what only the archive holds, and any other history there.
+	Rewind bool
 	// FS is the node's data folder.
 	FS   disk.FS
 	Rand io.Reader
@@ -126,6 +128,7 @@ func (r *Recovery) Open() error {
 	own.Node, own.Run, own.Chosen = uint32(r.Node), model.Checksum([]byte(archive.NewLineage(r.Rand)))|1, r.Lineage
 	own.Name, own.Blank, own.Origin = r.Cluster.Name(), r.Cluster.Blank() && len(own.Lanes) == 0, r.Cluster.Origin()
 	own.LastPlan, _ = readPlan(r.FS, lastPlan) // Without it, the operator chooses between the two lineages.
+	own.Rewind = r.Rewind
 	for _, node := range r.Lost {
 		own.Lost = append(own.Lost, uint32(node))
 	}

@@ -1,0 +1,60 @@
+package archive
+
+import (
+	"context"
+	"sort"
+	"sync"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+// Testimony is what an archive shows to have happened to a lineage. More may have.
+type Testimony struct {
+	// Committed has an entry of each lane that was committed.
+	Committed []uint64
+	// Heir, if set, is a lineage that a recovery began from it.
+	Heir string
+}
+
+// Testify returns as much as can be read of a cluster's lineage. It lists no lane, so a long history does not slow it.
+func Testify(ctx context.Context, location string, cluster Cluster, lanes int) (said Testimony) {
+	a, err := OpenLineage(location, LineageOf(cluster.Name()))
+	if err != nil {
+		return said
+	}
+	defer a.Close()
+	if standing, err := a.Belongs(ctx, cluster); err != nil || !standing.Named {
+		return said
+	}
+	said.Committed = make([]uint64, lanes)
+	var reading sync.WaitGroup
+	for lane := range lanes {
+		reading.Go(func() { said.Committed[lane] = a.committed(ctx, model.LaneID(lane)) })
+	}
+	ids, _ := a.lineageIDs(ctx)
+	for _, id := range ids {
+		if origin, err := a.originOf(ctx, id); err == nil && origin.GetArchive() == "" && origin.GetLineage() == a.Lineage() {
+			said.Heir = id
+		}
+	}
+	reading.Wait()
+	return said
+}
+
+// committed returns the last entry of the latest segment that a search finds.
+func (a *Archive) committed(ctx context.Context, lane model.LaneID) (last uint64) {
+	lacks := func(number int) bool {
+		segment, err := a.Summary(ctx, lane, uint64(number))
+		last = max(last, segment.GetEnd().GetIndex())
+		return err != nil
+	}
+	if a.connect(ctx) != nil {
+		return 0
+	}
+	first, count := int(a.inherited(lane)), 1
+	for !lacks(first + count - 1) {
+		count *= 2
+	}
+	sort.Search(count, func(i int) bool { return lacks(first + i) })
+	return last
+}

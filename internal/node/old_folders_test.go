@@ -1,0 +1,86 @@
+package node_test
+
+import (
+	"context"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/cli/operator"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/history/historytest"
+)
+
+// stopAndCopy stops every node, and returns a function that gives some of them their present folders again.
+func (s *saga) stopAndCopy() (putBack func(...model.NodeID)) {
+	s.Stop(s.Nodes()...)
+	copies := map[model.NodeID]string{}
+	for _, id := range s.Nodes() {
+		copies[id] = s.t.TempDir()
+		must(s.t, os.CopyFS(copies[id], os.DirFS(s.DataDir(id))))
+	}
+	return func(ids ...model.NodeID) {
+		for _, id := range ids {
+			s.put(id, copies[id])
+		}
+	}
+}
+
+// wantNoService wants the cluster to take no job for longer than a start takes, and to say why.
+func (s *saga) wantNoService(reason string) {
+	s.t.Helper()
+	ctx, cancel := context.WithTimeout(s.t.Context(), 6*time.Second)
+	defer cancel()
+	if job, err := s.Client.Submit(ctx, &reprisev1.SubmitRequest{Filename: "job.star", Source: returnsOne}); err == nil {
+		s.t.Fatalf("the old folders have confirmed job %d", job.Id)
+	}
+	historytest.Eventually(s.t, reason, func() bool {
+		status, _ := operator.Cluster{API: s.Client}.Status(s.t.Context())
+		return strings.Contains(strings.Join(status.GetProblems(), "\n"), reason)
+	})
+}
+
+func TestFoldersThatAreBehindTheirArchiveServeOnlyOnceTheyAreRewound(t *testing.T) {
+	s := newSaga(t, "archive")
+	early := s.archiveJob()
+	first, putBack := s.newLineage(), s.stopAndCopy()
+	s.Start(s.Nodes()...)
+	lost := s.archiveJob()
+	putBack(s.Nodes()...)
+	s.Start(s.Nodes()...)
+	s.wantNoService("the archive has this lane through entry")
+
+	s.Stop(s.Nodes()...)
+	s.Rewind = true
+	s.recoverWith(s.Archive, "")
+	kept := s.archiveJob()
+	s.wantJobs(early, lost)
+	s.wantArchived(s.newLineage(), kept)
+	s.wantArchived(first, lost)
+}
+
+func TestFoldersThatARecoveryHasReplacedDoNotServeAgain(t *testing.T) {
+	for witness, location := range map[string]string{"the archive": "archive", "the workers": ""} {
+		t.Run(witness, func(t *testing.T) {
+			s := newSaga(t, location)
+			s.Wait(s.Submit(returnsOne, nil))
+			putBack, old := s.stopAndCopy(), s.journals
+			s.recoverWith(location, "")
+			kept := s.Wait(s.Submit(returnsOne, nil))
+			if location != "" {
+				kept, old = s.archiveJob(), s.Nodes()
+			}
+			putRight := s.stopAndCopy()
+			putBack(old...)
+			s.Start(s.Nodes()...)
+			s.wantNoService("which a recovery has replaced")
+
+			putRight(old...)
+			s.Start(old...)
+			s.wantJobs(kept)
+			s.Wait(s.Submit(returnsOne, nil))
+		})
+	}
+}

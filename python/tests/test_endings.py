@@ -1,5 +1,7 @@
 """Work that went wrong does not read as if it had gone well."""
 
+import subprocess
+import sys
 from datetime import timedelta
 
 import pytest
@@ -23,6 +25,41 @@ def test_what_nobody_closes_fails(client, kind):
     assert status.state == "failed" and "nobody used or closed it" in status.error
     with pytest.raises(reprise.JobEnded, match="longer expire"):
         session.run(BELL, timeout=60)
+
+
+LEAVES_OPEN = """
+import os, sys, reprise
+with reprise.connect(user=sys.argv[1]) as client:
+    session = {opening}
+    session.run("qubit q; bit c; c = measure q;")
+    print(session.id, flush=True)
+{ending}
+"""
+
+
+def left_by_script(cluster, client, user, opening, ending):
+    command = [sys.executable, "-c", LEAVES_OPEN.format(opening=opening, ending=ending), user]
+    done = subprocess.run(command, env=cluster.environment, capture_output=True, timeout=120)
+    assert b"atexit" not in done.stderr
+    return client.job(int(done.stdout))
+
+
+def test_a_session_that_is_left_open_ends_as_the_last_script_that_used_it_did(cluster, client, user):
+    def leave(ending, opening="client.session(idle=0, expire=8)"):
+        return left_by_script(cluster, client, user, opening, ending)
+
+    kill = "os.kill(os.getpid(), 9)"
+    clean = [leave(""), leave("sys.exit()", "client.book('quantum', 1, expire=8)")]
+    died = {
+        leave("{}['11']"): "script raised KeyError: '11'",
+        leave("raise KeyboardInterrupt"): "script raised KeyboardInterrupt",
+        leave(f"os.wait() if os.fork() else sys.exit(); {kill}"): "nobody used or closed it",
+        leave(kill, f"client.attach({leave('').id})"): "nobody used or closed it",
+    }
+    assert [job.result(60) for job in clean] == [{"rule": "expired"}] * 2
+    for job, words in died.items():
+        with pytest.raises(reprise.JobFailed, match=words):
+            job.result(60)
 
 
 def test_a_script_that_timed_out_fails_its_session_after_its_commands_have_run(client):

@@ -151,7 +151,7 @@ class Client(Portable):
 
         From its first command it holds a window of ``seconds``, and books another whenever one ends or
         is revoked. After ``idle`` without a request it detaches: it gives the window back until the next
-        request. After ``expire`` more, it fails.
+        request. After ``expire`` more, it ends, and fails unless its script has exited cleanly.
 
         It keeps the device of its first outcome or ``hold``, and waits while that is down, unless it may ``move``.
         """
@@ -196,7 +196,7 @@ class Client(Portable):
         rules = booking_rules(at, expire)
         rules["together"] = [self._target(name) for name in devices]
         job, args = self._submit_session(seconds, rules, options)
-        sessions = Together(Session(self._transport, job, args, key) for key in range(len(devices)))
+        sessions = Together(Session(self._transport, job, args, key)._mark_used() for key in range(len(devices)))
         with ExitStack() as on_failure:
             on_failure.enter_context(sessions)
             sessions[0].hold()
@@ -205,7 +205,7 @@ class Client(Portable):
 
     def _open_session(self, device: str, seconds: Seconds, rules: Mapping[str, object], options: JobOptions) -> Session:
         job, args = self._submit_session(seconds, {**self._target(device), **rules}, options)
-        return Session(self._transport, job, args, 0)
+        return Session(self._transport, job, args, 0)._mark_used()
 
     def _target(self, device: str) -> dict[str, str]:
         return {"device": device, "domain": device if device in ("quantum", "analog") else self.device(device).domain}

@@ -5,7 +5,6 @@ import os
 import re
 import secrets
 import time
-import traceback
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
@@ -18,6 +17,7 @@ from numbers import Complex, Integral
 from typing import Any, Self
 
 from ._channel import Channel, Posted
+from ._farewell import error_text, left_open
 from ._pickling import Portable, Recipe
 from ._transport import Transport
 from ._wire import MAX_PAYLOAD_BYTES, Deadline, Json, Seconds, decode_payload, encode_json
@@ -30,7 +30,6 @@ Program = str | Mapping[str, Any]
 
 MAX_SHOTS = 1_000_000
 _MESSAGE_BYTES = 512 << 10
-_MAX_ERROR_LENGTH = 2000
 _MAX_BATCH_BYTES = 64 << 20
 # The rest of a message is for what goes around a command, or around its label in a reply.
 _MAX_COMMAND_BYTES = MAX_PAYLOAD_BYTES - (64 << 10)
@@ -260,7 +259,7 @@ class Session(Portable):
     """Holds device time across many calls. It is safe for concurrent use, by threads and by processes.
 
     Leaving its ``with`` block closes it; an exception is logged, and cancels it. After a timeout its queued
-    commands still run, and it then fails, as does one that is never closed.
+    commands still run, and it then fails, as does one that expires after its script has died.
     """
 
     def __init__(
@@ -332,8 +331,7 @@ class Session(Portable):
         else:
             # The cluster may be what failed, and the first error is the one to show.
             with suppress(RepriseError):
-                text = "".join(traceback.format_exception_only(error)).strip() if error else failure.__name__
-                self._tell({"raised": text[:_MAX_ERROR_LENGTH].encode(errors="replace").decode()})
+                self._tell({"raised": failure.__name__ if error is None else error_text(error)})
             with suppress(RepriseError):
                 if issubclass(failure, TimeoutError):
                     self.close()
@@ -470,14 +468,23 @@ class Session(Portable):
         if not self._closed:
             self._cancel_partial()
             self._tell({"close": True})
-            self._closed = True
+            self._mark_closed()
             self._hang_up_if_done()
 
     def cancel(self) -> None:
         """Ends the session now. Commands without an outcome never get one."""
-        self._closed = True
+        self._mark_closed()
         self._channel.close()
         self.job.cancel()
+
+    def _mark_used(self) -> Self:
+        left_open.sessions[self._channel.recovery, self.id, self._keys[0]] = self._transport
+        return self
+
+    def _mark_closed(self) -> None:
+        self._closed = True
+        for key in self._keys:
+            left_open.sessions.pop((self._channel.recovery, self.id, key), None)
 
     def _key(self) -> int:
         """Which of the job's sessions a new request is for."""
@@ -485,6 +492,7 @@ class Session(Portable):
             raise self._is_closed()
         if len(self._keys) > 1:
             raise ValueError(f"job {self.id} booked devices together; say which, by attach({self.id}, position)")
+        self._mark_used()
         return self._keys[0]
 
     def _tell(self, request: Json, tag: int = 0) -> None:
@@ -622,6 +630,6 @@ class Together(tuple[Session, ...]):
             elif issubclass(failure, TimeoutError):
                 session.__exit__(failure, error)
             else:
-                session._closed = True
+                session._mark_closed()
                 session._channel.close()
         self[0].__exit__(failure, error)

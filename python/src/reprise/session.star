@@ -11,6 +11,7 @@
 #   {"cancel": true}, under a batch's tag              the error "cancelled", for each command that is left
 #   {"close": true}                                    none
 #   {"raised": text}, the client's exception           none
+#   {"exited": true, or the exception that ended it}   none
 #
 # Commands with "later", the bytes of their batch that are still to come, get a receipt at once, under the negated tag:
 # {"first"} if they are taken, and with "refused" if they are not. Room for the later ones is kept.
@@ -18,7 +19,7 @@
 # Commands with "then", a number of seconds, go on in windows of that length if they outlast a booking. With "device" too,
 # they run on no other. With "counts_only", nothing else of a split command's outcome is wanted.
 # With "alone", the session is theirs only, and fails if none of them has a result.
-# It also fails if its client has raised an exception, or never closes it.
+# It also fails if its client has raised an exception, or if it expires and the client that used it last has not exited cleanly.
 # Devices that were booked together have a session each. A request's key says which it is for.
 #
 # The main process is the door. It never waits for anything but messages, so the mailbox does not fill while
@@ -661,10 +662,12 @@ def admit(room, queue, m):
 
 def take_request(room, queues, m):
     queue = queues[m.key % len(queues)]
+    if not queue["over"]:
+        queue["exited"] = m.value.get("exited") if type(m.value) == "dict" else None
     if type(m.value) != "dict":
         reply(m.origin, {"error": "not a request of a session"}, tag = m.tag)
-    elif all([each["over"] for each in queues]):
-        pass  # the client hears that the job has ended
+    elif "exited" in m.value or all([each["over"] for each in queues]):
+        pass  # the client is gone, or hears that the job has ended
     elif "raised" in m.value:
         queue["raised"] = m.value["raised"]
         log("raised", error = m.value["raised"])
@@ -693,9 +696,11 @@ def take_news(room, queue, news):
 
 def failure_of(queue, args):
     """Says why a session that is over did not succeed, or returns None."""
-    if queue["raised"]:
-        return "the session's script raised %s" % (queue["raised"],)
-    if queue["rule"] == "expired" and not queue["closing"]:
+    abandoned = queue["rule"] == "expired" and not queue["closing"] and queue["exited"] != True
+    raised = queue["raised"] or (abandoned and queue["exited"])
+    if raised:
+        return "the session's script raised %s" % (raised,)
+    if abandoned:
         return "the session expired, as nobody used or closed it for %g s; if its script is still alive, give it a longer expire" % args["expire"]
     if queue["error"] and not queue["ran"]:
         return "no command has a result: " + queue["error"]
@@ -709,7 +714,7 @@ def main(args):
         windows = recv(kind = "exit").value
         sessions = [(dict(args, at = w.start, **each), w) for each, w in zip(args["together"], windows)]
     pids = [spawn(serve, own, window, me(), domain = own["domain"], name = "session", watch = True) for own, window in sessions]
-    queues = [dict(pid = each, requests = 0, closing = False, over = False, rule = None, raised = None, ran = False, error = None) for each in pids]
+    queues = [dict(pid = each, requests = 0, closing = False, over = False, rule = None, raised = None, exited = None, ran = False, error = None) for each in pids]
     room, left = {"free": args["room"], "slack": args["room"] // 8, "kept": {}}, len(pids)
     while left:
         m = recv()

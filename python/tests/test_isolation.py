@@ -63,7 +63,8 @@ from reprise._apart import Apart
 
 generators = [random, random.Random(), random.Random(1), random.SystemRandom(), np.random, np.random.RandomState(1)]
 generators += [np.random.default_rng(), np.random.default_rng(1), np.random.Generator(np.random.Philox(1))]
-apart = Apart(lambda: None, lambda *_: " ".join(str(each.random()) for each in generators).encode())
+draw = lambda *_: " ".join(str(each.random()) for each in generators + generators[-1].spawn(1)).encode()
+apart = Apart(lambda: None, draw)
 for _ in range(3):
     print(apart.run({"id": 1}, threading.Event(), print).decode())
     apart._replace_worker()
@@ -72,4 +73,4 @@ for _ in range(3):
 
 def test_generators_made_before_serving_repeat_nothing_in_a_new_process():
     drawn = subprocess.run([sys.executable, "-c", FORGETFUL], stdout=subprocess.PIPE, timeout=120, check=True).stdout
-    assert len(set(drawn.split())) == 27
+    assert len(set(drawn.split())) == 30

@@ -15,4 +15,4 @@ def reseed_generators() -> None:
             random.Random.seed(each)
         elif numpy_random and issubclass(kind, numpy_random.BitGenerator):
             with suppress(TypeError, ValueError):  # Another package's kind may need arguments.
-                each.state = kind().state
+                kind.__init__(each)  # A new state alone would leave the seed from which it spawns others.

@@ -20,6 +20,13 @@ def test_they_reach_a_job_and_come_back_apart_from_text(cluster, client, user):
     assert json.loads(subprocess.check_output(command))["result"][0][:3] == ["NaN", "+Inf", "-Inf"]
 
 
+def test_white_space_changes_no_value(cluster, client):
+    job = client.submit(source="def main(args): return recv().value")
+    message = '["NaN"\t,{"+Inf"\t:\t"\\u004eaN"}]'
+    subprocess.run([cluster.binary, "send", str(job.id), message, "--config", cluster.config_path], check=True)
+    assert repr(job.result(60)) == "['NaN', {'+Inf': nan}]"
+
+
 def test_a_command_for_a_device_refuses_them(client):
     source = "def main(args): run(book('quantum', 1, wait=False), 'circuit', inputs={'theta': math.nan})"
     status = client.submit(source=source).wait(60)

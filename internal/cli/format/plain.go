@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/vm"
 )
 
 // Field is one member of an Object.
@@ -190,7 +191,7 @@ func Payload(p *reprisev1.Payload) any {
 	if raw, ok := p.GetValue().(*reprisev1.Payload_Raw); ok {
 		return Object{{"base64", base64.StdEncoding.EncodeToString(raw.Raw)}}
 	}
-	return embedded(p.GetJson())
+	return embedded(vm.PlainFloats(p.GetJson()))
 }
 
 func embedded(text string) any {

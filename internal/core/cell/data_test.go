@@ -9,10 +9,10 @@ import (
 
 func TestAResultKeepsDataForWhichJSONHasNoForm(t *testing.T) {
 	for value, want := range map[string]string{
-		`math.nan`: "\"NaN\"\t",
-		`[math.sqrt(-1e-18), "NaN", math.inf, 1.5]`:    "[\"NaN\"\t,\"NaN\",\"+Inf\"\t,1.5]",
-		`{"a": floats([-math.inf])}`:                   "{\"a\":[\"-Inf\"\t]}",
-		`complex(1, math.inf)`:                         "[1.0,\"+Inf\"\t]",
+		`math.nan`: `"\u004eaN"`,
+		`[math.sqrt(-1e-18), "NaN", math.inf, 1.5]`:    `["\u004eaN","NaN","+\u0049nf",1.5]`,
+		`{"a": floats([-math.inf])}`:                   `{"a":["-\u0049nf"]}`,
+		`complex(1, math.inf)`:                         `[1.0,"+\u0049nf"]`,
 		`{(0, "q"): 1, math.nan: 2, b"x": 3, None: 4}`: `{"(0, \"q\")":1,"NaN":2,"b\"x\"":3,"null":4}`,
 	} {
 		for _, set := range rules.All()[1:] {

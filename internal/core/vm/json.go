@@ -23,11 +23,20 @@ const (
 	Whole
 )
 
-// To any reader of JSON these are strings. The tab lets those who know of it tell them from a program's text.
+// To any reader of JSON these are strings. The needless escape, which no encoder writes, tells them from a program's text.
 var floatNames = [...]struct {
 	text  string
 	value Value
-}{{"\"NaN\"\t", Float(math.NaN())}, {"\"+Inf\"\t", Float(math.Inf(1))}, {"\"-Inf\"\t", Float(math.Inf(-1))}}
+}{{`"\u004eaN"`, Float(math.NaN())}, {`"+\u0049nf"`, Float(math.Inf(1))}, {`"-\u0049nf"`, Float(math.Inf(-1))}}
+
+// PlainFloats spells the names of floats in JSON without their escapes, for people to read.
+func PlainFloats(text string) string {
+	for _, name := range floatNames {
+		plain, _ := strconv.Unquote(name.text)
+		text = strings.ReplaceAll(text, name.text, `"`+plain+`"`)
+	}
+	return text
+}
 
 func jsonFunctions() []definition {
 	return []definition{
@@ -141,7 +150,7 @@ func (p *printer) jsonKey(key Value) {
 	case kind == KindString:
 		p.json(key, 0)
 	case p.dialect == Whole && floatName(key) != "":
-		p.put(strings.TrimSuffix(floatName(key), "\t"))
+		p.put(PlainFloats(floatName(key)))
 	case kind == KindNone, kind == KindBool, kind == KindInt, kind == KindFloat:
 		p.put(`"`)
 		p.json(key, 0)

@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/cli/format"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/vm"
 )
 
 const (
@@ -46,7 +47,7 @@ func payloadText(p *reprisev1.Payload) string {
 	if raw := p.GetRaw(); raw != nil {
 		return "b" + strconv.Quote(string(raw))
 	}
-	return validText(cmp.Or(p.GetJson(), "None"))
+	return validText(cmp.Or(vm.PlainFloats(p.GetJson()), "None"))
 }
 
 // ProcessName writes a pid as a number in part 0, and otherwise as PART.N.

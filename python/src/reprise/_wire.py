@@ -13,9 +13,8 @@ Seconds = float | timedelta
 
 MAX_PAYLOAD_BYTES = 4 << 20
 
-# In a payload, the floats that JSON lacks are these strings with a tab after them.
-# The json module has its own words for them.
-_FLOAT_NAMES = {"NaN": '"NaN"\t', "Infinity": '"+Inf"\t', "-Infinity": '"-Inf"\t'}
+# In a payload, the floats that JSON lacks are these strings, spelt just so. The json module has its own words for them.
+_FLOAT_NAMES = {"NaN": r'"\u004eaN"', "Infinity": r'"+\u0049nf"', "-Infinity": r'"-\u0049nf"'}
 _STRING_OR_WORD = re.compile(r'"(?:[^"\\]++|\\.)*+"|NaN|-?Infinity')
 
 

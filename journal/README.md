@@ -14,6 +14,10 @@ from, and *early trials* are the measurements behind it.
 | [stamps-or-lockstep](stamps-or-lockstep.md) | Arrival stamps, measured against Calvin's lockstep |
 | [two-copies](two-copies.md) | Two live copies of a cell, measured against one and a checkpoint |
 | [wrong-copies](wrong-copies.md) | Catching a corrupt copy that dies before it is compared, and what waits for the twin |
+| [three-copies](three-copies.md) | Three copies of each part, ties between two, and how the simulator flips bits |
+| [gate](gate.md) | One gate at the lane's leader for every output, and what one worker can still cause |
+| [agreed-checkpoints](agreed-checkpoints.md) | What a checkpoint's digest covers, and who checks it |
+| [one-protocol](one-protocol.md) | Why an upgrade takes a full stop |
 | [judging-progress](judging-progress.md) | Telling a slow worker from a busy job |
 
 ## The journal and the network
@@ -22,9 +26,12 @@ from, and *early trials* are the measurements behind it.
 |---|---|
 | [log](log.md) | One log for all of a node's lanes: syncs, indexes and damage |
 | [stale-disks](stale-disks.md) | Replicas that come back empty or rolled back, and witnesses of their members |
+| [census](census.md) | Which reports a starting replica may count together, and the model of its guard |
 | [lost-machines](lost-machines.md) | Starting again, and changing members, when a machine is gone for good |
 | [recovery](recovery.md) | One decision for all lanes after a lost majority |
 | [identity](identity.md) | Telling which cluster a folder, a link or an archive is of, and noticing an old image |
+| [founding](founding.md) | Who may found a cluster, and only once |
+| [lineages](lineages.md) | Histories that are compared only for equality |
 | [leadership](leadership.md) | Elections without ticks, and replacing a slow leader |
 | [slow-leaders](slow-leaders.md) | Judging a leader against its peers, and a shorter failover |
 | [reach](reach.md) | Leaders that their peers reach, and workers or agents do not |
@@ -33,6 +40,8 @@ from, and *early trials* are the measurements behind it.
 | [mesh](mesh.md) | Connections between nodes: batching, backpressure and dead peers |
 | [late-retries](late-retries.md) | Recognising a retry at any age, with bounded memory |
 | [replies](replies.md) | Why pushed replies went missing, how each hop repeats them, and who tells of a loss |
+| [who-is-heard](who-is-heard.md) | Whose replies a client gets, and how the gateway finds that in the journal |
+| [versions-of-changes](versions-of-changes.md) | Why a change names the version that it replaces |
 | [client-messages](client-messages.md) | A reply in the same call, sending ahead, and why plain HTTP is no faster |
 | [client-speed](client-speed.md) | Callers who share a request, requests that share a packet, and where a plain call's time goes |
 | [reads](reads.md) | Lists from the catalog, and a share of each node for each researcher |
@@ -81,6 +90,7 @@ from, and *early trials* are the measurements behind it.
 | [replay](replay.md) | Replay that trusts no carried bytes, in stretches side by side or on several machines |
 | [debugger](debugger.md) | Deriving causes on demand |
 | [rerun](rerun.md) | Changed programs on recorded results, borrowed outcomes, and device settings |
+| [exact-loans](exact-loans.md) | Lending an outcome only to its own process |
 | [history-index](history-index.md) | Finding one job's inputs in a lane |
 | [telemetry-cache](telemetry-cache.md) | Telemetry as a cache, and whether compression pays |
 | [archive](archive.md) | Receipts, compression, where a restore ends, and what follows an accepted loss |
@@ -95,6 +105,8 @@ from, and *early trials* are the measurements behind it.
 |---|---|
 | [cli](cli.md) | JSON for scripts, and what the demo can prove |
 | [python-sessions](python-sessions.md) | A session as an ordinary job |
+| [sessions-keep-their-device](sessions-keep-their-device.md) | When a session is bound, and how settings reach a result |
+| [circuits-carry-no-names](circuits-carry-no-names.md) | Why exports are numbered, and text may not declare `pi` |
 | [session-door](session-door.md) | How a session admits batches |
 | [python-speed](python-speed.md) | Where the Python client's time went |
 | [web](web.md) | Signing in, summaries on the server, and no framework |
@@ -128,6 +140,7 @@ from, and *early trials* are the measurements behind it.
 | Entry | About |
 |---|---|
 | [determinism-checks](determinism-checks.md) | The purity test, the golden journal and fuzzing |
+| [limits](limits.md) | Proofs of what cannot be fixed |
 | [simulated-runtime](simulated-runtime.md) | A seeded clock, network and disk |
 | [simulator](simulator.md) | Whole clusters under seeded faults, and what they found |
 | [independent-check](independent-check.md) | The audit of real processes, from outside |

@@ -301,7 +301,7 @@ The new promises were these: a reply is repeated or its loss announced; a revoke
 five replicas pass entries through couriers; a twin stands by; the Go client batches its calls; a continuation borrows in instalments; and a replay outlives its checkpoint.
 
 **The audit counted lost replies and never judged them**, so a run with "8 replies lost" had passed. It now demands every reply at a session, and at an agent
-unless that was told, was killed, or its input was under way in a fault of several nodes. Two more planted bugs show that it fires. That run's history was not kept, so its 8 remain unexplained.
+unless that was told, was killed, or its input was under way in a fault of several nodes. Two more planted bugs show that it fires. That run's history was not kept, and its 8 [did not come again](bugs/twelve-replies-that-were-never-traced.md).
 
 The audit's load is too light for couriers or steering, and makes no burst of calls and no continuation. `internal/lab/outsider` does, and works out each answer in advance. With `-plant`, its
 `session`, `stream` and `listing` checks each failed as they should; the others have no plant. It cannot see whether couriers or steering are in use, only that its load passes their limits.

@@ -169,7 +169,7 @@ The case of a lost node that returns late ran as a copy that adds `--lost`, whic
 
 ### Not checked
 
-A lane that lacks a majority has **no verdict**. Its other three runs were ended at limits of 8, 15 and 13 GB of disk. In each, no node had died over a minute after the journal nodes returned, where the bug killed all workers in 15 s.
+A lane that lacks a majority got no verdict here; [a smaller copy passed later](bugs/crossings-fill-the-workers.md). Its other three runs were ended at limits of 8, 15 and 13 GB of disk. In each, no node had died over a minute after the journal nodes returned, where the bug killed all workers in 15 s.
 Cases that show only by chance were not run five times. At `9c96eaca`, 42 scenarios and 148 directed cases did not run. Nothing here tests the rates, or 400 nodes.
 
 ### The project's own checks
@@ -179,7 +179,7 @@ These ran on the code of `9c96eaca`, unless a row says otherwise.
 | Check | Verdict |
 |---|---|
 | `reprise audit outage`, `telemetry`, `memory`, `disks` (seeds 738800914, 1633670147, 3029432633, 1997702516) | Passed |
-| `reprise audit members` (3990376973) | A limit of 110 s from outside cut it off as it read the journal. By then it had reported job 270 as wrong in every catalog, which was not traced. The same seed passed uncut. |
+| `reprise audit members` (3990376973) | A limit of 110 s from outside cut it off as it read the journal. By then it had reported job 270 as wrong in every catalog, which was [the audit's own error](bugs/an-interrupted-audit-blamed-the-catalogs.md). The same seed passed uncut. |
 | `reprise audit nodes` (396955248) | No verdict: a limit of 270 s cut it off after 61 of 84 faults. No stall had passed its bound. |
 | `reprise audit hostile` (3472926559) | **Failed** [`timing`](bugs/a-hostile-job-stalls-routes-on-busy-cores.md) |
 | `corvane` with node faults, on five replicas | [Passed](cost-of-correctness.md#the-second-release-and-this-one), three times |

@@ -29,7 +29,7 @@ One sender and one receiver serve both hops. Nothing is repeated on a timer, whi
 waits a minute; past either, an agent's driver is told and a `Replies` stream ends. A Go session knows whether one of its two streams has stayed whole, and otherwise reads the logs.
 
 The same pauses now lose none. With all of `corvane` ×0.3 on one core, where routes wait 35 to 50 s, the build before missed 1,294 replies, and this one 4, 0 and 0.
-The four were not traced: the benchmark does not count notices of loss, and gives up after 10 s without a reply. The simulator demands every reply at each agent that has not restarted or been told of a loss, and catches a planted receiver that never asks again.
+The four were [most likely lost in the Go session](bugs/twelve-replies-that-were-never-traced.md). The simulator demands every reply at each agent that has not restarted or been told of a loss, and catches a planted receiver that never asks again.
 
 It then found one more way, in one seed of 500: both copies used one relay, which confirmed their replies and died before the agent had them. A relay now lets
 a copy forget only what its listeners have confirmed, waiting some seconds. Our first guess at that seed was wrong, but real too: a listener that first reaches a relay late. The relay now remembers whom it had replies for.

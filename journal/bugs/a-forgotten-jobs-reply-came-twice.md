@@ -8,6 +8,6 @@
 
 **Fix.** They are kept until a stream has vouched for their epochs, after which a repeat is told by its epoch.
 
-**Test.** `TestAForgottenJobsReplyIsNotRepeated`.
+**Test.** `TestAReplyIsNotRepeatedOnceItsNumberIsForgotten` and `TestAForgottenJobsRepliesAreReadFromTheLogOnce`.
 
 **Cost.** A resumed session, or one at nodes that vouch for no epoch, keeps those numbers until it ends.

@@ -31,5 +31,14 @@ Under earlier semantics a crossing is forgotten only if the worker is in danger.
 `TestCrossingsThatWentToTheDiskWholeAreSavedAsIfTheyHadNot` and `TestACopyThatHadToForgetWhatItMustHashReportsNoDigest`, and under a cap,
 `TestBurstsOfArgumentsAndResultsKillNoNodeAlsoAfterARestart`.
 
+**On real processes.** The original case needs over 18 GB of disk, so we ran a smaller one, with five journal nodes and two workers of 1 GiB, capped at 1,365 MiB. One of two lanes lacked its majority for at least 33 s, while 64 parts had 768 MB to send each other.
+It passes if no node dies, verification catches up, and every job succeeds with all its messages in order.
+
+| Build | The senders' lane | Largest worker | Verdict |
+|---|---|---|---|
+| The second release | Is down | 1,058 MiB | Both workers died 19 s after the lane's return, so the smaller case reaches the bug |
+| With the gate | Is down | 446 MiB | Passed |
+| With the gate | Stays up | 487 MiB | Passed |
+
 **Cost.** A shard may skip one checkpoint after an outage, or while its worker's disk is full. While a full disk jams a worker, each cell has one step's crossings on their way at a time.
 Under semantics 1 and 2, a checkpoint whose crossings fit neither in memory nor on the disk stops that copy until there is room.

@@ -94,6 +94,7 @@ from, and *early trials* are the measurements behind it.
 | [history-index](history-index.md) | Finding one job's inputs in a lane |
 | [telemetry-cache](telemetry-cache.md) | Telemetry as a cache, and whether compression pays |
 | [archive](archive.md) | Receipts, compression, where a restore ends, and what follows an accepted loss |
+| [archive-store](archive-store.md) | The archive behind a small interface, and a generator of recoveries and restores |
 | [one-job](one-job.md) | Replaying and searching one job at a cost that follows its own work |
 | [lost-checkpoints](lost-checkpoints.md) | Reading the past when every copy of a checkpoint is gone |
 | [bulk](bulk.md) | Checkpoints outside the log, large results, and full disks |
@@ -148,5 +149,5 @@ from, and *early trials* are the measurements behind it.
 | [slow-machines](slow-machines.md) | Why tests failed under load, and how the checks overlap |
 | [review](review.md) | What a close reading found that no seed could |
 
-[bugs/](bugs) has one file for each bug: how it showed, who found it, its cause, its fix and its test. The README lists [those that are open](../README.md#known-issues).
+[bugs/](bugs) has one file for each bug: how it showed, who found it, its cause, its fix and its test. The manual lists [those that are open](../docs/known-issues.md).
 [experiments/](experiments/README.md) keeps the code of the designs that lost, and of fixes that were tried and left out.

@@ -15,3 +15,10 @@ it made two kinds of loan, and a pool borrows everything once each worker has a 
 **What failed.** Exactness was first applied to stand-ins too. A process that had queued more windows than it used then waited for a real one while its stand-ins ran out. A stand-in is no outcome, so its rule stayed.
 
 An outcome whose position has passed is kept without its items. So the count of unused ones needs no new field in a checkpoint.
+
+## Second reading
+
+With every command alike, each process got its own outcomes across restarts, refused commands, and single and joint windows that were still pending. On a real cluster, a job that lost a window and saw three
+calibrations gave the same result and settings in a rerun and a continuation.
+
+The tests of pools had kept their old promise only through the removed option. They now demand the reverse: a task that changes hands runs on the device, and its outcome counts as unused.

@@ -30,3 +30,17 @@ once for each request. A rerun used to drop settings, and now gives the cell eac
 
 A command in pieces, or a pub, can span a recalibration. Giving `None` then would be useless with a provider who reports a temperature, so a result has
 the first `settings`, and the `later_settings`.
+
+## Second reading
+
+The programs in 09fbddb7's tutorial and Python page run unchanged. These were also tried on a real cluster:
+
+| Case | Seen |
+|---|---|
+| A session's device is down | It waits, and its status and each `TimeoutError` name the device and the fault. |
+| Its provider no longer offers the device | Its commands fail with `no_such_device`. |
+| Settings of 0.8 MB or more that change each second | A job that keeps values runs in 1 MiB. A session ran in 4 MiB, and ended in 2. A job that keeps whole outcomes holds each version, and ran out of 4 MiB, so the manual says to keep values. |
+| A script exits without closing | It was [called dead](bugs/failed-work-read-as-a-success.md), which is fixed. |
+
+Four tests that stopped two workers now hold back the log in the client, since one worker can no longer reply. They test the same logic, but no real wait, so one was added for that.
+The tests that now pass `move` assert what they did, and `test_provenance.py` covers the default.

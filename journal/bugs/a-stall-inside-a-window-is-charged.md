@@ -23,3 +23,19 @@ A report needs a second of idleness, which bounds their rate. Judging by how far
 If only the `Paused` is held up, and commands flow meanwhile, time that ran is refunded. An agent dates epochs for 18 hours, and refunds no more of one stall.
 
 **Tests.** `TestAStallInsideAWindowIsToldWithItsLength` and `TestAStallThatTheAgentAndTheCellBothReportIsRefundedOnce`.
+
+## Second reading
+
+| On a real cluster | Charged | Faults |
+|---|---|---|
+| A Python booking of 20 s under `abort_owner`, with all workers stopped for 6 s | 13.5 s | 1 |
+| The same, with five stops of 2.5 s | 10.8 s | 5 |
+| Three jobs under `abort` that sleep, compute or flood the grid between commands, for 15 s | 15 s each | 0 |
+
+Every job succeeded, since these faults act on no process.
+
+A late `Paused` still refunds time that ran, and the test's case "only requests" is marked for it. The error favours the researcher, and is at most the cluster's own delay. A cure needs a second request at the end of every pause,
+and saved state in both the cell and the grid. It was not built.
+
+The test that `TestAStallInsideAWindowIsToldWithItsLength` replaced wanted any fault, so the new one is stricter. So are both tests of [the room](../../internal/lab/calendar/room_test.go), which name the one excused job and compare a bystander.
+The grid's transcripts changed only by `freed_room` and `expected_end`.

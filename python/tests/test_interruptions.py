@@ -126,6 +126,18 @@ def test_a_timeout_holds_while_nothing_is_verified_and_the_reply_is_kept(client,
     assert second.receive(60).value == "mine"
 
 
+def test_a_timeout_holds_while_the_cluster_itself_verifies_nothing(cluster, client):
+    with client.submit(source=ECHO).connect() as connection:
+        connection.ask("first", timeout=60)
+        with cluster.paused("worker-1", "worker-2"):
+            connection.send("mine")
+            began = time.monotonic()
+            with pytest.raises(TimeoutError):
+                connection.receive(1)
+            assert time.monotonic() - began < 15
+        assert connection.receive(60).value == "mine"
+
+
 def test_a_reply_that_follows_anothers_comes_while_nothing_is_verified(client):
     job = client.submit(source=ECHO)
     with nothing_verified(client), job.connect() as first, job.connect() as second:

@@ -56,10 +56,11 @@ func (l *Lane) quorum(of model.LaneID) int {
 }
 
 func (l *leader) reported(from actor.Addr, m *meshpb.Report) {
-	digests, err := model.ReadDigests(m.Digests)
-	if err != nil || int(m.Shard) >= len(l.verifier.shards) {
+	if int(m.Shard) >= len(l.verifier.shards) {
 		return
 	}
+	// Digests that make no sense count as none. If the report were ignored, the copy would repeat it for ever, and never be outvoted.
+	digests, _ := model.ReadDigests(m.Digests)
 	shard := l.verifier.shards[m.Shard]
 	run := shard.Run(from.Node, m.Session, model.Epoch(m.Oldest))
 	run.Wake, run.Millicores = model.Time(m.Wake), int(m.Millicores)

@@ -105,9 +105,18 @@ func (r *Run) Add(after, through model.Epoch, digests []model.CellDigest) bool {
 	}
 	r.Reported = r.Reported || through >= r.Have
 	if through > r.Have && !r.lost {
-		r.pending, r.Have = append(r.pending, digests[model.DigestsThrough(digests, r.Have):]...), through
+		r.pending, r.Have = append(r.pending, within(digests, r.Have, through)...), through
 	}
 	return true
+}
+
+// within returns a copy's digests of the epochs after..through, in order. Every comparison searches by epoch,
+// and a wrong copy's epochs may be any. What it has misplaced thus becomes a difference like another.
+func within(digests []model.CellDigest, after, through model.Epoch) []model.CellDigest {
+	if !slices.IsSortedFunc(digests, model.CompareDigests) {
+		digests = slices.SortedFunc(slices.Values(digests), model.CompareDigests)
+	}
+	return digests[model.DigestsThrough(digests, after):model.DigestsThrough(digests, through)]
 }
 
 // Between returns the agreed digests of the epochs after..through.

@@ -1,6 +1,7 @@
 package agreement
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -100,5 +101,62 @@ func TestARunThatStartsAgainCannotSecondItself(t *testing.T) {
 	s.Run(1, 99, 0).Add(0, 9, digestsOf(1, 9, 5))
 	if losses := s.Compare(2); !again || len(losses) > 0 || s.Agreed != 4 {
 		t.Errorf("told to start again: %t; losses %v, agreed %d", again, losses, s.Agreed)
+	}
+}
+
+// One run's digests have any epochs, in any order. It reports first, or second.
+func TestDigestsOutOfOrderAreNeverAgreed(t *testing.T) {
+	right := digestsOf(0, 9, 0)
+	for seed := range uint64(2000) {
+		random, wrong := rand.New(rand.NewPCG(seed, 0)), slices.Clone(right)
+		for range 1 + random.IntN(3) {
+			d := &wrong[random.IntN(len(wrong))]
+			d.Epoch, d.Digest[0] = model.Epoch(random.IntN(12)), 1
+		}
+		s, bad := New(0), model.NodeID(1+seed%2)
+		var losses []Loss
+		for node := model.NodeID(1); node <= 3; node++ {
+			s.Run(node, uint64(node), 0).Add(0, 9, map[bool][]model.CellDigest{false: right, true: wrong}[node == bad])
+			losses = append(losses, s.Compare(2)...)
+		}
+		if s.Agreed != 9 || !slices.Equal(s.Between(0, 9), right) || len(losses) != 1 || losses[0].Node != bad || losses[0].Epoch-1 >= 9 {
+			t.Fatalf("seed %d: agreed through epoch %d, and losses %v", seed, s.Agreed, losses)
+		}
+		if got := Match([]Stretch{{0, 9, wrong}, {0, 9, right}}); got.Through >= 9 || !slices.Equal(got.Digests, right[:got.Through]) {
+			t.Fatalf("seed %d: one cell's progress is agreed through epoch %d", seed, got.Through)
+		}
+	}
+}
+
+// The first to start again never comes back, or only long after its old run is forgotten.
+func TestATieEndsThoughARunIsDeadOrSlowToLoad(t *testing.T) {
+	const forget, loadTicks = 100, 300
+	for wrong := model.NodeID(1); wrong <= 2; wrong++ {
+		for _, dies := range []bool{false, true} {
+			s, nodes, backAt := New(0), []model.NodeID{1, 2}, map[model.NodeID]uint64{}
+			report(s, 9, 2, 0) // This third run is dead from the start.
+			report(s, 1, 9, map[model.NodeID]model.Epoch{wrong: 5}[1])
+			report(s, 2, 9, map[model.NodeID]model.Epoch{wrong: 5}[2])
+			for tick := uint64(1); tick < 2*loadTicks+forget; tick++ {
+				for i, node := range nodes {
+					switch run := s.Find(node); {
+					case tick == backAt[node]:
+						s.Run(node, 100+tick, 0).Add(0, 9, digestsOf(node, 9, 0))
+					case tick > backAt[node] && run != nil && s.Run(node, run.Session, 0).Again:
+						if dies && len(backAt) == 0 {
+							nodes[i] = 3
+						}
+						backAt[nodes[i]] = tick + loadTicks
+					}
+				}
+				if losses := s.Compare(2); len(losses) > 0 && losses[0].Node != wrong {
+					t.Errorf("with node %d wrong: losses %v", wrong, losses)
+				}
+				s.Age(forget, 0)
+			}
+			if !slices.Equal(s.Between(0, 9), digestsOf(0, 9, 0)) {
+				t.Errorf("with node %d wrong, and a death: %t, agreed through %d", wrong, dies, s.Agreed)
+			}
+		}
 	}
 }

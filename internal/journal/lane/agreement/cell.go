@@ -13,7 +13,7 @@ type Stretch struct {
 }
 
 func (s Stretch) between(after, through model.Epoch) []model.CellDigest {
-	return s.Digests[model.DigestsThrough(s.Digests, after):model.DigestsThrough(s.Digests, through)]
+	return within(s.Digests, after, through)
 }
 
 // Match returns the furthest stretch on which two copies agree, or an empty one through epoch 0.

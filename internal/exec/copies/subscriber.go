@@ -2,6 +2,7 @@ package copies
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -54,6 +55,8 @@ type Subscriber struct {
 	renewAt, rewound time.Duration
 
 	epoch model.Epoch
+	// lag is how far the copy was behind the lane's latest checkpoint when that came.
+	lag model.Epoch
 	// cutPending says that the latest marker asked for a checkpoint.
 	cutPending bool
 	// deciding says that more of its decisions are to come.
@@ -200,8 +203,7 @@ func (f *Subscriber) feed(m *meshpb.Feed) error {
 	if !f.expects(m) {
 		return nil
 	}
-	// Nothing waits for the third copy, so a slow one could fall too far behind to stand in for another.
-	lapped := f.lane != model.ControlLane && f.epoch < f.News.Checkpoint && f.News.Checkpoint < model.Epoch(m.CheckpointEpoch)
+	lapped := f.lapped(model.Epoch(m.CheckpointEpoch))
 	f.News.Verified = max(f.News.Verified, model.Epoch(m.VerifiedEpoch))
 	f.News.Checkpoint = max(f.News.Checkpoint, model.Epoch(m.CheckpointEpoch))
 	f.News.Settled = max(f.News.Settled, model.Epoch(m.SettledEpoch))
@@ -214,7 +216,7 @@ func (f *Subscriber) feed(m *meshpb.Feed) error {
 		f.gone()
 		return nil
 	case lapped:
-		f.env.Log().Warn("this copy is two checkpoints behind; starting again from the latest", "lane", f.lane, "shard", f.shard)
+		f.env.Log().Warn("this copy is two checkpoints behind and does not gain; starting again from the latest", "lane", f.lane, "shard", f.shard)
 		f.Begin()
 		return nil
 	case m.From > f.next && f.env.Uptime() >= f.rewound+rewindGap:
@@ -250,6 +252,19 @@ func (f *Subscriber) feed(m *meshpb.Feed) error {
 		}
 	}
 	return model.Validate(unread)
+}
+
+// lapped takes the lane's latest checkpoint, and reports whether the copy is two behind and has not gained since the last. Nothing waits
+// for the third copy, so a slow one could fall too far behind to stand in for another. One that gains may only have been long in loading.
+func (f *Subscriber) lapped(latest model.Epoch) bool {
+	if f.lane == model.ControlLane || latest <= f.News.Checkpoint {
+		return false
+	}
+	before := f.lag
+	if f.lag = math.MaxUint64; f.epoch > f.News.Origin { // The first news after a load may be old.
+		f.lag = latest - min(latest, f.epoch)
+	}
+	return f.epoch < f.News.Checkpoint && f.lag >= before
 }
 
 func (f *Subscriber) advance(in *model.Input, index uint64) error {

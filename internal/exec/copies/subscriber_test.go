@@ -109,3 +109,22 @@ func TestACopyWaitsForTheLastPieceOfAnEpochAndIsFedMeanwhile(t *testing.T) {
 		t.Error("it waits after the last piece")
 	}
 }
+
+// Its state took three checkpoints to load, and would again. The lane has one in 100 epochs.
+func TestACopyFarBehindStartsAgainOnlyIfItDoesNotGain(t *testing.T) {
+	for speed, wantAgain := range map[int]bool{5: true, 15: false} {
+		f, _ := started()
+		session := f.session
+		for lane := uint64(390); lane < 1500 && f.Restored(); lane += 10 {
+			m := &meshpb.Feed{CheckpointEpoch: lane / 100 * 100}
+			for epoch := f.epoch + 1; epoch <= min(f.epoch+model.Epoch(speed), model.Epoch(lane)); epoch++ {
+				marker := model.Seal{Epoch: epoch, Lanes: 1}.Input(model.KindMarker)
+				m.Inputs, m.SealIndexes = marker.Append(m.Inputs), append(m.SealIndexes, uint64(epoch))
+			}
+			give(f, m)
+		}
+		if again := f.session != session; again != wantAgain {
+			t.Errorf("at %d epochs to the lane's 10, it starts again: %t", speed, again)
+		}
+	}
+}

@@ -2,7 +2,9 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -12,7 +14,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/history"
-	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/packs"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -20,12 +21,18 @@ import (
 
 // examine says what the lane would be if its log ended at some entry.
 func (l laneLog) examine(ctx context.Context, files disk.FS, request *historypb.ExamineRequest) (*historypb.ExamineResponse, error) {
-	books, err := packs.Named(l.Log, l.lane, request.Last, nil)
+	var lasting []*journalpb.CheckpointRef
+	books, err := packs.Named(l.Log, l.lane, request.Last, func(books *ledger.Ledger) {
+		for _, ref := range books.Lasting {
+			if ref != nil && slices.Max(ref.Indexes) == books.Index {
+				lasting = append(lasting, ref)
+			}
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
-	// The log was let go as far as the lasting checkpoints allowed, and the packs of the passing ones before those are deleted.
-	if letGo := l.First(l.lane) - 1; letGo > 0 && request.Last < l.Last(l.lane) && index.ResumeIndex(books.Lasting) <= letGo {
+	if l.First(l.lane) > 1 && request.Last < l.Last(l.lane) && !l.startsFrom(files, append(lasting, books.Lasting...)) {
 		return &historypb.ExamineResponse{Stranded: true}, nil
 	}
 	senders := map[int]map[model.CellID]bool{}
@@ -53,6 +60,21 @@ func (l laneLog) examine(ctx context.Context, files disk.FS, request *historypb.
 		}
 	}
 	return answer, ctx.Err()
+}
+
+// startsFrom reports whether each shard has a lasting checkpoint from which the log goes on, and which is not known to be spoiled.
+// Passing ones do not count, as their packs are deleted once they have been passed.
+func (l laneLog) startsFrom(files disk.FS, lasting []*journalpb.CheckpointRef) bool {
+	starts, reader := map[uint32]bool{}, rerun{log: l, packs: packs.Files{FS: files, Lane: l.lane}}
+	for _, ref := range slices.Backward(lasting) {
+		if ref.GetResumeIndex() < l.First(l.lane) || starts[ref.Shard] {
+			continue
+		}
+		if whole, err := reader.open(ref); err != nil || !errors.Is(packs.Check(l.lane, ref, whole), packs.ErrNotAgreed) {
+			starts[ref.Shard] = true
+		}
+	}
+	return len(starts) == l.lane.Shards()
 }
 
 // sentMarks is a sink that keeps the marks of crossings.

@@ -6,11 +6,14 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/journal/packs"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/replay/journaltest"
@@ -100,6 +103,13 @@ func TestNoLaneIsCutBeforeTheCheckpointThatItStartsFrom(t *testing.T) {
 		chunk := &journalpb.Chunk{Epoch: 4, Total: 1, ResumeIndex: 5, Layout: &journalpb.Layout{Passing: passing}}
 		return model.Input{Kind: model.KindChunk, Source: 7, Seq: 1, Body: model.Marshal(chunk)}
 	}
+	agreed := func(state string) model.Input {
+		chunk := &journalpb.Chunk{
+			Epoch: 4, Total: 1, ResumeIndex: 5, Data: model.Marshal(&journalpb.ShardCheckpoint{State: []byte(state)}),
+			Digest: packs.Sums{State: xxhash.Sum64String("right")}.Digest(0, 4, 5),
+		}
+		return model.Input{Kind: model.KindChunk, Source: 7, Seq: 1, Body: model.Marshal(chunk)}
+	}
 	lost := model.Input{Kind: model.KindCrossing, Source: cellOfLane1, Seq: 1, Epoch: 5}
 	early := []model.Input{seal(1, 0), seal(2, 0), seal(3, 0), seal(4, 0)}
 	for name, test := range map[string]struct {
@@ -108,6 +118,8 @@ func TestNoLaneIsCutBeforeTheCheckpointThatItStartsFrom(t *testing.T) {
 	}{
 		"before it":                {[]model.Input{seal(5, 0), lost, checkpoint(false)}, errLetGo},
 		"after it":                 {[]model.Input{seal(5, 0), checkpoint(false), lost}, nil},
+		"after an agreed one":      {[]model.Input{seal(5, 0), agreed("right"), lost}, nil},
+		"after only a spoiled one": {[]model.Input{seal(5, 0), agreed("wrong"), lost}, errLetGo},
 		"after only a passing one": {[]model.Input{seal(5, 0), checkpoint(true), lost}, errLetGo},
 	} {
 		log := logOf(t, [][]model.Input{slices.Concat(early, test.rest), early}, []uint64{7, 4})

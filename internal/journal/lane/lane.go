@@ -118,11 +118,10 @@ const (
 func New(env actor.Env, cfg Config) *Lane {
 	l := &Lane{Config: cfg, env: env, reach: reach{}, askers: askers{}, clocks: wallClocks{}, roundTrips: roundTrips{}, unvouched: true}
 	l.ledger = l.loadLedger()
-	kept, recovered := cfg.Recovered[cfg.ID]
 	l.raft = replica.New(env, replica.Config{
 		Lane: cfg.ID, Log: cfg.Log, Founders: nodeIDs(cfg.Topology.Lanes[cfg.ID].Founders),
 		Applied: l.ledger.Index, Begun: cfg.Topology.Lanes[cfg.ID].Moved, Elder: cfg.Elder, Objection: cfg.Objection,
-		AcceptLoss: recovered, KeptTerm: kept.Term, KeptIndex: kept.Index,
+		Recovered: cfg.Recovered[cfg.ID],
 	}, l)
 	l.adopt(cfg.Topology)
 	l.announceTopology()

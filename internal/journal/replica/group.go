@@ -40,7 +40,7 @@ type Config struct {
 	// Founders are the lane's first replicas: the same on every node, whatever the members are by now.
 	Founders []model.NodeID
 	// Applied is the index that the machine's state already covers. State that is ahead of the
-	// log should be discarded: after the override, the lane may hold other entries there.
+	// log should be discarded: after a recovery, the lane may hold other entries there.
 	Applied uint64
 	// Preferred, if not 0, is the node that should lead while it is healthy.
 	Preferred model.NodeID
@@ -51,11 +51,8 @@ type Config struct {
 	Elder bool
 	// Objection, if set, says why logs that end at an index cannot be the lane's latest, or nothing.
 	Objection func(lane model.LaneID, last uint64) string
-	// AcceptLoss is the operator's override. It lets a bare majority of replicas go on
-	// from the best log among them, even though that may lack committed entries.
-	AcceptLoss bool
-	// KeptTerm and KeptIndex, with AcceptLoss, name the entry that a recovery of the whole cluster has chosen to go on from.
-	KeptTerm, KeptIndex uint64
+	// Recovered, if set, is the last entry that a recovery has written to the logs that it kept. The lane has not run since.
+	Recovered wal.Entry
 }
 
 // Machine is what a lane's entries drive. It is called only from Flush, and may call the Group's other methods.

@@ -39,7 +39,7 @@ const (
 	// foundersWithin is how long an elder waits for the other founders.
 	foundersWithin = 300 * time.Millisecond
 
-	overrideAdvice = "or accept that saved inputs may be lost, and restart every journal node with the override, --accept-loss"
+	recoveryAdvice = "or accept that saved inputs may be lost, and restart every journal node with --accept-loss"
 )
 
 type guard struct {
@@ -48,8 +48,6 @@ type guard struct {
 	members          *journalpb.Members // whom that census is of
 	fenced, proven   bool
 	floor            floor
-	overridden       bool
-	best             position // of all the logs that the override has seen
 	warned           bool
 	founded          bool   // the mark is durable
 	copiedTo         uint64 // the index through which its log is known to match a sick peer's
@@ -94,16 +92,13 @@ func (g *Group) checkGuard() {
 	}
 	g.wakeBy(gd.probeAt)
 
-	if g.config.Elder {
+	if g.beginLineage(); g.config.Elder {
 		g.beginAsElder()
 	} else {
 		g.heed(g.takeCensus(gd.censusSince))
 	}
 	if expiry := gd.started + voteLifetime; g.now >= expiry {
 		g.heed(g.takeCensus(max(expiry, gd.censusSince)))
-	}
-	if g.config.AcceptLoss {
-		g.override()
 	}
 	durable := g.durable(g.config.Log.Last(g.config.Lane))
 	if gd.fenced && !durable.before(gd.floor.log) && g.config.Log.State(g.config.Lane).Term >= gd.floor.term && g.absence.saved == g.absence.known {
@@ -186,7 +181,7 @@ func (g *Group) probeForFloor() {
 // log of an earlier census may have ended in entries that nobody has any more.
 func (g *Group) fence(f floor) {
 	gd := &g.guard
-	if f.log.before(g.kept()) {
+	if f.log.before(g.recovered()) {
 		return
 	}
 	if !gd.fenced {
@@ -204,35 +199,16 @@ func (g *Group) raiseTerm(term uint64) {
 	}
 }
 
-func (g *Group) kept() position { return position{g.config.KeptTerm, g.config.KeptIndex} }
+func (g *Group) recovered() position {
+	return position{g.config.Recovered.Term, g.config.Recovered.Index}
+}
 
-// override goes on from the best log of a majority, but never from less than this run has seen or a recovery has chosen.
-func (g *Group) override() {
-	gd, kept := &g.guard, g.kept()
-	for _, seen := range []position{kept, g.takeCensus(0).floor.log} {
-		if gd.best.before(seen) {
-			gd.best = seen
-		}
-	}
-	// A recovery has stopped every replica, so no vote is under way. Witnesses still need the time to answer.
-	due := gd.started + slowProbeInterval
-	if kept.index == 0 {
-		due += voteLifetime
-	}
-	if g.leader != 0 || g.now < due {
-		return
-	}
-	c := g.takeCensus(g.now - 2*slowProbeInterval)
-	if len(c.members.GetVoters())-len(c.unheard) < majority(c.members) || c.floor.log.before(gd.best) || c.floor.log.index == 0 && len(c.unheard) > c.gone {
-		return
-	}
-	if !gd.overridden {
-		gd.overridden, gd.fenced = true, false
+// beginLineage needs no census. A recovery has stopped every replica and voided their promises.
+func (g *Group) beginLineage() {
+	if from := g.recovered(); from.index > 0 && !g.guard.fenced {
 		g.moveAbsence(journalpb.Absence_STAGE_OVER)
-		c.floor.term = max(c.floor.term, g.witnessed().term)
-		g.logger.Warn("going on by the operator's override; committed entries may be lost", "unheard", c.unheard, "last_index", c.floor.log.index)
+		g.fence(floor{term: from.term, log: from, commit: max(from.index, g.committed.index)})
 	}
-	g.fence(c.floor)
 }
 
 func (g *Group) prove() {
@@ -263,11 +239,11 @@ func (g *Group) Waiting() string {
 		c.lost = len(c.members.GetVoters())
 	}
 	if c.lost >= majority(c.members) || len(c.unheard) == 0 && !c.coversEveryMajority() {
-		return fmt.Sprintf("%d of %d replicas have empty or damaged logs; restore their disks, %s", c.lost, len(c.members.GetVoters()), overrideAdvice)
+		return fmt.Sprintf("%d of %d replicas have empty or damaged logs; restore their disks, %s", c.lost, len(c.members.GetVoters()), recoveryAdvice)
 	}
 	if len(c.unheard) > 0 {
 		// Would an operator's word be enough?
-		advice := "start what is down, " + overrideAdvice
+		advice := "start what is down, " + recoveryAdvice
 		if c.gone = len(c.unheard); c.coversEveryMajority() {
 			advice = startOrDeclare(c.unheard)
 		}

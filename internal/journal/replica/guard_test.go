@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -8,8 +9,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/internal/journal/witness"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -189,21 +192,41 @@ func TestColdStartNeedsEveryReplica(t *testing.T) {
 	}
 }
 
-func acceptLoss(config *Config) { config.AcceptLoss = true }
+// recoverFrom stops every node, and ends one's log as a recovery does. The nodes that start next are told of it.
+func (c *cluster) recoverFrom(best model.NodeID) {
+	c.cutPower()
+	log, err := wal.Open(c.sim.Node(best).Disk(), wal.Options{ReserveBytes: reserveBytes})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	opening := wal.Entry{Index: log.Last(0) + 1, Members: &journalpb.Members{Voters: convert(c.founders, func(id model.NodeID) uint32 { return uint32(id) })}}
+	for _, id := range c.founders {
+		opening.Term = max(opening.Term, c.logs[id].State(0).Term+1)
+	}
+	state := log.State(0)
+	state.Term, state.Vote, state.Commit = opening.Term, 0, opening.Index
+	if err := errors.Join(log.Seed(&wal.Write{Entries: []wal.Entry{opening}, State: &state}), log.Close()); err != nil {
+		c.t.Fatal(err)
+	}
+	for _, n := range c.sim.Nodes() {
+		if err := errors.Join(witness.Forget(n.Disk()), n.Disk().SyncDir(".")); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+	truth := c.lanes[0]
+	kept := min(int(opening.Index), len(truth.chain))
+	truth.chain, truth.entries, truth.leaders = truth.chain[:kept], truth.entries[:kept], map[uint64]model.NodeID{}
+	c.config = func(config *Config) { config.Recovered = opening }
+}
 
-func TestOverrideGoesOnAndExposesTheReplicaThatKnewMore(t *testing.T) {
+func TestARecoveredLaneGoesOnAndExposesTheReplicaThatKnewMore(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, 5, func(t *testing.T, seed uint64) {
 		c := warm(t, seed, 3)
 		leader, forgetful, behind := forgetWhileLeaderIsDown(c, losses["wiped"])
 		// The operator gives up whatever only the old leader holds.
-		kept, truth := c.logs[behind.ID()].Last(0)+1, c.lanes[0]
-		truth.chain, truth.entries = truth.chain[:kept], truth.entries[:kept]
-		c.config = acceptLoss
-		for _, n := range []*simnet.Node{forgetful, behind} {
-			n.Kill()
-			n.Start()
-		}
+		c.recoverFrom(behind.ID())
+		c.start(forgetful.ID(), behind.ID())
 		c.settle(10*time.Second, forgetful.ID(), behind.ID())
 		c.sim.Run(2 * time.Second)
 
@@ -220,21 +243,25 @@ func TestOverrideGoesOnAndExposesTheReplicaThatKnewMore(t *testing.T) {
 	})
 }
 
-func TestOverrideWaitsForTheBestLog(t *testing.T) {
+func TestARecoveredLaneWaitsForTheBestLog(t *testing.T) {
 	t.Parallel()
 	for name, seenFor := range map[string]time.Duration{"seen and then restarted": 1500 * ms, "never seen": 0} {
 		t.Run(name, func(t *testing.T) {
 			c := warm(t, 1, 3)
-			c.cutPower()
+			c.recoverFrom(node(3))
 			c.sim.Node(node(1)).Disk().Wipe()
 			c.sim.Node(node(2)).Disk().Wipe()
 			if seenFor > 0 {
+				c.sim.Filter = func(_, _ actor.Addr, msg any) bool {
+					m, _ := msg.(*meshpb.ReplicaMessage)
+					return m.GetRaft() == nil
+				}
 				c.start(node(3))
 			}
-			c.config = acceptLoss
 			c.start(node(1), node(2))
 			c.sim.Run(seenFor)
 			c.sim.Node(node(3)).Kill()
+			c.sim.Filter = nil
 			if c.sim.Run(10 * time.Second); c.leader(0) != nil {
 				t.Fatal("two empty replicas went on alone")
 			}
@@ -263,7 +290,7 @@ func overwrite(c *cluster, n *simnet.Node, name string, offset int64, data []byt
 	}
 }
 
-func TestKnownLossOfAMajorityNeedsTheOverride(t *testing.T) {
+func TestKnownLossOfAMajorityNeedsARecovery(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		replicas int
@@ -285,13 +312,10 @@ func TestKnownLossOfAMajorityNeedsTheOverride(t *testing.T) {
 			if reason := c.host(node(1), 0).Waiting(); c.leader(0) != nil || !strings.Contains(reason, "empty or damaged") {
 				t.Fatalf("it did not refuse: %q", reason)
 			}
-			c.config = acceptLoss
-			for _, n := range c.sim.Nodes() {
-				n.Kill()
-				n.Start()
-			}
+			c.recoverFrom(node(test.replicas))
+			c.start(c.founders...)
 			if !c.sim.RunUntil(10*time.Second, func() bool { return c.leader(0) != nil }) {
-				t.Fatal("the override did not help")
+				t.Fatal("the recovery did not help")
 			}
 		})
 	}

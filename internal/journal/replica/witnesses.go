@@ -157,7 +157,7 @@ func (g *Group) doubt(c census) string {
 	}
 	if seen := g.witnessed(); c.floor.log.before(seen) {
 		return fmt.Sprintf("other nodes saw this lane commit entry %d, and the logs of %s end at %d; restore their disks, %s",
-			seen.index, names(convert(c.members.GetVoters(), nodeID)), c.floor.log.index, overrideAdvice)
+			seen.index, names(convert(c.members.GetVoters(), nodeID)), c.floor.log.index, recoveryAdvice)
 	}
 	if p := g.betterInformed(); p != nil {
 		return fmt.Sprintf("waiting for the later topology that %s has", p.node)

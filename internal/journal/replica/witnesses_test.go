@@ -146,8 +146,11 @@ func TestLossOfEveryDiskIsNoticed(t *testing.T) {
 				c.start(c.founders...)
 				c.refuses(node(1), "other nodes saw this lane commit")
 
-				// What the witnesses remember of the abandoned history does not count against the new one.
-				for _, config := range []func(*Config){acceptLoss, func(*Config) {}} {
+				c.recoverFrom(node(1))
+				for _, id := range c.founders[1:] {
+					c.sim.Node(id).Disk().Wipe()
+				}
+				for _, config := range []func(*Config){c.config, func(*Config) {}} {
 					c.config = config
 					c.restartAll()
 					if !c.sim.RunUntil(10*time.Second, func() bool { return c.leader(0) != nil }) {

@@ -49,6 +49,7 @@ func (n *Node) Start(env actor.Env) actor.Actor {
 	wal.Start(env, n.log)
 	env.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor { return witness.New(env, n.cfg.Disk, n.Topology).Beside(n.log) })
 	s.adopt(n.Topology())
+	n.cfg.Lanes.Recovered = nil // A lane that starts here later has run since.
 	env.Send(env.Self(), tick{})
 	env.Send(env.Self(), greet{})
 	return s

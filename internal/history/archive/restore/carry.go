@@ -98,6 +98,14 @@ func opening(plan *historypb.RecoveryPlan, id model.LaneID, state wal.State) *wa
 	return &wal.Write{Lane: id, Entries: entries, State: &state}
 }
 
+// lastPlanned returns an entry that a lane's first leader must have.
+func lastPlanned(plan *historypb.RecoveryPlan, id model.LaneID) wal.Entry {
+	if plan.FromArchive { // Every replica has the same log, and only the plan's own entries have its term.
+		return wal.Entry{Term: plan.Term, Index: 1}
+	}
+	return wal.Entry{Term: plan.Term, Index: opening(plan, id, wal.State{}).State.Commit}
+}
+
 // lossEntry is the first in the control lane after a loss. It has the next topology, and tells the grid which lanes are set back.
 func lossEntry(plan *historypb.RecoveryPlan, setBack ...uint32) []byte {
 	entry := (&model.Input{Kind: model.KindTopology, Body: model.Marshal(plan.Topology)}).Append(nil)

@@ -257,9 +257,8 @@ func (r *Recovery) takeUp(ctx context.Context, s survey, plan *historypb.Recover
 	}
 	r.resumed, s = map[model.LaneID]wal.Entry{}, s.in(plan)
 	for lane := range plan.Topology.Lanes {
-		// Only the plan's own entries have its term.
 		if !fulfilled && !s.runs(lane, resumed(plan)) {
-			r.resumed[model.LaneID(lane)] = wal.Entry{Term: plan.Term, Index: 1}
+			r.resumed[model.LaneID(lane)] = lastPlanned(plan, model.LaneID(lane))
 		}
 	}
 	return nil

@@ -14,11 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
-const (
-	settleEvery = 500 * time.Millisecond
-	// archiveWait is how long an empty journal node's start waits for a bucket that does not answer.
-	archiveWait = 2 * time.Second
-)
+const settleEvery = 500 * time.Millisecond
 
 // inOwnCluster runs a node for as long as its folder and its peers are of one cluster. A node
 // that has no journal to lose follows the journal nodes into another, and starts again.

@@ -36,7 +36,7 @@ type journalHealth struct {
 	journal *server.Node
 	history *keeper.Keeper
 	fs      disk.FS
-	// acceptLoss is the override, which should not outlast the emergency.
+	// acceptLoss is the flag, which should not outlast the emergency.
 	acceptLoss bool
 	filling    diskForecast
 	// founding says if the node waits for a history.

@@ -20,6 +20,8 @@ import (
 
 const (
 	noticesEvery = 500 * time.Millisecond
+	// archiveWait is how long a round of notices is waited for.
+	archiveWait = 2 * time.Second
 	// outOfTouchAfter this long without a new epoch, a node looks to the archive for what its peers cannot tell it.
 	outOfTouchAfter = 1200 * time.Millisecond
 )

@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -59,6 +60,34 @@ func TestFoldersThatAreBehindTheirArchiveServeOnlyOnceTheyAreRewound(t *testing.
 	s.wantJobs(early, lost)
 	s.wantArchived(s.newLineage(), kept)
 	s.wantArchived(first, lost)
+}
+
+func TestOldFoldersThatStartedWithoutTheirArchiveStopServingWhenItReturns(t *testing.T) {
+	s := newSaga(t, "archive")
+	s.archiveJob()
+	s.newLineage()
+	putBack, location := s.stopAndCopy(), s.ArchiveLocation()
+	s.Start(s.Nodes()...)
+	s.archiveJob()
+	putBack(s.Nodes()...)
+	must(t, os.Rename(location, location+"-away"))
+	s.Start(s.Nodes()...)
+	kept := s.Wait(s.Submit(returnsOne, nil))
+	s.Submit(ticker, nil)
+	must(t, os.Rename(location+"-away", location))
+	historytest.Eventually(t, "every node to compare a segment", func() bool {
+		status, _ := operator.Cluster{API: s.Client}.Status(t.Context())
+		return !slices.ContainsFunc(s.journals, func(id model.NodeID) bool {
+			return !slices.ContainsFunc(status.GetProblems(), func(p string) bool { return strings.HasPrefix(p, id.String()) && strings.Contains(p, "differs") })
+		})
+	})
+	s.wantNoService("put back from a copy")
+
+	s.Stop(s.Nodes()...)
+	s.Rewind = true
+	s.recoverWith(s.Archive, "")
+	s.archiveJob()
+	s.wantArchived(s.newLineage(), kept)
 }
 
 func TestFoldersThatARecoveryHasReplacedDoNotServeAgain(t *testing.T) {

@@ -36,6 +36,7 @@ const growthCheckEvery = 250 * time.Millisecond
 type growthGuard struct {
 	*Gateway
 	record *identity.Record
+	unfit  func() error
 	checks singleflight.Group
 
 	mu sync.Mutex
@@ -47,8 +48,9 @@ type growthGuard struct {
 }
 
 // Witness makes clients and other nodes witnesses of the cluster's growth, until stop is called, and tells clients its lineage. Call it before Serve.
-func (g *Gateway) Witness(record *identity.Record) (stop func()) {
-	guard := &growthGuard{Gateway: g, record: record}
+// While unfit returns an error, the node refuses every call that needs a majority.
+func (g *Gateway) Witness(record *identity.Record, unfit func() error) (stop func()) {
+	guard := &growthGuard{Gateway: g, record: record, unfit: unfit}
 	g.lineage = record.Lineage
 	record.Listen(func(from model.NodeID, growth *journalpb.Growth) {
 		if (g.removed == nil || !g.removed(from)) && guard.genuine(growth) {
@@ -142,8 +144,12 @@ func (w *growthGuard) ask(ctx context.Context) (*journalpb.Growth, error) {
 func (w *growthGuard) wrap(ctx context.Context, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 		public := strings.HasPrefix(r.URL.Path, "/reprise.v1.")
-		if err := w.record.Outnumbered(); err != nil && public {
-			refuseHTTP(out, r, connect.NewError(connect.CodeUnavailable, err))
+		refusal := w.record.Outnumbered()
+		if refusal == nil && public && needsMajority(r) {
+			refusal = w.unfit()
+		}
+		if refusal != nil && public {
+			refuseHTTP(out, r, connect.NewError(connect.CodeUnavailable, refusal))
 			return
 		}
 		w.mu.Lock()

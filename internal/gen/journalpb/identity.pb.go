@@ -94,7 +94,7 @@ type Identity struct {
 	Outgrown *Growth `protobuf:"bytes,7,opt,name=outgrown,proto3" json:"outgrown,omitempty"`
 	// Only on the links of a journal node that holds entries: the replicas of the control lane.
 	Control []uint32 `protobuf:"varint,30,rep,packed,name=control,proto3" json:"control,omitempty"`
-	// Only on a journal node's links: the encoded Origin of its lineage, if that has one.
+	// Only on links: the encoded Origin of its lineage, if that has one.
 	Origin        []byte `protobuf:"bytes,31,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -50,6 +50,8 @@ type Archiver struct {
 	Cluster Cluster
 	// FirstToken, if set, is the hash of the first operator's token.
 	FirstToken []byte
+	// OnOtherRun, if set, is called when the cluster's own archive turns out to hold another run of the lane.
+	OnOtherRun func()
 
 	// standing is as the archive was last found, and owned says that it has been.
 	standing Standing
@@ -125,6 +127,9 @@ func (a *Archiver) report(err error) {
 		a.Index.Log.Warn("archiving has stopped and will be retried", "error", err)
 	}
 	a.problem = err
+	if a.OnOtherRun != nil && errors.Is(err, errDiffers) && a.vouchedFor() {
+		a.OnOtherRun()
+	}
 }
 
 // Step archives the next segment, if there is one, and compacts what it can. A simulator calls it in place of Run.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -132,4 +133,18 @@ func TestAFolderThatHangsIsDownAndNotEmpty(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	noError(t, kept.Close())
+}
+
+func TestAnEarlierReleasesRestoreBeginsNoArchiveWithoutItsOrigin(t *testing.T) {
+	r := startReplica(t, t.TempDir(), historytest.NewScript(1, model.ControlLane, 0, lastEpoch, 100), replicaOptions{})
+	r.awaitCompacted(t)
+	r.stop()
+	folder := t.TempDir()
+	next, err := Open(folder)
+	noError(t, err)
+	defer next.Close()
+	err = (&Archiver{Archive: next, Index: r.Index, Cluster: &owner{id: "ours", lineage: "1700000000-WORD"}}).checkOwner(t.Context())
+	if written, _ := os.ReadDir(folder); !errors.Is(err, ErrUnclaimed) || !strings.Contains(err.Error(), "has read the last archive") || len(written) > 0 {
+		t.Errorf("got %v, and the objects %v", err, written)
+	}
 }

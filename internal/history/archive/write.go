@@ -31,7 +31,10 @@ const (
 	putBackAdvice = `data folders that were put back from a copy need a recovery, as in "Going back to copies of the folders" in docs/recovery.md`
 )
 
-var errForeign = errors.New("holds another cluster's journal")
+var (
+	errForeign = errors.New("holds another cluster's journal")
+	errDiffers = errors.New("differs")
+)
 
 // confirm checks that the archive durably holds this very segment. The error for
 // one that it lacks matches ErrMissing.
@@ -45,7 +48,7 @@ func (a *Archive) confirm(ctx context.Context, segment *historypb.Summary) error
 		return err
 	}
 	if !proto.Equal(archived, segment) {
-		return fmt.Errorf("archive %s %w (segment %d of lane %d differs); %s; otherwise give each cluster its own archive", a.location, errForeign, id.number, id.lane, putBackAdvice)
+		return fmt.Errorf("archive %s %w (segment %d of lane %d %w); %s; otherwise give each cluster its own archive", a.location, errForeign, id.number, id.lane, errDiffers, putBackAdvice)
 	}
 	receipt, holder, err := a.receipt(ctx, id)
 	if err == nil {

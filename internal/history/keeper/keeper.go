@@ -87,6 +87,8 @@ type Keeper struct {
 
 	mu       sync.RWMutex
 	replicas map[model.LaneID]*replica
+
+	otherRun atomic.Bool
 }
 
 // replica is what runs for one of the node's lanes.
@@ -207,6 +209,14 @@ func (k *Keeper) Problems() []string {
 	return slices.Compact(problems)
 }
 
+// OtherRun returns an error, fit for any caller, if the archive holds another run of one of the node's lanes.
+func (k *Keeper) OtherRun() error {
+	if !k.otherRun.Load() {
+		return nil
+	}
+	return errors.New("the archive holds another run of this cluster, so no input could be restored; an operator can see more with `reprise cluster`")
+}
+
 // Archived returns the epoch through which this node knows the archive to hold a lane.
 func (k *Keeper) Archived(lane model.LaneID) model.Epoch {
 	if r := k.replica(lane); r != nil && r.archiver != nil {
@@ -280,7 +290,8 @@ func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 	}
 	if k.archive != nil {
 		r.archiver = &archive.Archiver{
-			Archive: k.archive, Self: k.config.Self, Index: r.index, Await: k.source.Await, Term: k.config.Term, Cluster: k.config.Cluster,
+			OnOtherRun: func() { k.otherRun.Store(true) },
+			Archive:    k.archive, Self: k.config.Self, Index: r.index, Await: k.source.Await, Term: k.config.Term, Cluster: k.config.Cluster,
 			KeepLocal: cmp.Or(k.config.KeepLocal, archive.DefaultKeepLocal), FirstToken: k.config.FirstToken, Snapshot: k.config.Snapshot,
 			Compact: func(index uint64, state []byte) {
 				if r.catalog != nil {

@@ -103,7 +103,7 @@ func (l *Lane) loadLedger() *ledger.Ledger {
 		if err == nil && saved.Index >= snapshot.Index && saved.Index <= min(l.Log.State(l.ID).Commit, l.Log.Last(l.ID)) {
 			return saved
 		}
-		// After the override the log may reach that index again, with other entries.
+		// After a recovery the log may reach that index again, with other entries.
 		ForgetLedger(l.Disk, l.ID)
 	}
 	restored, err := ledger.Load(l.ID, snapshot.Data)

@@ -13,7 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
-// After the override, the log may grow past the ledger's index with other entries, and the ledger would then seem to fit.
+// After a recovery, the log may grow past the ledger's index with other entries, and the ledger would then seem to fit.
 func TestALedgerAheadOfTheLogIsNotKeptForTheNextStart(t *testing.T) {
 	fs, ahead := disk.NewMem(1), ledger.New(1)
 	ahead.Index = 100

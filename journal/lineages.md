@@ -22,7 +22,9 @@ A recovery and a restore now share a plan, a builder of logs and an installer. T
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
-| Whom does a worker follow? | A lineage with most of its own lane 0, and more journal nodes than the worker's. Only nodes with entries count. | Any descendant: a stray child would take workers from a parent that was put back. Most of the founders: a cluster that has shrunk may never have that many. |
+| Whom does a worker follow? | A lineage with most of its own lane 0, and more journal nodes than the worker's. Only nodes with entries count, and never those of a lineage that the worker's was recovered from. | Any descendant: one stray would take workers from a cluster that serves. Most of the founders: a cluster that has shrunk may never have that many. |
+| What keeps old folders from serving? | The archive and other nodes object in the census, where witnesses already do. | To stop the node would let one stray stop a cluster that runs. A census matters only when a majority starts. |
+| How does an operator go back? | `--rewind` | To remove the `archive` setting would also hide its revocations. To let `--lineage` mean it would drop archived inputs in an ordinary recovery. |
 | What does an outnumbered journal node do? | It refuses clients while that lasts. | To stop would let two strays stop the one sound node. |
 | When must the operator choose? | If the folders are of two lineages, or the archive has a history outside their ancestry | To ask only for mixed folders would let one stale disk silently drop all that a later lineage archived. |
 | What if a recovery breaks off? | Nodes of the parent carry out the saved plan, and then all make a new one. | To resume the plan would let a copy of a folder begin one lineage twice. To ask the operator would set aside logs that may be a lane's only ones. |
@@ -38,6 +40,19 @@ For each of the three releases, a cluster was recovered under that release, upgr
 ## Costs and limits
 
 - A journal node that missed a recovery always needs an empty folder, even if its log would have fitted.
-- A majority of old folders is the old cluster. Workers and clients follow it if it outnumbers theirs, and open sessions end with `data_loss`. No rule could prefer one without an order.
+- Two recoveries of one parent have no order, and a restore may be a drill. So a majority of the folders of a sibling, or from before a restore, can serve, and workers follow it if it outnumbers theirs.
+- Once a lineage has reached the archive, its origin names only its nearest ancestor there. The archive speaks for earlier ones.
 - Word of growth holds within a lineage, so after a recovery only journal nodes, and no longer clients or workers, expose an image from before the cluster grew.
 - An earlier release's client follows only a number that rises. After about half of all recoveries it gets `data_loss` until it is opened anew.
+
+## Second reading
+
+On real processes, with running jobs and open clients: recoveries with two empty folders, with `--lost`, and with all empty beside the archive of an earlier release's restore; four that were killed half-way; an empty node that met a stray first; a drill. Every replay matched.
+A researcher's `client.json` worked afterwards with released commands and a new client of the released Python package. One of its clients that had stayed open kept getting `data_loss`.
+
+Two things broke: [copies of all folders](bugs/the-way-back-ended-the-archive.md) served beside a later archive, and [workers followed a replaced lineage](bugs/workers-followed-a-replaced-lineage.md).
+
+The replica's override took a census of its own and chose a log, which the plan had already done. It is gone. A replica must still be told the plan's last entry, since an empty one could not otherwise vote.
+Its four tests had used a mode without a plan, which no node ran. They now write the plan's entry first.
+
+The tests of eras, clock numbers and gaps went with those mechanisms. That no stray is heard, and that no client crosses lineages, is still tested, in both orders. One refusal had lost its test: that of a new archive after an earlier release's restore. It has one again.

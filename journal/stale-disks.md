@@ -48,7 +48,7 @@ request, and stalled a handover for 170 ms. Requests that assume nothing of the 
 ## The override
 
 Going on with a bare majority can lose entries, and then reuse their index and term, which Raft takes as proof of equal
-content. The override therefore jumps the term to a multiple of 2³². Every message names an entry that its sender knows to
+content. A [recovery](lineages.md) therefore begins a lineage, whose nodes do not talk to the old one's. Every message names an entry that its sender knows to
 be committed, so a leader can tell a returning replica that it has diverged, and that node stops.
 
 ## Wiped, or merely behind by everything

@@ -10,7 +10,9 @@
 
 **Fix.** Putting folders back is a recovery, so it draws a [lineage](../lineages.md) with its own prefix. The archive then has two histories of which neither holds the other, and a restore refuses until the operator names one.
 
-**Test.** `TestARestoreAfterFoldersWerePutBackReturnsTheRunThatIsNamed`, on real nodes.
+**What that left.** Copies that started without `--accept-loss` still confirmed inputs, which were never archived. The start now asks the archive, and a lane whose logs are behind it waits. `--rewind` goes back with the archive in place.
 
-**Limit.** Copies of all folders that start without `--accept-loss` look just like a restart. They archive nothing, `reprise cluster` says so, and until the recovery a restore returns the other run.
+**Tests.** `TestARestoreAfterFoldersWerePutBackReturnsTheRunThatIsNamed`, `TestFoldersThatAreBehindTheirArchiveServeOnlyOnceTheyAreRewound` and `TestOldFoldersThatStartedWithoutTheirArchiveStopServingWhenItReturns`, on real nodes.
+
+**Limit.** While the archive is down, copies of every folder look just like a restart, and serve until it returns. To wait for it would let its outage keep a sound cluster from starting.
 To draw a lineage unasked would let a forgotten image pass for a recovery that nobody chose.

@@ -56,3 +56,4 @@ The replica's override took a census of its own and chose a log, which the plan 
 Its four tests had used a mode without a plan, which no node ran. They now write the plan's entry first.
 
 The tests of eras, clock numbers and gaps went with those mechanisms. That no stray is heard, and that no client crosses lineages, is still tested, in both orders. One refusal had lost its test: that of a new archive after an earlier release's restore. It has one again.
+The generator demanded that a worker follow any lineage that was put back. It now demands that a worker of the heir does not, and that it warns every journal node.

@@ -81,12 +81,16 @@ func (r *Record) weighLineages() {
 
 const strayAdvice = "keep a copy of each folder that a recovery or a restore has left behind, and start its node with an empty one"
 
-// Problems names the journal nodes of other lineages that are running.
+// Problems names the journal nodes of other lineages that are running, and any heir.
 func (r *Record) Problems() (problems []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, node := range r.strays() {
 		problems = append(problems, fmt.Sprintf("%v, so they do not talk; %s", r.otherLineage(node, r.heard[node].said), strayAdvice))
+	}
+	if heir := r.Heir(); heir != "" {
+		problems = append(problems, fmt.Sprintf("%s is of lineage %s, and has met a node of %s, which replaced it by a recovery; "+
+			"put back the later folders, or restart every journal node with --accept-loss", r.Self, Shown(r.Lineage()), heir))
 	}
 	return problems
 }

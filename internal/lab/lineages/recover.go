@@ -120,6 +120,7 @@ func (w *world) acceptLoss(kind weather, lost int, named string) (lineage string
 			w.expect(steps < 1000, GoesOn, "a recovery does not end: %s", waiting[at].Waiting())
 			if done, err = waiting[at].Step(w.ctx); done {
 				lineage = waiting[at].Cluster.Lineage()
+				w.truth.ended[lineage] = waiting[at].Cluster.Origin().GetLineage()
 				waiting = slices.Delete(waiting, at, at+1)
 			}
 		}

@@ -35,9 +35,11 @@ func (w *world) serve(stray int, check func(saved, whole model.Hash)) {
 	for i := range nodes {
 		nodes[i] = w.start(i, kind.setting())
 	}
+	workers := nodes[w.journals()].record.Lineage()
 	// A node of another lineage follows this one only once most of its replicas hold entries.
 	s.author = w.newAuthor(w.introduce(nodes))
 	s.members = w.introduce(nodes)
+	w.expect(w.truth.ended[workers] != now.run.lineage || !slices.Contains(s.members, nodes[w.journals()]), Apart, "the worker has gone back to the lineage that %s ended", workers)
 	if s.checkLinks(nodes, stray); check != nil {
 		saved := s.author.control().Hash
 		w.truth.inherit(now.run.lineage, saved)
@@ -68,17 +70,24 @@ func (w *world) serve(stray int, check func(saved, whole model.Hash)) {
 	}
 }
 
-// checkLinks wants all but a stray to be members, and to talk only to each other.
+// checkLinks wants all but a stray to be members, and to talk only to each other. A worker of an heir may stay out, if it has warned them all.
 func (s *shift) checkLinks(nodes []*node, stray int) {
 	for i, n := range nodes {
 		member := slices.Contains(s.members, n)
-		s.expect(i == stray || member && n.record.Outnumbered() == nil, Unstopped, "%s is left out, in lineage %q", n.record.Self, n.record.Lineage())
+		objects := i == s.journals() && s.hasEnded(n.record.Lineage(), s.site.now.run.lineage) &&
+			!slices.ContainsFunc(s.members, func(m *node) bool { return m.record.Heir() == "" })
+		s.expect(i == stray || objects || member && n.record.Outnumbered() == nil, Unstopped, "%s is left out, in lineage %q", n.record.Self, n.record.Lineage())
 		for _, other := range nodes {
 			if same := member == slices.Contains(s.members, other); other != n {
 				s.expect(n.hears(other) == same, Apart, "%s is wrong about whether %s is of its lineage: %v", n.record.Self, other.record.Self, n.stopped)
 			}
 		}
 	}
+}
+
+func (w *world) hasEnded(heir, lineage string) bool {
+	parent, recovered := w.truth.ended[heir]
+	return recovered && (parent == lineage || w.hasEnded(parent, lineage))
 }
 
 func (s *shift) addArchivers(n *node) {

@@ -16,10 +16,12 @@ type truth struct {
 	hashes map[string]map[model.Hash]bool
 	// split has the lineages with several runs.
 	split map[string]bool
+	// ended has, by lineage, the one that its recovery went on from.
+	ended map[string]string
 }
 
 func newTruth() truth {
-	return truth{map[model.Hash]model.Hash{}, map[string]map[model.Hash]bool{}, map[string]bool{}}
+	return truth{map[model.Hash]model.Hash{}, map[string]map[model.Hash]bool{}, map[string]bool{}, map[string]string{}}
 }
 
 func (t truth) inherit(lineage string, last model.Hash) {

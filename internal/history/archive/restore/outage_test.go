@@ -101,7 +101,7 @@ func TestARestoredClusterTakesANewArchiveWhileItsLogsHaveAll(t *testing.T) {
 	c.Start(c.Nodes()...)
 	between := runAs(t, c, "between")
 	historytest.Eventually(t, "the nodes to keep the origin", func() bool {
-		kept, _ := filepath.Glob(filepath.Join(c.Resolve(c.Data), "*", "origin"))
+		kept, _ := filepath.Glob(filepath.Join(c.Resolve(c.Data), "journal-*", "origin"))
 		return len(kept) == len(c.Journals) && !slices.ContainsFunc(kept, func(name string) bool {
 			origin, _ := os.ReadFile(name)
 			return !strings.Contains(string(origin), from)

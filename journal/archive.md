@@ -92,6 +92,6 @@ A log can pass the cut and still trail one lane's archive, so two histories need
 | Where are they, if the parent never reached the archive? | With the nearest ancestor that did | Any lineage that has such a segment: two recoveries from one disk can end a segment at the same entry and time. |
 | Which lineage needs no naming? | One that holds the last hash of each of its ancestors, and has no rival | Any lineage without children: a recovery from a stale disk would hide a longer history. |
 | What does a restore of a young lineage give? | What that lineage began with | Only its own segments, which is less than its parent has |
-| What if folders are put back without a recovery? | One lineage then has two runs, and each may be first to archive a lane. Readers drop a data lane's segments whose seals are not lane 0's. | To have data lanes wait for lane 0 would hold a busy lane's log for up to a minute more. |
+| What if folders are put back without a recovery? | One lineage then has two runs, and each may be first to archive a lane. Readers [end where the lanes part](bugs/two-runs-met-in-one-lineage.md). | To have data lanes wait for lane 0 would hold a busy lane's log for up to a minute more. |
 
 A lineage writes its own copy of each pack that it needs, so that archiving does not wait for a parent's archive. A replica that has lost its index still does, as it needs the summary of every segment.

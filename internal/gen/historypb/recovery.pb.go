@@ -557,7 +557,9 @@ type ReachRequest struct {
 	Chained uint64   `protobuf:"varint,6,opt,name=chained,proto3" json:"chained,omitempty"`
 	Sent    []uint64 `protobuf:"varint,7,rep,packed,name=sent,proto3" json:"sent,omitempty"`
 	// The marks of crossings within those limits that their senders no longer send.
-	Orphans       []uint64 `protobuf:"fixed64,8,rep,packed,name=orphans,proto3" json:"orphans,omitempty"`
+	Orphans []uint64 `protobuf:"fixed64,8,rep,packed,name=orphans,proto3" json:"orphans,omitempty"`
+	// The epoch whose hash is wanted, or 0.
+	HashOf        uint64 `protobuf:"varint,20,opt,name=hash_of,json=hashOf,proto3" json:"hash_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,6 +650,13 @@ func (x *ReachRequest) GetOrphans() []uint64 {
 	return nil
 }
 
+func (x *ReachRequest) GetHashOf() uint64 {
+	if x != nil {
+		return x.HashOf
+	}
+	return 0
+}
+
 type ReachResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Last  *EntryId               `protobuf:"bytes,1,opt,name=last,proto3" json:"last,omitempty"`
@@ -665,7 +674,9 @@ type ReachResponse struct {
 	// The last among the entries that were read.
 	Topology *journalpb.Topology `protobuf:"bytes,10,opt,name=topology,proto3" json:"topology,omitempty"`
 	// Packed: its stamps from other lanes that are of the last epoch that the limits allow.
-	Edge          []byte `protobuf:"bytes,11,opt,name=edge,proto3" json:"edge,omitempty"`
+	Edge []byte `protobuf:"bytes,11,opt,name=edge,proto3" json:"edge,omitempty"`
+	// The hash that was wanted, if these entries have it.
+	Hash          []byte `protobuf:"bytes,20,opt,name=hash,proto3" json:"hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -773,6 +784,13 @@ func (x *ReachResponse) GetTopology() *journalpb.Topology {
 func (x *ReachResponse) GetEdge() []byte {
 	if x != nil {
 		return x.Edge
+	}
+	return nil
+}
+
+func (x *ReachResponse) GetHash() []byte {
+	if x != nil {
+		return x.Hash
 	}
 	return nil
 }
@@ -960,7 +978,7 @@ const file_reprise_history_v1_recovery_proto_rawDesc = "" +
 	"\x04best\x18\x01 \x01(\v2\x1b.reprise.history.v1.EntryIdR\x04best\x12/\n" +
 	"\x04kept\x18\x02 \x01(\v2\x1b.reprise.history.v1.EntryIdR\x04kept\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\rR\x06voters\x12\x19\n" +
-	"\bset_back\x18\x04 \x01(\bR\asetBack\"\xc2\x01\n" +
+	"\bset_back\x18\x04 \x01(\bR\asetBack\"\xdb\x01\n" +
 	"\fReachRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x14\n" +
@@ -969,7 +987,8 @@ const file_reprise_history_v1_recovery_proto_rawDesc = "" +
 	"\asettled\x18\x05 \x01(\x04R\asettled\x12\x18\n" +
 	"\achained\x18\x06 \x01(\x04R\achained\x12\x12\n" +
 	"\x04sent\x18\a \x03(\x04R\x04sent\x12\x18\n" +
-	"\aorphans\x18\b \x03(\x06R\aorphans\"\xf6\x02\n" +
+	"\aorphans\x18\b \x03(\x06R\aorphans\x12\x17\n" +
+	"\ahash_of\x18\x14 \x01(\x04R\x06hashOf\"\x8a\x03\n" +
 	"\rReachResponse\x12/\n" +
 	"\x04last\x18\x01 \x01(\v2\x1b.reprise.history.v1.EntryIdR\x04last\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\bR\x04gone\x12\x14\n" +
@@ -984,7 +1003,8 @@ const file_reprise_history_v1_recovery_proto_rawDesc = "" +
 	"unbalanced\x128\n" +
 	"\btopology\x18\n" +
 	" \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x12\x12\n" +
-	"\x04edge\x18\v \x01(\fR\x04edge\"b\n" +
+	"\x04edge\x18\v \x01(\fR\x04edge\x12\x12\n" +
+	"\x04hash\x18\x14 \x01(\fR\x04hash\"b\n" +
 	"\x0eExamineRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x12\n" +

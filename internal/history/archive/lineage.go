@@ -114,7 +114,7 @@ func (a *Archive) Lineages(ctx context.Context) ([]Lineage, error) {
 		kept, at, err := OpenAt(ctx, a.location, &historypb.Origin{Lineage: ids[i]})
 		if err == nil {
 			defer kept.Close()
-			readers[i] = func(epoch model.Epoch) (model.Hash, error) { return kept.hashOf(ctx, at, epoch) }
+			readers[i] = func(epoch model.Epoch) (model.Hash, error) { return kept.HashOf(ctx, at, epoch) }
 			err = kept.describeEnd(ctx, at, &all[i])
 		}
 		all[i].Problem = err
@@ -136,7 +136,7 @@ func (a *Archive) Lineages(ctx context.Context) ([]Lineage, error) {
 func (a *Archive) describeEnd(ctx context.Context, at *historypb.Origin, l *Lineage) error {
 	seal, _, err := a.SealOf(ctx, at, model.ControlLane, at.Epoch)
 	if err == nil {
-		l.Hash, err = a.hashOf(ctx, at, model.Epoch(at.Epoch))
+		l.Hash, err = a.HashOf(ctx, at, model.Epoch(at.Epoch))
 	}
 	if err == nil {
 		l.Epoch, l.Time = model.Epoch(at.Epoch), time.Unix(0, int64(seal.Time))

@@ -60,11 +60,11 @@ func (a *Archive) vouchedThrough(ctx context.Context, extent []uint64, end model
 	}
 	var hash model.Hash
 	if shared.Chained > 0 {
-		hash, err = a.hashOf(ctx, at, shared.Chained)
+		hash, err = a.HashOf(ctx, at, shared.Chained)
 	}
 	for epoch := shared.Chained + 1; epoch <= end && err == nil; epoch++ {
 		seal, _, unsealed := a.SealOf(ctx, at, model.ControlLane, uint64(epoch))
-		saved, unhashed := a.hashOf(ctx, at, epoch)
+		saved, unhashed := a.HashOf(ctx, at, epoch)
 		var sums []model.Hash
 		for _, lane := range lanes[:min(seal.Lanes+1, len(lanes))] {
 			sums = append(sums, model.LaneDigest(lane[epoch]))

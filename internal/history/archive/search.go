@@ -73,8 +73,8 @@ func (a *Archive) SealOf(ctx context.Context, at *historypb.Origin, lane model.L
 	return model.Seal{}, 0, err
 }
 
-// hashOf returns the hash of an epoch that the archive holds. The archive must have been opened at that origin.
-func (a *Archive) hashOf(ctx context.Context, at *historypb.Origin, epoch model.Epoch) (model.Hash, error) {
+// HashOf returns the hash of an epoch that the archive holds. The archive must have been opened at that origin.
+func (a *Archive) HashOf(ctx context.Context, at *historypb.Origin, epoch model.Epoch) (model.Hash, error) {
 	segment, err := a.find(ctx, model.ControlLane, at.Extent[model.ControlLane], (*historypb.Position).GetChainedEpoch, uint64(epoch))
 	if err != nil {
 		return model.Hash{}, err

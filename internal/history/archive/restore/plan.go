@@ -122,7 +122,7 @@ func (r *Recovery) planCuts(ctx context.Context, s survey, b backup) (*historypb
 	}
 	plan.Origin = archive.Descend(&journalpb.ClusterName{Lineage: s.lineage}, s.origin(), cuts)
 	// Until the new lineage has archived as much again, a restore of it goes by what the archive holds now.
-	if b.at != nil && !b.at.AsBegun && r.checkContinues(ctx, s, b) == nil {
+	if b.at != nil && !b.at.AsBegun && r.holdsArchived(ctx, s, b) {
 		plan.Origin.Epoch, plan.Origin.Extent, plan.Origin.Forks = b.at.Epoch, b.at.Extent, b.at.Forks
 	}
 	return plan, nil

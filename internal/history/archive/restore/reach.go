@@ -123,7 +123,7 @@ type step struct {
 	seal       model.Seal
 	verified   uint64
 	marks      []mark
-	edge       []byte
+	edge, hash []byte
 	unbalanced []*journalpb.Divergence
 	topology   *journalpb.Topology
 }
@@ -154,7 +154,11 @@ func readStep(entry []byte, limits *historypb.ReachRequest, orphans map[uint64]b
 		case model.KindHashes:
 			var hashes journalpb.Hashes
 			err = proto.Unmarshal(in.Body, &hashes)
-			s.beyond = s.beyond || hashes.FromEpoch+uint64(len(model.SplitHashes(hashes.Hashes)))-1 > limits.Chained
+			each := model.SplitHashes(hashes.Hashes)
+			s.beyond = s.beyond || hashes.FromEpoch+uint64(len(each))-1 > limits.Chained
+			if at := limits.HashOf - hashes.FromEpoch; at < uint64(len(each)) {
+				s.hash = each[at][:]
+			}
 		case model.KindEviction:
 			divergence := new(journalpb.Divergence)
 			err = proto.Unmarshal(in.Body, divergence)
@@ -186,6 +190,9 @@ func (s *step) addTo(r *historypb.ReachResponse) {
 	}
 	r.Verified, r.Unbalanced = max(r.Verified, s.verified), append(slices.Clip(r.Unbalanced), s.unbalanced...)
 	r.Edge = append(r.Edge, s.edge...)
+	if s.hash != nil {
+		r.Hash = s.hash
+	}
 	if s.topology != nil {
 		r.Topology = s.topology
 	}

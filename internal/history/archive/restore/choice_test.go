@@ -85,3 +85,16 @@ func TestEveryNodeMustRewindOrNone(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyReplicaIsHeldToThePlansLastEntry(t *testing.T) {
+	all := partiesOn(t, folderOf(t, 1, "a", 0, 1, 2), disk.NewMem(2), disk.NewMem(3))
+	check(t, planBy(t, all))
+	_, err := all[1].Step(t.Context())
+	check(t, err)
+	kept := partyOn(t, 1, all[0].FS).own.Lanes
+	for lane := range uint32(3) {
+		if floor, last := all[1].Resumed()[model.LaneID(lane)], kept[lane].Last; floor.Term != last.Term || floor.Index != last.Index {
+			t.Errorf("lane %d ends with %v, and the empty replica is held to %+v", lane, last, floor)
+		}
+	}
+}

@@ -150,19 +150,6 @@ func (s *Service) Stream(ctx context.Context, query Query, send func(*reprisev1.
 	return nil
 }
 
-// CellBlocks yields one cell's blocks in some epochs, but for those that the filter excludes. It waits until those epochs are chained.
-func (s *Service) CellBlocks(ctx context.Context, cell model.CellID, from, through model.Epoch, filter record.Filter, yield func(model.CellDigest, []byte) error) error {
-	head, err := s.src.Head(ctx)
-	if err != nil {
-		return err
-	}
-	r := newReader(ctx, s, Query{Source: s.src, Raw: yield}, filter, func(*reprisev1.LogsResponse) error { return nil })
-	defer r.stopDeriving()
-	r.cells, r.everything = []model.CellID{cell}, false
-	r.last.Store(uint64(through))
-	return r.run(max(from, 1), head)
-}
-
 func ended(job *reprisev1.Job) bool { return job.GetState() >= reprisev1.JobState_JOB_STATE_SUCCEEDED }
 
 // watchForEnd ends the query at the job's last epoch, once there is one.

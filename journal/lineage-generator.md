@@ -24,6 +24,7 @@ The checker derives each lineage's last hash from its archived inputs.
 | 400 | 3 | The first fix for that, and [a mount point taken for a new archive](bugs/a-recovered-node-archived-beneath-the-mount.md) |
 | 2,500 | 10 | In 2, [two runs met in one lineage](bugs/two-runs-met-in-one-lineage.md). The other 8 were the generator's own: it wanted a hash that a recovered cluster had yet to derive again, and derived one without the digests that a log had let go. |
 | 10,000 | 19 | Two runs again, where a data lane was behind |
+| 10,000 fresh ones | 0 | |
 
 Its test plants three bugs: a recovery that keeps its parent's prefix, a lineage that inherits what it gave up, and one that forgets its grandparent. Two more were planted in the archive's code by hand, and each showed within 300 seeds.
 

@@ -49,8 +49,7 @@ func (w *world) survivors() []*simnet.Node {
 	return slices.DeleteFunc(w.machines(), func(n *simnet.Node) bool { return n.ID() == w.gone })
 }
 
-// loseOneThenRestart needs no operator, even if a replica's disk is stale by then. A stale witness cannot say that
-// the absence has not ended, so its lane must wait for one. With two workers, a journal node outside the lane is the third witness.
+// loseOneThenRestart needs no operator, even if a disk is stale by then.
 func (w *world) loseOneThenRestart() {
 	const absenceSettles = 2500 * time.Millisecond
 	w.lose(w.anyReplica())
@@ -63,9 +62,7 @@ func (w *world) loseOneThenRestart() {
 			n.Crash()
 		}
 		if w.rand.IntN(2) == 0 {
-			if restarted.Disk().Restore(backup); len(w.workers) == 2 && len(w.journals) > w.replicas {
-				w.net.After(10*time.Second, w.followAdvice)
-			}
+			restarted.Disk().Restore(backup)
 		}
 		for _, n := range stopped {
 			n.Start()

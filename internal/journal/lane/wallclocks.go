@@ -97,18 +97,21 @@ func (l *Lane) clockSample() *meshpb.ClockSample {
 func (l *Lane) age() time.Duration { return l.env.Uptime() + l.env.Slept() + 1 }
 
 // roundTrips holds how long each control replica last took to tell its clock, and when its answer came.
-type roundTrips map[model.NodeID]struct{ took, at time.Duration }
+type roundTrips map[model.NodeID]roundTrip
 
-// prompt reports whether an answer came as soon as its link allows. A slow link delays the next one too, and a pause does not.
+type roundTrip struct{ took, at time.Duration }
+
+// prompt reports whether an answer came as soon as its link allows. A slow link delays the next one just as much, and a pause does not.
 func (r roundTrips) prompt(node model.NodeID, asked, now time.Duration) bool {
-	last := r[node]
-	if asked < last.at {
-		return now-asked <= clockTolerance // the same pause may have held both
+	last, took := r[node], now-asked
+	switch {
+	case took < 0:
+		return false // an earlier run asked
+	case asked < last.at:
+		return took <= clockTolerance // the same pause may have held both
 	}
-	limit := last.took + clockTolerance
-	last.took, last.at = now-asked, now
-	r[node] = last
-	return last.took <= limit
+	r[node] = roundTrip{took, now}
+	return min(took, (took-last.took).Abs()) <= clockTolerance
 }
 
 func (l *Lane) noteClock(node model.NodeID, m *meshpb.ClockSample) {

@@ -75,6 +75,11 @@ func TestOnlyAPromptAnswerTellsAClock(t *testing.T) {
 		{"the next", 4000 * ms, 4001 * ms, true},
 		{"the first over a slow link", 5000 * ms, 5600 * ms, false},
 		{"the second", 5600 * ms, 6200 * ms, true},
+		{"one to this node's earlier run", time.Hour, 7000 * ms, false},
+		{"the third over the slow link", 7000 * ms, 7600 * ms, true},
+		{"one from a peer that was paused", 8000 * ms, 18000 * ms, false},
+		{"the next, which a shorter pause held", 18000 * ms, 21000 * ms, false},
+		{"a quick one after both", 21000 * ms, 21001 * ms, true},
 	} {
 		if trips.prompt(1, step.asked, step.came) != step.prompt {
 			t.Errorf("%s: want prompt = %v", step.what, step.prompt)

@@ -79,10 +79,11 @@ func (c *controlDuties) silentLanes() map[uint32]uint64 {
 	return silent
 }
 
-// aroundSilentLanes has new jobs pass those over, unless there are no others.
+// aroundSilentLanes has new jobs pass those over, unless there are no others. That skips job numbers,
+// so it waits until every lane has once begun: a new cluster's first job is job 1.
 func (c *controlDuties) aroundSilentLanes() []uint32 {
 	silent, passes := c.silentLanes(), make([]uint32, len(c.topology.Lanes)-1)
-	if len(silent) == 0 || len(silent) == len(passes) {
+	if len(silent) == 0 || len(silent) == len(passes) || c.seal.Settled == 0 {
 		return nil
 	}
 	for lane := range silent {

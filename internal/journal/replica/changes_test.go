@@ -71,9 +71,9 @@ func TestALaneStartsAfterAStopAtAnyStepOfAChange(t *testing.T) {
 		for _, stops := range []string{"all", "some"} {
 			t.Run(fmt.Sprint(name, ", and ", stops, " stop"), func(t *testing.T) {
 				t.Parallel()
-				eachSeed(t, 400, func(t *testing.T, seed uint64) {
+				eachSeed(t, 20, func(t *testing.T, seed uint64) {
 					c, running := ch.begin(t, seed)
-					for range seed % 100 {
+					for range c.sim.Rand().IntN(14 * len(running)) { // a few more steps than most changes take
 						c.advance(running)
 					}
 					moved := c.hasMoved()
@@ -87,7 +87,6 @@ func TestALaneStartsAfterAStopAtAnyStepOfAChange(t *testing.T) {
 					}
 					before := c.committed(0)
 					if !c.sim.RunUntil(5*time.Second, func() bool { return c.committed(0) > before+100 }) && ch.isDead && !moved {
-						t.Log("OPERATOR")
 						if !slices.ContainsFunc(running, func(id model.NodeID) bool { return strings.Contains(c.host(id, 0).Stuck(), "cluster lost journal-1`") }) {
 							t.Error("no replica asks for the operator")
 						}

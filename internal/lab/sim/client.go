@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
@@ -36,13 +37,15 @@ var jobSource []byte
 var jobProgram = compiled("job.star", jobSource)
 
 func compiled(filename string, source []byte) func() *journalpb.Submit {
-	return sync.OnceValue(func() *journalpb.Submit {
-		program, hash, err := cell.Compile(filename, source)
-		if err != nil {
-			panic(err)
-		}
-		return &journalpb.Submit{Program: program, ProgramHash: hash}
-	})
+	return sync.OnceValue(func() *journalpb.Submit { return compileUnder(rules.Latest(), filename, source) })
+}
+
+func compileUnder(set rules.Set, filename string, source []byte) *journalpb.Submit {
+	program, hash, err := cell.CompileUnder(set, filename, source)
+	if err != nil {
+		panic(err)
+	}
+	return &journalpb.Submit{Program: program, ProgramHash: hash}
 }
 
 // client is the researchers. It remembers what it sent and what it was told.
@@ -146,7 +149,13 @@ func (c *client) control(control *journalpb.Control) *sentInput {
 	return c.send(model.Input{Kind: model.KindControl, Source: model.SourceOf(clientNode, 0), Body: model.Marshal(control)}, 0)
 }
 
-func (c *client) submit(spec *reprisev1.JobSpec) { c.submitProgram(jobProgram(), spec) }
+func (c *client) submit(spec *reprisev1.JobSpec) {
+	program := jobProgram()
+	if c.world.rules.Version() != model.Semantics {
+		program = compileUnder(c.world.rules, "job.star", jobSource)
+	}
+	c.submitProgram(program, spec)
+}
 
 func (c *client) submitProgram(program *journalpb.Submit, spec *reprisev1.JobSpec) {
 	j := &clientJob{id: fmt.Sprint("request-", len(c.jobs)), madeAt: c.now(), seqs: map[int]uint64{}}

@@ -7,10 +7,8 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -47,12 +45,8 @@ func TestAnUpgradeOutlivesItsLeaderBetweenTheClosingSealAndTheSwitch(t *testing.
 			if w.rules, err = rules.For(3); err != nil {
 				t.Fatal(err)
 			}
-			program, hash, err := cell.CompileUnder(w.rules, "stopped.star", []byte(throughTheStop))
-			if err != nil {
-				t.Fatal(err)
-			}
 			w.net.After(500*time.Millisecond, func() {
-				w.client.submitProgram(&journalpb.Submit{Program: program, ProgramHash: hash}, &reprisev1.JobSpec{})
+				w.client.submitProgram(compileUnder(w.rules, "stopped.star", []byte(throughTheStop)), &reprisev1.JobSpec{})
 				w.client.jobs[len(w.client.jobs)-1].ending = true
 			})
 			var ranBefore int
@@ -90,16 +84,15 @@ func TestAnUpgradeOutlivesItsLeaderBetweenTheClosingSealAndTheSwitch(t *testing.
 				}
 			}
 			at := slices.IndexFunc(seals, func(s model.Seal) bool { return s.Semantics == model.Semantics })
-			if at < 2 || len(dying) == 0 || ranBefore == 0 || len(w.devices.runs) == ranBefore {
+			if at < 3 || len(dying) == 0 || ranBefore == 0 || len(w.devices.runs) == ranBefore {
 				t.Fatalf("seal %d switched, %d leaders died, and %d of %d commands ran before the stop", at, len(dying), ranBefore, len(w.devices.runs))
 			}
-			if seals[at-1].Time != seals[at-2].Time+1 {
-				t.Errorf("time passed under the old rules, from %v to %v", seals[at-2], seals[at-1])
+			if seals[at-1].Time != seals[at-3].Time+2 {
+				t.Errorf("two leaders should each have closed the old rules, in no time: %v", seals[at-3:at])
 			}
 			if slices.ContainsFunc(p.inputs[model.ControlLane], func(in placed) bool { return in.Kind == model.KindControl && in.in == seals[at-1].Epoch }) {
 				t.Error("an input came between the closing seal and the switch")
 			}
-			t.Log("closing seals", seals[at-1].Time-seals[at-4].Time < 4, seals[at-1].Time-seals[at-3].Time < 4)
 		})
 	}
 }

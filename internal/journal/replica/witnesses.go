@@ -72,7 +72,7 @@ func (g *Group) callRoll() {
 			continue
 		}
 		if g.toWitness(node, &meshpb.Attest{Run: g.run}); node.Role() == model.Journal && node != g.self {
-			g.askTopology(node) // which every release answers
+			g.askTopology(node)
 		}
 	}
 	for _, node := range convert(g.absence.known.GetWitnesses(), nodeID) {
@@ -130,7 +130,7 @@ func (g *Group) witnessed() position {
 	return position{g.roll.record.GetTerm(), g.roll.record.GetIndex()}
 }
 
-// answered also counts a node that stays in touch, but has nothing to say: it is no witness, or of a release without them.
+// answered also counts a node that stays in touch, but has nothing to say, as it is no witness.
 func (g *Group) answered(node model.NodeID) bool {
 	seen := g.roll.seen[node]
 	return g.roll.answers[node] != nil || seen.last >= seen.first+rollCallFor

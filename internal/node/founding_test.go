@@ -175,6 +175,32 @@ func TestAFoundingMayBeInterruptedAndRunTwiceAtOnce(t *testing.T) {
 	}
 }
 
+// The other nodes learn the lineage from the first, and their replicas alone would blame their disks.
+func TestAFoundingThatBrokeOffSaysHowToFinishIt(t *testing.T) {
+	c := unfounded(t, "")
+	c.Start(c.Nodes()...)
+	right, _, err := founding.Held(c.ClientPath())
+	must(t, err)
+	first := journalpbconnect.NewFoundingServiceClient(c.Client.HTTP(), c.Client.Endpoints()[0])
+	request := &journalpb.FoundRequest{Key: right.Key}
+	historytest.Eventually(t, "the first node's folder", func() bool {
+		answer, err := first.Found(t.Context(), connect.NewRequest(request))
+		if err == nil {
+			request.Folders = []string{answer.Msg.Folder}
+		}
+		return err == nil
+	})
+	request.Step, request.Lineage = journalpb.FoundRequest_STEP_BEGIN, "0123456789abcdef"
+	_, err = first.Found(t.Context(), connect.NewRequest(request))
+	must(t, err)
+	c.Stop(c.Nodes()...)
+	c.Start(c.Nodes()...)
+	historytest.Eventually(t, "the advice", func() bool {
+		status, _ := operator.Cluster{API: c.Client}.Status(t.Context())
+		return strings.Contains(status.String(), "`reprise cluster wait` finishes it")
+	})
+}
+
 func TestTwoCopiesOfTheRightFoundOneCluster(t *testing.T) {
 	c := unfounded(t, "")
 	c.Start(c.Nodes()...)

@@ -90,7 +90,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 		return err
 	}
 	defer history.Close()
-	health := &journalHealth{mesh: mesh, journal: journal, history: history, fs: fs, strays: o.identity.Problems, acceptLoss: o.AcceptLoss, founding: o.founding.Problems}
+	health := &journalHealth{mesh: mesh, journal: journal, history: history, fs: fs, strays: o.identity.Problems, acceptLoss: o.AcceptLoss, founding: o.founding.Problems(journal)}
 	watcher, stopWatching, err := o.startMonitor(monitor.Config{Mesh: mesh, Members: members, Probe: health.probe})
 	if err != nil {
 		return err

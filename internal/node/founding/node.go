@@ -196,16 +196,29 @@ func (n *Node) begin(call context.Context, file *journalpb.Founding, lineage str
 	return nil
 }
 
-// Problems tells the operator of a node that knows no history how it can get one.
-func (n *Node) Problems() []string {
-	if !n.record.Blank() {
+// Problems tells the operator of a node that waits for a founding what would help.
+func (n *Node) Problems(journal *server.Node) func() []string {
+	return func() []string {
+		switch self := n.record.Self.String(); {
+		case n.record.Blank():
+			return []string{self + ": its data folder is empty, and it has met no node with a journal. " +
+				"If the cluster is new, `reprise cluster wait` founds it; otherwise check the folders' names, and that their disks are mounted"}
+		case n.missedItsTurn(journal):
+			return []string{self + ": it has yet to begin all its lanes. If the founding was interrupted, `reprise cluster wait` finishes it"}
+		}
 		return nil
 	}
-	return []string{n.record.Self.String() + ": its data folder is empty, and it has met no node with a journal. " +
-		"If the cluster is new, `reprise cluster wait` founds it; otherwise check the folders' names, and that their disks are mounted"}
+}
+
+// missedItsTurn reports whether a founding has seen this folder, and left one of its first lanes without an entry.
+func (n *Node) missedItsTurn(journal *server.Node) bool {
+	first := n.record.Founding.GetLanes()
+	return !n.mayBegin() && slices.ContainsFunc(journal.Lanes(), func(lane model.LaneID) bool {
+		return int(lane) < len(first) && slices.Contains(first[lane].Founders, uint32(n.record.Self)) && journal.Log().Last(lane) == 0
+	}) && n.load().Folder != ""
 }
 
 // Stuck is the journal's, unless the node has one of those problems.
 func (n *Node) Stuck(journal *server.Node) func() string {
-	return func() string { return append(n.Problems(), journal.Stuck())[0] }
+	return func() string { return append(n.Problems(journal)(), journal.Stuck())[0] }
 }

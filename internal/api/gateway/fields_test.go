@@ -9,6 +9,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
 func TestASpecWithAnUnknownFieldStartsNoJob(t *testing.T) {
@@ -19,6 +20,17 @@ func TestASpecWithAnUnknownFieldStartsNoJob(t *testing.T) {
 	unknown := refused(t, connect.CodeInvalidArgument, ada, client.API.Submit, &reprisev1.SubmitRequest{Source: echoProgram, Spec: later})
 	if jobs := call(t, ada, client.API.ListJobs, &reprisev1.ListJobsRequest{}).Jobs; len(jobs) > 0 || !strings.Contains(unknown, "999") {
 		t.Fatalf("%q, and the jobs %v", unknown, jobs)
+	}
+}
+
+// The first release saved such a spec, and its job lacks the field. A retry must still match that job.
+func TestARetryIsComparedAsTheRulesOfItsJobReadIt(t *testing.T) {
+	spec := &reprisev1.JobSpec{Name: "apart", NoFreedTime: true}
+	if first := specUnder(rules.Set{}, spec); first.NoFreedTime || first.Name != "apart" {
+		t.Errorf("the first rules read %v", first)
+	}
+	if !specUnder(rules.Latest(), spec).NoFreedTime {
+		t.Error("the latest rules lose a field")
 	}
 }
 

@@ -30,3 +30,12 @@ The tests with Starlark jobs had passed; one that made the booking with that rel
 ## What stays
 
 `SparesLeaders` gives the first topology of an old configuration. `AnswersForReplies` says what an old tail's verification promises. `ArchivesByCell` picks the layout for history of semantics 1.
+
+## Second reading
+
+Four clusters from the third release's `init` were upgraded by the manual, with a counter under load and an open window. In three, a command was under way, and journal nodes were killed two or three times as they took the lead or switched.
+Every acknowledged message was counted once, the window came back, and all jobs replayed. The command ended as `outcome_unknown`.
+`TestAnUpgradeOutlivesItsLeaderBetweenTheClosingSealAndTheSwitch` now plays that under seeds, where the devices count their runs. The next leader closes one more empty epoch, which is harmless.
+
+The full-stop tests keep what the rolling ones asserted of jobs, and add a crash with an unverified tail. The oversized epoch now comes from the real second release. Tests of agents without leases, of peers' unknown fields and of old peers after a restore
+went with peers that can no longer connect. Nothing tested the comparison of a retry under its job's older rules any more, and a test does again.

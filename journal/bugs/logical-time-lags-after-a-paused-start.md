@@ -11,7 +11,8 @@ Fresh samples now look like clocks that stepped ahead, and logical time waits 30
 
 The lag is the age of the newest sample. A running node sends one each second, so it should seldom be much over a second, however long the pause.
 
-**Fix.** A replica's reading counts only as a prompt answer to the receiver's own question: one that took at most 250 ms longer than the last. A slow link delays every answer, and so is still heard; a pause delays only those that were under way.
+**Fix.** A replica's reading counts only as a prompt answer to the receiver's own question: one that took at most 250 ms, or within 250 ms of what the last took. A slow link delays every answer, and so is still heard; a pause delays only those that were under way.
+At first any answer that was quicker than the last counted, so a long pause excused a shorter one after it. Two equal pauses in a row still look like a slow link.
 The question's stamp counts the machine's sleeps, so this also replaces the guess by which readings were dropped after a sleep. A leader with no prompt reading asks again at once, and seals a round trip later.
 
 **What lost.** [leeway-after-a-pause.patch](../experiments/leeway-after-a-pause.patch) kept the leeway wide enough to cover the leader's own clock. A second wrong clock could then move logical time by 5.25 s at once, where the manual says 250 ms, and a longer lag still waited.

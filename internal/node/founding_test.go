@@ -169,7 +169,9 @@ func TestAFoundingMayBeInterruptedAndRunTwiceAtOnce(t *testing.T) {
 		c.Stop(c.Nodes()...)
 	}
 	c.Wait(c.Submit(returnsOne, nil))
-	must(t, operator.Cluster{API: c.Client}.AwaitHealthy(t.Context()))
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	must(t, operator.Cluster{API: c.Client}.AwaitHealthy(ctx))
 	if lineages, _ := filepath.Glob(c.Resolve("archive/lineage-*")); len(lineages) != 1 {
 		t.Errorf("the archive has %v", lineages)
 	}

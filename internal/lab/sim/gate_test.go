@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -119,4 +121,29 @@ func TestALossOfRepliesThatNoTwoCopiesHaveIsToldPromptly(t *testing.T) {
 	}
 	mustKeepPromises(t, holdUntil(0))
 	mustViolate(t, holdUntil(14*time.Second), Delivery, "replies never came")
+}
+
+// The planted bug holds replies up from their gates until the jobs have ended, though no copy or leader is new.
+func TestALateReplyThatNobodyInheritedIsNoticed(t *testing.T) {
+	t.Parallel()
+	w, ended := newWorld(1, nil), false
+	w.calm = true
+	w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
+		if m, ok := msg.(*meshpb.Vouch); ok && !ended && w.net.Now() > faultsFor/2 {
+			m.Runs = slices.DeleteFunc(m.Runs, func(run *meshpb.Run) bool { return run.Channel == gate.Replies })
+		}
+		return true
+	})
+	w.start()
+	if w.net.Run(faultsFor); !w.settle() {
+		t.Fatal(w.result.Violations)
+	}
+	p := newPast(w)
+	ended = true
+	if w.checkReplies(p); len(w.result.Violations) == 0 {
+		t.Error("the planted bug went unnoticed")
+	}
+	if w.net.Run(time.Second); len(w.missingReplies(p)) > 0 {
+		t.Error("the replies were lost, and not just late")
+	}
 }

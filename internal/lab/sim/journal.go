@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
 // journal holds each entry as the first replica to commit it had it. Any other
@@ -25,6 +26,8 @@ type journal struct {
 	unheld  map[uint64]bool
 	// holds are the packs that each upload has asked replicas to hold.
 	holds map[uint64][]*journalpb.Pack
+	// handovers has the latest of each shard and each lane.
+	handovers map[actor.Port]handover
 	// lastActive is the latest epoch that holds an input for a machine.
 	lastActive model.Epoch
 }
@@ -32,6 +35,7 @@ type journal struct {
 func newJournal(w *world) *journal {
 	j := &journal{
 		world: w, unheld: map[uint64]bool{}, holds: map[uint64][]*journalpb.Pack{}, entries: make([][][]byte, len(w.topology.Lanes)),
+		handovers: map[actor.Port]handover{},
 	}
 	for lane := range w.topology.Lanes {
 		j.ledgers = append(j.ledgers, ledger.New(model.LaneID(lane)))

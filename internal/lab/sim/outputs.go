@@ -85,14 +85,45 @@ func (w *world) missingReplies(p *past) (missing []*meshpb.Output) {
 	return missing
 }
 
-// checkReplies demands that every reply to an agent came to it. The jobs may end while a new leader still waits for word of
-// earlier replies, so one may yet be missing, but only until its lane calls it delivered.
-func (w *world) checkReplies(p *past) {
-	calledDelivered := func(reply *meshpb.Output) bool {
-		return model.Epoch(reply.Epoch) <= w.journal.ledgers[model.CellID(reply.Cell).Lane()].Delivered
+// handover is when a copy was given its checkpoint, or a lane's new leader first gave out work. It inherits the replies through an epoch.
+type handover struct {
+	at            time.Duration
+	term, through uint64
+}
+
+func (w *world) noteHandover(from, to actor.Addr, msg any) {
+	switch m := msg.(type) {
+	case *meshpb.FoundCheckpoint:
+		w.journal.handovers[to.Port] = handover{at: w.net.Now(), through: max(m.VerifiedEpoch, m.Checkpoint.GetEpoch())}
+	case *meshpb.Assignments:
+		if id, _ := from.Port.Lane(); m.Term > w.journal.handovers[from.Port].term && int(id) < len(w.journal.ledgers) {
+			w.journal.handovers[from.Port] = handover{w.net.Now(), m.Term, uint64(w.journal.ledgers[id].Seal.Epoch)}
+		}
 	}
+}
+
+// overdue reports whether a reply should have come by now, or its loss been told. It may wait only for a recent handover,
+// and only if that inherited the reply itself, or an earlier one of its cell that never passed, since they pass in order.
+func (w *world) overdue(p *past, reply *meshpb.Output) bool {
+	cell, first := model.CellID(reply.Cell), reply
+	for id := idOf(reply); id.number > 1; first = p.outputs[id] {
+		if id.number--; slices.ContainsFunc(w.outputs, func(out *meshpb.Output) bool { return idOf(out) == id }) {
+			break
+		}
+	}
+	inherits := func(port actor.Port) bool {
+		h := w.journal.handovers[port]
+		return first.Epoch <= h.through && w.net.Now() < h.at+inheritedWithin
+	}
+	return model.Epoch(reply.Epoch) <= w.journal.ledgers[cell.Lane()].Delivered ||
+		!inherits(actor.LanePort(cell.Lane())) && !inherits(actor.ShardPort(cell.Lane(), cell.Shard()))
+}
+
+// checkReplies demands that every reply to an agent has come to it when the jobs have ended.
+func (w *world) checkReplies(p *past) {
+	overdue := func(reply *meshpb.Output) bool { return w.overdue(p, reply) }
 	missing := w.missingReplies(p)
-	for limit := w.net.Now() + inheritedWithin; len(missing) > 0 && w.net.Now() < limit && !slices.ContainsFunc(missing, calledDelivered); {
+	for limit := w.net.Now() + inheritedWithin; len(missing) > 0 && w.net.Now() < limit && !slices.ContainsFunc(missing, overdue); {
 		w.net.Run(watchEvery)
 		missing = w.missingReplies(p)
 	}

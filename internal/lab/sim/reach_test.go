@@ -41,11 +41,12 @@ func TestALeaderCutOffFromOneSideGivesUpTheLead(t *testing.T) {
 				w := newWorld(uint64(i), nil)
 				cutOffForGood(w, lane, role, cut)
 				var terms []uint64
-				movedBy := 2 * time.Second
-				if role == model.Worker && lane == model.ControlLane {
-					movedBy += 2 * time.Second // They only enlist there, so often.
-				}
+				// The lead has a second to move. Workers only enlist with the control lane, so there it counts from the first that the cut hinders.
+				movedBy, hindered := 2*time.Second, role != model.Worker || lane != model.ControlLane
 				w.tamper = append(w.tamper, func(from, _ actor.Addr, msg any) bool {
+					if now := w.net.Now(); !hindered && now > time.Second && is[*meshpb.Enlist](msg) {
+						movedBy, hindered, terms = min(now, 3*time.Second)+time.Second, true, nil
+					}
 					if m, ok := msg.(*meshpb.Leader); ok && from.Port == actor.LanePort(lane) && w.net.Now() > movedBy {
 						terms = append(terms, m.Term)
 					}

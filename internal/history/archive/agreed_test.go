@@ -40,6 +40,9 @@ func TestNoHistoryGoesForACheckpointThatIsNotTheAgreedOne(t *testing.T) {
 	historytest.Eventually(t, "the whole log to be indexed", func() bool { return r.Index.Status().Position.Index == uint64(len(script.Entries)) })
 	r.disk.SetCapacity(1 << 30)
 	r.awaitProblem(t, packs.ErrNotAgreed.Error())
+	if epoch := r.spoiled.Load(); epoch != last {
+		t.Errorf("the lane is told that the checkpoint of epoch %d is spoiled", epoch)
+	}
 
 	var read model.Epoch
 	err := r.Index.Checkpoint(t.Context(), 0, last, func(_ []byte, epoch model.Epoch) error {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,6 +39,8 @@ type replica struct {
 	script  *historytest.Script
 	disk    *disk.Mem
 	stop    func()
+	// spoiled is the epoch of the last checkpoint that was called so.
+	spoiled atomic.Uint64
 }
 
 type replicaOptions struct {
@@ -88,6 +91,7 @@ func startReplica(t *testing.T, location string, script *historytest.Script, o r
 		},
 		Term:     func(model.LaneID, uint64) (uint64, error) { return o.era << 32, nil },
 		Snapshot: func(model.LaneID) wal.Snapshot { return wal.Snapshot{Index: r.first() - 1, Data: fold(r.first() - 1)} },
+		Spoiled:  func(ref *journalpb.CheckpointRef) { r.spoiled.Store(ref.Epoch) },
 		Compact: func(index uint64, state []byte) {
 			if !bytes.Equal(state, fold(index)) {
 				t.Errorf("the state at entry %d is not the fold of the entries", index)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/journal/packs"
@@ -41,6 +42,8 @@ type Archiver struct {
 	Await func(context.Context, model.Epoch) (history.Head, error)
 	// Compact asks the log to let go of its entries through index, given the saved ledger there.
 	Compact func(index uint64, state []byte)
+	// Spoiled, if set, is told of a checkpoint that is not the agreed one, or whose packs no replica has.
+	Spoiled func(*journalpb.CheckpointRef)
 	// Term returns the Raft term of an entry in the log.
 	Term func(lane model.LaneID, index uint64) (uint64, error)
 	// Snapshot returns what stands in the log for the entries that it has let go.

@@ -95,6 +95,7 @@ func (a *Archiver) securePacks(ctx context.Context, segment *historypb.Summary, 
 		for _, p := range due {
 			err := a.securePack(ctx, p)
 			if errors.Is(err, errNoCopy) {
+				a.blame(ref)
 				a.Index.Log.Warn("a checkpoint is lost, and is archived without its bytes", "lane", a.Index.Lane, "shard", p.Shard, "epoch", p.Epoch)
 				err = a.Archive.createMessage(ctx, a.Archive.packKey(a.Index.Lane, p)+".lost", p, new(journalpb.Pack))
 			}

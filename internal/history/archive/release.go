@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/journal/packs"
 )
 
 const (
@@ -58,7 +59,7 @@ func (a *Archiver) compact(ctx context.Context) error {
 	if last == nil || !lane.Holds(lasting) {
 		return failure
 	}
-	if err := lane.Check(ctx, lasting...); err != nil {
+	if err := a.check(ctx, lasting); err != nil {
 		return errors.Join(fmt.Errorf("the log is kept until a later checkpoint: %w", err), failure)
 	}
 	if err := a.spare(ctx, lasting); err != nil {
@@ -69,6 +70,24 @@ func (a *Archiver) compact(ctx context.Context) error {
 		a.Compact(last.End.Index, state)
 	}
 	return errors.Join(err, failure)
+}
+
+func (a *Archiver) check(ctx context.Context, refs []*journalpb.CheckpointRef) error {
+	for _, ref := range refs {
+		if err := a.Index.Check(ctx, ref); err != nil {
+			if errors.Is(err, packs.ErrNotAgreed) {
+				a.blame(ref)
+			}
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *Archiver) blame(ref *journalpb.CheckpointRef) {
+	if a.Spoiled != nil {
+		a.Spoiled(ref)
+	}
 }
 
 // secure makes sure that the archive can stand in for the log. It was written a while

@@ -20,12 +20,10 @@ func newVerdicts() *verdicts {
 	return cache
 }
 
-// Check is packs.Check for some of the lane's checkpoints.
-func (l *Lane) Check(ctx context.Context, refs ...*journalpb.CheckpointRef) error {
-	for _, ref := range refs {
-		if err := l.check(ctx, ref); err != nil {
-			return fmt.Errorf("the checkpoint of shard %d at epoch %d: %w", ref.Shard, ref.Epoch, err)
-		}
+// Check is packs.Check for one of the lane's checkpoints.
+func (l *Lane) Check(ctx context.Context, ref *journalpb.CheckpointRef) error {
+	if err := l.check(ctx, ref); err != nil {
+		return fmt.Errorf("the checkpoint of shard %d at epoch %d: %w", ref.Shard, ref.Epoch, err)
 	}
 	return nil
 }

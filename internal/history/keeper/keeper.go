@@ -20,6 +20,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/catalog"
@@ -293,6 +294,9 @@ func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 			OnOtherRun: func() { k.otherRun.Store(true) },
 			Archive:    k.archive, Self: k.config.Self, Index: r.index, Await: k.source.Await, Term: k.config.Term, Cluster: k.config.Cluster,
 			KeepLocal: cmp.Or(k.config.KeepLocal, archive.DefaultKeepLocal), FirstToken: k.config.FirstToken, Snapshot: k.config.Snapshot,
+			Spoiled: func(ref *journalpb.CheckpointRef) {
+				k.config.Mesh.Post(actor.Addr{Node: k.config.Self, Port: actor.LanePort(id)}, lane.Spoiled{By: model.SourceNode(ref.Source)})
+			},
 			Compact: func(index uint64, state []byte) {
 				if r.catalog != nil {
 					r.catalog.Secure(ctx, model.Epoch(r.index.Lasting()[0].GetEpoch()))

@@ -103,6 +103,7 @@ func (d *dataDuties) tick() {
 	}
 	if d.ticks++; d.ticks > adoptTicks {
 		d.judgeWorkers()
+		d.placement.Spoiler = d.vitals.spoiler
 		d.placement.Tick(deadTicks, &shards)
 	}
 	for shard, workers := range d.placement.Workers {

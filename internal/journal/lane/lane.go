@@ -249,6 +249,8 @@ func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 		l.env.Send(from, described)
 	case ReadBarrier:
 		l.raft.ReadIndex(m.Token)
+	case Spoiled:
+		l.vitals.spoiler = m.By
 	case Compact:
 		if m.Index <= l.ledger.Index {
 			l.raft.Compact(m.Index, m.State)

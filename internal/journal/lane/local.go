@@ -35,6 +35,9 @@ type TellLeadership struct{}
 // Describe asks a replica for a reprisev1.LocalReplica.
 type Describe struct{}
 
+// Spoiled names a node that has stored a checkpoint which cannot be used.
+type Spoiled struct{ By model.NodeID }
+
 // Compact lets a lane drop its entries through Index. State is the saved ledger at that index.
 type Compact struct {
 	Index uint64

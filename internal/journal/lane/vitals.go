@@ -32,6 +32,8 @@ type vitals struct {
 	board    stall.Board
 	troubles map[copyID]trouble
 	heeded   heeded
+	// spoiler is the last node known to have stored a checkpoint that cannot be used.
+	spoiler model.NodeID
 	// slow is what a leader last said of its workers, at slowAt.
 	slow   *meshpb.SlowWorkers
 	slowAt time.Duration

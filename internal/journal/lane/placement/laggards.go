@@ -280,7 +280,7 @@ func (l *Lane) laggards(shard int) (nodes []model.NodeID) {
 }
 
 // relieve moves a shard away from a laggard. That one goes on until the others have caught up or passed it, so a wrong verdict delays nothing.
-// With no worker to spare it stays, since it may recover before another fails, but it no longer keeps the checkpoints.
+// With no worker to spare it stays, since it may recover before another fails.
 func (l *Lane) relieve(shard int, s *Shard) {
 	laggards := l.laggards(shard)
 	if len(laggards) == 0 {
@@ -299,7 +299,12 @@ func (l *Lane) relieve(shard int, s *Shard) {
 	if from := l.member(l.retiring[shard]); len(l.Workers[shard]) > l.wanted[shard] && (spare || from == nil || !from.leaving) {
 		l.retiring[shard] = laggards[len(laggards)-1]
 	}
-	if workers := l.Workers[shard]; slices.Contains(laggards, workers[0]) && len(laggards) < len(workers) {
-		l.Workers[shard] = slices.Concat(workers[1:], workers[:1])
+}
+
+// chooseKeeper puts first a worker that is fit to store the shard's checkpoints.
+func (l *Lane) chooseKeeper(shard int) {
+	workers, unfit := l.Workers[shard], append(l.laggards(shard), l.Spoiler)
+	if at := slices.IndexFunc(workers, func(n model.NodeID) bool { return !slices.Contains(unfit, n) }); at > 0 {
+		l.Workers[shard] = slices.Concat(workers[at:], workers[:at])
 	}
 }

@@ -93,8 +93,8 @@ func TestASlowWorkerIsTriedAgainAtOnceAfterARestart(t *testing.T) {
 
 func TestASlowWorkerIsTriedLessAndLessOften(t *testing.T) {
 	r := newRace(1, 2, 3, 4)
-	// Each of five trials moves its share of 12 copies there and away again.
-	if r.race(36_000, slowOn(1)); r.started > 5*2*12 {
+	// Each of five trials starts its share of 12 copies.
+	if r.race(36_000, slowOn(1)); r.started > 5*12 {
 		t.Errorf("%d copies were started in an hour", r.started)
 	}
 }
@@ -232,6 +232,18 @@ func TestASlowWorkerOfThreeKeepsItsCopiesButNotTheCheckpoints(t *testing.T) {
 	r.wantCopies(t, 3)
 	for shard, workers := range r.Workers {
 		if workers[0] == 1 || r.started > 0 {
+			t.Fatalf("shard %d runs on %v, after %d new copies", shard, workers, r.started)
+		}
+	}
+}
+
+func TestAWorkerThatSpoilsCheckpointsKeepsItsCopiesButStoresNoMore(t *testing.T) {
+	r := newRace(1, 2, 3)
+	r.Spoiler = 1
+	r.race(600, slowOn(2))
+	r.wantCopies(t, 3)
+	for shard, workers := range r.Workers {
+		if workers[0] != 3 || r.started > 0 {
 			t.Fatalf("shard %d runs on %v, after %d new copies", shard, workers, r.started)
 		}
 	}

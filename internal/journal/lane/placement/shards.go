@@ -41,6 +41,8 @@ type Shard struct {
 type Lane struct {
 	// Workers holds each shard's workers, oldest first.
 	Workers [model.ShardsPerLane][]model.NodeID
+	// Spoiler is a worker that stores checkpoints only if no other can, or 0.
+	Spoiler model.NodeID
 	// retiring is the worker that a shard is moving away from, or 0.
 	retiring [model.ShardsPerLane]model.NodeID
 	// wanted is how many copies of each shard should run, as of the last Tick.
@@ -204,6 +206,7 @@ func (l *Lane) Tick(limit int, shards *[model.ShardsPerLane]Shard) {
 		}
 		l.relieve(shard, &shards[shard])
 		l.try(shard, &shards[shard])
+		l.chooseKeeper(shard)
 	}
 	l.startMoves(shards)
 }

@@ -141,7 +141,7 @@ func (o *outlet) tick(workers *placed, books *ledger.Ledger) {
 		o.gate.Sweep(books.Seal.Settled, books.Delivered)
 	}
 	for shard := 0; o.ticks > adoptTicks && shard < len(workers); shard++ {
-		switch through := o.gate.Abandon(shard, len(workers[shard]), books.Seal.Epoch); {
+		switch through := o.gate.Abandon(shard, len(workers[shard]), books.Verified); {
 		case through == 0:
 		case through < o.beganIn:
 			o.relay(replies.Loss{Before: o.beganAt, Through: through})

@@ -161,3 +161,24 @@ func TestRepliesCountAsDeliveredOnTwoWorkersWordAndTheRelays(t *testing.T) {
 	g.Cleared(round)
 	want("afterwards", g.Delivered(), 40)
 }
+
+// The first copy has a reply of epoch 5. The second has lost it, and says that all have passed. The third began after epoch 8.
+func TestAReplyThatAWrongCopyWithholdsIsGivenUpInTheEnd(t *testing.T) {
+	for _, advances := range []bool{false, true} {
+		g, told := New(1, 0), model.Epoch(0)
+		for call := range uint64(100) {
+			first, start := uint64(4), uint64(8)
+			if advances {
+				first, start = call, 200
+			}
+			for worker, c := range []*meshpb.Coverage{{Through: first}, {Through: 300}, {After: start, Through: 300}} {
+				c.Term = 1
+				g.Cover(model.NodeID(worker+1), 0, c)
+			}
+			told = max(told, g.Abandon(0, 3, 300))
+		}
+		if want := map[bool]model.Epoch{false: 8}[advances]; told != want {
+			t.Errorf("listeners are told of a loss through epoch %d, want %d", told, want)
+		}
+	}
+}

@@ -9,8 +9,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
-// A copy that has said nothing through silentCalls of Abandon is not waited for.
-const silentCalls = 20
+// A copy that has said nothing through silentCalls of Abandon is not waited for, nor are two whose replies have stood still through stillCalls.
+const silentCalls, stillCalls = 20, 50
 
 // Assurance removes from a reply what its copy has added, and returns it as a number, of which a lower one promises less.
 // Sound copies that began at different checkpoints differ in it, so the gate passes on only as much as both voters assure.
@@ -46,6 +46,8 @@ type delivery struct {
 	inTransit []transit
 	// uncoveredFor counts the calls of Abandon in a row that found no two copies to speak for the epoch after covered.
 	uncoveredFor int
+	// stillFor counts those since covered last rose that found a copy which began after it.
+	stillFor int
 }
 
 type coverage struct {
@@ -91,13 +93,15 @@ func (g *Gate) Cover(worker model.NodeID, shard uint32, m *meshpb.Coverage) bool
 			said = append(said, c.through)
 		}
 	}
-	d.covered = max(d.covered, Seconded(said))
+	if through := Seconded(said); through > d.covered {
+		d.covered, d.stillFor = through, 0
+	}
 	return true
 }
 
-// Abandon is called about ten times a second, with the number of a shard's copies and the lane's epoch. It gives up the replies that no two
-// copies can vouch for, because all but one began after them. It returns 0, or the epoch through which listeners must be told of a loss.
-func (g *Gate) Abandon(shard, copies int, epoch model.Epoch) model.Epoch {
+// Abandon is called about ten times a second, with the number of a shard's copies and the lane's verified epoch. It gives up the replies that no two
+// copies vouch for, once another that began after them could take over. It returns 0, or the epoch through which listeners must be told of a loss.
+func (g *Gate) Abandon(shard, copies int, verified model.Epoch) model.Epoch {
 	d := &g.shards[shard].delivery
 	d.copies = slices.DeleteFunc(d.copies, func(c coverage) bool { return c.silentFor >= silentCalls })
 	starts := make([]model.Epoch, 0, usualCopies)
@@ -105,15 +109,23 @@ func (g *Gate) Abandon(shard, copies int, epoch model.Epoch) model.Epoch {
 		d.copies[i].silentFor++
 		starts = append(starts, d.copies[i].after)
 	}
-	if slices.Sort(starts); len(starts) < 2 || starts[1] <= d.covered || starts[1] > epoch {
-		d.uncoveredFor = 0
+	slices.Sort(starts)
+	holders, _ := slices.BinarySearch(starts, d.covered+1)
+	next := max(1, holders)
+	if next >= len(starts) || starts[next] > verified {
+		d.uncoveredFor, d.stillFor = 0, 0
 		return 0
 	}
-	if d.uncoveredFor++; len(starts) < copies && d.uncoveredFor < silentCalls {
+	if holders >= 2 {
+		// One of them may be wrong, or far behind.
+		if d.uncoveredFor, d.stillFor = 0, d.stillFor+1; d.stillFor < stillCalls {
+			return 0
+		}
+	} else if d.uncoveredFor++; len(starts) < copies && d.uncoveredFor < silentCalls {
 		return 0
 	}
 	g.hand(shard, d.covered+1)
-	d.covered = starts[1]
+	d.covered, d.stillFor = starts[next], 0
 	return d.covered
 }
 

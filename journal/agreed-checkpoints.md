@@ -23,5 +23,5 @@ The leader takes a checkpoint only under a digest that the lane has journaled. T
 ## Costs and limits
 
 - Reading one cell from a checkpoint reads the shard's whole checkpoint the first time. A node remembers its last 1,024 verdicts for each lane.
-- A worker that spoils every checkpoint keeps its lane's log from shrinking. The archiver's problem names the worker.
+- A spoiled checkpoint is found only when it is used. Once the archiver finds one, the lane has other workers store them. With no archive, or before any log is old enough to go, the worker carries on, and a copy that starts must go back past all that it spoiled.
 - Checkpoints from before semantics 4 have no digest, and load unchecked.

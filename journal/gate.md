@@ -35,7 +35,7 @@ And a copy must keep an output's mark after it has heard that the output is done
 | A cell's end, failure or booking | None: these are crossings to the grid. |
 | An epoch is stamped, or its replies have passed; a stream is done up to some number | None: each takes the second highest word. |
 | A reply is a call's first, or follows so many to others | None: the gate passes the weaker of two claims, and a weak one only sends the listener to the log. |
-| It began after some replies | If only one other copy has them, listeners are told of a loss, and read the log. |
+| It began after some replies, or withholds them | If only one other copy vouches for them, listeners are told of a loss, and read the log. |
 | A control input | Refused, except for `Overload`, which slows cells and is journaled. |
 | Digests, a cell's progress, checkpoints, records | None: two must agree, or the bytes must match [an agreed digest](agreed-checkpoints.md). |
 | Load, memory, timers, troubles, whom it reaches | Placement, admission, the pace of epochs, the lead, and notes in status. No result depends on them. |
@@ -62,3 +62,29 @@ Nothing was measured with distance between the nodes, where the lost round trip 
 replies were delivered over to the next, and so did not vouch for them. With that mended, 60,000 seeds pass, and three planted bugs are caught.
 
 Reading found one more stall. On full disks, each worker can be filled by the crossings of other cells than its peers are, so that none is seconded. Such a copy now starts again after 30 s, and names the problem.
+
+## Second reading
+
+One worker of three was built to be wrong in one way at a time, on real clusters. Three jobs, each with two parts of 11 MB, passed messages and replies of 750 kB.
+Three times in each run, a journal node was killed together with one worker or with all.
+
+| The worker | Outcome |
+|---|---|
+| Changes every crossing, reply and cached record | No effect. No output was lost or repeated. |
+| Reports a digest under epoch 0 | [It outvoted both sound workers](bugs/a-digest-of-epoch-zero.md). Fixed. |
+| Spoils every checkpoint | No wrong answer, but the log never shrank, and no reply came for 12 s after all workers had restarted. Others now store the checkpoints, and the longest wait was 3.5 s. |
+| Names packs that no replica has | No wrong answer. The archiver now treats it as one that spoils them. |
+| Is sound, but runs for 1 ms in 20 | A job that only computes got a quarter as far, since a cell keeps to its lowest ceiling. Not fixed: the second lowest would serve three copies, but leave one of two ever further behind, and a cell does not know how many it has. |
+
+Reading found three more, each now fixed and tested. [One worker could withhold a reply for good](bugs/a-reply-that-one-worker-withheld.md). A recovery could cut a log back to only a spoiled checkpoint.
+And a copy whose state took two checkpoints to load started again for ever. A tie ends though a run is dead or slow to load, but names no loser if the load takes over 10 s.
+
+| Changed test | Verdict |
+|---|---|
+| Any reply in the simulator might come 2.5 s late | Too loose. Only one that a new leader or copy inherited, or that waits behind such a one, may now, counted from the handover. |
+| 120 copies started for a slow worker, up from 55 | Too loose. It is again one share for each of five trials, and a share is now 12. |
+| Two more seconds for the control lane's lead to move | Too loose. It has one second again, from when a worker first needs it. |
+| A job ended to make room is planted, and not real | Sound: no lane takes that input now, and the grid's and debugger's tests still run it. |
+| The storm of flips has more checkpoints | Sound: the floor stayed, and more bits flip. |
+| Placement with one more worker; an agreed digest in the full lane's test | Sound: the same questions, for three copies. |
+| Twins, audits, recalls, and outboxes under earlier semantics | They went with their mechanisms. `TestNothingThatOneCopyDoesWrongTakesEffect` demands more than they did. |

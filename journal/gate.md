@@ -84,6 +84,7 @@ And a copy whose state took two checkpoints to load started again for ever. A ti
 | Any reply in the simulator might come 2.5 s late | Too loose. Only one that a new leader or copy inherited, or that waits behind such a one, may now, counted from the handover. |
 | 120 copies started for a slow worker, up from 55 | Too loose. It is again one share for each of five trials, and a share is now 12. |
 | Two more seconds for the control lane's lead to move | Too loose. It has one second again, from when a worker first needs it. |
+| Offers by lanes' leaders count as prompt, except in the planted run | Too loose. They now count in neither run. |
 | A job ended to make room is planted, and not real | Sound: no lane takes that input now, and the grid's and debugger's tests still run it. |
 | The storm of flips has more checkpoints | Sound: the floor stayed, and more bits flip. |
 | Placement with one more worker; an agreed digest in the full lane's test | Sound: the same questions, for three copies. |

@@ -38,7 +38,7 @@ func untilFirstOffer(t *testing.T, seed uint64, announce bool) time.Duration {
 			}
 		case *meshpb.Offer:
 			// A lane's leader can poll a replica on its own node, and no link loses that.
-			if offered == 0 && (announce || !ofDataLane(from)) && to == (actor.Addr{Node: next, Port: actor.LanePort(lane)}) {
+			if offered == 0 && !ofDataLane(from) && to == (actor.Addr{Node: next, Port: actor.LanePort(lane)}) {
 				offered = w.net.Now()
 			}
 		case *meshpb.Leader:

@@ -42,5 +42,6 @@ A copy of `client.json` from before the founding, on another machine, is the sam
 In 40 foundings on real processes, up to three commands ran at once, and commands and nodes were killed just as a node began. Two more were broken off for 40 s with one or two of five nodes not begun, and then lost power. A repeated `cluster wait` finished all.
 
 Those two showed two faults, both mended. The status advised only restoring disks or `--accept-loss`; it now also names `cluster wait`. And a lane that began late was passed over, so the first job was job 2.
+Repeating the test of interruptions on busy cores showed a worse one: [a cluster that never archived](bugs/an-interrupted-founding-never-archived.md).
 
 The tests of `ran/` went with it, and `TestEmptyFoldersOnEveryNodeFoundNoSecondCluster` keeps their promise. `--offline` is now refused where it gave a name twice. The tests of a stalled agent and a hanging S3 found first, and then assert what they did; that of a hung folder also tries to found.

@@ -235,6 +235,29 @@ func foundAndDie(t *testing.T, c *nodetest.Cluster) {
 	must(t, os.WriteFile(c.ClientPath(), spent, 0o600))
 }
 
+// stopAndUndo takes folders back to just after the right was spent.
+func stopAndUndo(t *testing.T, c *nodetest.Cluster, pattern string) {
+	c.Stop(c.Nodes()...)
+	files, _ := filepath.Glob(c.Resolve(pattern))
+	for _, file := range files {
+		if filepath.Base(file) != "founding" {
+			must(t, os.RemoveAll(file))
+		}
+	}
+}
+
+// The archive has the lineage's folder, but not its origin.
+func TestAFoundingThatBrokeOffInTheArchiveFinishesThere(t *testing.T) {
+	c := unfounded(t, "archive")
+	foundAndDie(t, c)
+	stopAndUndo(t, c, "data/*/*")
+	stopAndUndo(t, c, "archive/lineage-*/*")
+	foundAndRun(t, c)
+	if held, err := c.OpenArchive().Lineages(t.Context()); err != nil || len(held) != 1 || !held[0].Origin.GetFounded() {
+		t.Errorf("the archive has %v; error %v", held, err)
+	}
+}
+
 func TestASpentRightFoundsNothingOverItsOwnHistory(t *testing.T) {
 	c := unfounded(t, "archive")
 	c.CheckpointEvery.Duration = 300 * time.Millisecond
@@ -244,14 +267,7 @@ func TestASpentRightFoundsNothingOverItsOwnHistory(t *testing.T) {
 		held, err := c.OpenArchive().Lineages(t.Context())
 		return err == nil && held[0].Epoch > 0
 	})
-	c.Stop(c.Nodes()...)
-	// The folders go back to just before the lanes began.
-	files, _ := filepath.Glob(c.Resolve("data/*/*"))
-	for _, file := range files {
-		if filepath.Base(file) != "founding" {
-			must(t, os.RemoveAll(file))
-		}
-	}
+	stopAndUndo(t, c, "data/*/*")
 	c.Start(c.Nodes()...)
 	wantErrorWith(t, "already has this founding's history", c.Found(t.Context(), c.ClientPath()))
 	_ = wantNoJob(t, c)

@@ -177,7 +177,8 @@ func (n *Node) meetArchive(ctx context.Context, asked *journalpb.FoundRequest) (
 	if at >= 0 && held[at].Epoch > 0 && slices.Contains(n.record.Founding.Lanes[model.ControlLane].Founders, uint32(n.record.Self)) {
 		return false, refuse(fmt.Errorf("archive %s already has this founding's history; to go on from it, use `reprise restore`", kept.Location()))
 	}
-	return at < 0, nil
+	// A naming that broke off may have left the lineage's folder without its origin.
+	return at < 0 || held[at].Origin == nil, nil
 }
 
 // begin gives leave once the call has ended, since the node's new start closes its connections.

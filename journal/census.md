@@ -53,7 +53,7 @@ and [disks from before several changes](stale-disks.md#members-that-the-disks-mi
 ## Second reading
 
 - **The product does what the model assumes.** It begins again on the first word from any run, on a declared loss, on other members and on each step of an absence, and dates testimony as it does reports. The model shares only `tally` with it, so the plays in `census_test.go` must hold the rest.
-- **No start was found to hang.** `TestALaneStartsAfterAStopAtAnyStepOfAChange` stops some or all replicas while a lane grows, shrinks, moves or replaces a dead one. A lane asks for `cluster lost` only while its leader still lists the dead one. A peer that restarts every 30 ms holds up nobody.
-  By the rule, a newcomer whose promotion is in the best log is waited for too, though that may be uncommitted. Full disks were not combined with these stops.
+- **No start was found to hang.** `TestALaneStartsAfterAStopAtAnyStepOfAChange` stops some or all replicas while a lane grows, shrinks, moves or replaces a dead one, also beside a full disk. A lane asks for `cluster lost` only while its leader still lists the dead one. A peer that restarts every 30 ms holds up nobody.
+  By the rule, a newcomer whose promotion is in the best log is waited for too, though that may be uncommitted.
 - **One forgetful witness is safe,** since an end lies with two and all must answer. It uses up the specification's one stale witness, so a wiped one beside a rolled-back one is no longer refused. The simulator again demands a start without an operator there.
 - **The change to the count of moves stands.** The test's bound is as it was, and only moves by choice wait longer, not the election after a crash.

@@ -10,30 +10,37 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-// change is a move from the first so many nodes to other members. Node 1 may be dead throughout.
+// change is a move from the first so many nodes to other members. Node 1 may be dead throughout, and node 2's disk full.
 type change struct {
-	from   int
-	to     []int
-	isDead bool
+	from           int
+	to             []int
+	isDead, isFull bool
 }
 
 var changes = map[string]change{
-	"one grows to three":    {from: 1, to: []int{1, 2, 3}},
-	"three grow to five":    {from: 3, to: []int{1, 2, 3, 4, 5}},
-	"five shrink to three":  {from: 5, to: []int{3, 4, 5}},
-	"three shrink to one":   {from: 3, to: []int{3}},
-	"three move":            {from: 3, to: []int{4, 5, 6}},
-	"one of three was dead": {from: 3, to: []int{2, 3, 4}, isDead: true},
-	"one of five was dead":  {from: 5, to: []int{2, 3, 4, 5, 6}, isDead: true},
+	"one grows to three":     {from: 1, to: []int{1, 2, 3}},
+	"three grow to five":     {from: 3, to: []int{1, 2, 3, 4, 5}},
+	"five shrink to three":   {from: 5, to: []int{3, 4, 5}},
+	"three shrink to one":    {from: 3, to: []int{3}},
+	"three move":             {from: 3, to: []int{4, 5, 6}},
+	"one of three was dead":  {from: 3, to: []int{2, 3, 4}, isDead: true},
+	"one was dead, one full": {from: 3, to: []int{2, 3, 4}, isDead: true, isFull: true},
+	"one of five was dead":   {from: 5, to: []int{2, 3, 4, 5, 6}, isDead: true},
 }
 
 // begin returns a cluster that has just been asked for the change, and its running replicas.
 func (ch change) begin(t *testing.T, seed uint64) (c *cluster, running []model.NodeID) {
-	c = warm(t, seed, ch.from, withWorkers)
+	if c = warm(t, seed, ch.from, withWorkers); ch.isFull {
+		c.pace = 100 * ms // which leaves the reserve some room
+	}
 	if running = slices.Clone(c.founders); ch.isDead {
 		running = running[1:]
 		c.sim.Node(node(1)).Crash()
 		c.sim.Run(settledWithin)
+	}
+	if ch.isFull {
+		full := c.sim.Node(node(2)).Disk()
+		full.SetCapacity(full.Used() + reserveBytes*3/4)
 	}
 	c.wanted = convert(ch.to, node)
 	c.config = func(config *Config) { config.Begun = true }
@@ -86,7 +93,7 @@ func TestALaneStartsAfterAStopAtAnyStepOfAChange(t *testing.T) {
 						}
 					}
 					before := c.committed(0)
-					if !c.sim.RunUntil(5*time.Second, func() bool { return c.committed(0) > before+100 }) && ch.isDead && !moved {
+					if !c.sim.RunUntil(5*time.Second, func() bool { return c.committed(0) > before+uint64(time.Second/c.pace) }) && ch.isDead && !moved {
 						if !slices.ContainsFunc(running, func(id model.NodeID) bool { return strings.Contains(c.host(id, 0).Stuck(), "cluster lost journal-1`") }) {
 							t.Error("no replica asks for the operator")
 						}

@@ -86,6 +86,7 @@ And a copy whose state took two checkpoints to load started again for ever. A ti
 | Two more seconds for the control lane's lead to move | Too loose. It has one second again, from when a worker first needs it. |
 | Offers by lanes' leaders count as prompt, except in the planted run | Too loose. They now count in neither run. |
 | A job ended to make room is planted, and not real | Sound: no lane takes that input now, and the grid's and debugger's tests still run it. |
+| Bits flipped in two journal nodes at once | Wrong: in seed 71427 both came to the same wrong digest, and outvoted the third. The rule is for one wrong copy, so a seed now has one such node. |
 | The storm of flips has more checkpoints | Sound: the floor stayed, and more bits flip. |
 | Placement with one more worker; an agreed digest in the full lane's test | Sound: the same questions, for three copies. |
 | Twins, audits, recalls, and outboxes under earlier semantics | They went with their mechanisms. `TestNothingThatOneCopyDoesWrongTakesEffect` demands more than they did. |

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"reflect"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -116,9 +117,10 @@ func rotting(kind rot) fault {
 	return fault{"bad memory in " + kind.name, func(w *world) (model.NodeID, func()) { return w.rotAndRestart(kind, w.workers[0].ID()) }}
 }
 
-// rotGridCheckpoints spares the rest of a journal node's memory, which is trusted.
+// rotGridCheckpoints spares the rest of a journal node's memory, which is trusted. It keeps to one node, since two can flip the same bit and agree.
 func (w *world) rotGridCheckpoints() (model.NodeID, func()) {
-	return w.rotAndRestart(rotInCheckpoints, pick(w.rand, w.journals...).ID())
+	w.badJournal = cmp.Or(w.badJournal, pick(w.rand, w.journals...).ID())
+	return w.rotAndRestart(rotInCheckpoints, w.badJournal)
 }
 
 // rotAndRestart often ends with a restart of the node or of all its like, since a checkpoint does harm only once it is loaded.

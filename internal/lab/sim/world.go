@@ -81,8 +81,10 @@ type world struct {
 	tamper []func(from, to actor.Addr, msg any) bool
 	// corrupted are the nodes in whose memory a bit has flipped, and outputs are those that have passed a gate.
 	corrupted map[model.NodeID]bool
-	outputs   []*meshpb.Output
-	heard     [providers]heardReplies
+	// badJournal is the one journal node whose memory may be bad, once it is drawn.
+	badJournal model.NodeID
+	outputs    []*meshpb.Output
+	heard      [providers]heardReplies
 	// unbudgeted stands for a bug that leaves crossings out of the workers' accounts.
 	unbudgeted bool
 	// misread, if set, stands for a bug between the journal and its readers.

@@ -300,11 +300,3 @@ func (l *Lane) relieve(shard int, s *Shard) {
 		l.retiring[shard] = laggards[len(laggards)-1]
 	}
 }
-
-// chooseKeeper puts first a worker that is fit to store the shard's checkpoints.
-func (l *Lane) chooseKeeper(shard int) {
-	workers, unfit := l.Workers[shard], append(l.laggards(shard), l.Spoiler)
-	if at := slices.IndexFunc(workers, func(n model.NodeID) bool { return !slices.Contains(unfit, n) }); at > 0 {
-		l.Workers[shard] = slices.Concat(workers[at:], workers[:at])
-	}
-}

@@ -39,7 +39,7 @@ type Shard struct {
 
 // Lane places the shards of one lane.
 type Lane struct {
-	// Workers holds each shard's workers, oldest first.
+	// Workers holds each shard's workers, its keeper first.
 	Workers [model.ShardsPerLane][]model.NodeID
 	// Spoiler is a worker that stores checkpoints only if no other can, or 0.
 	Spoiler model.NodeID
@@ -206,7 +206,7 @@ func (l *Lane) Tick(limit int, shards *[model.ShardsPerLane]Shard) {
 		}
 		l.relieve(shard, &shards[shard])
 		l.try(shard, &shards[shard])
-		l.chooseKeeper(shard)
+		l.chooseKeeper(shard, &shards[shard])
 	}
 	l.startMoves(shards)
 }

@@ -180,7 +180,7 @@ func (p *plan) drainJournal(id uint32, successorName string) error {
 		if at := slices.Index(target, id); at >= 0 {
 			free := p.candidates(target)
 			if len(free) == 0 {
-				return fmt.Errorf("no other journal node is up and can take lane %d from %s; add one first", lane, name(id))
+				return p.awaitCandidate(lane, id)
 			}
 			if target[at] = free[0]; slices.Contains(free, uint32(successor)) {
 				target[at] = uint32(successor)
@@ -192,6 +192,17 @@ func (p *plan) drainJournal(id uint32, successorName string) error {
 		p.await("%s has yet to delete %d lanes", name(id), n)
 	}
 	return nil
+}
+
+// awaitCandidate waits for a node that could take a leaver's replica, since one may be silent for only a moment.
+func (p *plan) awaitCandidate(lane int, leaver uint32) error {
+	for _, node := range p.next.Nodes {
+		if !slices.Contains(p.next.Drained, node.Id) && !slices.Contains(p.next.Lanes[lane].Replicas, node.Id) {
+			p.await("%s could take lane %d from %s, but is not up; start it, or add another", name(node.Id), lane, name(leaver))
+			return nil
+		}
+	}
+	return fmt.Errorf("no other journal node can take lane %d from %s; add one first", lane, name(leaver))
 }
 
 // balance evens out replicas, and then leaders. Each lane moves once in a step.

@@ -179,3 +179,15 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestADrainWaitsForASpareThatIsSilent(t *testing.T) {
+	g := newGrid(t, 4, 1)
+	drain := &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Drain{Drain: &reprisev1.DrainNode{Node: "journal-1"}}}
+	g.down = []uint32{journal(4)}
+	if _, _, err := Step(g.topology, g.status(), drain); err != nil {
+		t.Fatalf("it gave up: %v", err)
+	}
+	g.change(drain, "journal-4 could take lane 0")
+	g.down = nil
+	g.change(drain, "")
+}

@@ -94,7 +94,8 @@ from, and *early trials* are the measurements behind it.
 | [history-index](history-index.md) | Finding one job's inputs in a lane |
 | [telemetry-cache](telemetry-cache.md) | Telemetry as a cache, and whether compression pays |
 | [archive](archive.md) | Receipts, compression, where a restore ends, and what follows an accepted loss |
-| [archive-store](archive-store.md) | The archive behind a small interface, and a generator of recoveries and restores |
+| [archive-store](archive-store.md) | One interface over a folder, S3 and memory, and noticing lost segments |
+| [lineage-generator](lineage-generator.md) | Seeded recoveries and restores, and what they found |
 | [one-job](one-job.md) | Replaying and searching one job at a cost that follows its own work |
 | [lost-checkpoints](lost-checkpoints.md) | Reading the past when every copy of a checkpoint is gone |
 | [bulk](bulk.md) | Checkpoints outside the log, large results, and full disks |

@@ -58,17 +58,24 @@ func TestAnUpgradeOutlivesItsLeaderBetweenTheClosingSealAndTheSwitch(t *testing.
 				}
 			})
 			var dying []uint64 // the terms of the leaders that die
+			var closing uint64 // the index of the closing seal, whose commit the latest of them awaits
 			w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
 				m, _ := msg.(*meshpb.ReplicaMessage)
-				at := slices.IndexFunc(m.GetRaft().GetEntries(), switchesRules)
-				if at < 0 || to.Port != actor.LanePort(model.ControlLane) {
+				sent := m.GetRaft()
+				if to.Port != actor.LanePort(model.ControlLane) {
 					return true
 				}
-				sent := m.GetRaft()
-				if leader := w.net.Node(from.Node); !slices.Contains(dying, sent.Term) && len(dying) <= int(seed%2) {
-					dying = append(dying, sent.Term)
+				if leader := w.net.Node(from.Node); closing != 0 && sent.GetCommit() >= closing {
+					closing = 0
 					w.net.After(w.between(0, 10*time.Millisecond), leader.Crash)
 					w.net.After(w.between(20*time.Millisecond, time.Second), leader.Start)
+				}
+				at := slices.IndexFunc(sent.GetEntries(), switchesRules)
+				if at < 0 {
+					return true
+				}
+				if !slices.Contains(dying, sent.Term) && len(dying) <= int(seed%2) {
+					dying, closing = append(dying, sent.Term), sent.Entries[at].Index-1
 				}
 				if slices.Contains(dying, sent.Term) {
 					sent.Entries = sent.Entries[:at]

@@ -11,6 +11,7 @@ from qiskit import QuantumCircuit
 from qiskit.providers import JobStatus
 
 import reprise
+from reprise import _ending
 from reprise.qiskit import get_backend
 
 
@@ -49,17 +50,57 @@ def test_a_session_that_is_left_open_ends_as_the_last_script_that_used_it_did(cl
         return left_by_script(cluster, client, user, opening, ending)
 
     kill = "os.kill(os.getpid(), 9)"
-    clean = [leave(""), leave("sys.exit()", "client.book('quantum', 1, expire=8)")]
+    clean = [leave(""), leave("sys.exit()", "client.book('quantum', 1, expire=8)"), leave("raise SystemExit(0)")]
     died = {
         leave("{}['11']"): "script raised KeyError: '11'",
+        leave("sys.exit(1)"): "script raised SystemExit: 1",
+        leave("raise SystemExit(1)"): "script raised SystemExit: 1",
         leave("raise KeyboardInterrupt"): "script raised KeyboardInterrupt",
         leave(f"os.wait() if os.fork() else sys.exit(); {kill}"): "nobody used or closed it",
         leave(kill, f"client.attach({leave('').id})"): "nobody used or closed it",
     }
-    assert [job.result(60) for job in clean] == [{"rule": "expired"}] * 2
+    assert [job.result(60) for job in clean] == [{"rule": "expired"}] * 3
     for job, words in died.items():
         with pytest.raises(reprise.JobFailed, match=words):
             job.result(60)
+
+
+WATCHED = """
+import atexit, contextlib, runpy, sys, threading
+if {crowded} and hasattr(sys, "monitoring"):
+    for tool in 3, 4:
+        sys.monitoring.use_tool_id(tool, "another")
+watch = runpy.run_path(sys.argv[1])
+atexit.register(lambda: print(watch["fatal_error"]() is not None))
+{ending}
+"""
+
+
+@pytest.mark.parametrize("crowded", [False, True])
+@pytest.mark.parametrize(
+    "ending",
+    [
+        "",
+        "sys.exit(0)",
+        "sys.exit(2)",
+        "sys.exit('no luck')",
+        "raise SystemExit(1)",
+        "exit(1)",
+        "1 / 0",
+        "with contextlib.nullcontext(): sys.exit()",
+        "with contextlib.suppress(SystemExit): sys.exit(1)",
+        "with contextlib.suppress(SystemExit): sys.exit(0)\nraise SystemExit(1)",
+        "try: sys.exit(0)\nfinally: len('')",
+        "try: sys.exit(0)\nexcept KeyError: pass",
+        "try: 1 / 0\nexcept Exception: sys.exit(1)",
+        "try: 1 / 0\nexcept Exception: sys.exit(0)",
+        "threading.Thread(target=sys.exit, args=[1]).start()",
+    ],
+)
+def test_a_script_has_failed_if_its_exit_status_says_so(ending, crowded):
+    command = [sys.executable, "-c", WATCHED.format(ending=ending, crowded=crowded), _ending.__file__]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert done.stdout.strip() == str(done.returncode != 0), done.stderr
 
 
 def test_a_script_that_timed_out_fails_its_session_after_its_commands_have_run(client):

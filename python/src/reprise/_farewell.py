@@ -5,11 +5,11 @@ They are not closed, since another process may attach to a session, or run in a 
 
 import atexit
 import multiprocessing
-import sys
 import traceback
 from contextlib import closing, suppress
 from typing import cast
 
+from ._ending import fatal_error
 from ._fork import PerProcess
 from ._sender import Sender
 from ._transport import Transport
@@ -32,7 +32,7 @@ class _LeftOpen(PerProcess):
     def say_farewell(self) -> None:
         if multiprocessing.parent_process():  # Its exceptions are caught before they can be seen here.
             return
-        error = None if hasattr(sys, "ps1") else getattr(sys, "last_value", None)  # At a prompt, none ends the process.
+        error = fatal_error()
         word, sessions = {"exited": True if error is None else error_text(error)}, self.sessions.copy()
         for used in set(sessions.values()):
             make, arguments = used._recipe()  # The script may have closed its client.

@@ -20,7 +20,7 @@ The agent alone told 0 s of the third, which is how a Python session meets a sta
 A report needs a second of idleness, which bounds their rate. Judging by how far hashes lag would refund every job for one slow shard.
 
 **Limits.** Up to a second of each stall is charged. So is a stall that keeps a client from sending once its device has been idle for a second, since that looks like a slow client.
-If only the `Paused` is held up, and commands flow meanwhile, time that ran is refunded. An agent dates epochs for 18 hours, and refunds no more of one stall.
+An agent dates epochs for 18 hours, and refunds no more of one stall.
 
 **Tests.** `TestAStallInsideAWindowIsToldWithItsLength` and `TestAStallThatTheAgentAndTheCellBothReportIsRefundedOnce`.
 
@@ -34,8 +34,16 @@ If only the `Paused` is held up, and commands flow meanwhile, time that ran is r
 
 Every job succeeded, since these faults act on no process.
 
-A late `Paused` still refunds time that ran, and the test's case "only requests" is marked for it. The error favours the researcher, and is at most the cluster's own delay. A cure needs a second request at the end of every pause,
-and saved state in both the cell and the grid. It was not built.
-
 The test that `TestAStallInsideAWindowIsToldWithItsLength` replaced wanted any fault, so the new one is stricter. So are both tests of [the room](../../internal/lab/calendar/room_test.go), which name the one excused job and compare a bystander.
 The grid's transcripts changed only by `freed_room` and `expected_end`.
+
+## A late `Paused` refunded time that ran
+
+If only a cell's requests were held up, its commands flowed again after the pause, and the grid still refunded the whole delay. `Paused` alone cannot tell a cell that is behind from a slow way to the grid.
+
+Now the cell also sends `PauseEnded`, dated, at its next command or the window's end. The grid keeps a late pause until then, and refunds only up to the earlier of that date and the arrival of `Paused`.
+The cell had no command out in that time. It costs one more request for each pause of a second, a flag in the cell, and a list in the grid that is empty except after a stall. The fault comes only when the pause ends.
+
+**Rejected.** Refunding at once and charging again later would leave a false fault in the log. A word from the agent would race with `Paused`, while one cell's requests keep their order.
+
+**Tests.** The three cases of `TestAStallInsideAWindowIsToldWithItsLength` that hold up requests, and the last steps of `TestAStallThatTheAgentAndTheCellBothReportIsRefundedOnce`.

@@ -12,6 +12,7 @@ import (
 // leaveUnanswered comes before a window is given up. An agent that has yet to hear
 // of that may still run its commands, or leave its device running, so the grid must not hand the time on at once.
 func (c *Cell) leaveUnanswered(r *reservation) {
+	c.endPause(r)
 	sent := func(cmd *command) bool { return cmd.number != 0 }
 	if c.rules.LeasesWindows() && r.state != over && (r.busySince != 0 || slices.ContainsFunc(r.commands, sent)) {
 		r.busySince = 0
@@ -21,6 +22,7 @@ func (c *Cell) leaveUnanswered(r *reservation) {
 
 // noteBusy follows a command that is sent, or a result that answers none.
 func (c *Cell) noteBusy(r *reservation) {
+	c.endPause(r)
 	if r.busySince == 0 && r.state == granted && c.rules.LeasesWindows() {
 		r.busySince = c.now
 	}
@@ -70,11 +72,11 @@ func (c *Cell) tellAlone(request *journalpb.Request) {
 	c.flushRequests(false)
 }
 
-// settleBills lets the grid forget what was paid for the windows that ended before some time, up to the first that may yet turn out to be starved.
+// settleBills lets the grid forget what was paid for the windows that ended before some time, up to the first that may yet turn out to be starved or stalled.
 func (c *Cell) settleBills(before model.Time) {
 	c.spend(int64(c.reservations.len()) * fuelVisit)
 	for r := range c.reservations.all {
-		if r.busySince != 0 && r.window.end != 0 {
+		if (r.busySince != 0 || r.paused) && r.window.end != 0 {
 			before = min(before, r.window.end)
 		}
 	}

@@ -43,6 +43,8 @@ type reservation struct {
 	settings vm.Value
 	// busySince is the time since when it has always had a command at its agent, or has had results without one, or 0.
 	busySince model.Time
+	// paused says that the grid has been told of a pause, and not yet of its end.
+	paused bool
 
 	standing
 }
@@ -370,6 +372,7 @@ func (c *Cell) revoke(r *reservation, fault *journalpb.FaultNotice) {
 // conclude ends a reservation and tells its holder. Without a reason it has run
 // its time, and its commands may still get their outcomes.
 func (c *Cell) conclude(r *reservation, state reservationState, reason reprisev1.Reason) {
+	c.endPause(r)
 	if state == revoked {
 		c.leaveUnanswered(r)
 	}

@@ -124,6 +124,7 @@ func (c *Cell) abandonPlace(r *reservation) {
 // letGo stops holding a window that has come back. If the log shows its grant, it must show this too:
 // as after any release, results that are under way are delivered, whatever the grid revokes meanwhile.
 func (c *Cell) letGo(r *reservation) {
+	c.endPause(r)
 	if r.state == granted {
 		c.logReservation(reprisev1.ReservationEvent_KIND_RELEASED, r, noReason, 0)
 	}

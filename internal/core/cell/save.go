@@ -250,7 +250,12 @@ func (c *Cell) walkState(k *codec, r *reservation) {
 	if r.busySince != 0 {
 		state += isBusy
 	}
-	if bounded(k, &state, drafted, revoked+2*hasStanding+isBusy); state >= isBusy {
+	const isPaused = 2 * isBusy
+	if r.paused {
+		state += isPaused
+	}
+	bounded(k, &state, drafted, revoked+2*hasStanding+isPaused)
+	if r.paused, state = state >= isPaused, state%isPaused; state >= isBusy {
 		state -= isBusy
 		bounded(k, &r.busySince, 1, math.MaxInt64)
 	}

@@ -51,6 +51,9 @@ type generator struct {
 	leases *rand.Rand
 	// operators draws changes to memberships and to whole providers, or is nil.
 	operators *rand.Rand
+
+	pausedCell model.CellID
+	pauseEnd   *journalpb.PauseEnded
 }
 
 // Lanes from this seed on also have those inputs.
@@ -139,6 +142,10 @@ func (g *generator) addLeaseInputs(inputs []model.Input, sealed uint64) []model.
 	if sealed%16 == 8 {
 		pause := &journalpb.Paused{Device: "p0/0", Id: g.lastID[cell], At: int64(g.now - 1500*ms), End: int64(g.now)}
 		inputs = append(inputs, requests(cell, &journalpb.Request{Kind: &journalpb.Request_Paused{Paused: pause}}))
+		g.pausedCell, g.pauseEnd = cell, &journalpb.PauseEnded{Id: pause.Id, At: pause.End}
+	}
+	if sealed%16 == 10 && g.pauseEnd != nil {
+		inputs = append(inputs, requests(g.pausedCell, &journalpb.Request{Kind: &journalpb.Request_PauseEnded{PauseEnded: g.pauseEnd}}))
 	}
 	provider, ago := r.IntN(providerCount), g.now-model.Time(r.IntN(2000))*ms
 	if sealed%8 == 4 {

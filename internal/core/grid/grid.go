@@ -302,7 +302,9 @@ func (g *Grid) executeCalendarRequest(in *input, p *part, request *journalpb.Req
 	case request.GetStarved() != nil && set.LeasesWindows() && len(in.requests.Requests) == 1:
 		g.starved(in.ordinal, p, request.GetStarved())
 	case request.GetPaused() != nil && len(in.requests.Requests) == 1:
-		g.paused(in.ordinal, p, request.GetPaused())
+		g.paused(p, request.GetPaused())
+	case request.GetPauseEnded() != nil && len(in.requests.Requests) == 1:
+		g.pauseEnded(in.ordinal, p, request.GetPauseEnded())
 	case request.GetLost() != nil && set.RefundsFromTheFault():
 		g.redeem(p, request.GetLost())
 	case request.GetSettled() != 0 && set.RefundsFromTheFault():

@@ -78,6 +78,8 @@ type part struct {
 	withheld byID
 	// bills are those of its paid windows that are over, by id.
 	bills btree.Map[uint64, *bill]
+	// latePauses are the pauses that it told late and has yet to end, each up to when the grid heard of it.
+	latePauses []*journalpb.Paused
 
 	// decisions are this epoch's, as they are hashed. If start is set, it is sent in place of their first bareBytes.
 	decisions   []byte

@@ -203,9 +203,23 @@ func (g *Grid) starved(id uint64, p *part, s *journalpb.Starved) {
 		"a command did not reach %s in the last %d ms of its window; that time is refunded", device, lost/model.Time(time.Millisecond)))
 }
 
-// paused raises the fault of a window whose cell was so far behind, while its device had nothing to run.
-func (g *Grid) paused(id uint64, p *part, pause *journalpb.Paused) {
-	lost := spans.Span{Start: max(model.Time(pause.At), 0), End: min(max(model.Time(pause.End), 0), g.now())}
+// paused keeps a pause that is told late. Only its end shows for how much of the delay the device had nothing to run.
+func (g *Grid) paused(p *part, pause *journalpb.Paused) {
+	at, heard := max(pause.At, 0), min(max(pause.End, 0), int64(g.now()))
+	if model.Time(heard-at) >= model.Lease {
+		p.latePauses = append(p.latePauses, &journalpb.Paused{Device: shorten(pause.Device, maxName), Id: pause.Id, At: at, End: heard})
+	}
+}
+
+// pauseEnded raises the fault of a window whose cell was far behind, while its device had nothing to run.
+func (g *Grid) pauseEnded(id uint64, p *part, ended *journalpb.PauseEnded) {
+	i := slices.IndexFunc(p.latePauses, func(pause *journalpb.Paused) bool { return pause.Id == ended.Id })
+	if i < 0 {
+		return
+	}
+	pause := p.latePauses[i]
+	p.latePauses = slices.Delete(p.latePauses, i, i+1)
+	lost := spanBetween(pause.At, min(pause.End, max(ended.At, pause.At)))
 	if lost.Length() < model.Lease {
 		return
 	}

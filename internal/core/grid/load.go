@@ -210,6 +210,7 @@ func (g *Grid) loadJob(saved *journalpb.GridJob, devices []*device) error {
 	g.rememberRequest(j)
 	for i, p := range j.parts {
 		p.ended, p.idle, p.deferred = saved.Parts[i].Ended, saved.Parts[i].Idle, saved.Parts[i].Deferred
+		p.latePauses = slices.Clone(saved.Parts[i].LatePauses)
 		if p.borrows, p.plans = saved.Parts[i].Borrows, saved.Parts[i].Plans; len(p.deferred) > 0 {
 			g.backlogged = append(g.backlogged, p)
 		}

@@ -41,8 +41,15 @@ func TestAStallThatTheAgentAndTheCellBothReportIsRefundedOnce(t *testing.T) {
 		{`3s`, 20},
 		{`cell 1 paused{device:"p/0" id:1 at:3s end:21s}`, 20},
 		{`7s`, 20},
-		{`cell 1 paused{device:"p/0" id:1 at:5s end:21s}`, 15},
+		{`cell 1 pause_ended{id:1 at:4s}`, 20},
+		{`cell 1 paused{device:"p/0" id:1 at:5s end:21s}`, 20},
+		{`2s`, 20},
+		{`cell 1 pause_ended{id:1 at:12s}`, 15},
+		{`cell 1 pause_ended{id:1 at:12s}`, 15},
 		{`agent 1 heard{held_up{cell:` + fmt.Sprint(uint64(model.CellOf(1, 0, lanes))) + ` id:1 lost:6s end:10s stalled:true}}`, 14},
+		{`7s`, 14},
+		{`cell 1 paused{device:"p/0" id:1 at:13s end:21s}`, 14},
+		{`cell 1 pause_ended{id:1 at:15s}`, 12}, // Commands have run since.
 	} {
 		playEpoch(t, d, step.epoch)
 		if used := time.Duration(d.Query(parse(t, "usage:true", new(journalpb.Query))).Usage[0].Used); used.Round(time.Second)/time.Second != step.used {

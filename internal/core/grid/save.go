@@ -160,6 +160,7 @@ func (j *job) save() *journalpb.GridJob {
 
 func (p *part) save(packer *reservationPacker) *journalpb.GridPart {
 	saved := &journalpb.GridPart{Ended: p.ended, Idle: p.idle, Deferred: p.deferred, Reservations: packer.pack(p), Borrows: p.borrows, Plans: p.plans}
+	saved.LatePauses = slices.Clone(p.latePauses)
 	if c := p.clearing; c != nil {
 		saved.Clearing = &journalpb.GridClearing{Forfeit: c.forfeit, Ended: c.ended}
 	}

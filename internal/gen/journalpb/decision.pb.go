@@ -88,6 +88,7 @@ type Request struct {
 	//	*Request_Lost
 	//	*Request_Settled
 	//	*Request_Paused
+	//	*Request_PauseEnded
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -283,6 +284,15 @@ func (x *Request) GetPaused() *Paused {
 	return nil
 }
 
+func (x *Request) GetPauseEnded() *PauseEnded {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_PauseEnded); ok {
+			return x.PauseEnded
+		}
+	}
+	return nil
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -368,6 +378,11 @@ type Request_Paused struct {
 	Paused *Paused `protobuf:"bytes,40,opt,name=paused,proto3,oneof"`
 }
 
+type Request_PauseEnded struct {
+	// It is the only request of its crossing, which gives the fault its id. Since semantics 4.
+	PauseEnded *PauseEnded `protobuf:"bytes,41,opt,name=pause_ended,json=pauseEnded,proto3,oneof"`
+}
+
 func (*Request_Book) isRequest_Kind() {}
 
 func (*Request_Claim) isRequest_Kind() {}
@@ -401,6 +416,8 @@ func (*Request_Lost) isRequest_Kind() {}
 func (*Request_Settled) isRequest_Kind() {}
 
 func (*Request_Paused) isRequest_Kind() {}
+
+func (*Request_PauseEnded) isRequest_Kind() {}
 
 // Asks for a refund of the time that windows have lost to a fault so far.
 type Lost struct {
@@ -659,6 +676,60 @@ func (x *Paused) GetEnd() int64 {
 	return 0
 }
 
+// A window that had paused has a command or a result again, or is over.
+type PauseEnded struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The cell's time.
+	At            int64 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseEnded) Reset() {
+	*x = PauseEnded{}
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseEnded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseEnded) ProtoMessage() {}
+
+func (x *PauseEnded) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseEnded.ProtoReflect.Descriptor instead.
+func (*PauseEnded) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PauseEnded) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *PauseEnded) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 // Books different devices for the same time, all or none. The first gives the time for all.
 type Together struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -669,7 +740,7 @@ type Together struct {
 
 func (x *Together) Reset() {
 	*x = Together{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +752,7 @@ func (x *Together) String() string {
 func (*Together) ProtoMessage() {}
 
 func (x *Together) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +765,7 @@ func (x *Together) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Together.ProtoReflect.Descriptor instead.
 func (*Together) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Together) GetBooks() []*Book {
@@ -732,7 +803,7 @@ type Book struct {
 
 func (x *Book) Reset() {
 	*x = Book{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +815,7 @@ func (x *Book) String() string {
 func (*Book) ProtoMessage() {}
 
 func (x *Book) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +828,7 @@ func (x *Book) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Book.ProtoReflect.Descriptor instead.
 func (*Book) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Book) GetId() uint64 {
@@ -858,7 +929,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +941,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +954,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Resume) GetId() uint64 {
@@ -920,7 +991,7 @@ type ReservationSet struct {
 
 func (x *ReservationSet) Reset() {
 	*x = ReservationSet{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1003,7 @@ func (x *ReservationSet) String() string {
 func (*ReservationSet) ProtoMessage() {}
 
 func (x *ReservationSet) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1016,7 @@ func (x *ReservationSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationSet.ProtoReflect.Descriptor instead.
 func (*ReservationSet) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReservationSet) GetIds() []uint64 {
@@ -981,7 +1052,7 @@ type Escalate struct {
 
 func (x *Escalate) Reset() {
 	*x = Escalate{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1064,7 @@ func (x *Escalate) String() string {
 func (*Escalate) ProtoMessage() {}
 
 func (x *Escalate) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1077,7 @@ func (x *Escalate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escalate.ProtoReflect.Descriptor instead.
 func (*Escalate) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Escalate) GetProcess() uint64 {
@@ -1041,7 +1112,7 @@ type Idle struct {
 
 func (x *Idle) Reset() {
 	*x = Idle{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1124,7 @@ func (x *Idle) String() string {
 func (*Idle) ProtoMessage() {}
 
 func (x *Idle) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1137,7 @@ func (x *Idle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Idle.ProtoReflect.Descriptor instead.
 func (*Idle) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Idle) GetSent() []uint64 {
@@ -1096,7 +1167,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1179,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1192,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ended) GetState() reprisev1.JobState {
@@ -1155,7 +1226,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1238,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1251,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Decisions) GetDecisions() []*Decision {
@@ -1222,7 +1293,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1305,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1318,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Decision) GetKind() isDecision_Kind {
@@ -1575,7 +1646,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1658,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1671,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Succession) GetProvider() string {
@@ -1629,7 +1700,7 @@ type Slow struct {
 
 func (x *Slow) Reset() {
 	*x = Slow{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1712,7 @@ func (x *Slow) String() string {
 func (*Slow) ProtoMessage() {}
 
 func (x *Slow) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1725,7 @@ func (x *Slow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slow.ProtoReflect.Descriptor instead.
 func (*Slow) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Slow) GetWorker() uint32 {
@@ -1696,7 +1767,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1779,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1792,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Start) GetOwner() string {
@@ -1818,7 +1889,7 @@ type StartRef struct {
 
 func (x *StartRef) Reset() {
 	*x = StartRef{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1901,7 @@ func (x *StartRef) String() string {
 func (*StartRef) ProtoMessage() {}
 
 func (x *StartRef) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1914,7 @@ func (x *StartRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRef.ProtoReflect.Descriptor instead.
 func (*StartRef) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StartRef) GetCell() uint64 {
@@ -1872,7 +1943,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1955,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1968,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Link) GetName() string {
@@ -1944,7 +2015,7 @@ type Granted struct {
 
 func (x *Granted) Reset() {
 	*x = Granted{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2027,7 @@ func (x *Granted) String() string {
 func (*Granted) ProtoMessage() {}
 
 func (x *Granted) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2040,7 @@ func (x *Granted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Granted.ProtoReflect.Descriptor instead.
 func (*Granted) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{20}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Granted) GetId() uint64 {
@@ -2033,7 +2104,7 @@ type Moved struct {
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2116,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2129,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{21}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Moved) GetId() uint64 {
@@ -2098,7 +2169,7 @@ type Shared struct {
 
 func (x *Shared) Reset() {
 	*x = Shared{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2181,7 @@ func (x *Shared) String() string {
 func (*Shared) ProtoMessage() {}
 
 func (x *Shared) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2194,7 @@ func (x *Shared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shared.ProtoReflect.Descriptor instead.
 func (*Shared) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{22}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Shared) GetId() uint64 {
@@ -2164,7 +2235,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2247,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2260,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{23}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Refused) GetId() uint64 {
@@ -2224,7 +2295,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2307,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2320,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{24}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Waiting) GetId() uint64 {
@@ -2314,7 +2385,7 @@ type FaultNotice struct {
 
 func (x *FaultNotice) Reset() {
 	*x = FaultNotice{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2397,7 @@ func (x *FaultNotice) String() string {
 func (*FaultNotice) ProtoMessage() {}
 
 func (x *FaultNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2410,7 @@ func (x *FaultNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultNotice.ProtoReflect.Descriptor instead.
 func (*FaultNotice) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{25}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FaultNotice) GetFault() uint64 {
@@ -2419,7 +2490,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2502,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2515,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{26}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Window) GetCell() uint64 {
@@ -2534,7 +2605,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[27]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2617,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[27]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2630,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{27}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Schedule) GetAgent() uint32 {
@@ -2624,7 +2695,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"!reprise/journal/v1/decision.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x16reprise/v1/types.proto\"C\n" +
 	"\bRequests\x127\n" +
-	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xb3\x06\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xf6\x06\n" +
 	"\aRequest\x12.\n" +
 	"\x04book\x18\x01 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x04book\x120\n" +
 	"\x05claim\x18\x02 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x05claim\x12>\n" +
@@ -2645,7 +2716,9 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\astarved\x18\x0e \x01(\v2\x1b.reprise.journal.v1.StarvedH\x00R\astarved\x12.\n" +
 	"\x04lost\x18\x0f \x01(\v2\x18.reprise.journal.v1.LostH\x00R\x04lost\x12\x1a\n" +
 	"\asettled\x18\x10 \x01(\x03H\x00R\asettled\x124\n" +
-	"\x06paused\x18( \x01(\v2\x1a.reprise.journal.v1.PausedH\x00R\x06pausedB\x06\n" +
+	"\x06paused\x18( \x01(\v2\x1a.reprise.journal.v1.PausedH\x00R\x06paused\x12A\n" +
+	"\vpause_ended\x18) \x01(\v2\x1e.reprise.journal.v1.PauseEndedH\x00R\n" +
+	"pauseEndedB\x06\n" +
 	"\x04kind\"\x84\x01\n" +
 	"\x04Lost\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x127\n" +
@@ -2663,7 +2736,11 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x10\n" +
-	"\x03end\x18\x04 \x01(\x03R\x03end\":\n" +
+	"\x03end\x18\x04 \x01(\x03R\x03end\",\n" +
+	"\n" +
+	"PauseEnded\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\":\n" +
 	"\bTogether\x12.\n" +
 	"\x05books\x18\x01 \x03(\v2\x18.reprise.journal.v1.BookR\x05books\"\xd7\x02\n" +
 	"\x04Book\x12\x0e\n" +
@@ -2828,7 +2905,7 @@ func file_reprise_journal_v1_decision_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_decision_proto_rawDescData
 }
 
-var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*Requests)(nil),          // 0: reprise.journal.v1.Requests
 	(*Request)(nil),           // 1: reprise.journal.v1.Request
@@ -2836,89 +2913,91 @@ var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*Receipt)(nil),           // 3: reprise.journal.v1.Receipt
 	(*Starved)(nil),           // 4: reprise.journal.v1.Starved
 	(*Paused)(nil),            // 5: reprise.journal.v1.Paused
-	(*Together)(nil),          // 6: reprise.journal.v1.Together
-	(*Book)(nil),              // 7: reprise.journal.v1.Book
-	(*Resume)(nil),            // 8: reprise.journal.v1.Resume
-	(*ReservationSet)(nil),    // 9: reprise.journal.v1.ReservationSet
-	(*Escalate)(nil),          // 10: reprise.journal.v1.Escalate
-	(*Idle)(nil),              // 11: reprise.journal.v1.Idle
-	(*Ended)(nil),             // 12: reprise.journal.v1.Ended
-	(*Decisions)(nil),         // 13: reprise.journal.v1.Decisions
-	(*Decision)(nil),          // 14: reprise.journal.v1.Decision
-	(*Succession)(nil),        // 15: reprise.journal.v1.Succession
-	(*Slow)(nil),              // 16: reprise.journal.v1.Slow
-	(*Start)(nil),             // 17: reprise.journal.v1.Start
-	(*StartRef)(nil),          // 18: reprise.journal.v1.StartRef
-	(*Link)(nil),              // 19: reprise.journal.v1.Link
-	(*Granted)(nil),           // 20: reprise.journal.v1.Granted
-	(*Moved)(nil),             // 21: reprise.journal.v1.Moved
-	(*Shared)(nil),            // 22: reprise.journal.v1.Shared
-	(*Refused)(nil),           // 23: reprise.journal.v1.Refused
-	(*Waiting)(nil),           // 24: reprise.journal.v1.Waiting
-	(*FaultNotice)(nil),       // 25: reprise.journal.v1.FaultNotice
-	(*Window)(nil),            // 26: reprise.journal.v1.Window
-	(*Schedule)(nil),          // 27: reprise.journal.v1.Schedule
-	(reprisev1.Domain)(0),     // 28: reprise.v1.Domain
-	(reprisev1.Reason)(0),     // 29: reprise.v1.Reason
-	(reprisev1.JobState)(0),   // 30: reprise.v1.JobState
-	(*reprisev1.Payload)(nil), // 31: reprise.v1.Payload
-	(*reprisev1.Author)(nil),  // 32: reprise.v1.Author
-	(*reprisev1.JobSpec)(nil), // 33: reprise.v1.JobSpec
-	(*Program)(nil),           // 34: reprise.journal.v1.Program
-	(*Loan)(nil),              // 35: reprise.journal.v1.Loan
-	(reprisev1.Action)(0),     // 36: reprise.v1.Action
+	(*PauseEnded)(nil),        // 6: reprise.journal.v1.PauseEnded
+	(*Together)(nil),          // 7: reprise.journal.v1.Together
+	(*Book)(nil),              // 8: reprise.journal.v1.Book
+	(*Resume)(nil),            // 9: reprise.journal.v1.Resume
+	(*ReservationSet)(nil),    // 10: reprise.journal.v1.ReservationSet
+	(*Escalate)(nil),          // 11: reprise.journal.v1.Escalate
+	(*Idle)(nil),              // 12: reprise.journal.v1.Idle
+	(*Ended)(nil),             // 13: reprise.journal.v1.Ended
+	(*Decisions)(nil),         // 14: reprise.journal.v1.Decisions
+	(*Decision)(nil),          // 15: reprise.journal.v1.Decision
+	(*Succession)(nil),        // 16: reprise.journal.v1.Succession
+	(*Slow)(nil),              // 17: reprise.journal.v1.Slow
+	(*Start)(nil),             // 18: reprise.journal.v1.Start
+	(*StartRef)(nil),          // 19: reprise.journal.v1.StartRef
+	(*Link)(nil),              // 20: reprise.journal.v1.Link
+	(*Granted)(nil),           // 21: reprise.journal.v1.Granted
+	(*Moved)(nil),             // 22: reprise.journal.v1.Moved
+	(*Shared)(nil),            // 23: reprise.journal.v1.Shared
+	(*Refused)(nil),           // 24: reprise.journal.v1.Refused
+	(*Waiting)(nil),           // 25: reprise.journal.v1.Waiting
+	(*FaultNotice)(nil),       // 26: reprise.journal.v1.FaultNotice
+	(*Window)(nil),            // 27: reprise.journal.v1.Window
+	(*Schedule)(nil),          // 28: reprise.journal.v1.Schedule
+	(reprisev1.Domain)(0),     // 29: reprise.v1.Domain
+	(reprisev1.Reason)(0),     // 30: reprise.v1.Reason
+	(reprisev1.JobState)(0),   // 31: reprise.v1.JobState
+	(*reprisev1.Payload)(nil), // 32: reprise.v1.Payload
+	(*reprisev1.Author)(nil),  // 33: reprise.v1.Author
+	(*reprisev1.JobSpec)(nil), // 34: reprise.v1.JobSpec
+	(*Program)(nil),           // 35: reprise.journal.v1.Program
+	(*Loan)(nil),              // 36: reprise.journal.v1.Loan
+	(reprisev1.Action)(0),     // 37: reprise.v1.Action
 }
 var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Requests.requests:type_name -> reprise.journal.v1.Request
-	7,  // 1: reprise.journal.v1.Request.book:type_name -> reprise.journal.v1.Book
-	7,  // 2: reprise.journal.v1.Request.claim:type_name -> reprise.journal.v1.Book
-	9,  // 3: reprise.journal.v1.Request.release:type_name -> reprise.journal.v1.ReservationSet
-	9,  // 4: reprise.journal.v1.Request.forfeit:type_name -> reprise.journal.v1.ReservationSet
-	10, // 5: reprise.journal.v1.Request.escalate:type_name -> reprise.journal.v1.Escalate
-	11, // 6: reprise.journal.v1.Request.idle:type_name -> reprise.journal.v1.Idle
-	12, // 7: reprise.journal.v1.Request.ended:type_name -> reprise.journal.v1.Ended
-	9,  // 8: reprise.journal.v1.Request.keep:type_name -> reprise.journal.v1.ReservationSet
-	6,  // 9: reprise.journal.v1.Request.together:type_name -> reprise.journal.v1.Together
+	8,  // 1: reprise.journal.v1.Request.book:type_name -> reprise.journal.v1.Book
+	8,  // 2: reprise.journal.v1.Request.claim:type_name -> reprise.journal.v1.Book
+	10, // 3: reprise.journal.v1.Request.release:type_name -> reprise.journal.v1.ReservationSet
+	10, // 4: reprise.journal.v1.Request.forfeit:type_name -> reprise.journal.v1.ReservationSet
+	11, // 5: reprise.journal.v1.Request.escalate:type_name -> reprise.journal.v1.Escalate
+	12, // 6: reprise.journal.v1.Request.idle:type_name -> reprise.journal.v1.Idle
+	13, // 7: reprise.journal.v1.Request.ended:type_name -> reprise.journal.v1.Ended
+	10, // 8: reprise.journal.v1.Request.keep:type_name -> reprise.journal.v1.ReservationSet
+	7,  // 9: reprise.journal.v1.Request.together:type_name -> reprise.journal.v1.Together
 	4,  // 10: reprise.journal.v1.Request.starved:type_name -> reprise.journal.v1.Starved
 	2,  // 11: reprise.journal.v1.Request.lost:type_name -> reprise.journal.v1.Lost
 	5,  // 12: reprise.journal.v1.Request.paused:type_name -> reprise.journal.v1.Paused
-	3,  // 13: reprise.journal.v1.Lost.receipts:type_name -> reprise.journal.v1.Receipt
-	7,  // 14: reprise.journal.v1.Together.books:type_name -> reprise.journal.v1.Book
-	28, // 15: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
-	8,  // 16: reprise.journal.v1.Book.resume:type_name -> reprise.journal.v1.Resume
-	29, // 17: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
-	30, // 18: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
-	31, // 19: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
-	14, // 20: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
-	17, // 21: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
-	20, // 22: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
-	23, // 23: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
-	24, // 24: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
-	25, // 25: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
-	30, // 26: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
-	21, // 27: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
-	22, // 28: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
-	15, // 29: reprise.journal.v1.Decision.succession:type_name -> reprise.journal.v1.Succession
-	16, // 30: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
-	32, // 31: reprise.journal.v1.Decision.author:type_name -> reprise.v1.Author
-	33, // 32: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
-	34, // 33: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
-	19, // 34: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
-	18, // 35: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
-	35, // 36: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
-	32, // 37: reprise.journal.v1.Start.author:type_name -> reprise.v1.Author
-	28, // 38: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
-	29, // 39: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
-	29, // 40: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
-	36, // 41: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
-	2,  // 42: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
-	26, // 43: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
-	26, // 44: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	6,  // 13: reprise.journal.v1.Request.pause_ended:type_name -> reprise.journal.v1.PauseEnded
+	3,  // 14: reprise.journal.v1.Lost.receipts:type_name -> reprise.journal.v1.Receipt
+	8,  // 15: reprise.journal.v1.Together.books:type_name -> reprise.journal.v1.Book
+	29, // 16: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
+	9,  // 17: reprise.journal.v1.Book.resume:type_name -> reprise.journal.v1.Resume
+	30, // 18: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
+	31, // 19: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
+	32, // 20: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
+	15, // 21: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
+	18, // 22: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
+	21, // 23: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
+	24, // 24: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
+	25, // 25: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
+	26, // 26: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
+	31, // 27: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
+	22, // 28: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
+	23, // 29: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
+	16, // 30: reprise.journal.v1.Decision.succession:type_name -> reprise.journal.v1.Succession
+	17, // 31: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
+	33, // 32: reprise.journal.v1.Decision.author:type_name -> reprise.v1.Author
+	34, // 33: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
+	35, // 34: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
+	20, // 35: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
+	19, // 36: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
+	36, // 37: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
+	33, // 38: reprise.journal.v1.Start.author:type_name -> reprise.v1.Author
+	29, // 39: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
+	30, // 40: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
+	30, // 41: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
+	37, // 42: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
+	2,  // 43: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
+	27, // 44: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
+	27, // 45: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_decision_proto_init() }
@@ -2945,8 +3024,9 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Request_Lost)(nil),
 		(*Request_Settled)(nil),
 		(*Request_Paused)(nil),
+		(*Request_PauseEnded)(nil),
 	}
-	file_reprise_journal_v1_decision_proto_msgTypes[14].OneofWrappers = []any{
+	file_reprise_journal_v1_decision_proto_msgTypes[15].OneofWrappers = []any{
 		(*Decision_Start)(nil),
 		(*Decision_Granted)(nil),
 		(*Decision_Refused)(nil),
@@ -2973,7 +3053,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_decision_proto_rawDesc), len(file_reprise_journal_v1_decision_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

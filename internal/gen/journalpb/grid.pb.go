@@ -1108,7 +1108,9 @@ type GridPart struct {
 	Plans        bool          `protobuf:"varint,6,opt,name=plans,proto3" json:"plans,omitempty"`
 	Clearing     *GridClearing `protobuf:"bytes,7,opt,name=clearing,proto3" json:"clearing,omitempty"`
 	// In order of id. Since semantics 3.
-	Bills         []*GridBill `protobuf:"bytes,8,rep,name=bills,proto3" json:"bills,omitempty"`
+	Bills []*GridBill `protobuf:"bytes,8,rep,name=bills,proto3" json:"bills,omitempty"`
+	// The pauses that it told late and has yet to end, each up to when the grid heard of it. Since semantics 4.
+	LatePauses    []*Paused `protobuf:"bytes,40,rep,name=late_pauses,json=latePauses,proto3" json:"late_pauses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1195,6 +1197,13 @@ func (x *GridPart) GetClearing() *GridClearing {
 func (x *GridPart) GetBills() []*GridBill {
 	if x != nil {
 		return x.Bills
+	}
+	return nil
+}
+
+func (x *GridPart) GetLatePauses() []*Paused {
+	if x != nil {
+		return x.LatePauses
 	}
 	return nil
 }
@@ -1789,7 +1798,7 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\arefusal\x18\f \x01(\x0e2\x12.reprise.v1.ReasonR\arefusal\x12\x16\n" +
 	"\x06weight\x18\r \x01(\x03R\x06weight\x12\x16\n" +
 	"\x06payers\x18\x0e \x03(\tR\x06payers\x12\x12\n" +
-	"\x04loss\x18< \x01(\x04R\x04loss\"\xb0\x02\n" +
+	"\x04loss\x18< \x01(\x04R\x04loss\"\xed\x02\n" +
 	"\bGridPart\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12,\n" +
 	"\x04idle\x18\x02 \x01(\v2\x18.reprise.journal.v1.IdleR\x04idle\x12\x1a\n" +
@@ -1798,7 +1807,9 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\aborrows\x18\x05 \x01(\bR\aborrows\x12\x14\n" +
 	"\x05plans\x18\x06 \x01(\bR\x05plans\x12<\n" +
 	"\bclearing\x18\a \x01(\v2 .reprise.journal.v1.GridClearingR\bclearing\x122\n" +
-	"\x05bills\x18\b \x03(\v2\x1c.reprise.journal.v1.GridBillR\x05bills\"\xb3\x01\n" +
+	"\x05bills\x18\b \x03(\v2\x1c.reprise.journal.v1.GridBillR\x05bills\x12;\n" +
+	"\vlate_pauses\x18( \x03(\v2\x1a.reprise.journal.v1.PausedR\n" +
+	"latePauses\"\xb3\x01\n" +
 	"\bGridBill\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x18\n" +
@@ -1870,11 +1881,12 @@ var file_reprise_journal_v1_grid_proto_goTypes = []any{
 	(reprisev1.JobState)(0),    // 22: reprise.v1.JobState
 	(reprisev1.Reason)(0),      // 23: reprise.v1.Reason
 	(*Idle)(nil),               // 24: reprise.journal.v1.Idle
-	(*Ended)(nil),              // 25: reprise.journal.v1.Ended
-	(*reprisev1.Fault)(nil),    // 26: reprise.v1.Fault
-	(*Program)(nil),            // 27: reprise.journal.v1.Program
-	(*StartRef)(nil),           // 28: reprise.journal.v1.StartRef
-	(*Quota)(nil),              // 29: reprise.journal.v1.Quota
+	(*Paused)(nil),             // 25: reprise.journal.v1.Paused
+	(*Ended)(nil),              // 26: reprise.journal.v1.Ended
+	(*reprisev1.Fault)(nil),    // 27: reprise.v1.Fault
+	(*Program)(nil),            // 28: reprise.journal.v1.Program
+	(*StartRef)(nil),           // 29: reprise.journal.v1.StartRef
+	(*Quota)(nil),              // 30: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
 	2,  // 0: reprise.journal.v1.GridState.agents:type_name -> reprise.journal.v1.GridAgent
@@ -1901,17 +1913,18 @@ var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
 	24, // 21: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
 	11, // 22: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
 	10, // 23: reprise.journal.v1.GridPart.bills:type_name -> reprise.journal.v1.GridBill
-	25, // 24: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
-	26, // 25: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
-	27, // 26: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
-	28, // 27: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
-	29, // 28: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
-	15, // 29: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	25, // 24: reprise.journal.v1.GridPart.late_pauses:type_name -> reprise.journal.v1.Paused
+	26, // 25: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
+	27, // 26: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
+	28, // 27: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
+	29, // 28: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
+	30, // 29: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
+	15, // 30: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_grid_proto_init() }

@@ -11,7 +11,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // A long pause stands for a client that goes on only once it has the last outcome, so that its next command is not late.
@@ -46,17 +45,16 @@ func TestAStallInsideAWindowIsToldWithItsLength(t *testing.T) {
 		pause           float64
 		leastMs, mostMs int
 	}{
-		"workers":            {workers, 0.1, 5500, 7000},
-		"workers in a pause": {workers, 7, 4500, 6500},
-		"lane":               {lane, 0.1, 5500, 7500},
-		"only requests":      {requests, 1.2, 0, 0},
-		"only a pause":       {nothing, 7, 0, 0},
+		"workers":                        {workers, 0.1, 5500, 7000},
+		"workers in a pause":             {workers, 7, 4500, 6500},
+		"lane":                           {lane, 0.1, 5500, 7500},
+		"only requests":                  {requests, 1.2, 0, 0}, // Commands flow again a fifth of a second after the cell has said that they paused.
+		"requests in a pause":            {requests, 3, 1900, 2100},
+		"requests in a pause to the end": {requests, 20, 4500, 6500},
+		"only a pause":                   {nothing, 7, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if name == "only requests" { // Commands flow again a fifth of a second after the cell has said that they paused.
-				knownbug.Fails(t, `a stall of \d+ ms was told`)
-			}
 			w := cast(0, nil)
 			args := fmt.Sprintf(`{"pause": %v, "at": %v}`, c.pause, time.Duration(simnet.Origin).Seconds()+2)
 			w.net.After(500*time.Millisecond, func() {

@@ -490,10 +490,12 @@ func (*GetDelivered) Descriptor() ([]byte, []int) {
 
 // The relays have let go of every lane's replies through this epoch.
 type Delivered struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// A gateway with an older topology may not know all of those relays.
+	TopologyVersion uint64 `protobuf:"varint,2,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Delivered) Reset() {
@@ -529,6 +531,13 @@ func (*Delivered) Descriptor() ([]byte, []int) {
 func (x *Delivered) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Delivered) GetTopologyVersion() uint64 {
+	if x != nil {
+		return x.TopologyVersion
 	}
 	return 0
 }
@@ -667,9 +676,10 @@ const file_reprise_mesh_v1_gate_proto_rawDesc = "" +
 	"\x05offer\x18\x04 \x01(\v2\x16.reprise.mesh.v1.OfferH\x00R\x05offer\x123\n" +
 	"\x05reply\x18\x05 \x01(\v2\x1b.reprise.mesh.v1.OfferReplyH\x00R\x05replyB\x06\n" +
 	"\x04kind\"\x0e\n" +
-	"\fGetDelivered\"!\n" +
+	"\fGetDelivered\"L\n" +
 	"\tDelivered\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epochB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
+	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersionB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 
 var (
 	file_reprise_mesh_v1_gate_proto_rawDescOnce sync.Once

@@ -12,6 +12,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/journal/replies"
@@ -52,8 +53,9 @@ type Listener struct {
 	ctx     context.Context
 	address uint64
 	account Account
-	// unconfirmed belongs to the actor, which closes confirmed when it empties.
+	// unconfirmed belongs to the actor, which closes confirmed when it first empties.
 	unconfirmed map[model.NodeID]bool
+	confirmOnce sync.Once
 	confirmed   chan struct{}
 	// opened is the uptime at which the actor took it.
 	opened time.Duration
@@ -172,6 +174,11 @@ type listening struct {
 	// unannounced holds the addresses to send to the relays at the next flush.
 	unannounced []uint64
 	seen        *Recent[uint64, *seenReplies]
+	// met is the topology whose relays every listener has awaited. At metAt, it last gained one.
+	met   *journalpb.Topology
+	metAt time.Duration
+	// unsureAt is when some relay was last found to be in doubt.
+	unsureAt time.Duration
 }
 
 func newListening(env actor.Env, router *producer.Router, awaiting *awaiting) *listening {
@@ -188,7 +195,32 @@ func (r *listening) add(l *Listener) {
 	r.listeners[l.address], r.unannounced = append(r.listeners[l.address], l), append(r.unannounced, l.address)
 }
 
+// meet has the open listeners await each relay that has joined, since it may have had their replies before it was asked for them.
+func (r *listening) meet() {
+	now, topology := r.env.Uptime(), r.router.Topology()
+	if !r.relays.Sure(now) {
+		r.unsureAt = now
+	}
+	for _, node := range topology.Nodes {
+		if slices.ContainsFunc(r.met.GetNodes(), func(known *journalpb.JournalNode) bool { return known.Id == node.Id }) {
+			continue
+		}
+		r.metAt = now
+		for _, listeners := range r.listeners {
+			for _, l := range listeners {
+				l.unconfirmed[model.NodeID(node.Id)] = true
+				// While this node was out of touch, the relay may have let go of replies, and restarted.
+				if l.opened < r.unsureAt && now-r.unsureAt < replies.LongestTransit {
+					l.fail(ErrLost)
+				}
+			}
+		}
+	}
+	r.met = topology
+}
+
 func (r *listening) renew() {
+	r.meet()
 	for address, listeners := range r.listeners {
 		r.listeners[address] = slices.DeleteFunc(listeners, func(l *Listener) bool { return l.ctx.Err() != nil })
 		if len(r.listeners[address]) == 0 {
@@ -208,16 +240,16 @@ func (r *listening) renew() {
 }
 
 // reach takes word that the relays have let go of the replies through an epoch.
-func (r *listening) reach(through model.Epoch) {
+func (r *listening) reach(m *meshpb.Delivered) {
 	now := r.env.Uptime()
-	if !r.relays.Sure(now) {
+	if m.TopologyVersion > r.met.GetVersion() || !r.relays.Sure(now) {
 		return
 	}
 	for _, listeners := range r.listeners {
 		for _, l := range listeners {
-			// A relay that has yet to confirm a new listener may say that it has missed some.
-			if len(l.unconfirmed) == 0 || now-l.opened > replies.LongestTransit {
-				l.reach(through)
+			// A relay that has yet to confirm a listener may say that it has missed some.
+			if len(l.unconfirmed) == 0 || now-max(l.opened, r.metAt) > replies.LongestTransit {
+				l.reach(model.Epoch(m.Epoch))
 			}
 		}
 	}
@@ -227,6 +259,7 @@ func (r *listening) flush() {
 	if len(r.unannounced) == 0 {
 		return
 	}
+	r.meet()
 	r.relays.Announce(r.env, r.router.Topology(), r.unannounced)
 	r.unannounced = nil
 }
@@ -242,7 +275,7 @@ func (r *listening) confirm(relay model.NodeID, msg *meshpb.Listening) {
 				l.fail(ErrLost)
 			}
 			if delete(l.unconfirmed, relay); len(l.unconfirmed) == 0 {
-				close(l.confirmed)
+				l.confirmOnce.Do(func() { close(l.confirmed) })
 			}
 		}
 	}

@@ -116,7 +116,7 @@ func (c *carrier) Receive(from actor.Addr, msg any) {
 	case *meshpb.Outputs:
 		c.replies.pass(from.Node, m)
 	case *meshpb.Delivered:
-		c.replies.reach(model.Epoch(m.Epoch))
+		c.replies.reach(m)
 	case *meshpb.Detour:
 		c.Receive(replies.Unwrap(m))
 	}

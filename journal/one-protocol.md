@@ -39,3 +39,9 @@ Every acknowledged message was counted once, the window came back, and all jobs 
 
 The full-stop tests keep what the rolling ones asserted of jobs, and add a crash with an unverified tail. The oversized epoch now comes from the real second release. Tests of agents without leases, of peers' unknown fields and of old peers after a restore
 went with peers that can no longer connect. Nothing tested the comparison of a retry under its job's older rules any more, and a test does again.
+
+| Later change | Verdict |
+|---|---|
+| The upgrade's test kills a leader only once its closing seal is committed | The old test was wrong to demand that an uncommitted seal survive, but the new one was less strict, as no leader died before the commit. It also failed a sound run, in which the first leader was elected again with its switch on its disk. Each seed now runs with both deaths, and two closing seals are demanded when the first was committed and a later term wrote the switch. |
+| `chooseKeeper` evens out who stores checkpoints | Sound, by reading. Each handover narrows a gap of two or more, so they end, and only a worker that has caught up takes over. One that falls between a checkpoint's marker and its agreed digest can skip that checkpoint, and then every copy keeps the next. |
+| `awaitCandidate` lets a drain wait for a silent spare | Sound, by reading. The wait counts as pending, so `remove` cannot drop a node that still has a replica. The node is marked as drained meanwhile, so an operator who gives up must `resume` it. |

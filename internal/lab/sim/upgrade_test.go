@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,9 +37,17 @@ func switchesRules(entry *meshpb.RaftEntry) bool {
 }
 
 // The followers get the seal that closes the old rules, and the leader dies before any gets the switch. Its own disk may have both.
+// Each seed runs twice: the leader dies once that seal is committed, or as it sends it, so that the seal may be lost.
 func TestAnUpgradeOutlivesItsLeaderBetweenTheClosingSealAndTheSwitch(t *testing.T) {
-	for seed := range uint64(12) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+	var resumed atomic.Int32
+	t.Cleanup(func() {
+		if resumed.Load() > 6 {
+			t.Error("in most seeds, no second leader had to close the old rules after a committed seal")
+		}
+	})
+	for i := range uint64(24) {
+		seed, committed := i/2, i%2 == 0
+		t.Run(fmt.Sprint("seed=", seed, ",committed=", committed), func(t *testing.T) {
 			t.Parallel()
 			w := cast(seed, nil)
 			var err error
@@ -57,28 +66,29 @@ func TestAnUpgradeOutlivesItsLeaderBetweenTheClosingSealAndTheSwitch(t *testing.
 					w.net.After(200*time.Millisecond, n.Start)
 				}
 			})
-			var dying []uint64 // the terms of the leaders that die
-			var closing uint64 // the index of the closing seal, whose commit the latest of them awaits
+			var died int
+			var switched uint64 // the term that wrote the first switch to reach a follower
+			var dying []uint64  // the terms of the leaders that die
+			var closing uint64  // the index of the closing seal, whose commit the latest of them awaits
 			w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
 				m, _ := msg.(*meshpb.ReplicaMessage)
 				sent := m.GetRaft()
 				if to.Port != actor.LanePort(model.ControlLane) {
 					return true
 				}
-				if leader := w.net.Node(from.Node); closing != 0 && sent.GetCommit() >= closing {
-					closing = 0
+				at := slices.IndexFunc(sent.GetEntries(), switchesRules)
+				if at >= 0 && !slices.Contains(dying, sent.Term) && len(dying) <= int(seed%2) {
+					dying, closing = append(dying, sent.Term), sent.Entries[at].Index-1
+				}
+				if leader := w.net.Node(from.Node); closing != 0 && sent.GetTerm() == dying[len(dying)-1] && (!committed || sent.GetCommit() >= closing) {
+					closing, died = 0, died+1
 					w.net.After(w.between(0, 10*time.Millisecond), leader.Crash)
 					w.net.After(w.between(20*time.Millisecond, time.Second), leader.Start)
 				}
-				at := slices.IndexFunc(sent.GetEntries(), switchesRules)
-				if at < 0 {
-					return true
-				}
-				if !slices.Contains(dying, sent.Term) && len(dying) <= int(seed%2) {
-					dying, closing = append(dying, sent.Term), sent.Entries[at].Index-1
-				}
-				if slices.Contains(dying, sent.Term) {
+				if at >= 0 && slices.Contains(dying, sent.Term) {
 					sent.Entries = sent.Entries[:at]
+				} else if at >= 0 && switched == 0 {
+					switched = sent.Entries[at].Term
 				}
 				return true
 			})
@@ -91,10 +101,15 @@ func TestAnUpgradeOutlivesItsLeaderBetweenTheClosingSealAndTheSwitch(t *testing.
 				}
 			}
 			at := slices.IndexFunc(seals, func(s model.Seal) bool { return s.Semantics == model.Semantics })
-			if at < 3 || len(dying) == 0 || ranBefore == 0 || len(w.devices.runs) == ranBefore {
-				t.Fatalf("seal %d switched, %d leaders died, and %d of %d commands ran before the stop", at, len(dying), ranBefore, len(w.devices.runs))
+			if at < 3 || died == 0 || ranBefore == 0 || len(w.devices.runs) == ranBefore {
+				t.Fatalf("seal %d switched, %d leaders died, and %d of %d commands ran before the stop", at, died, ranBefore, len(w.devices.runs))
 			}
-			if seals[at-1].Time != seals[at-3].Time+2 {
+			if seals[at-1].Time != seals[at-2].Time+1 {
+				t.Errorf("the last leader should have closed the old rules, in no time: %v", seals[at-2:at])
+			}
+			if committed && switched == dying[0] {
+				resumed.Add(1) // The first leader was elected again, with its switch on its disk.
+			} else if committed && seals[at-1].Time != seals[at-3].Time+2 {
 				t.Errorf("two leaders should each have closed the old rules, in no time: %v", seals[at-3:at])
 			}
 			if slices.ContainsFunc(p.inputs[model.ControlLane], func(in placed) bool { return in.Kind == model.KindControl && in.in == seals[at-1].Epoch }) {

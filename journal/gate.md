@@ -71,13 +71,17 @@ Three times in each run, a journal node was killed together with one worker or w
 | The worker | Outcome |
 |---|---|
 | Changes every crossing, reply and cached record | No effect. No output was lost or repeated. |
+| Changes a gate in every device command | No effect, with a leader or with the lane's only replica killed. With a sound worker paused too, no command ran, and each ended as `window_ended`. Two such workers did get wrong counts, either way. |
 | Reports a digest under epoch 0 | [It outvoted both sound workers](bugs/a-digest-of-epoch-zero.md). Fixed. |
 | Spoils every checkpoint | No wrong answer, but the log never shrank, and no reply came for 12 s after all workers had restarted. Others now store the checkpoints, and the longest wait was 3.5 s. |
 | Names packs that no replica has | No wrong answer. The archiver now treats it as one that spoils them. |
-| Is sound, but runs for 1 ms in 20 | A job that only computes got a quarter as far, since a cell keeps to its lowest ceiling. Not fixed: the second lowest would serve three copies, but leave one of two ever further behind, and a cell does not know how many it has. |
+| Is sound, but runs for 1 ms in 20 | A job that only computes got a quarter as far, since a cell keeps to its lowest ceiling. [Not fixed](bugs/one-workers-ceiling-slows-all-copies.md): the second lowest would serve three copies, but leave one of two ever further behind, and a cell does not know how many it has. |
 
 Reading found three more, each now fixed and tested. [One worker could withhold a reply for good](bugs/a-reply-that-one-worker-withheld.md). A recovery could cut a log back to only a spoiled checkpoint.
 And a copy whose state took two checkpoints to load started again for ever. A tie ends though a run is dead or slow to load, but names no loser if the load takes over 10 s.
+
+A stream's `through_epoch` could [pass replies that it had missed at a new journal node](bugs/replies-missed-at-a-new-relay.md), which is fixed.
+In the simulator, crossings go around a one-way cut between any two leaders, and no hash waits over a second for them. A lane's reports take no bypass, so hashes waited 3.4 s when the control lane's leader could not hear a data lane's.
 
 | Changed test | Verdict |
 |---|---|

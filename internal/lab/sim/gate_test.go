@@ -40,6 +40,26 @@ func TestCrossingsGoAroundACutBetweenTwoLeaders(t *testing.T) {
 	}
 }
 
+// Each direction between each two leaders is cut in turn. One of them then loses its offers, and the other its answers.
+// Lanes' reports are spared. They take no bypass, so without them a hash would wait for a lead to move, whatever the crossings did.
+func TestCrossingsGoAroundAOneWayCutBetweenTwoLeaders(t *testing.T) {
+	t.Parallel()
+	for _, lanes := range [][2]model.LaneID{{1, 2}, {2, 1}, {0, 1}, {1, 0}, {0, 2}, {2, 0}} {
+		w := calmWorld(0, func(w *world) bool { return len(w.topology.Lanes) == 3 })
+		mute, deaf, bypasses := w.laneStatus(lanes[0]).Leader, w.laneStatus(lanes[1]).Leader, 0
+		w.drop(func(from, to actor.Addr, msg any) bool {
+			if _, bypass := msg.(*meshpb.Bypass); bypass {
+				bypasses++
+			}
+			_, report := msg.(*meshpb.LaneReport)
+			return !report && from.Node.String() == mute && to.Node.String() == deaf
+		})
+		if lag := w.longestLag(4 * time.Second); lag > time.Second || bypasses == 0 || len(w.result.Violations) > 0 {
+			t.Errorf("lanes %v: a hash took %v, with %d bypasses; violations: %v", lanes, lag, bypasses, w.result.Violations)
+		}
+	}
+}
+
 // One worker says that all is stamped and delivered, while the others' vouches are lost in spells, and the agents are deaf until their relays restart.
 func TestNothingIsLostOnOneWorkersWordThatItIsDone(t *testing.T) {
 	t.Parallel()

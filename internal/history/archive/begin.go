@@ -128,6 +128,9 @@ func (a *Archiver) move(ctx context.Context, unclaimed error) error {
 	if lane.Lane != model.ControlLane || first <= 1 && lane.Status().Position.GetIndex() == 0 {
 		return history.ErrBehind
 	}
+	if namer, _ := a.namer(); namer != a.Self {
+		return fmt.Errorf("%w. Only %s begins a new one, so that node needs the same setting and mount", unclaimed, namer)
+	}
 	if origin.Founded && LineageOf(name) == Root {
 		_, err := a.Archive.name(ctx, name)
 		return err

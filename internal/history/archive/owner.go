@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
@@ -15,6 +16,7 @@ import (
 
 // A folder that is not mounted is an empty one, and so is a new archive. So an archive bears the name of its cluster, which
 // is read before anything is written or let go. Only a cluster that has never had an archive there may name an empty one.
+// Just one of its nodes does, and that node writes no history there until another has seen the name, which shows that they share the place.
 
 const (
 	ownerKey = store.ProbedKey
@@ -165,10 +167,27 @@ func (a *Archiver) checkOwner(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	// An earlier release's archive has no name for another node to see. The others report a place that they find empty.
+	if namer, alone := a.namer(); isNew && namer == a.Self && !alone && (a.standing.Named || a.Archive.Lineage() != Root) {
+		return history.ErrBehind
+	}
 	if a.standing.Named {
 		a.Cluster.NoteArchive()
 	}
 	return a.Archive.connect(ctx)
+}
+
+// namer returns the node that may name a new archive, and whether no other has a replica.
+func (a *Archiver) namer() (_ model.NodeID, alone bool) {
+	replicas := []uint32{uint32(a.Self)}
+	lanes := a.Index.Journal.Topology().GetLanes()
+	if len(lanes) == 0 || len(lanes[model.ControlLane].Replicas) == 0 {
+		return a.Self, true
+	}
+	for _, lane := range lanes {
+		replicas = append(replicas, lane.Replicas...)
+	}
+	return model.NodeID(slices.Min(lanes[model.ControlLane].Replicas)), slices.Min(replicas) == slices.Max(replicas)
 }
 
 // nameOwn names an archive that has been found to hold the control lane's own segment, if it bears no name.

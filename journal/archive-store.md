@@ -34,3 +34,16 @@ A restore needs the summary of every segment, and a running cluster reads almost
 | **List the lane** | One request covers 500 segments. A replica does it every 10 s, and rests for a hundred times as long as it took. |
 
 A listing does not see bad bytes. `reprise replay --archive` does. A lost segment that a log still holds is now archived again at once, and not when the log lets it go.
+
+## Second reading
+
+| Tried | Result |
+|---|---|
+| A new location, with one node's mount missing | That node archived [beneath the mount](bugs/a-mount-point-became-the-archive.md), and at worst nothing was reported. Now one node names the place, and waits for a second to see the name. A command to claim it would have broken the documented steps. |
+| A restore, two recoveries, and then a lost archive | No new location was taken, since an origin forgot its ancestors once its segments were found. It now keeps them, and the new archive goes on from the one that was restored. |
+| The hash check that shortens a restore, at each of 7,195 epochs of a real archive with three added lanes, power cuts and a recovery | It shortened none. |
+| Five kills of every node under load, one with a replaced disk | The archive's testimony held up no start: each took a job within 0.5 s. A silent archive delayed the first job to 5.2 s. |
+
+The tests of descent keep what those of forks promised: histories side by side, a repeated recovery, a stray, another cluster's archive and a missing parent.
+The generator may derive pending hashes, since it still holds the saved one to its lineage, and derives each archive's last hash from the inputs.
+A replica's test no longer has witnesses remember an abandoned history, because a node drops that memory when it changes lineage, which the identity tests check.

@@ -23,8 +23,9 @@ A folder of an earlier release has no file. Its shape is read from the control l
 topology, its files are no longer compared, since they decide nothing and may have drifted. Nodes of an earlier release skip the introduction as an unknown message. The topologies that they send are heard in its place.
 After a restore, [they are not believed](bugs/an-earlier-release-broke-a-restore.md).
 
-An empty archive may be named only by a replica of the control lane whose log is whole, in a cluster that has never seen an archive at that location. Nodes save that
-they have, and tell each other, so a new machine without its mount knows too. An archive of an earlier release is named once the control lane has found its own segment there.
+An empty archive may be named only by the control lane's replica with the lowest number, if its log is whole, in a cluster that has never seen an archive at that location. Nodes save that
+they have, and tell each other, so a new machine without its mount knows too. The node that names it writes no history there until another has seen the name.
+An archive of an earlier release is named once the control lane has found its own segment there.
 Those clusters all have the same empty name, so each segment must also go on from the archive's history: a lane's first needs the control lane's seal of the same time.
 
 | Option | Verdict |

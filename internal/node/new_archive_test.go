@@ -57,3 +57,27 @@ func TestANewArchiveGetsNoHistoryBeneathAMount(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoredClusterTakesANewArchiveAfterRecoveries(t *testing.T) {
+	s := newSaga(t, "archive")
+	first, old := s.archiveJob(), s.ArchiveLocation()
+	s.Stop(s.Nodes()...)
+	s.leave()
+	s.Archive = "second"
+	must(t, s.restoreFrom(old, ""))
+	s.Start(s.Nodes()...)
+	between := s.archiveJob()
+	for range 2 {
+		s.leave(s.image())
+		s.recoverWith(s.Archive, "")
+		s.archiveJob()
+	}
+	s.Stop(s.journals...)
+	must(t, os.RemoveAll(s.ArchiveLocation()))
+	s.Archive = "third"
+	s.Start(s.journals...)
+	last, lineage := s.archiveJob(), s.newLineage()
+	s.wantArchived(lineage, first)
+	s.wantArchived(lineage, between)
+	s.wantArchived(lineage, last)
+}

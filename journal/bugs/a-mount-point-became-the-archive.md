@@ -7,7 +7,8 @@
 **Cause.** Each node claimed an empty archive by itself, and nothing checked that all saw the same one.
 
 **Fix.** The [founding](../founding.md) has the first node name the archive, and begins no lane until every other has seen that name.
+A location that is set later is also named by one node, which writes no history there until a second has seen the name.
 
-**Test.** `TestAFoundingWaitsUntilEveryNodeSeesTheArchive`.
+**Tests.** `TestAFoundingWaitsUntilEveryNodeSeesTheArchive`, `TestANewArchiveGetsNoHistoryBeneathAMount`.
 
-**Limit.** Nodes on one machine share its mounts, so they cannot check each other.
+**Limit.** Nodes on one machine share its mounts, so they cannot check each other. A name that was written beneath a mount stays there, and would mislead that node if the mount went away again, so the operator must delete it.

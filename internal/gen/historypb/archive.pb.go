@@ -289,7 +289,7 @@ type Origin struct {
 	Lineage string `protobuf:"bytes,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// For each lane, the index and the time of the last entry that is inherited. A recovery knows these, and not the segments.
 	Cuts []*Position `protobuf:"bytes,9,rep,name=cuts,proto3" json:"cuts,omitempty"`
-	// The parent's own parent, and so on, until the segments have been found.
+	// The parent's own parent, and so on.
 	Before *Origin `protobuf:"bytes,10,opt,name=before,proto3" json:"before,omitempty"`
 	// The lineage has no parent.
 	Founded bool `protobuf:"varint,11,opt,name=founded,proto3" json:"founded,omitempty"`

@@ -113,12 +113,14 @@ func (a *Archiver) move(ctx context.Context, unclaimed error) error {
 	if origin == nil && name.GetLineage() != "" && LineageOf(name) == Root && lane.Journal.First(lane.Lane) > 1 {
 		return fmt.Errorf("%w. Only a node that has read the last archive of a restored cluster can begin another, and this one has not", unclaimed)
 	}
-	// A parent in the same archive was lost with it.
-	if origin.GetArchive() == "" {
-		origin = &historypb.Origin{Founded: true, FirstTokens: origin.GetFirstTokens()}
+	var inherited uint64
+	origin, err := a.Archive.withoutLostAncestors(ctx, origin)
+	if err == nil {
+		inherited, err = a.Archive.lastInherited(ctx, origin, lane.Lane)
 	}
-	inherited, err := a.Archive.lastInherited(ctx, origin, lane.Lane)
-	if err != nil {
+	if errors.Is(err, errForeign) {
+		return fmt.Errorf("%w. It cannot be a new one, as only the last has what the logs let go before a recovery; copy that one there", unclaimed)
+	} else if err != nil {
 		return fmt.Errorf("%w. A new one must go on from the archive that the cluster was restored from: %w", unclaimed, err)
 	}
 	first := lane.Journal.First(lane.Lane)
@@ -136,6 +138,19 @@ func (a *Archiver) move(ctx context.Context, unclaimed error) error {
 		return err
 	}
 	return a.Archive.Begin(ctx, name, origin)
+}
+
+// withoutLostAncestors returns the origin of a lineage whose own archive is gone, with every ancestor that lay there.
+func (a *Archive) withoutLostAncestors(ctx context.Context, origin *historypb.Origin) (*historypb.Origin, error) {
+	if origin.GetArchive() != "" {
+		return origin, nil
+	}
+	for ancestor := origin.GetBefore(); ancestor != nil; ancestor = ancestor.Before {
+		if ancestor.Archive != "" {
+			return a.locate(ctx, &historypb.Origin{Archive: ancestor.Archive, Lineage: ancestor.Lineage, Cuts: origin.Cuts, FirstTokens: origin.FirstTokens})
+		}
+	}
+	return &historypb.Origin{Founded: true, FirstTokens: origin.GetFirstTokens()}, nil
 }
 
 // lastInherited returns the last entry of a lane that lies with the parent that an origin names, or 0.

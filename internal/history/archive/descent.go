@@ -48,6 +48,7 @@ func (a *Archive) locate(ctx context.Context, origin *historypb.Origin) (*histor
 	located := &historypb.Origin{Archive: a.location, Cuts: origin.Cuts, FirstTokens: origin.FirstTokens}
 	for ancestor := origin; ancestor != nil; ancestor = ancestor.Before {
 		located.Archive, located.Lineage = cmp.Or(ancestor.Archive, located.Archive), cmp.Or(ancestor.Lineage, Root)
+		located.Before = ancestor.Before
 		if found, err := locateIn(ctx, located); found || err != nil {
 			// What the parent had when the recovery was planned is read with the same forks.
 			if located.Lineage == origin.Lineage && slices.Equal(located.Forks, origin.Forks) {

@@ -28,3 +28,5 @@ check out the commit beside one, and then `git apply` it.
 Forwarding a first copy's crossings through its own leader ([running-ahead](../running-ahead.md#forwarding-lost)) is commit `af6eb57` itself.
 
 [promise-checker.patch](promise-checker.patch) is no lost design, and applies to the outside checker, not to this repository. It holds commands to the lease, and mends two planted bugs ([promise-check](../promise-check.md)).
+
+[semantics-4-checker.patch](semantics-4-checker.patch) also applies to the outside checker. It adds scenarios, checks and planted errors for the rules of semantics 4 ([promise-check-4](../promise-check-4.md)).

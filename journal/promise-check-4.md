@@ -1,0 +1,104 @@
+# The promise check for semantics 4
+
+The [outside checker](promise-check.md) records what clients send and get while nodes fail under load, and judges that record. Whoever ran it wrote none of the product's changes.
+[A patch](experiments/semantics-4-checker.patch) adds the `rules-*` scenarios for the promises that are new since `09fbddb7`. The other scenarios ran without the patch.
+
+At `581fc7b7`, **18 of the 20** standard scenarios passed. The two failures were faults of the system, and both are fixed. The new promises held. No run found a loss or a wrong answer.
+
+## The promises
+
+Numbers are those of the checker's list. "Not checked" means not by this check, whatever the repository's own tests cover.
+
+| Promise | Since `09fbddb7` | Checked by |
+|---|---|---|
+| Inputs are saved once, and survive crashes and a minority of bad disks; a minority refuses (P1 to P8) | The same | The standard set; S3 not checked |
+| Replays, hashes, evidence and reruns agree (P9 to P12, P15 to P17) | Loans are exact | The standard set; loans among several processes not checked |
+| Delivery, answers and logs (P18 to P22, P25, P26, P38, P39) | The same | The standard set |
+| Devices, time and containment (P28 to P31, P33, P34, P36) | Stalls are refunded | The standard set; refunds and the grid's room not checked |
+| A majority serves and mends itself; nodes can be replaced (P40 to P43, P45) | The same | The standard set, `rules-drain` |
+| A client hears the jobs that it wrote to or named, and the services that those called. It loses none of their replies, and hears no others (P23, P24). | Changed | `rules-mix-3`, `rules-replies`, `rules-partition-3`: a bare stream, `ReadReplies`, Go and Python, against the log |
+| Rival, late and repeated changes get true verdicts | New | The same three: three callers race to raise one quota. Races for maintenance and settings not checked. |
+| Every control input names who sent it, and for whom | New | The same three: acts, statuses and jobs' logs, against the sender. Evidence files not checked. |
+| A session keeps its device, and outcomes name it | New | The same three: each session's device fails midway. Qiskit jobs, `settings` and `noisy` not checked. |
+| Nothing leaves a job on one worker's word, and the job goes on with a second (P14) | Stronger | `rules-lone`: replies, crossings, commands and ends. Flipped bits and wrong checkpoints not checked. |
+| One dead, paused or cut-off worker of three delays no job | New | `rules-spare`: no reply is 150 ms slower than the slowest just before. A worker that is short of cores not checked. |
+| Empty folders found nothing | New | `rules-empty`: before the founding, after it, with an unspent right beside the archive, and with the archive unmounted |
+| After a recovery every `client.json` works, and no id names another job | New | `rules-recover`: three recoveries from one disk, the last on an earlier clock. `rules-recover-archive`: three in a row. Only jobs and submissions run meanwhile. |
+| A lineage that was given up can be restored; `--rewind`; returning nodes | New | Not checked |
+| Old data replays, and running jobs survive the upgrade (P13, P44) | A full stop | Not checked |
+| The language and Qiskit, quotas' sums, large outages, overload, scale and access (P27, P32, P35, P37, P46 to P52) | Names, NaN and error bars | Not checked |
+
+### What got weaker
+
+None of the five promises did. These others did, or have a new limit:
+
+- A job with one worker does nothing outwardly, where it used to go on. With two workers, either one's stall stops all jobs. That is [a proven limit](limits.md#one-copy-of-a-job).
+- This upgrade takes a full stop, and has no way back but copies.
+- A founding needs every journal node, the archive and one command.
+- A client no longer hears its owner's other jobs unless it names them.
+- A change can be refused although it has no rival, once in 8,192 changes. A retry is sure of its verdict only for 64 later changes.
+- A session waits for its failed device, and a continuation measures again the tasks that changed hands.
+
+Ids leap at random, so two recoveries from one disk can share an id, with a chance of about 2 in 10¹¹ for each job.
+
+## What failed
+
+| Run | Wrong | Cause | State |
+|---|---|---|---|
+| `corrupt-3` | The system | Two workers had no cache to damage. With exactly three workers, the first to arrive stored every shard's checkpoints and records, and no move evened that out. No promise was broken. | Fixed. Before the fix, one run passed with a checker that damaged only the caches that existed (‡). That change was dropped. |
+| `member-3` | The system | `replace` and then `remove` failed for good, since the new node had been silent for a moment after a partition. `rules-drain` was written to show that at will. | Fixed |
+| The first `rules-selftest` | The checker | It waited for health while nodes still had `--accept-loss`. It also demanded that some held command should run afterwards, though a command may miss its window. | It now follows the guide, and counts the commands that were sent. |
+| `rules-spare` at `09fbddb7` | That release, as expected | A control: the slowest reply took 84 to 198 ms after each of nine losses of a worker. | At `581fc7b7`, 6 to 23 ms |
+
+After the loss of a worker, readers of logs can still wait 1.1 s, as at `09fbddb7`. That matches the time for which a node waits for a worker's cache. Logs may lag, so it breaks no promise.
+
+`rules-selftest` plants 25 errors in a clean record, at least one for each new check, and passes only if all are caught. `selftest` plants 36.
+
+## Every run
+
+Each cell has the seed, and in brackets the load of the 32 shared cores at the run's end. Up to three scenarios shared eight of them. A run passed unless it says otherwise.
+Seeds were fresh, but for those marked †, which repeat a failed seed on its fix.
+
+| Scenario | `09fbddb7` | `581fc7b7` | `10ffecc4` |
+|---|---|---|---|
+| **The standard set** | | | |
+| `mix-all-3` | | 306095438 (63) | |
+| `device-kills-stale` | | 392435972 (61) | |
+| `late-retry` | | 643642577 (74) | |
+| `replies` | | 78000879 (73) | |
+| `device-cut` | | 975574733 (73) | |
+| `device-one-clock` | | 967999823 (78) | |
+| `corrupt-3` | | 268644137 (82) **failed**; 771126629‡ (101) | 268644137† (80) |
+| `archive-3` | | 488661248 (80) | |
+| `partition-5` | | 381510963 (85) | |
+| `reimage` | | 483107308 (83) | |
+| `crash-3` | | 333306634 (87) | |
+| `stale-3` | | 1067051047 (68) | |
+| `member-3` | | 581309626 (70) **failed** | 581309626† (88) |
+| `power-3` | | 202969384 (62) | |
+| `device-clocks-back` | | 542034996 (57) | |
+| `device-twin` | | 424623574 (61) | |
+| `full-3` | | 588936770 (62) | |
+| `selftest` | | 831852274 (56) | |
+| `selftest-real-loss` | | 212025986 (59) | |
+| `heavy-5-stale` | | 490298941 (55) | |
+| **The new rules** | | | |
+| `rules-drain` | | 864255212 (85) **failed** | 636564669 (80) |
+| `rules-empty` | | 499330263 (92) | 797518254 (95) |
+| `rules-lone` | | 229336177 (58) | |
+| `rules-mix-3` | | 189721147 (87) | |
+| `rules-partition-3` | | 238046991 (43) | |
+| `rules-recover` | | 317121113 (125) | |
+| `rules-recover-archive` | | 251365606 (113) | |
+| `rules-replies` | | 832974454 (59) | |
+| `rules-selftest` | | 2518483 (71) **failed**; 1026524826 (81) | |
+| `rules-spare` | 833681948 (96) **failed** | 1051459293 (124) | |
+| **Others** | | | |
+| `avail-half-cut` | | | 182635166 (104) |
+| `checkpoints-damage` | | | 364014795 (111) |
+| `device-control` | | | 1019021928 (63) |
+| `mix-5` | | | 1070054835 (95) |
+| `mix-member-3` | | | 664602009 (113) |
+| `rolling-3` | | | 621696574 (114) |
+| `stand-in-3` | | | 550030774 (103) |
+| `zombies-empty-cut` | | | 715505885 (109) |

@@ -123,6 +123,7 @@ from, and *early trials* are the measurements behind it.
 | [baseline](baseline.md) | The commit that later versions are measured against |
 | [measurements](measurements.md) | Full runs and scorecards from after the first release |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes of semantics 3 cost on the main workload |
+| [cost-of-three-copies](cost-of-three-copies.md) | What the third copy and the gate cost |
 | [lanes-and-epochs](lanes-and-epochs.md) | One data lane against many, and the epoch length |
 | [wake-ups](wake-ups.md) | Why wake-ups, not work, set the cost of a commit |
 | [commit-path](commit-path.md) | Fewer packets, hops and slow syncs on the way of an input |
@@ -142,6 +143,7 @@ from, and *early trials* are the measurements behind it.
 | Entry | About |
 |---|---|
 | [determinism-checks](determinism-checks.md) | The purity test, the golden journal and fuzzing |
+| [promise-check-4](promise-check-4.md) | The outside check of semantics 4, and of its new promises |
 | [limits](limits.md) | Proofs of what cannot be fixed |
 | [simulated-runtime](simulated-runtime.md) | A seeded clock, network and disk |
 | [simulator](simulator.md) | Whole clusters under seeded faults, and what they found |

@@ -1,0 +1,49 @@
+# Earlier bugs, checked under semantics 4
+
+Scripts kept outside this repository first showed the bugs that earlier releases fixed. Someone who wrote none of semantics 4 ran 103 of those 104 cases again, and **no earlier bug came back**.
+The one left out, a lane without a majority, has [passed at a smaller scale](bugs/crossings-fill-the-workers.md). Some cases needed [a port](experiments/ported-cases.patch), and no port was tried against a build that has its bug.
+
+## The runs
+
+Runs overlapped on six cores of a machine whose load was about 40 to 130.
+
+| Commit | Cases | Verdicts |
+|---|---|---|
+| `c9b715ce` | The 98 lighter cases, unchanged | 88 clear. Ten could not run: nine that needed a port, and booking out of order (below). |
+| `c9b715ce` | 20 of those, with the ports | All clear |
+| `c9b715ce`, `09fbddb7` | Booking out of order, on both builds at once | Both clear |
+| `c9b715ce` | One worker left, for 12 minutes | Clear. The worker grew from 225 to 554 MiB of its 1,024, and the run does not show where that ends. |
+| `f6d68d1c` | The port of Python's timeout | Clear |
+| `d37e7259` | Many sessions, long lists of names, and wide jobs that fail | All clear |
+| `09094ff7` | 35 on archives, recovery, placement and replies, with the ports | 33 clear. Two could not start (below). |
+| `78745875` | Those two, and the other cut of workers | All clear |
+| `78745875` | Many large programs | Clear. Room ran out after 197 jobs, and after 191 in a run of `09fbddb7` that was ended there. |
+| `78745875` | 20 on bad memory, bookings, Python and agents, with the ports | All clear |
+| `c9b715ce` | The 28 cases of bugs that were open at `09fbddb7` | 16 clear, 11 show, and reading history serially could not run |
+| `c9b715ce` | The two ports of those | A deleted segment is clear. Reading history serially still shows. |
+| `78745875` | The 14 of those that this release must end, and a session that never expires | All clear |
+
+The ten other open bugs that show are not this release's: a shared session that a dead lane freezes, room that counts idle workers, a dead spare that blocks restarts, later runs that overtake,
+work stranded beside idle devices, a quota that refuses small runs, short jobs that idle the devices, a small device that breaks `any`, the diff of equal sessions, and Aer made from a backend.
+
+Three cases failed in their set-up for other reasons than a new rule:
+
+- **Booking out of order** had booked 1.39 of 1.62 million windows when its 200 s ended, at a load of 100 to 133. Side by side at a load of about 85, the whole case took 101 s, and 93 s on `09fbddb7`.
+- **A part that is behind** drew one TCP port for two nodes, which `init` refused. The script now draws distinct ones.
+- **Workers cut from their lane** met an unknown authority's certificate at one node's address, at a load of about 40. Most likely another cluster had taken that address, but the nodes' logs were not kept. The next run had a network of its own.
+
+## The ports
+
+| Case | What stopped it, or hid its fault | The port |
+|---|---|---|
+| A missing receipt, old damage (two), and a check that misses damage | Lineages have prefixes | Looks under the prefix |
+| A second cluster on one archive | The founding refuses it | Accepts only that refusal, and still checks the first cluster and its restore |
+| A loss accepted without the archive | Any exit of a node passed | The exit must name the archive |
+| Full disks (two) | A founding needs the archive | Founds first, and then takes the archive away. The disks still fill. |
+| A later field in an old journal | There is no rolling upgrade | Upgrades with a full stop |
+| Python's timeout while nothing is verified | One worker alone gives no reply | Asks with one worker, and also while another lane lacks a majority |
+| A recovery that poisons a sound lane | The nodes waited for a missing one, so no recovery ran | Names that node in `--lost`, and requires a replay |
+| A late repeat of a change | The command reads a version first, so may avoid the stalled node | Also sends the stalled attempt by hand |
+| A worker with bad memory (six), and a false divergence | The gate hides the wrong copy, and no wrong crossing is stamped | Requires a logged `divergence`, unless the worker is killed first. No fault excuses a wrong reply or call. |
+| A deleted segment | A restore still needs every segment | Requires only that `reprise cluster` reports it |
+| Reading history serially | Its mock of S3 ignored a listing's delimiter | The mock honours it |

@@ -3,7 +3,18 @@
 The [outside checker](promise-check.md) records what clients send and get while nodes fail under load, and judges that record. Whoever ran it wrote none of the product's changes.
 [A patch](experiments/semantics-4-checker.patch) adds the `rules-*` scenarios for the promises that are new since `09fbddb7`. The other scenarios ran without the patch.
 
-At `581fc7b7`, **18 of the 20** standard scenarios passed. The two failures were faults of the system, and both are fixed. The new promises held. No run found a loss or a wrong answer.
+At `78745875` the standard set passed, 20 of 20, and so did the 10 new scenarios. At the earlier `581fc7b7`, **18 of 20** passed. Both failures were faults of the system, and are fixed. No run found a loss or a wrong answer.
+
+| The new scenarios at `78745875` | Count |
+|---|---|
+| Replies that were owed and came; that were barred and did not | 23,400; 4,680 |
+| Changes of a quota that were accepted; refused | 754; 290 |
+| Control inputs that were held against their authors | 4,546 |
+| Sessions that kept their device; that moved as allowed | 63; 31 |
+| Replies, crossings, commands and ends that one worker did not let out | 43,599; 27,682; 2,748; 7 |
+| The longest wait for such a reply once a second worker was back | 1.3 s |
+| The slowest reply after a worker's loss: nine in `rules-spare`; one in `rules-selftest`, on busier cores | 10 ms; 59 ms, against 42 ms before |
+| Reads of a lost job's id, which found no job | 1,200 |
 
 ## The promises
 
@@ -59,46 +70,46 @@ After the loss of a worker, readers of logs can still wait 1.1 s, as at `09fbddb
 Each cell has the seed, and in brackets the load of the 32 shared cores at the run's end. Up to three scenarios shared eight of them. A run passed unless it says otherwise.
 Seeds were fresh, but for those marked †, which repeat a failed seed on its fix.
 
-| Scenario | `09fbddb7` | `581fc7b7` | `10ffecc4` |
-|---|---|---|---|
-| **The standard set** | | | |
-| `mix-all-3` | | 306095438 (63) | |
-| `device-kills-stale` | | 392435972 (61) | |
-| `late-retry` | | 643642577 (74) | |
-| `replies` | | 78000879 (73) | |
-| `device-cut` | | 975574733 (73) | |
-| `device-one-clock` | | 967999823 (78) | |
-| `corrupt-3` | | 268644137 (82) **failed**; 771126629‡ (101) | 268644137† (80) |
-| `archive-3` | | 488661248 (80) | |
-| `partition-5` | | 381510963 (85) | |
-| `reimage` | | 483107308 (83) | |
-| `crash-3` | | 333306634 (87) | |
-| `stale-3` | | 1067051047 (68) | |
-| `member-3` | | 581309626 (70) **failed** | 581309626† (88) |
-| `power-3` | | 202969384 (62) | |
-| `device-clocks-back` | | 542034996 (57) | |
-| `device-twin` | | 424623574 (61) | |
-| `full-3` | | 588936770 (62) | |
-| `selftest` | | 831852274 (56) | |
-| `selftest-real-loss` | | 212025986 (59) | |
-| `heavy-5-stale` | | 490298941 (55) | |
-| **The new rules** | | | |
-| `rules-drain` | | 864255212 (85) **failed** | 636564669 (80) |
-| `rules-empty` | | 499330263 (92) | 797518254 (95) |
-| `rules-lone` | | 229336177 (58) | |
-| `rules-mix-3` | | 189721147 (87) | |
-| `rules-partition-3` | | 238046991 (43) | |
-| `rules-recover` | | 317121113 (125) | |
-| `rules-recover-archive` | | 251365606 (113) | |
-| `rules-replies` | | 832974454 (59) | |
-| `rules-selftest` | | 2518483 (71) **failed**; 1026524826 (81) | |
-| `rules-spare` | 833681948 (96) **failed** | 1051459293 (124) | |
-| **Others** | | | |
-| `avail-half-cut` | | | 182635166 (104) |
-| `checkpoints-damage` | | | 364014795 (111) |
-| `device-control` | | | 1019021928 (63) |
-| `mix-5` | | | 1070054835 (95) |
-| `mix-member-3` | | | 664602009 (113) |
-| `rolling-3` | | | 621696574 (114) |
-| `stand-in-3` | | | 550030774 (103) |
-| `zombies-empty-cut` | | | 715505885 (109) |
+| Scenario | `09fbddb7` | `581fc7b7` | `10ffecc4` | `78745875` |
+|---|---|---|---|---|
+| **The standard set** | | | | |
+| `mix-all-3` | | 306095438 (63) | | 205418939 (82) |
+| `device-kills-stale` | | 392435972 (61) | | 686842415 (83) |
+| `late-retry` | | 643642577 (74) | | 234630213 (83) |
+| `replies` | | 78000879 (73) | | 281289718 (73) |
+| `device-cut` | | 975574733 (73) | | 12967782 (71) |
+| `device-one-clock` | | 967999823 (78) | | 746914621 (67) |
+| `corrupt-3` | | 268644137 (82) **failed**; 771126629‡ (101) | 268644137† (80) | 1031725084 (62) |
+| `archive-3` | | 488661248 (80) | | 387926888 (55) |
+| `partition-5` | | 381510963 (85) | | 89435406 (55) |
+| `reimage` | | 483107308 (83) | | 487104102 (54) |
+| `crash-3` | | 333306634 (87) | | 198163204 (54) |
+| `stale-3` | | 1067051047 (68) | | 602433933 (50) |
+| `member-3` | | 581309626 (70) **failed** | 581309626† (88) | 111079418 (52) |
+| `power-3` | | 202969384 (62) | | 533738733 (48) |
+| `device-clocks-back` | | 542034996 (57) | | 712422551 (45) |
+| `device-twin` | | 424623574 (61) | | 186773490 (40) |
+| `full-3` | | 588936770 (62) | | 59451798 (40) |
+| `selftest` | | 831852274 (56) | | 412246316 (32) |
+| `selftest-real-loss` | | 212025986 (59) | | 252943051 (36) |
+| `heavy-5-stale` | | 490298941 (55) | | 93853891 (28) |
+| **The new rules** | | | | |
+| `rules-drain` | | 864255212 (85) **failed** | 636564669 (80) | 276412451 (45) |
+| `rules-empty` | | 499330263 (92) | 797518254 (95) | 551136946 (58) |
+| `rules-lone` | | 229336177 (58) | | 668274566 (57) |
+| `rules-mix-3` | | 189721147 (87) | | 666694573 (77) |
+| `rules-partition-3` | | 238046991 (43) | | 598998754 (51) |
+| `rules-recover` | | 317121113 (125) | | 234877343 (51) |
+| `rules-recover-archive` | | 251365606 (113) | | 819868856 (80) |
+| `rules-replies` | | 832974454 (59) | | 849078095 (57) |
+| `rules-selftest` | | 2518483 (71) **failed**; 1026524826 (81) | | 695123708 (77) |
+| `rules-spare` | 833681948 (96) **failed** | 1051459293 (124) | | 438904799 (17) |
+| **Others** | | | | |
+| `avail-half-cut` | | | 182635166 (104) | |
+| `checkpoints-damage` | | | 364014795 (111) | |
+| `device-control` | | | 1019021928 (63) | |
+| `mix-5` | | | 1070054835 (95) | |
+| `mix-member-3` | | | 664602009 (113) | |
+| `rolling-3` | | | 621696574 (114) | |
+| `stand-in-3` | | | 550030774 (103) | |
+| `zombies-empty-cut` | | | 715505885 (109) | |

@@ -144,6 +144,7 @@ from, and *early trials* are the measurements behind it.
 |---|---|
 | [determinism-checks](determinism-checks.md) | The purity test, the golden journal and fuzzing |
 | [promise-check-4](promise-check-4.md) | The outside check of semantics 4, and of its new promises |
+| [earlier-bugs-checked](earlier-bugs-checked.md) | The cases of earlier bugs under semantics 4: every run, and each port |
 | [limits](limits.md) | Proofs of what cannot be fixed |
 | [simulated-runtime](simulated-runtime.md) | A seeded clock, network and disk |
 | [simulator](simulator.md) | Whole clusters under seeded faults, and what they found |

@@ -29,3 +29,8 @@ We chose three. Workers run half as many cells again. `TestOneSlowOrDeadWorkerOf
 
 The simulator flips bits by reflection in an actor's own memory, so the workers have no hooks for it, and a new field of a message is covered unasked.
 It spares offsets and counts that only end the process. Its first run with two workers found that [a flipped constant outlived every new start](bugs/a-flipped-constant-outlived-its-copy.md).
+
+## Fresh seeds
+
+No promise of the simulated clusters was broken in 5,000 seeds from 510000000 at 581fc7b7, nor in 10,000 from 620000000 at 09094ff7. The 10,000 flipped 119,295 bits beside 54,326 node faults, and checked 3.8 million outputs.
+The same seeds' [recoveries and restores](lineage-generator.md#what-it-found) are counted apart.

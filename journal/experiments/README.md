@@ -23,6 +23,7 @@ check out the commit beside one, and then `git apply` it.
 | [warming/whole-cell.patch](warming/whole-cell.patch) | Reading all processes of a small cell at each batch of results | `92a2d7f` | [interpreter-and-overlap](../interpreter-and-overlap.md) |
 | [warming/one-array.patch](warming/one-array.patch) | Keeping the benchmark program's tally and state in one array | `ced75f2` | [interpreter-and-overlap](../interpreter-and-overlap.md) |
 | [forks-by-recovery.patch](forks-by-recovery.patch) | Ordering an archive's forks by their recoveries' numbers. Run `buf generate` after it. | `3275a4b3` | [its bug](../bugs/a-repeated-recovery-ends-the-archive.md) |
+| [recall-outside-the-heap.patch](recall-outside-the-heap.patch) | Reading a spilled part back through memory that is returned at once | `3e946525` | [its bug](../bugs/a-worker-ran-out-of-address-space.md) |
 | [leeway-after-a-pause.patch](leeway-after-a-pause.patch) | Following fresh clock samples at once after a leader has started from old ones | The commit that added it | [its bug](../bugs/logical-time-lags-after-a-paused-start.md) |
 
 Forwarding a first copy's crossings through its own leader ([running-ahead](../running-ahead.md#forwarding-lost)) is commit `af6eb57` itself.

@@ -1,0 +1,20 @@
+# A worker ran out of address space
+
+**This bug is open.** It loses nothing, since the other copies go on.
+
+**How it showed.** `TestJobsThatOutgrowTheWorkersAllFinishAndNoNodeDies` failed in one full run of the checks, at 3e946525. One worker died with "cannot allocate memory" at the test's cap of 1,365 MiB of address space. The other had held at most 779 MiB of its 1,024.
+
+**Cause.** [The margin was already thin](../spilling.md#address-space). Between 300 and 550 MB are live, and each array of 100 MiB needs addresses in one piece, which Go never gives back. With three copies, each of three workers now goes through every job, not two thirds of them.
+
+**What was tried.** None of these moved the highest peak reliably, so none was kept, and the test is unchanged. Up to six runs shared 28 cores, and no worker died in them.
+
+| Variant | Runs | Peaks of the two surviving workers, MiB |
+|---|---|---|
+| As built | 3 | 1,027 to 1,259 |
+| A soft limit of 576 MiB, not 768 | 3 | 982 to 1,191 |
+| [Reading a returning part outside the heap](../experiments/recall-outside-the-heap.patch) | 4 | 915 to 1,302 |
+| That, and a soft limit of 512 MiB | 3 | 982 to 1,290 |
+
+**Left to try.** About 320 MB stay live between two large jobs, where the cells' share is 204. We did not find what holds the rest.
+
+**Tests.** It shows only by chance, so no test is marked.

@@ -35,6 +35,13 @@ func TestHistoriesStayApart(t *testing.T) {
 	t.Log(summary.Coverage)
 }
 
+// One replica has let go of the segment with which the lane now ends, and another still has it.
+func TestALaneThatIsCutAtASegmentsEndIsArchived(t *testing.T) {
+	for _, v := range Run(t.Context(), 620003621, nil).Violations {
+		t.Errorf("it breaks %q: %s", v.Rule, v.Detail)
+	}
+}
+
 func TestASeedRepeats(t *testing.T) {
 	names := func(w *world) []string { return slices.Sorted(maps.Keys(w.site.store.Objects())) }
 	for seed := range uint64(5) {

@@ -139,10 +139,13 @@ func successor(topology *journalpb.Topology) *journalpb.Topology {
 }
 
 // released returns the last of a lane's kept entries that some log has left to the archive.
+//
+// Only the entry after a segment shows that it ends. So a segment that ends with the last kept entry
+// is open again, and is not inherited if the best log still has its entries.
 func (s survey) released(lane int, kept uint64) *historypb.Position {
-	last := new(historypb.Position)
+	last := cmp.Or(s.best(lane).GetLanes()[uint32(lane)].GetReleased(), new(historypb.Position))
 	for _, a := range s.answers {
-		if at := a.Lanes[uint32(lane)].GetReleased(); at.GetIndex() > last.Index && at.Index <= kept {
+		if at := a.Lanes[uint32(lane)].GetReleased(); at.GetIndex() > last.Index && at.Index < kept {
 			last = at
 		}
 	}

@@ -15,6 +15,6 @@
 | [Reading a returning part outside the heap](../experiments/recall-outside-the-heap.patch) | 4 | 915 to 1,302 |
 | That, and a soft limit of 512 MiB | 3 | 982 to 1,290 |
 
-**Left to try.** About 320 MB stay live between two large jobs, where the cells' share is 204. We did not find what holds the rest.
+**Left to try.** Two profiles of the heap showed only the jobs' arrays and the buffer of a returning part, so nothing leaks. Large arrays could live outside the heap.
 
 **Tests.** It shows only by chance, so no test is marked.

@@ -25,7 +25,7 @@ The checker derives each lineage's last hash from its archived inputs.
 | 2,500 | 10 | In 2, [two runs met in one lineage](bugs/two-runs-met-in-one-lineage.md). The other 8 were the generator's own: it wanted a hash that a recovered cluster had yet to derive again, and derived one without the digests that a log had let go. |
 | 10,000 | 19 | Two runs again, where a data lane was behind |
 | 10,000 fresh ones | 0 | |
-| 5,000 from 510000000, at 581fc7b7 | 94 | |
+| 5,000 from 510000000, at 581fc7b7 | 94 | In 92, a worker stayed out of a replaced lineage, a new rule that the generator did not yet know. In 2, a lineage ended with the hash of another. |
 | The same 5,000, at c9b715ce | 0 | |
 | 10,000 from 620000000, at 09094ff7 | 1 | [A recovery cut a lane at a segment's end](bugs/a-lane-was-cut-at-a-segments-end.md) |
 

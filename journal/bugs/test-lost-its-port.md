@@ -9,3 +9,5 @@
 **Fix.** The Python and end-to-end tests hold those claims themselves. The latter call `ports.Claim` after every command, since `add-journal` and `replace` choose ports too.
 
 **Tests.** `TestAStoppedNodeKeepsItsClaimedPorts`, `test_the_udp_twins_of_the_clusters_ports_are_held`.
+
+**Seen again.** At 3af02a59, one new cluster of the end-to-end tests found a port taken between choosing it and listening on it. What took it is unknown.

@@ -113,3 +113,35 @@ Seeds were fresh, but for those marked †, which repeat a failed seed on its fi
 | `rolling-3` | | | 621696574 (114) | |
 | `stand-in-3` | | | 550030774 (103) | |
 | `zombies-empty-cut` | | | 715505885 (109) | |
+
+## Again at `3af02a59`
+
+`69c8d857` changed how a recovery cuts lanes, so the check was repeated. Both recovery scenarios passed twice, with the default seed and a fresh one.
+The standard set passed, 20 of 20, with fresh seeds and up to four scenarios on ten cores. No run failed.
+
+The other eight `rules-*` scenarios were not run again. Whether any recovery met the very case that `69c8d857` fixes was not checked.
+
+| Scenario | Seed (load) | Verdict |
+|---|---|---|
+| `rules-recover` | 1 (51); 785536529 (50) | Both passed |
+| `rules-recover-archive` | 1 (63); 372086570 (122) | Both passed |
+| `mix-all-3` | 608356776 (77) | Passed |
+| `device-kills-stale` | 195081231 (76) | Passed |
+| `late-retry` | 597836591 (80) | Passed |
+| `replies` | 579436196 (82) | Passed |
+| `device-cut` | 547775256 (69) | Passed |
+| `device-one-clock` | 1014920253 (65) | Passed |
+| `corrupt-3` | 424627030 (72) | Passed |
+| `archive-3` | 939383548 (71) | Passed |
+| `partition-5` | 349542348 (67) | Passed |
+| `reimage` | 291567077 (65) | Passed |
+| `crash-3` | 769388898 (67) | Passed |
+| `stale-3` | 466889449 (64) | Passed |
+| `member-3` | 834992623 (59) | Passed |
+| `power-3` | 910509631 (59) | Passed |
+| `device-clocks-back` | 867452443 (58) | Passed |
+| `device-twin` | 482737577 (51) | Passed |
+| `full-3` | 117543517 (44) | Passed |
+| `selftest` | 730177239 (44) | Passed |
+| `selftest-real-loss` | 269741703 (54) | Passed |
+| `heavy-5-stale` | 733539789 (18) | Passed |

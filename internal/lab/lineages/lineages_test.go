@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/journal/identity"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 var (
@@ -110,5 +111,12 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			t.Error("no seed catches it")
 		})
+	}
+}
+
+func TestNoWorkerGoesBackToAReplacedLineage(t *testing.T) {
+	knownbug.Fails(t, `the worker has gone back to the lineage`)
+	for _, v := range Run(t.Context(), 730006925, nil).Violations {
+		t.Errorf("it breaks %q: %s", v.Rule, v.Detail)
 	}
 }

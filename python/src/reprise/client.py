@@ -28,6 +28,8 @@ from .target import DeviceTarget
 from .views import Device, Fault, Reservation, State, Status, Usage
 
 _SESSION_PROGRAM = "session.star"
+# The language has no load, so they are joined.
+_SESSION_FILES = (_SESSION_PROGRAM, "windows.star")
 _DEFAULT_MEMORY_MIB = 256
 # Stands for seed=0, since the API takes 0 for the job's number. The reprise command sends the same.
 _ZERO_SEED = 1 << 53
@@ -213,7 +215,7 @@ class Client(Portable):
     def _submit_session(self, seconds: Seconds, rules: Mapping[str, object], options: JobOptions) -> tuple[Job, Json]:
         if seconds_of(seconds) == 0:
             raise ValueError("a window needs more than 0 seconds")
-        source = files(__package__).joinpath(_SESSION_PROGRAM).read_text(encoding="utf-8")
+        source = "\n".join(files(__package__).joinpath(name).read_text(encoding="utf-8") for name in _SESSION_FILES)
         room = int(((options.get("memory_mib") or _DEFAULT_MEMORY_MIB) << 20) * _QUEUE_SHARE)
         args = {"seconds": seconds_of(seconds), "room": room, "move": False, **rules}
         return self._submit(_SESSION_PROGRAM, source, args, None, options), args

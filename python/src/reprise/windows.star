@@ -1,0 +1,171 @@
+# How a session gets device time, keeps it, and gives it back. This is the second half of session.star.
+
+RECLAIM_LEAD = 0.1
+MOMENT = 0.001
+
+# A window moves by a second or more. A result that seems less early shows only that an epoch has one time.
+LEAST_MOVE = 0.1
+
+# The longest timeout that the language takes.
+LONGEST_WAIT = 1e9
+
+def describe(window):
+    return {"id": window.id, "device": window.device, "start": window.start, "end": window.end}
+
+def allowed_device(state, args):
+    """A session on a domain keeps the first device that its client has "seen", as it may have calibrated for that one."""
+    is_bound = state["seen"] and args["device"] == args["domain"] and not args["move"]
+    return state["seen"] if is_bound else args["device"]
+
+def exchange(window, seconds, end, to):
+    """Gives a window back for a new one that is over by "end", or for None.
+
+    A stated start could be refused as late, and the time would then be free for others. So the grid chooses the start,
+    and a window that a stall or maintenance has pushed past the end is exchanged again.
+    """
+    lead = RECLAIM_LEAD
+    while True:
+        # The grid takes both requests together, so nobody else can get that time.
+        release(window)
+        if seconds < RECLAIM_LEAD:
+            return None
+        window = book(window.device, seconds, at_least = MOMENT, movable = False, to = to)
+        if not window.ok:
+            return None
+        if window.end <= end:
+            return window
+        lead *= 2
+        seconds = end - max(window.start, now() + lead) - MOMENT
+
+def reclaim(state, args, to):
+    """Books what is left of a window that was interrupted, once its device is back. Returns None if that is gone."""
+    device, start = state["revoked"].device, max(state["start"], now() + RECLAIM_LEAD)
+    seconds = state["end"] - start - MOMENT
+
+    # A session that may move takes another device instead.
+    if seconds < RECLAIM_LEAD or (args["renew"] and device != allowed_device(state, args)):
+        return None
+    if state["lost"] == "window_ended" and refresh(state["revoked"]).ok:
+        return exchange(state["revoked"], seconds, state["end"], to)
+    if args["at"] or state["start"] <= now():
+        window = book(device, seconds, at = start, at_least = MOMENT, to = to)
+    else:  # it may have been brought forward, to a time that the session has not seen
+        window = book(device, seconds, to = to)
+    return window if window.ok else None
+
+def book_window(state, args, to):
+    """Is a process of its own, since a booking waits for as long as its device is down. None says that no more is to be booked.
+
+    Shots go "to" the session.
+    """
+
+    # The grid keeps a revoked window's place, and gives what is left of it to the next booking.
+    window = reclaim(state, args, to) if state["revoked"] else None
+    if window != None or (state["lost"] and not args["renew"]):
+        return window
+    return book(state["stay"] or allowed_device(state, args), args["seconds"], at = args["at"], to = to)
+
+def hold(state, args, request):
+    """Makes sure of a window, and returns why there is none, or None. If the request is cancelled, the booking goes on."""
+    if state["window"] and args["renew"] and state["end"] <= now():
+        let_go(state, args, "window_ended")
+    if state["window"]:
+        return None
+    if not state["booker"]:
+        if state["lost"] and not state["revoked"] and not args["renew"]:
+            return state["lost"]
+        state["booker"] = spawn(book_window, dict(state, backlog = None), args, [me()], domain = args["domain"], name = "booking", watch = True)
+        state["revoked"] = None
+    holds, cancelled = [], False
+    while state["booker"] and not cancelled:
+        m = recv()
+        if m.kind == "exit":
+            take_booking(state, m)
+        elif m.kind == "message" and m.value == {"hold": True}:
+            holds.append(m)
+        elif m.kind == "message" and m.value == {"cancel": True}:
+            cancel_queued(state, m.tag)
+            cancelled = m.tag == request.tag
+        else:
+            state["backlog"].append(m)
+    for m in holds:
+        if state["window"]:
+            answer_hold(state, m, None)
+        else:
+            state["backlog"].insert(0, m)
+    if cancelled:
+        return "cancelled"
+    return None if state["window"] else state["lost"]
+
+def take_booking(state, m):
+    """Takes the end of a booking's process. One that nobody waits for any more was for time beyond a booking."""
+    if m.sender == state["booker"]:
+        state.update(booker = None, active = now())
+        if m.value != None:
+            adopt(state, m.value)
+    elif m.value != None and m.value.ok:
+        release(m.value)
+
+def adopt(state, window):
+    if not window.ok:
+        state["lost"] = window.error
+        log("refused", error = window.error)
+        return
+    state.update(window = window, start = window.start, end = window.end, used = False)
+    log("booked", **describe(window))
+
+def answer_hold(state, request, error):
+    body = {"error": error} if error else {"window": dict(describe(state["window"]), start = state["start"], end = state["end"])}
+    if not error:
+        state["seen"] = state["window"].device
+    reply(request.origin, body, tag = request.tag)
+
+def let_go(state, args, rule):
+    window = state["window"] or state["revoked"]
+
+    # A command that is longer than the rest of a window ends that early. A booking takes the rest as a new one, in which only that command fails.
+    ended_early = rule == "window_ended" and not args["renew"] and note_times(state, window) and now() < state["end"]
+    interrupted = ended_early or rule in ("revoked", "outcome_unknown")
+    if not interrupted:
+        release(window)
+    log("detached", rule = rule, id = window.id)
+    state.update(window = None, lost = rule, revoked = window if interrupted else None)
+
+def note_times(state, window):
+    """The grid may have brought a window forward while its commands waited. Says whether it is still held."""
+    current = refresh(window)
+    if current.ok and current.start < state["start"]:
+        state.update(start = current.start, end = current.end)
+    return current.ok
+
+def note_open(state):
+    """A result can come before the word that its window has moved."""
+    note_times(state, state["window"])
+    early = state["start"] - now()
+    if early > LEAST_MOVE:
+        state.update(start = state["start"] - early, end = state["end"] - early)
+
+def new_state(backlog, seen = None):
+    return {"seen": seen, "window": None, "booker": None, "lost": None, "revoked": None, "stay": None, "start": 0.0, "end": 0.0, "backlog": backlog, "used": False, "active": now()}
+
+def recv_until(time):
+    return recv(timeout = min(max(time - now(), 0.0), LONGEST_WAIT))
+
+def next_message(state, args):
+    """Waits for a message, and applies the rules for a silent client. None says that it has expired."""
+    if state["backlog"]:
+        return state["backlog"].pop(0)
+    if state["booker"] and not args["renew"]:
+        return recv()
+    if state["window"] or state["revoked"]:
+        # Waiting for a window to open is not idleness, and a booking is kept to its end.
+        until = max(state["active"], state["start"]) + args["idle"] if args["renew"] else state["end"]
+        m = recv_until(until)
+        if m:
+            return m
+        let_go(state, args, "idle" if args["renew"] else "window_ended")
+        state["active"] = now()
+    return recv_until(state["active"] + args["expire"])
+
+def book_together(args):
+    return book([each["device"] for each in args["together"]], args["seconds"], at = args["at"])

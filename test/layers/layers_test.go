@@ -17,14 +17,15 @@ var mayImport = map[string][]string{
 	"core":     {},
 	"platform": {"core"},
 	"history":  {"core", "platform", "journal", "replay"},
-	"replay":   {"core", "platform/pki", "history", "cli/format", "cli/operator"},
+	"replay":   {"core", "platform/pki", "history", "script/record", "cli/format", "cli/operator"},
 	"journal":  {"core", "platform", "history", "exec"},
 	"exec":     {"core", "platform", "history", "journal"},
 	"device":   {"core", "platform", "journal/producer", "journal/replies"},
-	"api":      {"core", "platform", "history", "journal", "replay", "cli/format"},
+	"api":      {"core", "platform", "history", "journal", "replay", "script/record", "cli/format"},
 	"node":     {"core", "platform", "history", "journal", "replay", "exec", "device", "api", "cli/operator"},
 	"lab":      {"core", "platform", "history", "journal", "replay", "exec", "device", "api", "node", "cli/operator"},
-	"cli":      {"core", "platform", "history", "journal", "replay", "exec", "device", "api", "node", "lab"},
+	"cli":      {"core", "platform", "history", "journal", "replay", "exec", "device", "api", "node", "lab", "script"},
+	"script":   {"platform"},
 }
 
 func allowed(importer, imported string) bool {

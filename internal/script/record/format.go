@@ -1,0 +1,174 @@
+// Package record is the stored format of a script's job, and its reader.
+//
+// The job's arguments hold the Manifest. All else is in the job's log: telemetry under the names below, and the
+// replies of its sessions. Nothing in it is random, so two runs with one seed differ only in what they were told.
+package record
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+)
+
+// Version is the format that this build writes, and the latest that it reads.
+const Version = 1
+
+// These name the telemetry that makes up a record. A script cannot emit a name that starts with Prefix.
+const (
+	Prefix          = "script."
+	BlobName        = Prefix + "blob"        // raw bytes: a piece of the next file
+	FileName        = Prefix + "file"        // a File without a name, whose content is the last Size bytes of pieces
+	StateName       = Prefix + "state"       // a State
+	EnvironmentName = Prefix + "environment" // an Environment
+	EntryName       = Prefix + "entry"       // an Entry
+	OutputName      = Prefix + "output"      // a Line
+	EndName         = Prefix + "end"         // an End
+)
+
+// Kinds are the kinds of log record that a Record is built from.
+var Kinds = []string{"telemetry", "sent"}
+
+// Manifest says what runs.
+type Manifest struct {
+	Format int `json:"format"`
+	// Main names the script among Files.
+	Main  string   `json:"main"`
+	Args  []string `json:"args,omitempty"`
+	Files []File   `json:"files"`
+	// Threads is how many BLAS, OpenMP and Qiskit may each use.
+	Threads int `json:"threads"`
+	// Continues is the job whose answers this one borrows for as long as it asks the same.
+	Continues uint64 `json:"continues,omitempty"`
+}
+
+// File is the script, a module or an input. Name is its path from the script's folder, with slashes.
+type File struct {
+	Name   string `json:"name,omitempty"`
+	SHA256 string `json:"sha256"`
+	Size   int    `json:"size"`
+	Input  bool   `json:"input,omitempty"`
+}
+
+// Args are the arguments of a script's job.
+type Args struct {
+	Script *Manifest `json:"script"`
+}
+
+// ManifestOf returns the manifest of a script's job, and nil for any other job.
+func ManifestOf(spec *reprisev1.JobSpec) *Manifest {
+	var args Args
+	if json.Unmarshal([]byte(spec.GetArgsJson()), &args) != nil || args.Script == nil || args.Script.Format == 0 || args.Script.Main == "" {
+		return nil
+	}
+	return args.Script
+}
+
+// SeedOf returns what seeds a script's unseeded generators.
+func SeedOf(job *reprisev1.Job) uint64 { return cmp.Or(job.GetSpec().GetSeed(), job.GetId()) }
+
+// The values of State.State.
+const (
+	Running     = "running"
+	Interrupted = "interrupted"
+)
+
+// State is logged whenever it changes. An incarnation is one start of the script, and they count from 1.
+type State struct {
+	State       string `json:"state"`
+	Incarnation int    `json:"incarnation"`
+	Why         string `json:"why,omitempty"`
+}
+
+// Environment is what an incarnation ran in.
+type Environment struct {
+	Python   string            `json:"python"`
+	Platform string            `json:"platform"`
+	Packages map[string]string `json:"packages"`
+	// Folder is where the script lay.
+	Folder string `json:"folder"`
+}
+
+// MainStrand is the script's main thread. A thread, a pool's task or a step is named after the strand that started it.
+const MainStrand = "main"
+
+// Place names a request within its job.
+type Place struct {
+	Strand   string `json:"strand"`
+	Position int    `json:"position"`
+}
+
+// Tag is the tag of the replies to the request at this place.
+func (p Place) Tag() int64 {
+	if p.Strand == MainStrand {
+		return int64(p.Position) + 1
+	}
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s#%d", p.Strand, p.Position))
+	return int64(binary.BigEndian.Uint64(sum[:])>>2 | 1<<62)
+}
+
+// These are the values of Entry.Op. docs/specification.md says what each asks.
+const (
+	OpOpen    = "open"
+	OpHold    = "hold"
+	OpSubmit  = "submit"
+	OpPoll    = "poll"
+	OpCancel  = "cancel"
+	OpClose   = "close"
+	OpCall    = "call"
+	OpSend    = "send"
+	OpReceive = "receive"
+	OpNow     = "now"
+	OpSleep   = "sleep"
+	OpEmit    = "emit"
+	OpStep    = "step"
+)
+
+// Entry is one request of the script, with its answer.
+type Entry struct {
+	Place
+	Op string `json:"op"`
+	// Ask is the request's JSON, cut short if it is long, and Hash is the SHA-256 of all of it.
+	Ask  string `json:"ask"`
+	Hash string `json:"hash"`
+	// Line is where the script asked, as in "vqe.py:12".
+	Line string `json:"line,omitempty"`
+	// Session is the Tag of the entry that opened the session which was asked.
+	Session int64 `json:"session,omitempty"`
+	// Commands is how many were submitted.
+	Commands int `json:"commands,omitempty"`
+	// Answer is JSON text. A long one is stored as a file, whose hash is AnswerFile.
+	Answer     string `json:"answer,omitempty"`
+	AnswerFile string `json:"answer_file,omitempty"`
+	// Borrowed says that the answer, or the outcomes, are those of the job that this one continues.
+	Borrowed bool `json:"borrowed,omitempty"`
+}
+
+// The values of Line.Stream.
+const (
+	Stdout = "stdout"
+	Stderr = "stderr"
+)
+
+// Line is a printed line, with its line end if it had one. Its Place is that of its strand's next request.
+type Line struct {
+	Place
+	Stream string `json:"stream"`
+	Text   string `json:"text"`
+}
+
+// End says how the script ended. Error is empty if it succeeded.
+type End struct {
+	Error     string `json:"error,omitempty"`
+	Traceback string `json:"traceback,omitempty"`
+}
+
+// Hash returns the name under which content is stored.
+func Hash(content []byte) string {
+	sum := sha256.Sum256(content)
+	return hex.EncodeToString(sum[:])
+}

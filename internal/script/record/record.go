@@ -1,0 +1,116 @@
+package record
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+)
+
+// Record is what a script's job has logged. Its lists are in the log's order.
+type Record struct {
+	Job          *reprisev1.Job
+	Manifest     *Manifest
+	States       []State
+	Environments []Environment
+	Entries      []Entry
+	Output       []Line
+	// End is nil unless the script has ended.
+	End *End
+	// Files has the content of the manifest's files and of long answers, by hash.
+	Files map[string][]byte
+	// Replies has the JSON that the sessions replied, by tag.
+	Replies map[int64][]string
+
+	pieces []byte
+}
+
+// New returns an empty record of a script's job, for Add to fill.
+func New(job *reprisev1.Job) (*Record, error) {
+	manifest := ManifestOf(job.GetSpec())
+	if manifest == nil {
+		return nil, fmt.Errorf("job %d is not a Python script's", job.GetId())
+	}
+	if manifest.Format > Version {
+		return nil, fmt.Errorf("job %d has a record of format %d, and this build reads up to %d; use a later release", job.GetId(), manifest.Format, Version)
+	}
+	return &Record{Job: job, Manifest: manifest, Files: map[string][]byte{}, Replies: map[int64][]string{}}, nil
+}
+
+// Read returns a job's record through an epoch, or with 0, through the latest verified one.
+func Read(ctx context.Context, api *client.Client, job *reprisev1.Job, throughEpoch uint64) (*Record, error) {
+	r, err := New(job)
+	if err != nil {
+		return nil, err
+	}
+	request := &reprisev1.LogsRequest{Job: job.Id, Kinds: Kinds, ThroughEpoch: throughEpoch}
+	return r, api.Logs(ctx, request, func(response *reprisev1.LogsResponse) error { return r.Add(response.Blocks...) })
+}
+
+// Add takes the job's next blocks.
+func (r *Record) Add(blocks ...*reprisev1.Block) error {
+	for _, block := range blocks {
+		for _, each := range block.Records {
+			if sent := each.GetSent(); sent.GetPayload() != nil {
+				r.Replies[sent.Tag] = append(r.Replies[sent.Tag], sent.Payload.GetJson())
+			} else if telemetry := each.GetTelemetry(); telemetry != nil {
+				if err := r.addTelemetry(telemetry.Name, telemetry.Value); err != nil {
+					return fmt.Errorf("job %d has a %s in epoch %d that cannot be read: %w", r.Job.GetId(), telemetry.Name, block.Epoch, err)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Record) addTelemetry(name string, value *reprisev1.Payload) error {
+	text := []byte(value.GetJson())
+	switch name {
+	case BlobName:
+		r.pieces = append(r.pieces, value.GetRaw()...)
+	case FileName:
+		return r.addFile(text)
+	case StateName:
+		return appendJSON(&r.States, text)
+	case EnvironmentName:
+		return appendJSON(&r.Environments, text)
+	case EntryName:
+		return appendJSON(&r.Entries, text)
+	case OutputName:
+		return appendJSON(&r.Output, text)
+	case EndName:
+		return json.Unmarshal(text, &r.End)
+	}
+	return nil
+}
+
+// addFile takes the last pieces only, since an incarnation that died may have left some of another file.
+func (r *Record) addFile(text []byte) error {
+	var file File
+	if err := json.Unmarshal(text, &file); err != nil {
+		return err
+	}
+	start := len(r.pieces) - file.Size
+	if file.Size < 0 || start < 0 || Hash(r.pieces[start:]) != file.SHA256 {
+		return fmt.Errorf("its content does not have the hash %s", file.SHA256)
+	}
+	r.Files[file.SHA256], r.pieces = r.pieces[start:], nil
+	return nil
+}
+
+func appendJSON[T any](list *[]T, text []byte) error {
+	var value T
+	err := json.Unmarshal(text, &value)
+	*list = append(*list, value)
+	return err
+}
+
+// AnswerOf returns an entry's answer as JSON, wherever it is stored. It is empty if the request has none.
+func (r *Record) AnswerOf(e *Entry) []byte {
+	if e.AnswerFile != "" {
+		return r.Files[e.AnswerFile]
+	}
+	return []byte(e.Answer)
+}

@@ -5,5 +5,6 @@
 - **Fix.** A session succeeds only if its client closes it, or exits, without an exception. A Qiskit job without any result is `ERROR`, and a session of its own fails. A `with` block's exception is logged.
 - **Test.** `test_endings.py`.
 - **Sessions left open.** At first every one failed, so a script that only booked time for another raised a fault, and under `abort_owner` ended its group. Closing at exit would break `attach` and such bookings. So at exit Python tells each open session whether an exception ended the script, and the session goes by that when it expires. Any later request voids the word.
-- **A failing exit status.** A script that left its session open and ended with `sys.exit(1)` read `succeeded`, since Python shows its exit handlers no `SystemExit`. Now `sys.monitoring` reports one that leaves the main thread's outermost frame. Python 3.11 lacks that, so there the frame's last instruction shows whether it returned, and a wrapper of `sys.exit` gives the status. The wrapper alone would miss `raise SystemExit(1)` and count an exit that was caught. `sys.settrace` would slow the whole script and displace debuggers.
-- **Limits.** On 3.11, or with no tool id free, an unknown status counts as a failure, as after `raise SystemExit(0)`. There, a top-level statement that catches a `sys.exit(0)` and then raises a `SystemExit` of its own is judged by the first. A script that calls `close` in a `finally` has said that all is well. A `multiprocessing` child says nothing, so a session that only such a child used must be closed.
+- **A failing exit status.** A script that left its session open and ended with `sys.exit(1)` read `succeeded`, since Python shows its exit handlers no `SystemExit`. The rule now is to report only what the interpreter itself shows. CPython gets the exit status by reading the exception's `code` once no frame is left, so the package watches that attribute. This works on 3.11 to 3.13, and costs nothing until a script exits. On 3.11, `sys.exit` makes no exception object unless something catches it, so a wrapper catches it and raises it again. An exit with status 0 also closes a `with` block's session, which it used to cancel.
+- **What failed.** `sys.monitoring` needs Python 3.12 and a free tool id, and runs for every exception that leaves a frame. Its stand-in, a wrapper of `sys.exit`, had to guess: `exit()` and `raise SystemExit(0)` read as failures, and a script that caught a `sys.exit(0)` and then raised `SystemExit(1)` read as a success. A subclass of `SystemExit` would miss a plain `raise`. `sys.settrace` would slow the whole script and displace debuggers.
+- **Limits.** A script that is killed or calls `os._exit`, a `multiprocessing` child, and on 3.11 an exit through another module's earlier `from sys import exit`, all say nothing. Their session fails because nobody closed it, and its error says that the script's ending is not known. A script that calls `close` in a `finally` has said that all is well. `reprise run` has none of these limits, since it sees the process's real status.

@@ -1,5 +1,7 @@
 """Work that went wrong does not read as if it had gone well."""
 
+import os
+import shutil
 import subprocess
 import sys
 from datetime import timedelta
@@ -57,6 +59,7 @@ def test_a_session_that_is_left_open_ends_as_the_last_script_that_used_it_did(cl
         leave("raise SystemExit(1)"): "script raised SystemExit: 1",
         leave("raise KeyboardInterrupt"): "script raised KeyboardInterrupt",
         leave(f"os.wait() if os.fork() else sys.exit(); {kill}"): "nobody used or closed it",
+        leave("os._exit(0)"): "how its script ended is not known",
         leave(kill, f"client.attach({leave('').id})"): "nobody used or closed it",
     }
     assert [job.result(60) for job in clean] == [{"rule": "expired"}] * 3
@@ -67,16 +70,16 @@ def test_a_session_that_is_left_open_ends_as_the_last_script_that_used_it_did(cl
 
 WATCHED = """
 import atexit, contextlib, runpy, sys, threading
-if {crowded} and hasattr(sys, "monitoring"):
-    for tool in 3, 4:
-        sys.monitoring.use_tool_id(tool, "another")
+from sys import exit as imported_early
 watch = runpy.run_path(sys.argv[1])
 atexit.register(lambda: print(watch["fatal_error"]() is not None))
 {ending}
 """
 
 
-@pytest.mark.parametrize("crowded", [False, True])
+@pytest.mark.parametrize(
+    "python", sorted({sys.executable, shutil.which("python3.11", path=os.defpath) or sys.executable})
+)
 @pytest.mark.parametrize(
     "ending",
     [
@@ -86,6 +89,13 @@ atexit.register(lambda: print(watch["fatal_error"]() is not None))
         "sys.exit('no luck')",
         "raise SystemExit(1)",
         "exit(1)",
+        "exit()",
+        "raise SystemExit(0)",
+        "imported_early(0)",
+        "sys.last_value = KeyError()",
+        "def main():\n try: sys.exit(0)\n except SystemExit: raise SystemExit(1)\nmain()",
+        "try: sys.exit(0)\nexcept SystemExit as e: e.code = 1; raise",
+        "try: sys.exit(1)\nexcept SystemExit as e: e.code",
         "1 / 0",
         "with contextlib.nullcontext(): sys.exit()",
         "with contextlib.suppress(SystemExit): sys.exit(1)",
@@ -97,10 +107,21 @@ atexit.register(lambda: print(watch["fatal_error"]() is not None))
         "threading.Thread(target=sys.exit, args=[1]).start()",
     ],
 )
-def test_a_script_has_failed_if_its_exit_status_says_so(ending, crowded):
-    command = [sys.executable, "-c", WATCHED.format(ending=ending, crowded=crowded), _ending.__file__]
+def test_a_script_has_failed_if_its_exit_status_says_so(ending, python):
+    command = [python, "-c", WATCHED.format(ending=ending), _ending.__file__]
     done = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert done.stdout.strip() == str(done.returncode != 0), done.stderr
+
+
+def test_an_exit_with_status_zero_closes_the_sessions_of_its_block(client):
+    with (
+        pytest.raises(SystemExit),
+        client.session() as session,
+        get_backend(client=client).session() as backend,
+        client.book_together(["quantum", "analog"], 1) as together,
+    ):
+        sys.exit(0)
+    assert [each.job.wait(60).state for each in (session, together[0], backend.held)] == ["succeeded"] * 3
 
 
 def test_a_script_that_timed_out_fails_its_session_after_its_commands_have_run(client):

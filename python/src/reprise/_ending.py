@@ -1,73 +1,73 @@
-"""Finds out what ended the script. Python shows its exit handlers every uncaught exception but `SystemExit`."""
+"""Finds out what ended the script. Python shows its exit handlers every uncaught exception but `SystemExit`.
+
+To get the exit status, CPython reads that exception's `code` once no frame is left, so this module watches the reads.
+It never guesses: see journal/bugs/failed-work-read-as-a-success.md for the ways that did.
+"""
 
 import dis
 import functools
+import gc
 import sys
 import threading
-import traceback
-from collections.abc import Callable
-from types import CodeType
 from typing import NoReturn
 
-_Watch = Callable[[], SystemExit | None]
-_UNRESERVED_TOOLS = (4, 3)
+
+class UnknownEnding(Exception):
+    """The interpreter has not shown how the script ended."""
 
 
-def _in_main_thread() -> bool:
-    return threading.get_ident() == threading.main_thread().ident
+def _watch_exit_status() -> list[SystemExit]:
+    """Returns a list that gets the `SystemExit` by which the interpreter exits."""
+    taken: list[SystemExit] = []
+    slot, frame = vars(SystemExit)["code"], sys._getframe
+
+    def code(error: SystemExit) -> object:
+        status = slot.__get__(error)
+        if frame().f_back is None:
+            taken.append(SystemExit(status))  # The original would keep the script's frames alive.
+        return status
+
+    if sys.implementation.name == "cpython":
+        (attributes,) = gc.get_referents(vars(SystemExit))  # A built-in type refuses setattr.
+        attributes["code"] = property(code, slot.__set__, slot.__delete__, slot.__doc__)
+        (getattr(sys, "_clear_internal_caches", None) or sys._clear_type_cache)()
+    return taken
 
 
-def _watch_unwinding() -> _Watch | None:
-    """Sees a `SystemExit` leave the main thread's outermost frame. It needs Python 3.12 and a free tool id."""
-    if sys.version_info >= (3, 12):
-        seen: SystemExit | None = None
-
-        def unwound(_code: CodeType, _offset: int, error: BaseException) -> None:
-            nonlocal seen
-            if isinstance(error, SystemExit) and sys._getframe(1).f_back is None and _in_main_thread():
-                seen = SystemExit(error.code)  # The original would keep the script's frames alive.
-
-        for tool in _UNRESERVED_TOOLS:
-            if sys.monitoring.get_tool(tool) is None:
-                sys.monitoring.use_tool_id(tool, "reprise")
-                sys.monitoring.register_callback(tool, sys.monitoring.events.PY_UNWIND, unwound)
-                sys.monitoring.set_events(tool, sys.monitoring.events.PY_UNWIND)
-                return lambda: seen
-    return None
-
-
-def _watch_last_instruction() -> _Watch:
-    """Sees whether the outermost frame returned. If it did not, only a call of `sys.exit` shows the status."""
-    *_, (outermost, _line) = traceback.walk_stack(sys._current_frames()[threading.main_thread().ident or 0])
+def _make_exit_raise_an_object() -> None:
+    """Python 3.11's `sys.exit` makes its exception only for a handler, so there may be no `code` to read."""
     original = sys.exit
-    statuses: dict[int, str | int | None] = {}  # By the frame's instruction, since a script may catch one and go on.
 
     @functools.wraps(original)
     def exit(status: str | int | None = None, /) -> NoReturn:
-        if _in_main_thread():
-            statuses[outermost.f_lasti] = status
-        original(status)
+        try:
+            original(status)
+        except SystemExit:
+            raise
 
-    def ending() -> SystemExit | None:
-        last = outermost.f_lasti
-        name = dis.opname[outermost.f_code.co_code[last]]
-        if name.startswith("RETURN_"):
-            return None
-        if name == "RERAISE":  # The end of a `finally`.
-            last = next(reversed(statuses), last)
-        return SystemExit(statuses.get(last, "its status is unknown; close the session, or end with sys.exit"))
-
-    sys.exit = exit
-    return ending
+    for names in vars(sys), vars(sys.modules["__main__"]):
+        names.update({name: exit for name, value in names.copy().items() if value is original})
 
 
-_system_exit = _watch_unwinding() or _watch_last_instruction()
+if sys.version_info < (3, 12):
+    _make_exit_raise_an_object()
+_exits = _watch_exit_status()
+_outermost = sys._current_frames().get(threading.main_thread().ident or 0)
+while _outermost and _outermost.f_back:
+    _outermost = _outermost.f_back
+
+
+def is_clean_exit(error: BaseException | None) -> bool:
+    return isinstance(error, SystemExit) and (error.code is None or (isinstance(error.code, int) and error.code == 0))
 
 
 def fatal_error() -> BaseException | None:
-    """Tells an exit handler by which exception the script has failed, if it has."""
-    if hasattr(sys, "ps1"):  # At a prompt, no error ends the process.
+    """Tells an exit handler by which exception the script has failed, if it has. Raises UnknownEnding."""
+    if _exits:
+        return None if is_clean_exit(_exits[0]) else _exits[0]
+    returned = _outermost and dis.opname[_outermost.f_code.co_code[_outermost.f_lasti]].startswith("RETURN_")
+    if returned or hasattr(sys, "ps1"):  # At a prompt, no error ends the process.
         return None
-    ending = _system_exit()
-    clean = ending is None or ending.code is None or (isinstance(ending.code, int) and ending.code == 0)
-    return getattr(sys, "last_value", None if clean else ending)
+    if isinstance(error := getattr(sys, "last_value", None), BaseException):
+        return error
+    raise UnknownEnding

@@ -9,7 +9,7 @@ import traceback
 from contextlib import closing, suppress
 from typing import cast
 
-from ._ending import fatal_error
+from ._ending import UnknownEnding, fatal_error
 from ._fork import PerProcess
 from ._sender import Sender
 from ._transport import Transport
@@ -32,7 +32,10 @@ class _LeftOpen(PerProcess):
     def say_farewell(self) -> None:
         if multiprocessing.parent_process():  # Its exceptions are caught before they can be seen here.
             return
-        error = fatal_error()
+        try:
+            error = fatal_error()
+        except UnknownEnding:  # A session that hears nothing says so.
+            return
         word, sessions = {"exited": True if error is None else error_text(error)}, self.sessions.copy()
         for used in set(sessions.values()):
             make, arguments = used._recipe()  # The script may have closed its client.

@@ -17,6 +17,7 @@ from numbers import Complex, Integral
 from typing import Any, Self
 
 from ._channel import Channel, Posted
+from ._ending import is_clean_exit
 from ._farewell import error_text, left_open
 from ._pickling import Portable, Recipe
 from ._transport import Transport
@@ -324,7 +325,7 @@ class Session(Portable):
     def __exit__(self, failure: type[BaseException] | None, error: BaseException | None = None, *_: object) -> None:
         if self._entered_in != os.getpid():  # A forked child is leaving its parent's block.
             return
-        if failure is None:
+        if failure is None or is_clean_exit(error):
             self.close()
             self.job.wait()
             self._check_trust()
@@ -625,7 +626,7 @@ class Together(tuple[Session, ...]):
         if self[0]._entered_in != os.getpid():
             return
         for session in self[1:]:
-            if failure is None:
+            if failure is None or is_clean_exit(error):
                 session.close()
             elif issubclass(failure, TimeoutError):
                 session.__exit__(failure, error)

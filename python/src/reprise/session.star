@@ -532,7 +532,7 @@ def failure_of(queue, args):
     if raised:
         return "the session's script raised %s" % (raised,)
     if abandoned:
-        return "the session expired, as nobody used or closed it for %g s; if its script is still alive, give it a longer expire" % args["expire"]
+        return "the session expired, as nobody used or closed it for %g s; how its script ended is not known, and if it is still alive, give it a longer expire" % args["expire"]
     if queue["error"] and not queue["ran"]:
         return "no command has a result: " + queue["error"]
     return None

@@ -17,7 +17,9 @@ dependencies:
   - pip
   - psutil
   - pyarrow
+  - pyscf
   - pytest
+  - pytest-xdist
   - qiskit=2.5
   - qiskit-aer=0.17.*=cpu*
   - scipy

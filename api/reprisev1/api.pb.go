@@ -2899,8 +2899,17 @@ type NodeUsage struct {
 	CpuSeconds float64                `protobuf:"fixed64,3,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	// 0 on systems other than Linux.
 	ResidentBytes uint64 `protobuf:"varint,4,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Messages that it has sent to other nodes, and the writes to sockets and the bytes that those took.
+	FramesSent  uint64 `protobuf:"varint,5,opt,name=frames_sent,json=framesSent,proto3" json:"frames_sent,omitempty"`
+	PacketsSent uint64 `protobuf:"varint,6,opt,name=packets_sent,json=packetsSent,proto3" json:"packets_sent,omitempty"`
+	BytesSent   uint64 `protobuf:"varint,7,opt,name=bytes_sent,json=bytesSent,proto3" json:"bytes_sent,omitempty"`
+	// What it has allocated on its heap.
+	Allocations    uint64 `protobuf:"varint,8,opt,name=allocations,proto3" json:"allocations,omitempty"`
+	AllocatedBytes uint64 `protobuf:"varint,9,opt,name=allocated_bytes,json=allocatedBytes,proto3" json:"allocated_bytes,omitempty"`
+	// How often one of its threads has given up its core or lost it.
+	ContextSwitches uint64 `protobuf:"varint,10,opt,name=context_switches,json=contextSwitches,proto3" json:"context_switches,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeUsage) Reset() {
@@ -2957,6 +2966,48 @@ func (x *NodeUsage) GetCpuSeconds() float64 {
 func (x *NodeUsage) GetResidentBytes() uint64 {
 	if x != nil {
 		return x.ResidentBytes
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetFramesSent() uint64 {
+	if x != nil {
+		return x.FramesSent
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetPacketsSent() uint64 {
+	if x != nil {
+		return x.PacketsSent
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetBytesSent() uint64 {
+	if x != nil {
+		return x.BytesSent
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetAllocations() uint64 {
+	if x != nil {
+		return x.Allocations
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetAllocatedBytes() uint64 {
+	if x != nil {
+		return x.AllocatedBytes
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetContextSwitches() uint64 {
+	if x != nil {
+		return x.ContextSwitches
 	}
 	return 0
 }
@@ -4400,14 +4451,23 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\fslow_workers\x18\x10 \x03(\tR\vslowWorkers\"\x16\n" +
 	"\x14ListNodeUsageRequest\"D\n" +
 	"\x15ListNodeUsageResponse\x12+\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x15.reprise.v1.NodeUsageR\x05nodes\"\xa2\x01\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x15.reprise.v1.NodeUsageR\x05nodes\"\xfb\x02\n" +
 	"\tNodeUsage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x129\n" +
 	"\n" +
 	"started_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12\x1f\n" +
 	"\vcpu_seconds\x18\x03 \x01(\x01R\n" +
 	"cpuSeconds\x12%\n" +
-	"\x0eresident_bytes\x18\x04 \x01(\x04R\rresidentBytes\"i\n" +
+	"\x0eresident_bytes\x18\x04 \x01(\x04R\rresidentBytes\x12\x1f\n" +
+	"\vframes_sent\x18\x05 \x01(\x04R\n" +
+	"framesSent\x12!\n" +
+	"\fpackets_sent\x18\x06 \x01(\x04R\vpacketsSent\x12\x1d\n" +
+	"\n" +
+	"bytes_sent\x18\a \x01(\x04R\tbytesSent\x12 \n" +
+	"\vallocations\x18\b \x01(\x04R\vallocations\x12'\n" +
+	"\x0fallocated_bytes\x18\t \x01(\x04R\x0eallocatedBytes\x12)\n" +
+	"\x10context_switches\x18\n" +
+	" \x01(\x04R\x0fcontextSwitches\"i\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\bR\ahealthy\x12\x10\n" +

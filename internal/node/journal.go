@@ -74,7 +74,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	}
 	defer mesh.Close()
 	callersHeard := time.After(callersWithin)
-	mesh.Spawn(actor.PortUsage, newMeter)
+	mesh.Spawn(actor.PortUsage, meterOf(mesh))
 	mesh.Spawn(actor.PortMain, journal.Start)
 
 	bootstrap, err := pki.ParseTokenHash(o.Cluster.OperatorTokenHash)

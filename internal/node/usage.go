@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"os"
+	"runtime/metrics"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/live"
 )
 
 var processStart = timestamppb.Now()
@@ -24,9 +26,12 @@ func Usage() *reprisev1.NodeUsage {
 	if statm, err := os.ReadFile("/proc/self/statm"); err == nil {
 		_, _ = fmt.Sscan(string(statm), &pages, &resident)
 	}
+	heap := []metrics.Sample{{Name: "/gc/heap/allocs:objects"}, {Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(heap)
 	return &reprisev1.NodeUsage{
 		StartedAt: processStart, CpuSeconds: time.Duration(used.Utime.Nano() + used.Stime.Nano()).Seconds(),
-		ResidentBytes: resident * uint64(os.Getpagesize()),
+		ResidentBytes: resident * uint64(os.Getpagesize()), ContextSwitches: uint64(used.Nvcsw + used.Nivcsw),
+		Allocations: heap[0].Value.Uint64(), AllocatedBytes: heap[1].Value.Uint64(),
 	}
 }
 
@@ -36,10 +41,13 @@ const maxAskers = 8
 // meter answers for the process's usage, and relays questions to workers.
 type meter struct {
 	env    actor.Env
+	mesh   *live.Node
 	askers map[model.NodeID][]actor.Addr
 }
 
-func newMeter(env actor.Env) actor.Actor { return meter{env, map[model.NodeID][]actor.Addr{}} }
+func meterOf(mesh *live.Node) func(actor.Env) actor.Actor {
+	return func(env actor.Env) actor.Actor { return meter{env, mesh, map[model.NodeID][]actor.Addr{}} }
+}
 
 func (m meter) Receive(from actor.Addr, msg any) {
 	switch msg := msg.(type) {
@@ -50,7 +58,8 @@ func (m meter) Receive(from actor.Addr, msg any) {
 			m.env.Send(actor.Addr{Node: worker, Port: actor.PortUsage}, &meshpb.GetUsage{})
 			return
 		}
-		usage := Usage()
+		usage, sent := Usage(), m.mesh.Stats()
+		usage.FramesSent, usage.PacketsSent, usage.BytesSent = sent.FramesSent, sent.PacketsSent, sent.BytesSent
 		usage.Node = m.env.Self().Node.String()
 		m.env.Send(from, usage)
 	case *reprisev1.NodeUsage:

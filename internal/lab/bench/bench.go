@@ -295,6 +295,7 @@ func (r *run) judge(ctx context.Context) (*Report, error) {
 	}
 	report := newReport(&r.evidence, verdict, r.injected)
 	report.Usage, report.ReplaySpeedup = r.meter.usage, round(r.replaySpeedup, 1)
+	report.WorkPerMessage = report.WorkPerS.per(report.MessagesPerS, 3)
 	report.Covered.ReplayWorkers, report.Covered.CheckingS = r.replayWorkers, round(time.Since(began).Seconds(), 1)
 	return report, nil
 }

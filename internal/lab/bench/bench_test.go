@@ -76,6 +76,11 @@ func checkKeys(t *testing.T, report *Report) {
 			t.Errorf("%s is %v", key, figures[key])
 		}
 	}
+	for _, work := range []Work{report.WorkPerS, report.WorkPerMessage} {
+		if slices.ContainsFunc(work.counts(), func(count *float64) bool { return *count <= 0 }) {
+			t.Errorf("some work was not counted: %+v", work)
+		}
+	}
 }
 
 type plant struct {

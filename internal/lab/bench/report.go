@@ -47,9 +47,10 @@ type Report struct {
 	JobReplayMS     Millis  `json:"job_replay_ms"`
 
 	Usage
-	StampedShare float64           `json:"stamped_share"`
-	NodeFaults   []NodeFaultReport `json:"node_faults"`
-	Covered      Covered           `json:"covered"`
+	WorkPerMessage Work              `json:"work_per_message"`
+	StampedShare   float64           `json:"stamped_share"`
+	NodeFaults     []NodeFaultReport `json:"node_faults"`
+	Covered        Covered           `json:"covered"`
 }
 
 // ClassReport holds the waits of one class.
@@ -239,6 +240,9 @@ func (r *Report) writeMeasured(w io.Writer) {
 		fmt.Fprintln(w)
 	}
 	fmt.Fprintf(w, "system\t%.2f cores (%.2f in journal nodes), %.0f MB at peak\n", r.SystemCores, r.JournalCores, r.PeakMemoryMB)
+	work := r.WorkPerS
+	fmt.Fprintf(w, "each second\t%.0f frames in %.0f packets (%.0f MB), %.0f allocations (%.0f MB), %.0f context switches\n",
+		work.Frames, work.Packets, work.SentBytes/1e6, work.Allocations, work.AllocatedBytes/1e6, work.ContextSwitches)
 	fmt.Fprintf(w, "generator\t%.2f cores, %.0f MB at peak\n", r.GeneratorCores, r.GeneratorMemoryMB)
 	fmt.Fprintf(w, "devices\t%.2f%% idle\n", 100*r.DeviceIdleShare)
 	fmt.Fprintf(w, "telemetry\t%s ms behind at the end\n", r.TelemetryLagMS)
@@ -250,6 +254,8 @@ func (r *Report) WriteText(out io.Writer) error {
 	r.writeMeasured(w)
 	fmt.Fprintf(w, "load\t%.0f messages/s (%.0f offered), %.0f inputs/s, %.0f telemetry records/s\n",
 		r.MessagesPerS, r.OfferedMessagesPerS, r.InputsPerS, r.TelemetryPerS)
+	work := r.WorkPerMessage
+	fmt.Fprintf(w, "each message\t%.3f frames, %.3f packets, %.1f allocations of %.0f bytes in all\n", work.Frames, work.Packets, work.Allocations, work.AllocatedBytes)
 	fmt.Fprintf(w, "journal\t%.1f MB/s (%.1f carried), %.1f%% of messages stamped\n", r.JournalBytesPerS/1e6, r.CarriedBytesPerS/1e6, 100*r.StampedShare)
 	fmt.Fprintf(w, "replay\t%.1f times real time on %d workers; slowest job %s ms\n", r.ReplaySpeedup, r.Covered.ReplayWorkers, r.JobReplayMS)
 	if r.MissingReplies > 0 {

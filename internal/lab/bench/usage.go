@@ -31,6 +31,8 @@ type Usage struct {
 	JournalBytesPerS float64 `json:"journal_bytes_per_s"`
 	CarriedBytesPerS float64 `json:"carried_bytes_per_s"`
 	StampsPerS       float64 `json:"stamps_per_s"`
+	// WorkPerS stays steady on a busy machine, where cores and waits do not.
+	WorkPerS Work `json:"work_per_s"`
 }
 
 // meter samples the nodes' own reports of their usage.
@@ -46,6 +48,8 @@ type metered struct {
 	last *reprisev1.NodeUsage
 	// cpu is the processor time since scoring began, and recent that between the last two samples.
 	cpu, recent float64
+	// work is what it has done since scoring began.
+	work Work
 }
 
 // run samples from the clock's zero, and scores the time between from and to.
@@ -55,7 +59,7 @@ func (m *meter) run(ctx context.Context, from, to time.Time) error {
 	}
 	m.mu.Lock()
 	for _, n := range m.nodes {
-		n.cpu = 0
+		n.cpu, n.work = 0, Work{}
 	}
 	m.mu.Unlock()
 	from = time.Now()
@@ -74,16 +78,19 @@ func (m *meter) run(ctx context.Context, from, to time.Time) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	u := &m.usage
+	var work Work
 	for name, n := range m.nodes {
 		if name == generator {
 			u.GeneratorCores = round(n.cpu/seconds, 2)
 			continue
 		}
+		work = work.plus(n.work, 1)
 		if u.SystemCores += n.cpu / seconds; strings.HasPrefix(name, model.Journal.String()) {
 			u.JournalCores += n.cpu / seconds
 		}
 	}
 	u.SystemCores, u.JournalCores = round(u.SystemCores, 2), round(u.JournalCores, 2)
+	u.WorkPerS = work.per(seconds, 0)
 	u.JournalBytesPerS = round(float64(after.Bytes-before.Bytes)/seconds, 0)
 	u.CarriedBytesPerS = round(float64(after.CarriedBytes-before.CarriedBytes)/seconds, 0)
 	u.StampsPerS = round(float64(after.Crossings-before.Crossings)/seconds, 0)
@@ -117,8 +124,9 @@ func (m *meter) sample(ctx context.Context) error {
 			n = &metered{last: now}
 			m.nodes[now.Node] = n
 		}
-		if n.recent = now.CpuSeconds; now.StartedAt.AsTime().Equal(n.last.StartedAt.AsTime()) {
-			n.recent -= n.last.CpuSeconds
+		n.recent, n.work = now.CpuSeconds, n.work.plus(workOf(now), 1)
+		if now.StartedAt.AsTime().Equal(n.last.StartedAt.AsTime()) {
+			n.recent, n.work = n.recent-n.last.CpuSeconds, n.work.plus(workOf(n.last), -1)
 		}
 		n.cpu, n.last = n.cpu+n.recent, now
 	}

@@ -308,6 +308,7 @@ func (l *link) transmit(data []byte, flush func() error) error {
 		if _, err := l.tls.Write(chunk); err != nil {
 			return err
 		}
+		l.peer.node.packetsSent.Add(1)
 		if err := flush(); err != nil {
 			return err
 		}

@@ -69,6 +69,8 @@ type Stats struct {
 	FramesSent, FramesReceived, BytesSent, BytesReceived uint64
 	// Dropped counts messages that met a full queue, or had no way to their node.
 	Dropped uint64
+	// PacketsSent counts writes to sockets.
+	PacketsSent uint64
 }
 
 // receiver is what listens at a port.
@@ -98,7 +100,7 @@ type Node struct {
 	launching sync.RWMutex
 	running   sync.WaitGroup
 
-	framesSent, framesReceived, bytesSent, bytesReceived, dropped atomic.Uint64
+	framesSent, framesReceived, bytesSent, bytesReceived, dropped, packetsSent atomic.Uint64
 }
 
 // Start runs a node without any actors.
@@ -169,7 +171,7 @@ func (n *Node) Close() error {
 
 // Stats returns the counts so far.
 func (n *Node) Stats() Stats {
-	return Stats{n.framesSent.Load(), n.framesReceived.Load(), n.bytesSent.Load(), n.bytesReceived.Load(), n.dropped.Load()}
+	return Stats{n.framesSent.Load(), n.framesReceived.Load(), n.bytesSent.Load(), n.bytesReceived.Load(), n.dropped.Load(), n.packetsSent.Load()}
 }
 
 // Learn says where a journal node listens.

@@ -1,17 +1,21 @@
 """What users see while nodes, devices, connections and clients fail."""
 
 import dataclasses
+import math
 import subprocess
 import sys
 import time
 from datetime import timedelta
 from itertools import groupby
+from types import SimpleNamespace
 
+import httpx
 import pytest
 from cluster import events, eventually, granted
 from programs import BELL, DICE, ECHO
 
 import reprise
+from reprise._http import _Pool
 
 
 def commands_sent(job):
@@ -182,6 +186,23 @@ def test_retries_are_bounded(cluster, user):
             with pytest.raises(reprise.Unavailable, match="gave up after 2 s"):
                 client.submit(source="def main(args): pass")
             assert time.monotonic() - began < 30
+
+
+def test_a_client_without_a_limit_waits_out_days_of_silence(cluster, user, monkeypatch, caplog):
+    handle, clock, hours = _Pool.handle_request, time.monotonic, []
+
+    def silent_for_days(pool, request):
+        if len(hours) == 5000:
+            return handle(pool, request)
+        hours.append(request.extensions["timeout"]["read"])
+        raise httpx.TimeoutException("timed out")
+
+    monkeypatch.setattr(_Pool, "handle_request", silent_for_days)
+    hurried = SimpleNamespace(monotonic=lambda: clock() + 3600 * len(hours), sleep=lambda _: None, time=time.time)
+    monkeypatch.setattr("reprise._transport.time", hurried)
+    with reprise.connect(cluster.config, user=user, retry_for=math.inf) as client:
+        assert client.devices()
+    assert max(hours) <= 64 and caplog.text.count("does not answer") == 1
 
 
 def test_a_session_gives_up_on_a_command_after_three_tries(client, admin):

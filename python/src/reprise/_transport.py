@@ -5,6 +5,7 @@ Everything sent through here must be safe to repeat, since a request that failed
 
 import json
 import logging
+import math
 import random
 import ssl
 import struct
@@ -33,7 +34,9 @@ _CODES = (
 )
 # A healthy node answers in milliseconds, so a silent one is soon left. The wait doubles with each
 # round of silence, so that a slow cluster still gets to finish.
-_FIRST_PATIENCE_S = 2.0
+_FIRST_PATIENCE_S, _MOST_DOUBLINGS = 2.0, 5
+# A client that never gives up says that it waits, once a call has failed for this long.
+_TELL_AFTER_S = 10.0
 # A call gets this long even if its caller has no time left, so that a timeout of 0 still looks once.
 _LEAST_TIME_S = 1.0
 _MIN_PAUSE_S, _MAX_PAUSE_S = 0.005, 0.25
@@ -246,7 +249,8 @@ class Attempts:
 
     def progressed(self) -> None:
         self._failures = self._silences = 0
-        self._give_up_at = time.monotonic() + self._transport.retry_for_s + self._takes_s
+        self._began_at = time.monotonic()
+        self._give_up_at = self._began_at + self._transport.retry_for_s + self._takes_s
 
     @property
     def endpoint(self) -> str:
@@ -255,7 +259,7 @@ class Attempts:
 
     @property
     def timeout(self) -> httpx.Timeout:
-        patience = _FIRST_PATIENCE_S * 2 ** (self._silences // len(self._transport.endpoints))
+        patience = _FIRST_PATIENCE_S * 2 ** min(self._silences // len(self._transport.endpoints), _MOST_DOUBLINGS)
         left = max(self._give_up_at - time.monotonic(), _MAX_PAUSE_S)
         patience = max(self._deadline.remaining(patience), _LEAST_TIME_S)
         return httpx.Timeout(min(patience, left), read=min(patience + self._takes_s, left))
@@ -271,15 +275,16 @@ class Attempts:
             cause = min(self._untrusted.values())
             raise ConfigError(f"{cause}; the configuration is another cluster's, or is out of date") from error
         if isinstance(error, NoRoom):
-            if not self._told:
-                logging.getLogger("reprise").warning("waiting, since %s", error)
-            self._told = True
+            self._tell(str(error))
             time.sleep(self._pause(error))
             self.progressed()
             return
         self._failures += 1
         self._silences += isinstance(error, httpx.TimeoutException)
-        if never_reached:
+        if transport.retry_for_s == math.inf:
+            if never_reached or time.monotonic() - self._began_at > _TELL_AFTER_S + self._takes_s:
+                self._tell(f"the cluster does not answer ({cause})")
+        elif never_reached:
             advice = "start it with `reprise up`, or check REPRISE_CONFIG"
             raise Unavailable("unavailable", f"cannot reach the cluster ({cause}); {advice}") from None
         pause = self._pause(error)
@@ -290,6 +295,11 @@ class Attempts:
         if self._deadline.passed:
             raise TimeoutError(f"the cluster has not answered in time ({cause})") from None
         time.sleep(pause)
+
+    def _tell(self, reason: str) -> None:
+        if not self._told:
+            logging.getLogger("reprise").warning("waiting, since %s", reason)
+        self._told = True
 
     def _pause(self, error: Exception) -> float:
         if isinstance(error, Transient) and error.pause_s is not None:

@@ -1,6 +1,7 @@
 """The entry point: a client of one cluster."""
 
 import json
+import math
 import os
 import re
 import secrets
@@ -65,8 +66,10 @@ def connect(
     """Returns a client of the cluster in a client.json; see :meth:`Config.load`.
 
     An operator may act for a ``user``. A call that keeps failing is given up after ``retry_for``.
+    With ``math.inf``, it waits out an outage of any length.
     """
-    return Client(Transport(config if isinstance(config, Config) else Config.load(config), user, seconds_of(retry_for)))
+    retry_for_s = math.inf if retry_for == math.inf else seconds_of(retry_for)
+    return Client(Transport(config if isinstance(config, Config) else Config.load(config), user, retry_for_s))
 
 
 class Client(Portable):

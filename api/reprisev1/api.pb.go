@@ -1078,7 +1078,17 @@ type RepliesRequest struct {
 	// Deprecated: Marked as deprecated in reprise/v1/api.proto.
 	TellWithheld bool `protobuf:"varint,2,opt,name=tell_withheld,json=tellWithheld,proto3" json:"tell_withheld,omitempty"`
 	// Up to 1,024 jobs to hear although the session has not written to them.
-	Jobs          []uint64 `protobuf:"varint,3,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
+	Jobs []uint64 `protobuf:"varint,3,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
+	// Go on from the last cursor of an earlier stream, at any node. Without one, the stream begins now.
+	Cursor []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// With a cursor: the jobs that the session has written to. Replies that the node no longer holds are read from their logs.
+	Written []uint64 `protobuf:"varint,5,rep,packed,name=written,proto3" json:"written,omitempty"`
+	// With a cursor: an epoch before the session's first message, if one is known. No log is read further back.
+	AfterEpoch uint64 `protobuf:"varint,6,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
+	// Unless 0, a response comes at least this often, with the latest cursor. The least is 50.
+	HeartbeatMs uint32 `protobuf:"varint,7,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
+	// More sessions to listen for, which have written to the same jobs.
+	OtherSessions []string `protobuf:"bytes,8,rep,name=other_sessions,json=otherSessions,proto3" json:"other_sessions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1131,6 +1141,41 @@ func (x *RepliesRequest) GetTellWithheld() bool {
 func (x *RepliesRequest) GetJobs() []uint64 {
 	if x != nil {
 		return x.Jobs
+	}
+	return nil
+}
+
+func (x *RepliesRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *RepliesRequest) GetWritten() []uint64 {
+	if x != nil {
+		return x.Written
+	}
+	return nil
+}
+
+func (x *RepliesRequest) GetAfterEpoch() uint64 {
+	if x != nil {
+		return x.AfterEpoch
+	}
+	return 0
+}
+
+func (x *RepliesRequest) GetHeartbeatMs() uint32 {
+	if x != nil {
+		return x.HeartbeatMs
+	}
+	return 0
+}
+
+func (x *RepliesRequest) GetOtherSessions() []string {
+	if x != nil {
+		return x.OtherSessions
 	}
 	return nil
 }
@@ -1211,12 +1256,16 @@ func (x *ReadRepliesRequest) GetThroughNow() bool {
 type RepliesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replies []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
-	// The address by which Sent records name the session. Replies gives it first, and ReadReplies with any replies.
+	// The address by which Sent records name the session. It comes with any replies, and in the first response of Replies.
 	Address uint64 `protobuf:"fixed64,2,opt,name=address,proto3" json:"address,omitempty"`
 	// Unless 0: of the replies that this stream owes, all through this epoch have now come on it.
-	ThroughEpoch  uint64 `protobuf:"varint,3,opt,name=through_epoch,json=throughEpoch,proto3" json:"through_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ThroughEpoch uint64 `protobuf:"varint,3,opt,name=through_epoch,json=throughEpoch,proto3" json:"through_epoch,omitempty"`
+	// From Replies, at first and whenever it has moved: where another stream can go on. That stream may repeat each part's latest replies.
+	Cursor []byte `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// In the first response of Replies, unless 0: some replies through this epoch come from the logs, and so only from the jobs that the request lists.
+	LoggedThroughEpoch uint64 `protobuf:"varint,6,opt,name=logged_through_epoch,json=loggedThroughEpoch,proto3" json:"logged_through_epoch,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RepliesResponse) Reset() {
@@ -1266,6 +1315,20 @@ func (x *RepliesResponse) GetAddress() uint64 {
 func (x *RepliesResponse) GetThroughEpoch() uint64 {
 	if x != nil {
 		return x.ThroughEpoch
+	}
+	return 0
+}
+
+func (x *RepliesResponse) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *RepliesResponse) GetLoggedThroughEpoch() uint64 {
+	if x != nil {
+		return x.LoggedThroughEpoch
 	}
 	return 0
 }
@@ -4313,11 +4376,17 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03tag\x18\x05 \x01(\x03R\x03tag\x12-\n" +
 	"\apayload\x18\x06 \x01(\v2\x13.reprise.v1.PayloadR\apayload\x12#\n" +
-	"\rothers_before\x18\a \x01(\x04R\fothersBefore\"g\n" +
+	"\rothers_before\x18\a \x01(\x04R\fothersBefore\"\x84\x02\n" +
 	"\x0eRepliesRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12'\n" +
 	"\rtell_withheld\x18\x02 \x01(\bB\x02\x18\x01R\ftellWithheld\x12\x12\n" +
-	"\x04jobs\x18\x03 \x03(\x04R\x04jobs\"\xe6\x01\n" +
+	"\x04jobs\x18\x03 \x03(\x04R\x04jobs\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x18\n" +
+	"\awritten\x18\x05 \x03(\x04R\awritten\x12\x1f\n" +
+	"\vafter_epoch\x18\x06 \x01(\x04R\n" +
+	"afterEpoch\x12!\n" +
+	"\fheartbeat_ms\x18\a \x01(\rR\vheartbeatMs\x12%\n" +
+	"\x0eother_sessions\x18\b \x03(\tR\rotherSessions\"\xe6\x01\n" +
 	"\x12ReadRepliesRequest\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\tR\bsessions\x126\n" +
 	"\x04jobs\x18\x02 \x03(\v2\".reprise.v1.ReadRepliesRequest.JobR\x04jobs\x12#\n" +
@@ -4327,11 +4396,13 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vafter_epoch\x18\x02 \x01(\x04R\n" +
-	"afterEpoch\"\x83\x01\n" +
+	"afterEpoch\"\xcd\x01\n" +
 	"\x0fRepliesResponse\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.reprise.v1.ReplyR\areplies\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\x06R\aaddress\x12#\n" +
-	"\rthrough_epoch\x18\x03 \x01(\x04R\fthroughEpochJ\x04\b\x04\x10\x05\"\xae\x01\n" +
+	"\rthrough_epoch\x18\x03 \x01(\x04R\fthroughEpoch\x12\x16\n" +
+	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x120\n" +
+	"\x14logged_through_epoch\x18\x06 \x01(\x04R\x12loggedThroughEpochJ\x04\b\x04\x10\x05\"\xae\x01\n" +
 	"\vLogsRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1d\n" +
 	"\n" +

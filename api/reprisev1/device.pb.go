@@ -35,8 +35,10 @@ type DeviceTarget struct {
 	MinLength        uint32 `protobuf:"varint,5,opt,name=min_length,json=minLength,proto3" json:"min_length,omitempty"`
 	PulseAlignment   uint32 `protobuf:"varint,6,opt,name=pulse_alignment,json=pulseAlignment,proto3" json:"pulse_alignment,omitempty"`
 	AcquireAlignment uint32 `protobuf:"varint,7,opt,name=acquire_alignment,json=acquireAlignment,proto3" json:"acquire_alignment,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// One for each qubit, in order. Empty means that the device does not say.
+	Qubits        []*Qubit `protobuf:"bytes,8,rep,name=qubits,proto3" json:"qubits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeviceTarget) Reset() {
@@ -118,6 +120,75 @@ func (x *DeviceTarget) GetAcquireAlignment() uint32 {
 	return 0
 }
 
+func (x *DeviceTarget) GetQubits() []*Qubit {
+	if x != nil {
+		return x.Qubits
+	}
+	return nil
+}
+
+type Qubit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Relaxation and dephasing times, in seconds.
+	T1 *float64 `protobuf:"fixed64,1,opt,name=t1,proto3,oneof" json:"t1,omitempty"`
+	T2 *float64 `protobuf:"fixed64,2,opt,name=t2,proto3,oneof" json:"t2,omitempty"`
+	// In hertz.
+	Frequency     *float64 `protobuf:"fixed64,3,opt,name=frequency,proto3,oneof" json:"frequency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Qubit) Reset() {
+	*x = Qubit{}
+	mi := &file_reprise_v1_device_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Qubit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Qubit) ProtoMessage() {}
+
+func (x *Qubit) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_device_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Qubit.ProtoReflect.Descriptor instead.
+func (*Qubit) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_device_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Qubit) GetT1() float64 {
+	if x != nil && x.T1 != nil {
+		return *x.T1
+	}
+	return 0
+}
+
+func (x *Qubit) GetT2() float64 {
+	if x != nil && x.T2 != nil {
+		return *x.T2
+	}
+	return 0
+}
+
+func (x *Qubit) GetFrequency() float64 {
+	if x != nil && x.Frequency != nil {
+		return *x.Frequency
+	}
+	return 0
+}
+
 type NativeInstruction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in Qiskit: a standard gate, "measure", "reset", "delay", or control flow such as "if_else".
@@ -133,7 +204,7 @@ type NativeInstruction struct {
 
 func (x *NativeInstruction) Reset() {
 	*x = NativeInstruction{}
-	mi := &file_reprise_v1_device_proto_msgTypes[1]
+	mi := &file_reprise_v1_device_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -145,7 +216,7 @@ func (x *NativeInstruction) String() string {
 func (*NativeInstruction) ProtoMessage() {}
 
 func (x *NativeInstruction) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_device_proto_msgTypes[1]
+	mi := &file_reprise_v1_device_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -158,7 +229,7 @@ func (x *NativeInstruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeInstruction.ProtoReflect.Descriptor instead.
 func (*NativeInstruction) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_device_proto_rawDescGZIP(), []int{1}
+	return file_reprise_v1_device_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *NativeInstruction) GetName() string {
@@ -198,7 +269,7 @@ type DescribeDeviceRequest struct {
 
 func (x *DescribeDeviceRequest) Reset() {
 	*x = DescribeDeviceRequest{}
-	mi := &file_reprise_v1_device_proto_msgTypes[2]
+	mi := &file_reprise_v1_device_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -210,7 +281,7 @@ func (x *DescribeDeviceRequest) String() string {
 func (*DescribeDeviceRequest) ProtoMessage() {}
 
 func (x *DescribeDeviceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_device_proto_msgTypes[2]
+	mi := &file_reprise_v1_device_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -223,7 +294,7 @@ func (x *DescribeDeviceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeDeviceRequest.ProtoReflect.Descriptor instead.
 func (*DescribeDeviceRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_device_proto_rawDescGZIP(), []int{2}
+	return file_reprise_v1_device_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DescribeDeviceRequest) GetDevice() string {
@@ -242,7 +313,7 @@ type DescribeDeviceResponse struct {
 
 func (x *DescribeDeviceResponse) Reset() {
 	*x = DescribeDeviceResponse{}
-	mi := &file_reprise_v1_device_proto_msgTypes[3]
+	mi := &file_reprise_v1_device_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +325,7 @@ func (x *DescribeDeviceResponse) String() string {
 func (*DescribeDeviceResponse) ProtoMessage() {}
 
 func (x *DescribeDeviceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_device_proto_msgTypes[3]
+	mi := &file_reprise_v1_device_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +338,7 @@ func (x *DescribeDeviceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeDeviceResponse.ProtoReflect.Descriptor instead.
 func (*DescribeDeviceResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_device_proto_rawDescGZIP(), []int{3}
+	return file_reprise_v1_device_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DescribeDeviceResponse) GetTarget() *DeviceTarget {
@@ -282,7 +353,7 @@ var File_reprise_v1_device_proto protoreflect.FileDescriptor
 const file_reprise_v1_device_proto_rawDesc = "" +
 	"\n" +
 	"\x17reprise/v1/device.proto\x12\n" +
-	"reprise.v1\"\x9b\x02\n" +
+	"reprise.v1\"\xc6\x02\n" +
 	"\fDeviceTarget\x12A\n" +
 	"\finstructions\x18\x01 \x03(\v2\x1d.reprise.v1.NativeInstructionR\finstructions\x12!\n" +
 	"\fshot_seconds\x18\x02 \x01(\x01R\vshotSeconds\x12\x0e\n" +
@@ -291,7 +362,16 @@ const file_reprise_v1_device_proto_rawDesc = "" +
 	"\n" +
 	"min_length\x18\x05 \x01(\rR\tminLength\x12'\n" +
 	"\x0fpulse_alignment\x18\x06 \x01(\rR\x0epulseAlignment\x12+\n" +
-	"\x11acquire_alignment\x18\a \x01(\rR\x10acquireAlignment\"\x8f\x01\n" +
+	"\x11acquire_alignment\x18\a \x01(\rR\x10acquireAlignment\x12)\n" +
+	"\x06qubits\x18\b \x03(\v2\x11.reprise.v1.QubitR\x06qubits\"p\n" +
+	"\x05Qubit\x12\x13\n" +
+	"\x02t1\x18\x01 \x01(\x01H\x00R\x02t1\x88\x01\x01\x12\x13\n" +
+	"\x02t2\x18\x02 \x01(\x01H\x01R\x02t2\x88\x01\x01\x12!\n" +
+	"\tfrequency\x18\x03 \x01(\x01H\x02R\tfrequency\x88\x01\x01B\x05\n" +
+	"\x03_t1B\x05\n" +
+	"\x03_t2B\f\n" +
+	"\n" +
+	"_frequency\"\x8f\x01\n" +
 	"\x11NativeInstruction\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06qubits\x18\x02 \x03(\rR\x06qubits\x12\x1d\n" +
@@ -317,21 +397,23 @@ func file_reprise_v1_device_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_device_proto_rawDescData
 }
 
-var file_reprise_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_reprise_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_reprise_v1_device_proto_goTypes = []any{
 	(*DeviceTarget)(nil),           // 0: reprise.v1.DeviceTarget
-	(*NativeInstruction)(nil),      // 1: reprise.v1.NativeInstruction
-	(*DescribeDeviceRequest)(nil),  // 2: reprise.v1.DescribeDeviceRequest
-	(*DescribeDeviceResponse)(nil), // 3: reprise.v1.DescribeDeviceResponse
+	(*Qubit)(nil),                  // 1: reprise.v1.Qubit
+	(*NativeInstruction)(nil),      // 2: reprise.v1.NativeInstruction
+	(*DescribeDeviceRequest)(nil),  // 3: reprise.v1.DescribeDeviceRequest
+	(*DescribeDeviceResponse)(nil), // 4: reprise.v1.DescribeDeviceResponse
 }
 var file_reprise_v1_device_proto_depIdxs = []int32{
-	1, // 0: reprise.v1.DeviceTarget.instructions:type_name -> reprise.v1.NativeInstruction
-	0, // 1: reprise.v1.DescribeDeviceResponse.target:type_name -> reprise.v1.DeviceTarget
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: reprise.v1.DeviceTarget.instructions:type_name -> reprise.v1.NativeInstruction
+	1, // 1: reprise.v1.DeviceTarget.qubits:type_name -> reprise.v1.Qubit
+	0, // 2: reprise.v1.DescribeDeviceResponse.target:type_name -> reprise.v1.DeviceTarget
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_device_proto_init() }
@@ -340,13 +422,14 @@ func file_reprise_v1_device_proto_init() {
 		return
 	}
 	file_reprise_v1_device_proto_msgTypes[1].OneofWrappers = []any{}
+	file_reprise_v1_device_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_device_proto_rawDesc), len(file_reprise_v1_device_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -162,6 +162,7 @@ def test_transpile_targets_the_device_and_its_circuit_runs_unchanged(client, lab
     own = GenericBackendV2(5, ["rz", "sx", "x", "ecr"], coupling_map=[[0, 1], [1, 2], [2, 3], [3, 4]], seed=1).target
     assert client.describe("lab/line").coupling_map == sorted(backend.coupling_map) == sorted(own["ecr"])
     assert (backend.dt, backend.target["ecr"][2, 3].duration) == (own.dt, own["ecr"][2, 3].duration)
+    assert [(q.t1, q.t2) for q in backend.target.qubit_properties] == [(q.t1, q.t2) for q in own.qubit_properties]
 
     ghz = QuantumCircuit(4)
     ghz.h(0)

@@ -10,7 +10,7 @@ from .messages import Connection, Reply
 from .past import Comparison, Counterfactual, Explanation, Inspection, RecordedCommand, Rerun
 from .records import Record
 from .session import Batch, Command, Outcome, Session, Together, Window
-from .target import DeviceTarget, NativeInstruction
+from .target import DeviceTarget, NativeInstruction, Qubit
 from .views import Author, Device, Divergence, Fault, Replay, Reservation, State, Status, Usage
 
 __all__ = [
@@ -39,6 +39,7 @@ __all__ = [
     "NativeInstruction",
     "NotFound",
     "Outcome",
+    "Qubit",
     "Record",
     "RecordedCommand",
     "Replay",

@@ -24,9 +24,9 @@ from typing import IO, Any, Literal
 from ._apart import Apart, Write
 from ._wire import Json, encode_json
 from .errors import RepriseError
-from .target import DeviceTarget, NativeInstruction
+from .target import DeviceTarget, NativeInstruction, Qubit
 
-__all__ = ["Abandoned", "Command", "Device", "DeviceTarget", "NativeInstruction", "Sampled", "Status", "serve"]
+__all__ = ["Abandoned", "Command", "Device", "DeviceTarget", "NativeInstruction", "Qubit", "Sampled", "Status", "serve"]
 
 # How long commands get to stop once the agent has.
 _GRACE_S = 5

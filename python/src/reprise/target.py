@@ -18,8 +18,17 @@ class NativeInstruction:
 
 
 @dataclass(frozen=True)
+class Qubit:
+    """Relaxation and dephasing times in seconds, and the frequency in hertz."""
+
+    t1: float | None = None
+    t2: float | None = None
+    frequency: float | None = None
+
+
+@dataclass(frozen=True)
 class DeviceTarget:
-    """A device's native instructions, or none if it does not say.
+    """A device's native instructions and its qubits, or none if it does not say.
 
     ``shot_seconds`` is what each shot takes besides them. ``dt`` is its time step in seconds, and
     the rest are constraints on timing, in such steps. 0 means none.
@@ -32,6 +41,7 @@ class DeviceTarget:
     min_length: int = 0
     pulse_alignment: int = 0
     acquire_alignment: int = 0
+    qubits: Sequence[Qubit] = ()
 
     @property
     def coupling_map(self) -> list[tuple[int, ...]] | None:
@@ -51,6 +61,9 @@ class DeviceTarget:
             min_length=target.get("minLength", 0),
             pulse_alignment=target.get("pulseAlignment", 0),
             acquire_alignment=target.get("acquireAlignment", 0),
+            qubits=tuple(
+                Qubit(each.get("t1"), each.get("t2"), each.get("frequency")) for each in target.get("qubits", ())
+            ),
         )
 
     def _encode(self) -> Json:

@@ -7,9 +7,9 @@ from typing import Any
 
 from qiskit.circuit import BreakLoopOp, ContinueLoopOp, get_control_flow_name_mapping
 from qiskit.circuit.library import get_standard_gate_name_mapping
-from qiskit.transpiler import InstructionDurations, InstructionProperties, Target
+from qiskit.transpiler import InstructionDurations, InstructionProperties, QubitProperties, Target
 
-from ..target import DeviceTarget, NativeInstruction
+from ..target import DeviceTarget, NativeInstruction, Qubit
 
 GATES = {name: gate for name, gate in get_standard_gate_name_mapping().items() if name != "global_phase"}
 _CONTROL_FLOW = get_control_flow_name_mapping() | {"break_loop": BreakLoopOp, "continue_loop": ContinueLoopOp}
@@ -48,6 +48,8 @@ def target_of(described: DeviceTarget, qubits: int) -> Target:
     """Leaves out the instructions that Qiskit does not know."""
     timing = {name: getattr(described, name) or 1 for name in _TIMING}
     target = _Target(num_qubits=qubits, dt=described.dt or None, **timing)
+    if len(described.qubits) >= qubits:
+        target.qubit_properties = [QubitProperties(q.t1, q.t2, q.frequency) for q in described.qubits[:qubits]]
     placed: dict[str, dict[tuple[int, ...] | None, Any]] = defaultdict(dict)
     for each in described.instructions:
         known = each.seconds is not None or each.error is not None
@@ -63,7 +65,11 @@ def target_of(described: DeviceTarget, qubits: int) -> Target:
 def describe(target: Target, shot_seconds: float = 0) -> DeviceTarget:
     """Leaves out a backend's own instructions, and standard ones that it has only at fixed angles."""
     timing = {name: int(getattr(target, name)) for name in _TIMING}
-    return DeviceTarget(tuple(_instructions(target)), shot_seconds, target.dt or 0, **timing)
+    qubits = tuple(
+        Qubit(_finite(each.t1), _finite(each.t2), _finite(each.frequency)) if each else Qubit()
+        for each in target.qubit_properties or ()
+    )
+    return DeviceTarget(tuple(_instructions(target)), shot_seconds, target.dt or 0, **timing, qubits=qubits)
 
 
 def _instructions(target: Target) -> Iterator[NativeInstruction]:

@@ -123,6 +123,9 @@ func (a *agent) produce() {
 				add(model.Item{Key: sample >> 32, Payload: binary.LittleEndian.AppendUint64(nil, sample)})
 			}
 			for i, c := range commands {
+				if j.Endless != "" && strings.Contains(c.Payload.GetJson(), j.Endless) {
+					continue
+				}
 				if j.Drifts {
 					body = model.SettingsItem(w.Id, fmt.Appendf(nil, `{"drift": %d}`, c.Number)).Append(body)
 				}

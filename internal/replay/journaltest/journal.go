@@ -47,6 +47,8 @@ type Journal struct {
 	SlowShots, ShotBytes int
 	// ClosesWithAnOutcome has agents close a window in the same input as an outcome of its last 50 ms.
 	ClosesWithAnOutcome bool
+	// Endless, if set, is the text of the commands that run for as long as their window lasts.
+	Endless string
 	// Drifts has agents report new settings for each command.
 	Drifts bool
 	// Rules are those of the next seal, and of the programs that are compiled from now on.

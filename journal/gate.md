@@ -36,7 +36,8 @@ And a copy must keep an output's mark after it has heard that the output is done
 | An epoch is stamped, or its replies have passed; a stream is done up to some number | None: each takes the second highest word. |
 | A reply is a call's first, or follows so many to others | None: the gate passes the weaker of two claims, and a weak one only sends the listener to the log. |
 | It began after some replies, or withholds them | If only one other copy vouches for them, listeners are told of a loss, and read the log. |
-| A control input | Refused, except for `Overload`, which slows cells and is journaled. |
+| A control input | Refused. |
+| Its cores cannot keep up | None, if [two other copies can](bugs/one-workers-ceiling-slows-all-copies.md). |
 | Digests, a cell's progress, checkpoints, records | None: two must agree, or the bytes must match [an agreed digest](agreed-checkpoints.md). |
 | Load, memory, timers, troubles, whom it reaches | Placement, admission, the pace of epochs, the lead, and notes in status. No result depends on them. |
 
@@ -75,7 +76,7 @@ Three times in each run, a journal node was killed together with one worker or w
 | Reports a digest under epoch 0 | [It outvoted both sound workers](bugs/a-digest-of-epoch-zero.md). Fixed. |
 | Spoils every checkpoint | No wrong answer, but the log never shrank, and no reply came for 12 s after all workers had restarted. Others now store the checkpoints, and the longest wait was 3.5 s. |
 | Names packs that no replica has | No wrong answer. The archiver now treats it as one that spoils them. |
-| Is sound, but runs for 1 ms in 20 | A job that only computes got a quarter as far, since a cell keeps to its lowest ceiling. [Not fixed](bugs/one-workers-ceiling-slows-all-copies.md): the second lowest would serve three copies, but leave one of two ever further behind, and a cell does not know how many it has. |
+| Is sound, but runs for 1 ms in 20 | A job that only computes got a quarter as far, since a cell kept to any worker's lowest ceiling. [Fixed](bugs/one-workers-ceiling-slows-all-copies.md). |
 
 Reading found three more, each now fixed and tested. [One worker could withhold a reply for good](bugs/a-reply-that-one-worker-withheld.md). A recovery could cut a log back to only a spoiled checkpoint.
 And a copy whose state took two checkpoints to load started again for ever. A tie ends though a run is dead or slow to load, but names no loser if the load takes over 10 s.

@@ -239,7 +239,7 @@ func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 		if !g.Rules().PacesCells() {
 			return reprisev1.Reason_REASON_DOMAIN_BREACH
 		}
-		g.pressOwners(kind.Overload)
+		g.overload(model.SourceNode(in.source), kind.Overload)
 	case *journalpb.Control_Steer:
 		return g.steer(kind.Steer)
 	case *journalpb.Control_Quota:

@@ -21,7 +21,7 @@ const currentEpochs = 5
 // loads goes from a copy to the manager while it has busy cells.
 type loads []shard.Standing
 
-// sendLoads leaves out a copy that is still catching up. Its lag says nothing of the present, and the lowest ceiling would hold on every copy.
+// sendLoads leaves out a copy that is still catching up. Its lag says nothing of the present.
 func (c *shardCopy) sendLoads() {
 	if session := c.subscriber.Session(); c.governor.current != session && c.cells.Complete() >= c.subscriber.News.Verified && c.cells.Unfinished() <= currentEpochs {
 		c.governor.current = session
@@ -40,8 +40,6 @@ type overload struct {
 	// due says that there is news since the last plan. The next may be made at planAt.
 	due    bool
 	planAt time.Duration
-	// ticket is that of the last ceilings. No others pile up behind them.
-	ticket uint64
 	// asked are the jobs whose owners have been asked for since askedAt.
 	asked   []model.JobID
 	askedAt time.Duration
@@ -63,28 +61,28 @@ func (o *overload) learn(answer *meshpb.GridAnswer) {
 
 func (m *Manager) planShares() {
 	o, now := &m.overload, m.env.Uptime()
-	if saved, _ := m.producer.Saved(model.ControlLane); !o.due || now < o.planAt || saved < o.ticket {
+	if !o.due || now < o.planAt {
 		return
 	}
 	o.due, o.planAt = false, now+shares.Every/2
 	m.askOwners()
 	before := o.planner.Slowed()
 	ceilings := o.planner.Plan(now)
-	input := journalpb.Overload{Owners: o.planner.Pressed(), NewcomerMillicores: uint32(o.planner.NewcomerMillicores())}
-	for _, c := range ceilings {
-		input.Ceilings = append(input.Ceilings, &journalpb.Overload_Ceiling{Cell: uint64(c.Cell), Millicores: uint32(c.Millicores)})
-	}
 	if slowed := o.planner.Slowed(); before == 0 && slowed > 0 {
-		m.env.Log().Warn("the cores cannot keep up, so busy parts are being slowed", "parts", slowed, "first", model.CellID(input.Ceilings[0].Cell), "millicores", input.Ceilings[0].Millicores)
+		m.env.Log().Warn("the cores cannot keep up, so busy parts are slowed unless two other copies can", "parts", slowed, "first", ceilings[0].Cell, "millicores", ceilings[0].Millicores)
 	} else if before > 0 && slowed == 0 {
-		m.env.Log().Info("no part is being slowed any more")
+		m.env.Log().Info("the cores keep up again")
 	}
-	if len(input.Ceilings) > 0 {
-		// A repeat is put right by the next renewal, so the input belongs to no stream.
-		o.ticket = m.producer.Add(&model.Input{
-			Kind: model.KindControl, Cell: model.Grid, Source: model.SourceOf(m.env.Self().Node, 0),
-			Body: model.Marshal(&journalpb.Control{Kind: &journalpb.Control_Overload{Overload: &input}}),
-		})
+	for _, lane := range m.lanes {
+		var asked []*journalpb.Overload_Ceiling
+		for _, c := range ceilings {
+			if c.Cell.Lane() == lane.id {
+				asked = append(asked, &journalpb.Overload_Ceiling{Cell: uint64(c.Cell), Millicores: uint32(c.Millicores)})
+			}
+		}
+		if len(asked) > 0 { // A loss or a repeat is put right by the next renewal.
+			m.producer.Send(lane.id, &journalpb.Overload{Ceilings: asked, Owners: o.planner.Pressed(), NewcomerMillicores: uint32(o.planner.NewcomerMillicores())})
+		}
 	}
 }
 

@@ -500,7 +500,8 @@ func (*Control_ChangeTopology) isControl_Kind() {}
 
 func (*Control_ControlDevice) isControl_Kind() {}
 
-// A worker's cores cannot keep up with these cells, which should spend their fuel more slowly.
+// The cores cannot keep up with these cells, which should spend their fuel more slowly. Workers say so to the cells' leader,
+// which journals the pace that two copies can keep. Before semantics 4, each worker journaled its own.
 type Overload struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Ceilings []*Overload_Ceiling    `protobuf:"bytes,1,rep,name=ceilings,proto3" json:"ceilings,omitempty"`
@@ -1658,7 +1659,7 @@ func (x *Maintenance) GetEnd() int64 {
 type Overload_Ceiling struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	// It replaces this worker's last for the cell. 0 lifts that.
+	// It replaces this node's last for the cell. 0 lifts that.
 	Millicores    uint32 `protobuf:"varint,2,opt,name=millicores,proto3" json:"millicores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1688,10 +1688,10 @@ func (x *Succession) GetAgent() uint32 {
 	return 0
 }
 
-// One ceiling of a worker's Overload.
+// One ceiling of an Overload.
 type Slow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 for the brief one with which a job may begin.
+	// The node that sent the Overload, or 0 for the brief one with which a job may begin.
 	Worker        uint32 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	Millicores    uint32 `protobuf:"varint,2,opt,name=millicores,proto3" json:"millicores,omitempty"`
 	unknownFields protoimpl.UnknownFields

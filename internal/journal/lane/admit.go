@@ -231,7 +231,7 @@ func (l *leader) permitted(node model.NodeID, in *model.Input) error {
 	case model.KindClient:
 		allowed = !control && role == model.Journal
 	case model.KindControl:
-		allowed = control && own && (role != model.Worker || onlySlows(in))
+		allowed = control && own && role != model.Worker
 	case model.KindCrossing:
 		allowed = role == model.Journal
 	case model.KindChunk:
@@ -245,12 +245,6 @@ func (l *leader) permitted(node model.NodeID, in *model.Input) error {
 		return err
 	}
 	return l.checkChunk(in)
-}
-
-// onlySlows reports whether a control input is one that a worker may cause alone. It ends no job and changes no answer.
-func onlySlows(in *model.Input) bool {
-	var control journalpb.Control
-	return proto.Unmarshal(in.Body, &control) == nil && control.GetOverload() != nil
 }
 
 func wellFormed(lane model.LaneID, in *model.Input) error {

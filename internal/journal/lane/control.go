@@ -86,6 +86,8 @@ func (c *controlDuties) receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case *meshpb.GridAnswer:
 		c.heardCancelling(from.Node, m.Answer)
+	case *journalpb.Overload:
+		c.journalCeilings(from.Node, m)
 	case FirstWindow:
 		c.calendar.FirstWindow = m
 	case LiveJobs:

@@ -8,6 +8,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ceilings"
 	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/journal/lane/placement"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -41,6 +42,7 @@ type dataDuties struct {
 	hearings  map[model.NodeID]hearing
 	inquiries inquiries
 	outlet    *outlet
+	ceilings  ceilings.Table
 
 	wakeSoon bool
 	reported progress
@@ -84,6 +86,11 @@ func (d *dataDuties) receive(from actor.Addr, msg any) {
 		if from.Node.Role() == model.Worker {
 			d.hello(from, m)
 		}
+	case *journalpb.Overload:
+		if from.Node.Role() == model.Worker {
+			d.ceilings.Ask(from.Node, m, d.env.Uptime())
+			d.decideCeilings()
+		}
 	default:
 		d.outlet.receive(from, msg)
 	}
@@ -112,6 +119,7 @@ func (d *dataDuties) tick() {
 	maps.DeleteFunc(d.hearings, func(_ model.NodeID, h hearing) bool { return d.env.Uptime()-h.heardAt > deadTicks*leaderTickEvery })
 	maps.DeleteFunc(d.stamped, func(c copyID, _ model.Epoch) bool { return !slices.Contains(d.placement.Workers[c.shard], c.node) })
 	d.askEnded()
+	d.decideCeilings()
 	d.outlet.tick(&d.placement.Workers, d.ledger)
 	if d.ticks%reportTicks == 0 {
 		d.report()

@@ -24,17 +24,17 @@ func TestAJobThatIsTerminatedToMakeRoomIsNoticed(t *testing.T) {
 	mustViolate(t, w, Containment, "no failure of its own")
 }
 
-// The refused input is the one that workers of the first release sent when they ran short.
-func TestNoWorkerCanEndAJobByAControlInput(t *testing.T) {
+// The refused inputs are those that workers of earlier releases sent when they ran short.
+func TestNoWorkerCanEndOrSlowAJobByAControlInput(t *testing.T) {
 	t.Parallel()
 	w := calmWorld(1, anyWorld)
 	worker, leader := w.workers[0].ID(), actor.Addr{Node: model.NodeID(w.topology.Lanes[0].Replicas[0]), Port: actor.LanePort(model.ControlLane)}
-	for want, control := range map[meshpb.OfferReply_Status]*journalpb.Control{
-		meshpb.OfferReply_STATUS_INVALID: {Kind: &journalpb.Control_Shed{Shed: &journalpb.Shed{Job: 1}}},
-		meshpb.OfferReply_STATUS_SAVED:   {Kind: &journalpb.Control_Overload{Overload: new(journalpb.Overload)}},
+	for _, control := range []*journalpb.Control{
+		{Kind: &journalpb.Control_Shed{Shed: &journalpb.Shed{Job: 1}}},
+		{Kind: &journalpb.Control_Overload{Overload: new(journalpb.Overload)}},
 	} {
 		in := model.Input{Kind: model.KindControl, Source: model.SourceOf(worker, 0), Body: model.Marshal(control)}
-		if reply, _ := w.net.Node(worker).Call(leader, &meshpb.Offer{Id: 1, Inputs: in.Append(nil)}, time.Second).(*meshpb.OfferReply); reply == nil || reply.Status != want {
+		if reply, _ := w.net.Node(worker).Call(leader, &meshpb.Offer{Id: 1, Inputs: in.Append(nil)}, time.Second).(*meshpb.OfferReply); reply == nil || reply.Status != meshpb.OfferReply_STATUS_INVALID {
 			t.Errorf("%v is answered with %v", control, reply)
 		}
 	}

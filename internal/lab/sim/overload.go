@@ -1,12 +1,12 @@
 package sim
 
 import (
-	"slices"
-
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 )
 
 // overloadWorkers has the workers of one seed in seven ask for random ceilings. Computing takes
@@ -15,21 +15,24 @@ func (w *world) overloadWorkers() {
 	if w.seed%7 != 6 {
 		return
 	}
-	w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
-		offer, ok := msg.(*meshpb.Offer)
-		if !ok || w.healed || from.Node.Role() != model.Worker || to.Port != actor.LanePort(model.ControlLane) || w.rand.IntN(4) > 0 {
-			return true
-		}
-		if job := pick(w.rand, w.client.jobs...).job; job.GetLanes() > 0 {
-			overload := &journalpb.Overload{Ceilings: []*journalpb.Overload_Ceiling{{
-				Cell: uint64(model.CellOf(model.JobID(job.Id), 0, int(job.Lanes))), Millicores: pick[uint32](w.rand, 0, 1, 1, 100),
-			}}}
-			in := model.Input{
-				Kind: model.KindControl, Source: model.SourceOf(from.Node, 0),
-				Body: model.Marshal(&journalpb.Control{Kind: &journalpb.Control_Overload{Overload: overload}}),
+	w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
+		if _, ok := msg.(*meshpb.Hello); ok && !w.healed && len(w.client.jobs) > 0 && w.rand.IntN(4) == 0 {
+			if job := pick(w.rand, w.client.jobs...).job; job.GetLanes() > 0 {
+				millicores := pick[uint32](w.rand, 0, 1, 1, 100)
+				for _, worker := range w.workers {
+					if w.rand.IntN(4) > 0 {
+						askCeiling(worker, to.Node, job, millicores)
+					}
+				}
 			}
-			offer.Inputs = in.Append(slices.Clip(offer.Inputs))
 		}
 		return true
 	})
+}
+
+// askCeiling has a worker ask a journal node to slow a job's first part.
+func askCeiling(worker *simnet.Node, leader model.NodeID, job *reprisev1.Job, millicores uint32) {
+	cell := model.CellOf(model.JobID(job.Id), 0, int(job.Lanes))
+	worker.Post(actor.Addr{Node: leader, Port: actor.LanePort(cell.Lane())},
+		&journalpb.Overload{Ceilings: []*journalpb.Overload_Ceiling{{Cell: uint64(cell), Millicores: millicores}}})
 }

@@ -107,7 +107,7 @@ func (w *walk) decision(in spot, body []byte, index int) (move, error) {
 		if d.Slow.Worker == 0 {
 			return w.end(rootInput, in.Epoch, "overload", "the part began slowly, as its owner's other jobs were short of cores")
 		}
-		return w.end(rootInput, in.Epoch, "overload", "%v changed the pace that its cores allow this part", model.NodeID(d.Slow.Worker))
+		return w.end(rootInput, in.Epoch, "overload", "%v reported a change in the pace that the workers' cores allow this part", model.NodeID(d.Slow.Worker))
 	case *journalpb.Decision_Refused:
 		return w.refusal(in, d.Refused)
 	case *journalpb.Decision_Stop:

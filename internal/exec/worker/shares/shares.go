@@ -2,7 +2,7 @@
 //
 // A cell's fuel is fixed by the journal, so a worker cannot just run it less: it would fall behind, and the
 // epochs' hashes with it. The worker asks for a ceiling on the cell's pace instead, which is journaled and holds from a later
-// marker. Nothing is asked until some cell is losing ground. Each worker plans alone, and a cell keeps to its lowest ceiling.
+// marker. Nothing is asked until some cell is losing ground. Each worker plans alone, and the lane's leader grants the pace that two copies can keep.
 package shares
 
 import (

@@ -172,6 +172,72 @@ func (ReservationEvent_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_reprise_v1_record_proto_rawDescGZIP(), []int{5, 0}
 }
 
+type QueueEvent_Kind int32
+
+const (
+	QueueEvent_KIND_UNSPECIFIED QueueEvent_Kind = 0
+	QueueEvent_KIND_JOINED      QueueEvent_Kind = 1
+	// It has the devices from start to end. A reservation event follows for each.
+	QueueEvent_KIND_SERVED QueueEvent_Kind = 2
+	// It was withdrawn or refused.
+	QueueEvent_KIND_LEFT QueueEvent_Kind = 3
+	// The devices are kept for it from start to end. It may still be served sooner.
+	QueueEvent_KIND_EARMARKED QueueEvent_Kind = 4
+	// The job has found the devices down, so the queue passes them over until end.
+	QueueEvent_KIND_DODGED QueueEvent_Kind = 5
+	// The job has heard that they are back.
+	QueueEvent_KIND_REOPENED QueueEvent_Kind = 6
+)
+
+// Enum value maps for QueueEvent_Kind.
+var (
+	QueueEvent_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_JOINED",
+		2: "KIND_SERVED",
+		3: "KIND_LEFT",
+		4: "KIND_EARMARKED",
+		5: "KIND_DODGED",
+		6: "KIND_REOPENED",
+	}
+	QueueEvent_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_JOINED":      1,
+		"KIND_SERVED":      2,
+		"KIND_LEFT":        3,
+		"KIND_EARMARKED":   4,
+		"KIND_DODGED":      5,
+		"KIND_REOPENED":    6,
+	}
+)
+
+func (x QueueEvent_Kind) Enum() *QueueEvent_Kind {
+	p := new(QueueEvent_Kind)
+	*p = x
+	return p
+}
+
+func (x QueueEvent_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (QueueEvent_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_reprise_v1_record_proto_enumTypes[2].Descriptor()
+}
+
+func (QueueEvent_Kind) Type() protoreflect.EnumType {
+	return &file_reprise_v1_record_proto_enumTypes[2]
+}
+
+func (x QueueEvent_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use QueueEvent_Kind.Descriptor instead.
+func (QueueEvent_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{6, 0}
+}
+
 type ProcessEvent_Kind int32
 
 const (
@@ -205,11 +271,11 @@ func (x ProcessEvent_Kind) String() string {
 }
 
 func (ProcessEvent_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_reprise_v1_record_proto_enumTypes[2].Descriptor()
+	return file_reprise_v1_record_proto_enumTypes[3].Descriptor()
 }
 
 func (ProcessEvent_Kind) Type() protoreflect.EnumType {
-	return &file_reprise_v1_record_proto_enumTypes[2]
+	return &file_reprise_v1_record_proto_enumTypes[3]
 }
 
 func (x ProcessEvent_Kind) Number() protoreflect.EnumNumber {
@@ -218,7 +284,7 @@ func (x ProcessEvent_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ProcessEvent_Kind.Descriptor instead.
 func (ProcessEvent_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_v1_record_proto_rawDescGZIP(), []int{7, 0}
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // One thing that a cell or the grid did. The records of one machine in one epoch, each
@@ -241,6 +307,7 @@ type Record struct {
 	//	*Record_Settings
 	//	*Record_Borrowed
 	//	*Record_Act
+	//	*Record_Queue
 	Kind          isRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -409,6 +476,15 @@ func (x *Record) GetAct() *Act {
 	return nil
 }
 
+func (x *Record) GetQueue() *QueueEvent {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Queue); ok {
+			return x.Queue
+		}
+	}
+	return nil
+}
+
 type isRecord_Kind interface {
 	isRecord_Kind()
 }
@@ -469,6 +545,10 @@ type Record_Act struct {
 	Act *Act `protobuf:"bytes,14,opt,name=act,proto3,oneof"`
 }
 
+type Record_Queue struct {
+	Queue *QueueEvent `protobuf:"bytes,15,opt,name=queue,proto3,oneof"`
+}
+
 func (*Record_Delivery) isRecord_Kind() {}
 
 func (*Record_Telemetry) isRecord_Kind() {}
@@ -496,6 +576,8 @@ func (*Record_Settings) isRecord_Kind() {}
 func (*Record_Borrowed) isRecord_Kind() {}
 
 func (*Record_Act) isRecord_Kind() {}
+
+func (*Record_Queue) isRecord_Kind() {}
 
 // A process took a message.
 type Delivery struct {
@@ -1017,6 +1099,198 @@ func (x *ReservationEvent) GetFault() uint64 {
 	return 0
 }
 
+// What the grid did with a request in the queue. Times are in nanoseconds. Since semantics 4.
+type QueueEvent struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Kind    QueueEvent_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=reprise.v1.QueueEvent_Kind" json:"kind,omitempty"`
+	Job     uint64                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
+	Part    uint32                 `protobuf:"varint,3,opt,name=part,proto3" json:"part,omitempty"`
+	Id      uint64                 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
+	Devices []string               `protobuf:"bytes,5,rep,name=devices,proto3" json:"devices,omitempty"`
+	Start   int64                  `protobuf:"varint,6,opt,name=start,proto3" json:"start,omitempty"`
+	End     int64                  `protobuf:"varint,7,opt,name=end,proto3" json:"end,omitempty"`
+	// When it joins or is served: whose it is, and their recent use divided by their shares.
+	Project       string `protobuf:"bytes,8,opt,name=project,proto3" json:"project,omitempty"`
+	Researcher    string `protobuf:"bytes,9,opt,name=researcher,proto3" json:"researcher,omitempty"`
+	ProjectUse    int64  `protobuf:"varint,10,opt,name=project_use,json=projectUse,proto3" json:"project_use,omitempty"`
+	ResearcherUse int64  `protobuf:"varint,11,opt,name=researcher_use,json=researcherUse,proto3" json:"researcher_use,omitempty"`
+	// It is served in time that was kept for it, whatever its place.
+	Earmarked bool `protobuf:"varint,12,opt,name=earmarked,proto3" json:"earmarked,omitempty"`
+	// The rest is set when it joins.
+	Wants         []*QueueEvent_Want `protobuf:"bytes,13,rep,name=wants,proto3" json:"wants,omitempty"`
+	Length        int64              `protobuf:"varint,14,opt,name=length,proto3" json:"length,omitempty"`
+	AtLeast       int64              `protobuf:"varint,15,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	Priority      int32              `protobuf:"zigzag32,16,opt,name=priority,proto3" json:"priority,omitempty"`
+	Deadline      int64              `protobuf:"varint,17,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Since         int64              `protobuf:"varint,18,opt,name=since,proto3" json:"since,omitempty"`
+	Ahead         *QueueAhead        `protobuf:"bytes,19,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueueEvent) Reset() {
+	*x = QueueEvent{}
+	mi := &file_reprise_v1_record_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueueEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueueEvent) ProtoMessage() {}
+
+func (x *QueueEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_record_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueueEvent.ProtoReflect.Descriptor instead.
+func (*QueueEvent) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *QueueEvent) GetKind() QueueEvent_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return QueueEvent_KIND_UNSPECIFIED
+}
+
+func (x *QueueEvent) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *QueueEvent) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *QueueEvent) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *QueueEvent) GetDevices() []string {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
+func (x *QueueEvent) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *QueueEvent) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *QueueEvent) GetProject() string {
+	if x != nil {
+		return x.Project
+	}
+	return ""
+}
+
+func (x *QueueEvent) GetResearcher() string {
+	if x != nil {
+		return x.Researcher
+	}
+	return ""
+}
+
+func (x *QueueEvent) GetProjectUse() int64 {
+	if x != nil {
+		return x.ProjectUse
+	}
+	return 0
+}
+
+func (x *QueueEvent) GetResearcherUse() int64 {
+	if x != nil {
+		return x.ResearcherUse
+	}
+	return 0
+}
+
+func (x *QueueEvent) GetEarmarked() bool {
+	if x != nil {
+		return x.Earmarked
+	}
+	return false
+}
+
+func (x *QueueEvent) GetWants() []*QueueEvent_Want {
+	if x != nil {
+		return x.Wants
+	}
+	return nil
+}
+
+func (x *QueueEvent) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *QueueEvent) GetAtLeast() int64 {
+	if x != nil {
+		return x.AtLeast
+	}
+	return 0
+}
+
+func (x *QueueEvent) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *QueueEvent) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+func (x *QueueEvent) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *QueueEvent) GetAhead() *QueueAhead {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
+}
+
 // What a fault did to one process.
 type Escalation struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1035,7 +1309,7 @@ type Escalation struct {
 
 func (x *Escalation) Reset() {
 	*x = Escalation{}
-	mi := &file_reprise_v1_record_proto_msgTypes[6]
+	mi := &file_reprise_v1_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1321,7 @@ func (x *Escalation) String() string {
 func (*Escalation) ProtoMessage() {}
 
 func (x *Escalation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_record_proto_msgTypes[6]
+	mi := &file_reprise_v1_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1334,7 @@ func (x *Escalation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escalation.ProtoReflect.Descriptor instead.
 func (*Escalation) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_record_proto_rawDescGZIP(), []int{6}
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Escalation) GetProcess() uint64 {
@@ -1118,7 +1392,7 @@ type ProcessEvent struct {
 
 func (x *ProcessEvent) Reset() {
 	*x = ProcessEvent{}
-	mi := &file_reprise_v1_record_proto_msgTypes[7]
+	mi := &file_reprise_v1_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1404,7 @@ func (x *ProcessEvent) String() string {
 func (*ProcessEvent) ProtoMessage() {}
 
 func (x *ProcessEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_record_proto_msgTypes[7]
+	mi := &file_reprise_v1_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1417,7 @@ func (x *ProcessEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessEvent.ProtoReflect.Descriptor instead.
 func (*ProcessEvent) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_record_proto_rawDescGZIP(), []int{7}
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProcessEvent) GetKind() ProcessEvent_Kind {
@@ -1196,7 +1470,7 @@ type JobEvent struct {
 
 func (x *JobEvent) Reset() {
 	*x = JobEvent{}
-	mi := &file_reprise_v1_record_proto_msgTypes[8]
+	mi := &file_reprise_v1_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1482,7 @@ func (x *JobEvent) String() string {
 func (*JobEvent) ProtoMessage() {}
 
 func (x *JobEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_record_proto_msgTypes[8]
+	mi := &file_reprise_v1_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1495,7 @@ func (x *JobEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobEvent.ProtoReflect.Descriptor instead.
 func (*JobEvent) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_record_proto_rawDescGZIP(), []int{8}
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JobEvent) GetJob() uint64 {
@@ -1282,7 +1556,7 @@ type Act struct {
 
 func (x *Act) Reset() {
 	*x = Act{}
-	mi := &file_reprise_v1_record_proto_msgTypes[9]
+	mi := &file_reprise_v1_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1568,7 @@ func (x *Act) String() string {
 func (*Act) ProtoMessage() {}
 
 func (x *Act) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_record_proto_msgTypes[9]
+	mi := &file_reprise_v1_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1581,7 @@ func (x *Act) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Act.ProtoReflect.Descriptor instead.
 func (*Act) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_record_proto_rawDescGZIP(), []int{9}
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Act) GetKind() string {
@@ -1354,7 +1628,7 @@ type ScopeChange struct {
 
 func (x *ScopeChange) Reset() {
 	*x = ScopeChange{}
-	mi := &file_reprise_v1_record_proto_msgTypes[10]
+	mi := &file_reprise_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1640,7 @@ func (x *ScopeChange) String() string {
 func (*ScopeChange) ProtoMessage() {}
 
 func (x *ScopeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_record_proto_msgTypes[10]
+	mi := &file_reprise_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1653,7 @@ func (x *ScopeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopeChange.ProtoReflect.Descriptor instead.
 func (*ScopeChange) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ScopeChange) GetFault() uint64 {
@@ -1428,7 +1702,7 @@ type DeviceEvent struct {
 
 func (x *DeviceEvent) Reset() {
 	*x = DeviceEvent{}
-	mi := &file_reprise_v1_record_proto_msgTypes[11]
+	mi := &file_reprise_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1714,7 @@ func (x *DeviceEvent) String() string {
 func (*DeviceEvent) ProtoMessage() {}
 
 func (x *DeviceEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_record_proto_msgTypes[11]
+	mi := &file_reprise_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1727,7 @@ func (x *DeviceEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceEvent.ProtoReflect.Descriptor instead.
 func (*DeviceEvent) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeviceEvent) GetDevice() string {
@@ -1489,7 +1763,7 @@ type DeviceSettings struct {
 
 func (x *DeviceSettings) Reset() {
 	*x = DeviceSettings{}
-	mi := &file_reprise_v1_record_proto_msgTypes[12]
+	mi := &file_reprise_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1775,7 @@ func (x *DeviceSettings) String() string {
 func (*DeviceSettings) ProtoMessage() {}
 
 func (x *DeviceSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_record_proto_msgTypes[12]
+	mi := &file_reprise_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1788,7 @@ func (x *DeviceSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceSettings.ProtoReflect.Descriptor instead.
 func (*DeviceSettings) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeviceSettings) GetReservation() uint64 {
@@ -1556,7 +1830,7 @@ type Borrowed struct {
 
 func (x *Borrowed) Reset() {
 	*x = Borrowed{}
-	mi := &file_reprise_v1_record_proto_msgTypes[13]
+	mi := &file_reprise_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1842,7 @@ func (x *Borrowed) String() string {
 func (*Borrowed) ProtoMessage() {}
 
 func (x *Borrowed) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_record_proto_msgTypes[13]
+	mi := &file_reprise_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1855,7 @@ func (x *Borrowed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Borrowed.ProtoReflect.Descriptor instead.
 func (*Borrowed) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Borrowed) GetProcess() uint64 {
@@ -1640,12 +1914,82 @@ func (x *Borrowed) GetSettings() *Payload {
 	return nil
 }
 
+// One of the devices that a request wants.
+type QueueEvent_Want struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If empty, any of the domain.
+	Device        string   `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
+	Domain        Domain   `protobuf:"varint,2,opt,name=domain,proto3,enum=reprise.v1.Domain" json:"domain,omitempty"`
+	Avoid         []string `protobuf:"bytes,3,rep,name=avoid,proto3" json:"avoid,omitempty"`
+	Needs         *Needs   `protobuf:"bytes,4,opt,name=needs,proto3" json:"needs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueueEvent_Want) Reset() {
+	*x = QueueEvent_Want{}
+	mi := &file_reprise_v1_record_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueueEvent_Want) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueueEvent_Want) ProtoMessage() {}
+
+func (x *QueueEvent_Want) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_record_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueueEvent_Want.ProtoReflect.Descriptor instead.
+func (*QueueEvent_Want) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *QueueEvent_Want) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
+func (x *QueueEvent_Want) GetDomain() Domain {
+	if x != nil {
+		return x.Domain
+	}
+	return Domain_DOMAIN_COMPUTE
+}
+
+func (x *QueueEvent_Want) GetAvoid() []string {
+	if x != nil {
+		return x.Avoid
+	}
+	return nil
+}
+
+func (x *QueueEvent_Want) GetNeeds() *Needs {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
+}
+
 var File_reprise_v1_record_proto protoreflect.FileDescriptor
 
 const file_reprise_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"\x17reprise/v1/record.proto\x12\n" +
-	"reprise.v1\x1a\x16reprise/v1/types.proto\"\xd8\x05\n" +
+	"reprise.v1\x1a\x16reprise/v1/types.proto\"\x88\x06\n" +
 	"\x06Record\x122\n" +
 	"\bdelivery\x18\x01 \x01(\v2\x14.reprise.v1.DeliveryH\x00R\bdelivery\x125\n" +
 	"\ttelemetry\x18\x02 \x01(\v2\x15.reprise.v1.TelemetryH\x00R\ttelemetry\x125\n" +
@@ -1663,7 +2007,8 @@ const file_reprise_v1_record_proto_rawDesc = "" +
 	"\x06device\x18\v \x01(\v2\x17.reprise.v1.DeviceEventH\x00R\x06device\x128\n" +
 	"\bsettings\x18\f \x01(\v2\x1a.reprise.v1.DeviceSettingsH\x00R\bsettings\x122\n" +
 	"\bborrowed\x18\r \x01(\v2\x14.reprise.v1.BorrowedH\x00R\bborrowed\x12#\n" +
-	"\x03act\x18\x0e \x01(\v2\x0f.reprise.v1.ActH\x00R\x03actB\x06\n" +
+	"\x03act\x18\x0e \x01(\v2\x0f.reprise.v1.ActH\x00R\x03act\x12.\n" +
+	"\x05queue\x18\x0f \x01(\v2\x16.reprise.v1.QueueEventH\x00R\x05queueB\x06\n" +
 	"\x04kind\"\xf7\x01\n" +
 	"\bDelivery\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x04R\aprocess\x12+\n" +
@@ -1723,7 +2068,45 @@ const file_reprise_v1_record_proto_rawDesc = "" +
 	"\fKIND_OFFERED\x10\t\x12\r\n" +
 	"\tKIND_KEPT\x10\n" +
 	"\x12\x11\n" +
-	"\rKIND_STAND_IN\x10\x14\"\xca\x01\n" +
+	"\rKIND_STAND_IN\x10\x14\"\xcb\x06\n" +
+	"\n" +
+	"QueueEvent\x12/\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1b.reprise.v1.QueueEvent.KindR\x04kind\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x12\n" +
+	"\x04part\x18\x03 \x01(\rR\x04part\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x18\n" +
+	"\adevices\x18\x05 \x03(\tR\adevices\x12\x14\n" +
+	"\x05start\x18\x06 \x01(\x03R\x05start\x12\x10\n" +
+	"\x03end\x18\a \x01(\x03R\x03end\x12\x18\n" +
+	"\aproject\x18\b \x01(\tR\aproject\x12\x1e\n" +
+	"\n" +
+	"researcher\x18\t \x01(\tR\n" +
+	"researcher\x12\x1f\n" +
+	"\vproject_use\x18\n" +
+	" \x01(\x03R\n" +
+	"projectUse\x12%\n" +
+	"\x0eresearcher_use\x18\v \x01(\x03R\rresearcherUse\x12\x1c\n" +
+	"\tearmarked\x18\f \x01(\bR\tearmarked\x121\n" +
+	"\x05wants\x18\r \x03(\v2\x1b.reprise.v1.QueueEvent.WantR\x05wants\x12\x16\n" +
+	"\x06length\x18\x0e \x01(\x03R\x06length\x12\x19\n" +
+	"\bat_least\x18\x0f \x01(\x03R\aatLeast\x12\x1a\n" +
+	"\bpriority\x18\x10 \x01(\x11R\bpriority\x12\x1a\n" +
+	"\bdeadline\x18\x11 \x01(\x03R\bdeadline\x12\x14\n" +
+	"\x05since\x18\x12 \x01(\x03R\x05since\x12,\n" +
+	"\x05ahead\x18\x13 \x01(\v2\x16.reprise.v1.QueueAheadR\x05ahead\x1a\x89\x01\n" +
+	"\x04Want\x12\x16\n" +
+	"\x06device\x18\x01 \x01(\tR\x06device\x12*\n" +
+	"\x06domain\x18\x02 \x01(\x0e2\x12.reprise.v1.DomainR\x06domain\x12\x14\n" +
+	"\x05avoid\x18\x03 \x03(\tR\x05avoid\x12'\n" +
+	"\x05needs\x18\x04 \x01(\v2\x11.reprise.v1.NeedsR\x05needs\"\x85\x01\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vKIND_JOINED\x10\x01\x12\x0f\n" +
+	"\vKIND_SERVED\x10\x02\x12\r\n" +
+	"\tKIND_LEFT\x10\x03\x12\x12\n" +
+	"\x0eKIND_EARMARKED\x10\x04\x12\x0f\n" +
+	"\vKIND_DODGED\x10\x05\x12\x11\n" +
+	"\rKIND_REOPENED\x10\x06\"\xca\x01\n" +
 	"\n" +
 	"Escalation\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x04R\aprocess\x12\x14\n" +
@@ -1804,76 +2187,87 @@ func file_reprise_v1_record_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_record_proto_rawDescData
 }
 
-var file_reprise_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_reprise_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_reprise_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_reprise_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_reprise_v1_record_proto_goTypes = []any{
 	(MessageKind)(0),           // 0: reprise.v1.MessageKind
 	(ReservationEvent_Kind)(0), // 1: reprise.v1.ReservationEvent.Kind
-	(ProcessEvent_Kind)(0),     // 2: reprise.v1.ProcessEvent.Kind
-	(*Record)(nil),             // 3: reprise.v1.Record
-	(*Delivery)(nil),           // 4: reprise.v1.Delivery
-	(*Telemetry)(nil),          // 5: reprise.v1.Telemetry
-	(*Rejection)(nil),          // 6: reprise.v1.Rejection
-	(*Sent)(nil),               // 7: reprise.v1.Sent
-	(*ReservationEvent)(nil),   // 8: reprise.v1.ReservationEvent
-	(*Escalation)(nil),         // 9: reprise.v1.Escalation
-	(*ProcessEvent)(nil),       // 10: reprise.v1.ProcessEvent
-	(*JobEvent)(nil),           // 11: reprise.v1.JobEvent
-	(*Act)(nil),                // 12: reprise.v1.Act
-	(*ScopeChange)(nil),        // 13: reprise.v1.ScopeChange
-	(*DeviceEvent)(nil),        // 14: reprise.v1.DeviceEvent
-	(*DeviceSettings)(nil),     // 15: reprise.v1.DeviceSettings
-	(*Borrowed)(nil),           // 16: reprise.v1.Borrowed
-	(*Fault)(nil),              // 17: reprise.v1.Fault
-	(Reason)(0),                // 18: reprise.v1.Reason
-	(*Payload)(nil),            // 19: reprise.v1.Payload
-	(Action)(0),                // 20: reprise.v1.Action
-	(Domain)(0),                // 21: reprise.v1.Domain
-	(JobState)(0),              // 22: reprise.v1.JobState
-	(*Author)(nil),             // 23: reprise.v1.Author
-	(*Affected)(nil),           // 24: reprise.v1.Affected
+	(QueueEvent_Kind)(0),       // 2: reprise.v1.QueueEvent.Kind
+	(ProcessEvent_Kind)(0),     // 3: reprise.v1.ProcessEvent.Kind
+	(*Record)(nil),             // 4: reprise.v1.Record
+	(*Delivery)(nil),           // 5: reprise.v1.Delivery
+	(*Telemetry)(nil),          // 6: reprise.v1.Telemetry
+	(*Rejection)(nil),          // 7: reprise.v1.Rejection
+	(*Sent)(nil),               // 8: reprise.v1.Sent
+	(*ReservationEvent)(nil),   // 9: reprise.v1.ReservationEvent
+	(*QueueEvent)(nil),         // 10: reprise.v1.QueueEvent
+	(*Escalation)(nil),         // 11: reprise.v1.Escalation
+	(*ProcessEvent)(nil),       // 12: reprise.v1.ProcessEvent
+	(*JobEvent)(nil),           // 13: reprise.v1.JobEvent
+	(*Act)(nil),                // 14: reprise.v1.Act
+	(*ScopeChange)(nil),        // 15: reprise.v1.ScopeChange
+	(*DeviceEvent)(nil),        // 16: reprise.v1.DeviceEvent
+	(*DeviceSettings)(nil),     // 17: reprise.v1.DeviceSettings
+	(*Borrowed)(nil),           // 18: reprise.v1.Borrowed
+	(*QueueEvent_Want)(nil),    // 19: reprise.v1.QueueEvent.Want
+	(*Fault)(nil),              // 20: reprise.v1.Fault
+	(Reason)(0),                // 21: reprise.v1.Reason
+	(*Payload)(nil),            // 22: reprise.v1.Payload
+	(*QueueAhead)(nil),         // 23: reprise.v1.QueueAhead
+	(Action)(0),                // 24: reprise.v1.Action
+	(Domain)(0),                // 25: reprise.v1.Domain
+	(JobState)(0),              // 26: reprise.v1.JobState
+	(*Author)(nil),             // 27: reprise.v1.Author
+	(*Affected)(nil),           // 28: reprise.v1.Affected
+	(*Needs)(nil),              // 29: reprise.v1.Needs
 }
 var file_reprise_v1_record_proto_depIdxs = []int32{
-	4,  // 0: reprise.v1.Record.delivery:type_name -> reprise.v1.Delivery
-	5,  // 1: reprise.v1.Record.telemetry:type_name -> reprise.v1.Telemetry
-	6,  // 2: reprise.v1.Record.rejection:type_name -> reprise.v1.Rejection
-	7,  // 3: reprise.v1.Record.sent:type_name -> reprise.v1.Sent
-	8,  // 4: reprise.v1.Record.reservation:type_name -> reprise.v1.ReservationEvent
-	9,  // 5: reprise.v1.Record.escalation:type_name -> reprise.v1.Escalation
-	10, // 6: reprise.v1.Record.process:type_name -> reprise.v1.ProcessEvent
-	11, // 7: reprise.v1.Record.job:type_name -> reprise.v1.JobEvent
-	17, // 8: reprise.v1.Record.fault:type_name -> reprise.v1.Fault
-	13, // 9: reprise.v1.Record.scope:type_name -> reprise.v1.ScopeChange
-	14, // 10: reprise.v1.Record.device:type_name -> reprise.v1.DeviceEvent
-	15, // 11: reprise.v1.Record.settings:type_name -> reprise.v1.DeviceSettings
-	16, // 12: reprise.v1.Record.borrowed:type_name -> reprise.v1.Borrowed
-	12, // 13: reprise.v1.Record.act:type_name -> reprise.v1.Act
-	0,  // 14: reprise.v1.Delivery.kind:type_name -> reprise.v1.MessageKind
-	18, // 15: reprise.v1.Delivery.error:type_name -> reprise.v1.Reason
-	19, // 16: reprise.v1.Telemetry.value:type_name -> reprise.v1.Payload
-	0,  // 17: reprise.v1.Rejection.kind:type_name -> reprise.v1.MessageKind
-	18, // 18: reprise.v1.Rejection.reason:type_name -> reprise.v1.Reason
-	19, // 19: reprise.v1.Sent.payload:type_name -> reprise.v1.Payload
-	1,  // 20: reprise.v1.ReservationEvent.kind:type_name -> reprise.v1.ReservationEvent.Kind
-	18, // 21: reprise.v1.ReservationEvent.reason:type_name -> reprise.v1.Reason
-	20, // 22: reprise.v1.Escalation.action:type_name -> reprise.v1.Action
-	18, // 23: reprise.v1.Escalation.reason:type_name -> reprise.v1.Reason
-	2,  // 24: reprise.v1.ProcessEvent.kind:type_name -> reprise.v1.ProcessEvent.Kind
-	21, // 25: reprise.v1.ProcessEvent.domain:type_name -> reprise.v1.Domain
-	22, // 26: reprise.v1.JobEvent.state:type_name -> reprise.v1.JobState
-	18, // 27: reprise.v1.JobEvent.reason:type_name -> reprise.v1.Reason
-	19, // 28: reprise.v1.JobEvent.result:type_name -> reprise.v1.Payload
-	23, // 29: reprise.v1.JobEvent.author:type_name -> reprise.v1.Author
-	23, // 30: reprise.v1.Act.author:type_name -> reprise.v1.Author
-	24, // 31: reprise.v1.ScopeChange.affected:type_name -> reprise.v1.Affected
-	19, // 32: reprise.v1.DeviceSettings.value:type_name -> reprise.v1.Payload
-	19, // 33: reprise.v1.Borrowed.request:type_name -> reprise.v1.Payload
-	19, // 34: reprise.v1.Borrowed.settings:type_name -> reprise.v1.Payload
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	5,  // 0: reprise.v1.Record.delivery:type_name -> reprise.v1.Delivery
+	6,  // 1: reprise.v1.Record.telemetry:type_name -> reprise.v1.Telemetry
+	7,  // 2: reprise.v1.Record.rejection:type_name -> reprise.v1.Rejection
+	8,  // 3: reprise.v1.Record.sent:type_name -> reprise.v1.Sent
+	9,  // 4: reprise.v1.Record.reservation:type_name -> reprise.v1.ReservationEvent
+	11, // 5: reprise.v1.Record.escalation:type_name -> reprise.v1.Escalation
+	12, // 6: reprise.v1.Record.process:type_name -> reprise.v1.ProcessEvent
+	13, // 7: reprise.v1.Record.job:type_name -> reprise.v1.JobEvent
+	20, // 8: reprise.v1.Record.fault:type_name -> reprise.v1.Fault
+	15, // 9: reprise.v1.Record.scope:type_name -> reprise.v1.ScopeChange
+	16, // 10: reprise.v1.Record.device:type_name -> reprise.v1.DeviceEvent
+	17, // 11: reprise.v1.Record.settings:type_name -> reprise.v1.DeviceSettings
+	18, // 12: reprise.v1.Record.borrowed:type_name -> reprise.v1.Borrowed
+	14, // 13: reprise.v1.Record.act:type_name -> reprise.v1.Act
+	10, // 14: reprise.v1.Record.queue:type_name -> reprise.v1.QueueEvent
+	0,  // 15: reprise.v1.Delivery.kind:type_name -> reprise.v1.MessageKind
+	21, // 16: reprise.v1.Delivery.error:type_name -> reprise.v1.Reason
+	22, // 17: reprise.v1.Telemetry.value:type_name -> reprise.v1.Payload
+	0,  // 18: reprise.v1.Rejection.kind:type_name -> reprise.v1.MessageKind
+	21, // 19: reprise.v1.Rejection.reason:type_name -> reprise.v1.Reason
+	22, // 20: reprise.v1.Sent.payload:type_name -> reprise.v1.Payload
+	1,  // 21: reprise.v1.ReservationEvent.kind:type_name -> reprise.v1.ReservationEvent.Kind
+	21, // 22: reprise.v1.ReservationEvent.reason:type_name -> reprise.v1.Reason
+	2,  // 23: reprise.v1.QueueEvent.kind:type_name -> reprise.v1.QueueEvent.Kind
+	19, // 24: reprise.v1.QueueEvent.wants:type_name -> reprise.v1.QueueEvent.Want
+	23, // 25: reprise.v1.QueueEvent.ahead:type_name -> reprise.v1.QueueAhead
+	24, // 26: reprise.v1.Escalation.action:type_name -> reprise.v1.Action
+	21, // 27: reprise.v1.Escalation.reason:type_name -> reprise.v1.Reason
+	3,  // 28: reprise.v1.ProcessEvent.kind:type_name -> reprise.v1.ProcessEvent.Kind
+	25, // 29: reprise.v1.ProcessEvent.domain:type_name -> reprise.v1.Domain
+	26, // 30: reprise.v1.JobEvent.state:type_name -> reprise.v1.JobState
+	21, // 31: reprise.v1.JobEvent.reason:type_name -> reprise.v1.Reason
+	22, // 32: reprise.v1.JobEvent.result:type_name -> reprise.v1.Payload
+	27, // 33: reprise.v1.JobEvent.author:type_name -> reprise.v1.Author
+	27, // 34: reprise.v1.Act.author:type_name -> reprise.v1.Author
+	28, // 35: reprise.v1.ScopeChange.affected:type_name -> reprise.v1.Affected
+	22, // 36: reprise.v1.DeviceSettings.value:type_name -> reprise.v1.Payload
+	22, // 37: reprise.v1.Borrowed.request:type_name -> reprise.v1.Payload
+	22, // 38: reprise.v1.Borrowed.settings:type_name -> reprise.v1.Payload
+	25, // 39: reprise.v1.QueueEvent.Want.domain:type_name -> reprise.v1.Domain
+	29, // 40: reprise.v1.QueueEvent.Want.needs:type_name -> reprise.v1.Needs
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_record_proto_init() }
@@ -1897,6 +2291,7 @@ func file_reprise_v1_record_proto_init() {
 		(*Record_Settings)(nil),
 		(*Record_Borrowed)(nil),
 		(*Record_Act)(nil),
+		(*Record_Queue)(nil),
 	}
 	file_reprise_v1_record_proto_msgTypes[4].OneofWrappers = []any{
 		(*Sent_Cell)(nil),
@@ -1908,8 +2303,8 @@ func file_reprise_v1_record_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_record_proto_rawDesc), len(file_reprise_v1_record_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   14,
+			NumEnums:      4,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,6 +9,7 @@ package reprisev1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -704,7 +705,9 @@ type Job struct {
 	// Who told it to stop. It may have succeeded all the same.
 	CancelledBy *Author `protobuf:"bytes,72,opt,name=cancelled_by,json=cancelledBy,proto3" json:"cancelled_by,omitempty"`
 	// It is admitted, but a part has not begun, since its lane is down. Set by GetJob, ListJobs and Submit.
-	Starting      bool `protobuf:"varint,80,opt,name=starting,proto3" json:"starting,omitempty"`
+	Starting bool `protobuf:"varint,80,opt,name=starting,proto3" json:"starting,omitempty"`
+	// Set while a request of the job waits in the queue, wherever waiting_for is.
+	Queue         *QueuePlace `protobuf:"bytes,95,opt,name=queue,proto3" json:"queue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -921,6 +924,309 @@ func (x *Job) GetStarting() bool {
 	return false
 }
 
+func (x *Job) GetQueue() *QueuePlace {
+	if x != nil {
+		return x.Queue
+	}
+	return nil
+}
+
+// Where a job's first waiting request stands.
+type QueuePlace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 is next.
+	Place uint32 `protobuf:"varint,1,opt,name=place,proto3" json:"place,omitempty"`
+	// An estimate, from how much of their turns those ahead tend to use. Unset while at_quota or devices_down.
+	LikelyStart *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=likely_start,json=likelyStart,proto3" json:"likely_start,omitempty"`
+	Since       *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=since,proto3" json:"since,omitempty"`
+	Ahead       *QueueAhead            `protobuf:"bytes,4,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// Its project has too little quota left.
+	AtQuota bool `protobuf:"varint,5,opt,name=at_quota,json=atQuota,proto3" json:"at_quota,omitempty"`
+	// Too few of the devices that could run it are up.
+	DevicesDown   bool `protobuf:"varint,6,opt,name=devices_down,json=devicesDown,proto3" json:"devices_down,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueuePlace) Reset() {
+	*x = QueuePlace{}
+	mi := &file_reprise_v1_types_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueuePlace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueuePlace) ProtoMessage() {}
+
+func (x *QueuePlace) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_types_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueuePlace.ProtoReflect.Descriptor instead.
+func (*QueuePlace) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *QueuePlace) GetPlace() uint32 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
+func (x *QueuePlace) GetLikelyStart() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LikelyStart
+	}
+	return nil
+}
+
+func (x *QueuePlace) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *QueuePlace) GetAhead() *QueueAhead {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
+}
+
+func (x *QueuePlace) GetAtQuota() bool {
+	if x != nil {
+		return x.AtQuota
+	}
+	return false
+}
+
+func (x *QueuePlace) GetDevicesDown() bool {
+	if x != nil {
+		return x.DevicesDown
+	}
+	return false
+}
+
+// How many requests for the same devices are expected to start before one, by the rule that puts them first.
+type QueueAhead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Their projects have used less of their shares.
+	OtherProjects uint32 `protobuf:"varint,1,opt,name=other_projects,json=otherProjects,proto3" json:"other_projects,omitempty"`
+	// They are of its project, and their researchers have used less of their shares.
+	SameProject uint32 `protobuf:"varint,2,opt,name=same_project,json=sameProject,proto3" json:"same_project,omitempty"`
+	// They are its researcher's own, with a higher priority, an earlier deadline or a greater age.
+	Own           uint32 `protobuf:"varint,3,opt,name=own,proto3" json:"own,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueueAhead) Reset() {
+	*x = QueueAhead{}
+	mi := &file_reprise_v1_types_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueueAhead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueueAhead) ProtoMessage() {}
+
+func (x *QueueAhead) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_types_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueueAhead.ProtoReflect.Descriptor instead.
+func (*QueueAhead) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *QueueAhead) GetOtherProjects() uint32 {
+	if x != nil {
+		return x.OtherProjects
+	}
+	return 0
+}
+
+func (x *QueueAhead) GetSameProject() uint32 {
+	if x != nil {
+		return x.SameProject
+	}
+	return 0
+}
+
+func (x *QueueAhead) GetOwn() uint32 {
+	if x != nil {
+		return x.Own
+	}
+	return 0
+}
+
+// What a device must have to be given a request.
+type Needs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These two apply to quantum devices. One that lists no gates counts as having all.
+	Qubits uint32   `protobuf:"varint,1,opt,name=qubits,proto3" json:"qubits,omitempty"`
+	Gates  []string `protobuf:"bytes,2,rep,name=gates,proto3" json:"gates,omitempty"`
+	// Any of these. Empty means any at all.
+	Providers     []string `protobuf:"bytes,3,rep,name=providers,proto3" json:"providers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Needs) Reset() {
+	*x = Needs{}
+	mi := &file_reprise_v1_types_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Needs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Needs) ProtoMessage() {}
+
+func (x *Needs) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_types_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Needs.ProtoReflect.Descriptor instead.
+func (*Needs) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Needs) GetQubits() uint32 {
+	if x != nil {
+		return x.Qubits
+	}
+	return 0
+}
+
+func (x *Needs) GetGates() []string {
+	if x != nil {
+		return x.Gates
+	}
+	return nil
+}
+
+func (x *Needs) GetProviders() []string {
+	if x != nil {
+		return x.Providers
+	}
+	return nil
+}
+
+// Recent use of devices, by a project or by one researcher in it.
+type ShareUse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Project string                 `protobuf:"bytes,1,opt,name=project,proto3" json:"project,omitempty"`
+	// Empty in the row of the whole project.
+	Researcher string  `protobuf:"bytes,2,opt,name=researcher,proto3" json:"researcher,omitempty"`
+	Share      float64 `protobuf:"fixed64,3,opt,name=share,proto3" json:"share,omitempty"`
+	// Booked and queued device time, which counts half as much after each two days.
+	RecentUse *durationpb.Duration `protobuf:"bytes,4,opt,name=recent_use,json=recentUse,proto3" json:"recent_use,omitempty"`
+	// Requests in the queue.
+	Waiting       uint32 `protobuf:"varint,5,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShareUse) Reset() {
+	*x = ShareUse{}
+	mi := &file_reprise_v1_types_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareUse) ProtoMessage() {}
+
+func (x *ShareUse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_types_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareUse.ProtoReflect.Descriptor instead.
+func (*ShareUse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ShareUse) GetProject() string {
+	if x != nil {
+		return x.Project
+	}
+	return ""
+}
+
+func (x *ShareUse) GetResearcher() string {
+	if x != nil {
+		return x.Researcher
+	}
+	return ""
+}
+
+func (x *ShareUse) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *ShareUse) GetRecentUse() *durationpb.Duration {
+	if x != nil {
+		return x.RecentUse
+	}
+	return nil
+}
+
+func (x *ShareUse) GetWaiting() uint32 {
+	if x != nil {
+		return x.Waiting
+	}
+	return 0
+}
+
 // Who sent a control input, and for whom.
 type Author struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -938,7 +1244,7 @@ type Author struct {
 
 func (x *Author) Reset() {
 	*x = Author{}
-	mi := &file_reprise_v1_types_proto_msgTypes[3]
+	mi := &file_reprise_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1256,7 @@ func (x *Author) String() string {
 func (*Author) ProtoMessage() {}
 
 func (x *Author) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[3]
+	mi := &file_reprise_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1269,7 @@ func (x *Author) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Author.ProtoReflect.Descriptor instead.
 func (*Author) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Author) GetUser() string {
@@ -1013,7 +1319,7 @@ type Mismatch struct {
 
 func (x *Mismatch) Reset() {
 	*x = Mismatch{}
-	mi := &file_reprise_v1_types_proto_msgTypes[4]
+	mi := &file_reprise_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1331,7 @@ func (x *Mismatch) String() string {
 func (*Mismatch) ProtoMessage() {}
 
 func (x *Mismatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[4]
+	mi := &file_reprise_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1344,7 @@ func (x *Mismatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mismatch.ProtoReflect.Descriptor instead.
 func (*Mismatch) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Mismatch) GetFault() uint64 {
@@ -1069,14 +1375,16 @@ type Device struct {
 	// When its provider expects it back, if it is down and the provider has said.
 	DownUntil *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=down_until,json=downUntil,proto3" json:"down_until,omitempty"`
 	// The faults that keep it down.
-	Faults        []uint64 `protobuf:"varint,9,rep,packed,name=faults,proto3" json:"faults,omitempty"`
+	Faults []uint64 `protobuf:"varint,9,rep,packed,name=faults,proto3" json:"faults,omitempty"`
+	// The names of its native instructions, if its agent gave them at its start. Since semantics 4.
+	Gates         []string `protobuf:"bytes,10,rep,name=gates,proto3" json:"gates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Device) Reset() {
 	*x = Device{}
-	mi := &file_reprise_v1_types_proto_msgTypes[5]
+	mi := &file_reprise_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1396,7 @@ func (x *Device) String() string {
 func (*Device) ProtoMessage() {}
 
 func (x *Device) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[5]
+	mi := &file_reprise_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1409,7 @@ func (x *Device) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Device.ProtoReflect.Descriptor instead.
 func (*Device) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Device) GetName() string {
@@ -1167,6 +1475,13 @@ func (x *Device) GetFaults() []uint64 {
 	return nil
 }
 
+func (x *Device) GetGates() []string {
+	if x != nil {
+		return x.Gates
+	}
+	return nil
+}
+
 type Reservation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -1187,7 +1502,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_reprise_v1_types_proto_msgTypes[6]
+	mi := &file_reprise_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1514,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[6]
+	mi := &file_reprise_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1527,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Reservation) GetJob() uint64 {
@@ -1292,15 +1607,17 @@ type Fault struct {
 	// It ended jobs or windows, which can change who meets the limit of the grid's room. Since semantics 4.
 	FreedRoom bool `protobuf:"varint,13,opt,name=freed_room,json=freedRoom,proto3" json:"freed_room,omitempty"`
 	// When its provider expected the devices back, if it said; and when the last of them came back. Since semantics 4.
-	ExpectedEnd   *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=expected_end,json=expectedEnd,proto3" json:"expected_end,omitempty"`
-	EndedAt       *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	ExpectedEnd *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=expected_end,json=expectedEnd,proto3" json:"expected_end,omitempty"`
+	EndedAt     *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	// The projects of the jobs in its scope. Their use orders the queue, so their other jobs are exposed. Since semantics 4.
+	ExposedShares []string `protobuf:"bytes,16,rep,name=exposed_shares,json=exposedShares,proto3" json:"exposed_shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_reprise_v1_types_proto_msgTypes[7]
+	mi := &file_reprise_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1629,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[7]
+	mi := &file_reprise_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1642,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fault) GetId() uint64 {
@@ -1433,6 +1750,13 @@ func (x *Fault) GetEndedAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Fault) GetExposedShares() []string {
+	if x != nil {
+		return x.ExposedShares
+	}
+	return nil
+}
+
 type Affected struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -1446,7 +1770,7 @@ type Affected struct {
 
 func (x *Affected) Reset() {
 	*x = Affected{}
-	mi := &file_reprise_v1_types_proto_msgTypes[8]
+	mi := &file_reprise_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1782,7 @@ func (x *Affected) String() string {
 func (*Affected) ProtoMessage() {}
 
 func (x *Affected) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[8]
+	mi := &file_reprise_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1795,7 @@ func (x *Affected) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Affected.ProtoReflect.Descriptor instead.
 func (*Affected) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Affected) GetJob() uint64 {
@@ -1507,7 +1831,7 @@ var File_reprise_v1_types_proto protoreflect.FileDescriptor
 const file_reprise_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"\x16reprise/v1/types.proto\x12\n" +
-	"reprise.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"<\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"<\n" +
 	"\aPayload\x12\x12\n" +
 	"\x03raw\x18\x01 \x01(\fH\x00R\x03raw\x12\x14\n" +
 	"\x04json\x18\x02 \x01(\tH\x00R\x04jsonB\a\n" +
@@ -1536,7 +1860,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"memory_mib\x18\x0f \x01(\rR\tmemoryMib\x12\"\n" +
 	"\rno_freed_time\x18\x10 \x01(\bR\vnoFreedTime\x12\x1c\n" +
 	"\tcontinues\x18\x14 \x01(\x04R\tcontinues\x12+\n" +
-	"\x11continues_through\x18\x1f \x01(\x04R\x10continuesThrough\"\xbc\a\n" +
+	"\x11continues_through\x18\x1f \x01(\x04R\x10continuesThrough\"\xea\a\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12'\n" +
@@ -1567,7 +1891,34 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\bservices\x18F \x03(\x04R\bservices\x125\n" +
 	"\fsubmitted_by\x18G \x01(\v2\x12.reprise.v1.AuthorR\vsubmittedBy\x125\n" +
 	"\fcancelled_by\x18H \x01(\v2\x12.reprise.v1.AuthorR\vcancelledBy\x12\x1a\n" +
-	"\bstarting\x18P \x01(\bR\bstarting\"\x86\x01\n" +
+	"\bstarting\x18P \x01(\bR\bstarting\x12,\n" +
+	"\x05queue\x18_ \x01(\v2\x16.reprise.v1.QueuePlaceR\x05queue\"\xff\x01\n" +
+	"\n" +
+	"QueuePlace\x12\x14\n" +
+	"\x05place\x18\x01 \x01(\rR\x05place\x12=\n" +
+	"\flikely_start\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vlikelyStart\x120\n" +
+	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12,\n" +
+	"\x05ahead\x18\x04 \x01(\v2\x16.reprise.v1.QueueAheadR\x05ahead\x12\x19\n" +
+	"\bat_quota\x18\x05 \x01(\bR\aatQuota\x12!\n" +
+	"\fdevices_down\x18\x06 \x01(\bR\vdevicesDown\"h\n" +
+	"\n" +
+	"QueueAhead\x12%\n" +
+	"\x0eother_projects\x18\x01 \x01(\rR\rotherProjects\x12!\n" +
+	"\fsame_project\x18\x02 \x01(\rR\vsameProject\x12\x10\n" +
+	"\x03own\x18\x03 \x01(\rR\x03own\"S\n" +
+	"\x05Needs\x12\x16\n" +
+	"\x06qubits\x18\x01 \x01(\rR\x06qubits\x12\x14\n" +
+	"\x05gates\x18\x02 \x03(\tR\x05gates\x12\x1c\n" +
+	"\tproviders\x18\x03 \x03(\tR\tproviders\"\xae\x01\n" +
+	"\bShareUse\x12\x18\n" +
+	"\aproject\x18\x01 \x01(\tR\aproject\x12\x1e\n" +
+	"\n" +
+	"researcher\x18\x02 \x01(\tR\n" +
+	"researcher\x12\x14\n" +
+	"\x05share\x18\x03 \x01(\x01R\x05share\x128\n" +
+	"\n" +
+	"recent_use\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\trecentUse\x12\x18\n" +
+	"\awaiting\x18\x05 \x01(\rR\awaiting\"\x86\x01\n" +
 	"\x06Author\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\bR\boperator\x12\x19\n" +
@@ -1577,7 +1928,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\x04node\x18\x05 \x01(\tR\x04node\"6\n" +
 	"\bMismatch\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xc2\x02\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xd8\x02\n" +
 	"\x06Device\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bprovider\x18\x02 \x01(\tR\bprovider\x12*\n" +
@@ -1588,7 +1939,9 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\fbooked_until\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\vbookedUntil\x129\n" +
 	"\n" +
 	"down_until\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\tdownUntil\x12\x16\n" +
-	"\x06faults\x18\t \x03(\x04R\x06faults\"\xed\x01\n" +
+	"\x06faults\x18\t \x03(\x04R\x06faults\x12\x14\n" +
+	"\x05gates\x18\n" +
+	" \x03(\tR\x05gates\"\xed\x01\n" +
 	"\vReservation\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x0e\n" +
@@ -1597,7 +1950,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\x05start\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
 	"\x03end\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\x12\x1a\n" +
 	"\bborrowed\x18\a \x01(\bR\bborrowed\x12\x14\n" +
-	"\x05state\x18\b \x01(\tR\x05state\"\x92\x04\n" +
+	"\x05state\x18\b \x01(\tR\x05state\"\xb9\x04\n" +
 	"\x05Fault\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
@@ -1615,7 +1968,8 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"freed_room\x18\r \x01(\bR\tfreedRoom\x12=\n" +
 	"\fexpected_end\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\vexpectedEnd\x125\n" +
-	"\bended_at\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\"\x83\x01\n" +
+	"\bended_at\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\x12%\n" +
+	"\x0eexposed_shares\x18\x10 \x03(\tR\rexposedShares\"\x83\x01\n" +
 	"\bAffected\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12*\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x12.reprise.v1.ActionR\x06action\x12\x18\n" +
@@ -1693,7 +2047,7 @@ func file_reprise_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_reprise_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_reprise_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_reprise_v1_types_proto_goTypes = []any{
 	(Domain)(0),                   // 0: reprise.v1.Domain
 	(OnFault)(0),                  // 1: reprise.v1.OnFault
@@ -1703,13 +2057,18 @@ var file_reprise_v1_types_proto_goTypes = []any{
 	(*Payload)(nil),               // 5: reprise.v1.Payload
 	(*JobSpec)(nil),               // 6: reprise.v1.JobSpec
 	(*Job)(nil),                   // 7: reprise.v1.Job
-	(*Author)(nil),                // 8: reprise.v1.Author
-	(*Mismatch)(nil),              // 9: reprise.v1.Mismatch
-	(*Device)(nil),                // 10: reprise.v1.Device
-	(*Reservation)(nil),           // 11: reprise.v1.Reservation
-	(*Fault)(nil),                 // 12: reprise.v1.Fault
-	(*Affected)(nil),              // 13: reprise.v1.Affected
-	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
+	(*QueuePlace)(nil),            // 8: reprise.v1.QueuePlace
+	(*QueueAhead)(nil),            // 9: reprise.v1.QueueAhead
+	(*Needs)(nil),                 // 10: reprise.v1.Needs
+	(*ShareUse)(nil),              // 11: reprise.v1.ShareUse
+	(*Author)(nil),                // 12: reprise.v1.Author
+	(*Mismatch)(nil),              // 13: reprise.v1.Mismatch
+	(*Device)(nil),                // 14: reprise.v1.Device
+	(*Reservation)(nil),           // 15: reprise.v1.Reservation
+	(*Fault)(nil),                 // 16: reprise.v1.Fault
+	(*Affected)(nil),              // 17: reprise.v1.Affected
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 19: google.protobuf.Duration
 }
 var file_reprise_v1_types_proto_depIdxs = []int32{
 	1,  // 0: reprise.v1.JobSpec.on_fault:type_name -> reprise.v1.OnFault
@@ -1717,27 +2076,32 @@ var file_reprise_v1_types_proto_depIdxs = []int32{
 	2,  // 2: reprise.v1.Job.state:type_name -> reprise.v1.JobState
 	5,  // 3: reprise.v1.Job.result:type_name -> reprise.v1.Payload
 	3,  // 4: reprise.v1.Job.reason:type_name -> reprise.v1.Reason
-	14, // 5: reprise.v1.Job.submitted_at:type_name -> google.protobuf.Timestamp
-	14, // 6: reprise.v1.Job.ended_at:type_name -> google.protobuf.Timestamp
-	9,  // 7: reprise.v1.Job.mismatch:type_name -> reprise.v1.Mismatch
-	8,  // 8: reprise.v1.Job.submitted_by:type_name -> reprise.v1.Author
-	8,  // 9: reprise.v1.Job.cancelled_by:type_name -> reprise.v1.Author
-	0,  // 10: reprise.v1.Device.domain:type_name -> reprise.v1.Domain
-	14, // 11: reprise.v1.Device.booked_until:type_name -> google.protobuf.Timestamp
-	14, // 12: reprise.v1.Device.down_until:type_name -> google.protobuf.Timestamp
-	14, // 13: reprise.v1.Reservation.start:type_name -> google.protobuf.Timestamp
-	14, // 14: reprise.v1.Reservation.end:type_name -> google.protobuf.Timestamp
-	14, // 15: reprise.v1.Fault.at:type_name -> google.protobuf.Timestamp
-	3,  // 16: reprise.v1.Fault.reason:type_name -> reprise.v1.Reason
-	13, // 17: reprise.v1.Fault.affected:type_name -> reprise.v1.Affected
-	14, // 18: reprise.v1.Fault.expected_end:type_name -> google.protobuf.Timestamp
-	14, // 19: reprise.v1.Fault.ended_at:type_name -> google.protobuf.Timestamp
-	4,  // 20: reprise.v1.Affected.action:type_name -> reprise.v1.Action
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	18, // 5: reprise.v1.Job.submitted_at:type_name -> google.protobuf.Timestamp
+	18, // 6: reprise.v1.Job.ended_at:type_name -> google.protobuf.Timestamp
+	13, // 7: reprise.v1.Job.mismatch:type_name -> reprise.v1.Mismatch
+	12, // 8: reprise.v1.Job.submitted_by:type_name -> reprise.v1.Author
+	12, // 9: reprise.v1.Job.cancelled_by:type_name -> reprise.v1.Author
+	8,  // 10: reprise.v1.Job.queue:type_name -> reprise.v1.QueuePlace
+	18, // 11: reprise.v1.QueuePlace.likely_start:type_name -> google.protobuf.Timestamp
+	18, // 12: reprise.v1.QueuePlace.since:type_name -> google.protobuf.Timestamp
+	9,  // 13: reprise.v1.QueuePlace.ahead:type_name -> reprise.v1.QueueAhead
+	19, // 14: reprise.v1.ShareUse.recent_use:type_name -> google.protobuf.Duration
+	0,  // 15: reprise.v1.Device.domain:type_name -> reprise.v1.Domain
+	18, // 16: reprise.v1.Device.booked_until:type_name -> google.protobuf.Timestamp
+	18, // 17: reprise.v1.Device.down_until:type_name -> google.protobuf.Timestamp
+	18, // 18: reprise.v1.Reservation.start:type_name -> google.protobuf.Timestamp
+	18, // 19: reprise.v1.Reservation.end:type_name -> google.protobuf.Timestamp
+	18, // 20: reprise.v1.Fault.at:type_name -> google.protobuf.Timestamp
+	3,  // 21: reprise.v1.Fault.reason:type_name -> reprise.v1.Reason
+	17, // 22: reprise.v1.Fault.affected:type_name -> reprise.v1.Affected
+	18, // 23: reprise.v1.Fault.expected_end:type_name -> google.protobuf.Timestamp
+	18, // 24: reprise.v1.Fault.ended_at:type_name -> google.protobuf.Timestamp
+	4,  // 25: reprise.v1.Affected.action:type_name -> reprise.v1.Action
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_types_proto_init() }
@@ -1755,7 +2119,7 @@ func file_reprise_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_types_proto_rawDesc), len(file_reprise_v1_types_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   9,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,6 +39,7 @@ const (
 	KindSettings
 	KindBorrowed
 	KindAct
+	KindQueue
 )
 
 // Append adds a record to a block. Its strings must be valid UTF-8.

@@ -98,6 +98,7 @@ type Control struct {
 	//	*Control_Loss
 	//	*Control_ChangeTopology
 	//	*Control_ControlDevice
+	//	*Control_Allotment
 	Kind isControl_Kind `protobuf_oneof:"kind"`
 	// Set by an agent that keeps the rule of leases, in each of its inputs. Since semantics 3.
 	Leased bool `protobuf:"varint,50,opt,name=leased,proto3" json:"leased,omitempty"`
@@ -337,6 +338,15 @@ func (x *Control) GetControlDevice() string {
 	return ""
 }
 
+func (x *Control) GetAllotment() *Allotment {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Allotment); ok {
+			return x.Allotment
+		}
+	}
+	return nil
+}
+
 func (x *Control) GetLeased() bool {
 	if x != nil {
 		return x.Leased
@@ -458,6 +468,11 @@ type Control_ControlDevice struct {
 	ControlDevice string `protobuf:"bytes,73,opt,name=control_device,json=controlDevice,proto3,oneof"`
 }
 
+type Control_Allotment struct {
+	// Since semantics 4.
+	Allotment *Allotment `protobuf:"bytes,95,opt,name=allotment,proto3,oneof"`
+}
+
 func (*Control_Submit) isControl_Kind() {}
 
 func (*Control_Cancel) isControl_Kind() {}
@@ -499,6 +514,8 @@ func (*Control_Loss) isControl_Kind() {}
 func (*Control_ChangeTopology) isControl_Kind() {}
 
 func (*Control_ControlDevice) isControl_Kind() {}
+
+func (*Control_Allotment) isControl_Kind() {}
 
 // The cores cannot keep up with these cells, which should spend their fuel more slowly. Workers say so to the cells' leader,
 // which journals the pace that two copies can keep. Before semantics 4, each worker journaled its own.
@@ -1588,6 +1605,69 @@ func (x *Quota) GetPeriod() int64 {
 	return 0
 }
 
+// What an operator allows the project or the researcher of some name. It replaces the last for that name, and 0 stands for a default.
+type Allotment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Its weight in the queue, from 0.001 to 1,000,000. The default is 1.
+	Share float64 `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
+	// How many nanoseconds of windows at stated times the researcher may hold. The default is a day.
+	Stated        int64 `protobuf:"varint,3,opt,name=stated,proto3" json:"stated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Allotment) Reset() {
+	*x = Allotment{}
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Allotment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Allotment) ProtoMessage() {}
+
+func (x *Allotment) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Allotment.ProtoReflect.Descriptor instead.
+func (*Allotment) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Allotment) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Allotment) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *Allotment) GetStated() int64 {
+	if x != nil {
+		return x.Stated
+	}
+	return 0
+}
+
 type Maintenance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1600,7 +1680,7 @@ type Maintenance struct {
 
 func (x *Maintenance) Reset() {
 	*x = Maintenance{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1692,7 @@ func (x *Maintenance) String() string {
 func (*Maintenance) ProtoMessage() {}
 
 func (x *Maintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1705,7 @@ func (x *Maintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
 func (*Maintenance) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Maintenance) GetRequestId() string {
@@ -1667,7 +1747,7 @@ type Overload_Ceiling struct {
 
 func (x *Overload_Ceiling) Reset() {
 	*x = Overload_Ceiling{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1759,7 @@ func (x *Overload_Ceiling) String() string {
 func (*Overload_Ceiling) ProtoMessage() {}
 
 func (x *Overload_Ceiling) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1819,7 @@ type Loan_Outcome struct {
 
 func (x *Loan_Outcome) Reset() {
 	*x = Loan_Outcome{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1831,7 @@ func (x *Loan_Outcome) String() string {
 func (*Loan_Outcome) ProtoMessage() {}
 
 func (x *Loan_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1942,8 @@ var File_reprise_journal_v1_control_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a\x16reprise/v1/types.proto\"\xcb\t\n" +
+	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a\x16reprise/v1/types.proto\"\x8a\n" +
+	"\n" +
 	"\aControl\x124\n" +
 	"\x06submit\x18\x01 \x01(\v2\x1a.reprise.journal.v1.SubmitH\x00R\x06submit\x12\x18\n" +
 	"\x06cancel\x18\x02 \x01(\x04H\x00R\x06cancel\x12\x18\n" +
@@ -1890,7 +1971,8 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x04room\x18* \x01(\x03H\x00R\x04room\x12.\n" +
 	"\x04loss\x18< \x01(\v2\x18.reprise.journal.v1.LossH\x00R\x04loss\x12)\n" +
 	"\x0fchange_topology\x18H \x01(\tH\x00R\x0echangeTopology\x12'\n" +
-	"\x0econtrol_device\x18I \x01(\tH\x00R\rcontrolDevice\x12\x16\n" +
+	"\x0econtrol_device\x18I \x01(\tH\x00R\rcontrolDevice\x12=\n" +
+	"\tallotment\x18_ \x01(\v2\x1d.reprise.journal.v1.AllotmentH\x00R\tallotment\x12\x16\n" +
 	"\x06leased\x182 \x01(\bR\x06leased\x12\x1d\n" +
 	"\n" +
 	"seen_epoch\x183 \x01(\x04R\tseenEpoch\x12\x1a\n" +
@@ -2002,7 +2084,11 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x12\x1c\n" +
 	"\tallowance\x18\x03 \x01(\x03R\tallowance\x12\x16\n" +
-	"\x06period\x18\x04 \x01(\x03R\x06period\"l\n" +
+	"\x06period\x18\x04 \x01(\x03R\x06period\"M\n" +
+	"\tAllotment\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\x12\x16\n" +
+	"\x06stated\x18\x03 \x01(\x03R\x06stated\"l\n" +
 	"\vMaintenance\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
@@ -2023,7 +2109,7 @@ func file_reprise_journal_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_journal_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_reprise_journal_v1_control_proto_goTypes = []any{
 	(WrongSend_Kind)(0),       // 0: reprise.journal.v1.WrongSend.Kind
 	(*Control)(nil),           // 1: reprise.journal.v1.Control
@@ -2043,15 +2129,16 @@ var file_reprise_journal_v1_control_proto_goTypes = []any{
 	(*WrongSend)(nil),         // 15: reprise.journal.v1.WrongSend
 	(*Token)(nil),             // 16: reprise.journal.v1.Token
 	(*Quota)(nil),             // 17: reprise.journal.v1.Quota
-	(*Maintenance)(nil),       // 18: reprise.journal.v1.Maintenance
-	(*Overload_Ceiling)(nil),  // 19: reprise.journal.v1.Overload.Ceiling
-	(*Loan_Outcome)(nil),      // 20: reprise.journal.v1.Loan.Outcome
-	(*Heard)(nil),             // 21: reprise.journal.v1.Heard
-	(*reprisev1.Author)(nil),  // 22: reprise.v1.Author
-	(*reprisev1.JobSpec)(nil), // 23: reprise.v1.JobSpec
-	(*reprisev1.Device)(nil),  // 24: reprise.v1.Device
-	(reprisev1.Reason)(0),     // 25: reprise.v1.Reason
-	(reprisev1.Domain)(0),     // 26: reprise.v1.Domain
+	(*Allotment)(nil),         // 18: reprise.journal.v1.Allotment
+	(*Maintenance)(nil),       // 19: reprise.journal.v1.Maintenance
+	(*Overload_Ceiling)(nil),  // 20: reprise.journal.v1.Overload.Ceiling
+	(*Loan_Outcome)(nil),      // 21: reprise.journal.v1.Loan.Outcome
+	(*Heard)(nil),             // 22: reprise.journal.v1.Heard
+	(*reprisev1.Author)(nil),  // 23: reprise.v1.Author
+	(*reprisev1.JobSpec)(nil), // 24: reprise.v1.JobSpec
+	(*reprisev1.Device)(nil),  // 25: reprise.v1.Device
+	(reprisev1.Reason)(0),     // 26: reprise.v1.Reason
+	(reprisev1.Domain)(0),     // 27: reprise.v1.Domain
 }
 var file_reprise_journal_v1_control_proto_depIdxs = []int32{
 	7,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
@@ -2062,31 +2149,32 @@ var file_reprise_journal_v1_control_proto_depIdxs = []int32{
 	14, // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
 	16, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
 	17, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
-	18, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
+	19, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
 	5,  // 9: reprise.journal.v1.Control.shed:type_name -> reprise.journal.v1.Shed
 	11, // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
-	21, // 11: reprise.journal.v1.Control.heard:type_name -> reprise.journal.v1.Heard
+	22, // 11: reprise.journal.v1.Control.heard:type_name -> reprise.journal.v1.Heard
 	2,  // 12: reprise.journal.v1.Control.overload:type_name -> reprise.journal.v1.Overload
 	4,  // 13: reprise.journal.v1.Control.steer:type_name -> reprise.journal.v1.Steer
 	3,  // 14: reprise.journal.v1.Control.loss:type_name -> reprise.journal.v1.Loss
-	22, // 15: reprise.journal.v1.Control.author:type_name -> reprise.v1.Author
-	19, // 16: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
-	23, // 17: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
-	6,  // 18: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
-	8,  // 19: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
-	22, // 20: reprise.journal.v1.Submit.author:type_name -> reprise.v1.Author
-	20, // 21: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
-	24, // 22: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
-	25, // 23: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
-	15, // 24: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
-	0,  // 25: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
-	26, // 26: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
-	25, // 27: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	18, // 15: reprise.journal.v1.Control.allotment:type_name -> reprise.journal.v1.Allotment
+	23, // 16: reprise.journal.v1.Control.author:type_name -> reprise.v1.Author
+	20, // 17: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
+	24, // 18: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
+	6,  // 19: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
+	8,  // 20: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
+	23, // 21: reprise.journal.v1.Submit.author:type_name -> reprise.v1.Author
+	21, // 22: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
+	25, // 23: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
+	26, // 24: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
+	15, // 25: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
+	0,  // 26: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
+	27, // 27: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
+	26, // 28: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_control_proto_init() }
@@ -2117,6 +2205,7 @@ func file_reprise_journal_v1_control_proto_init() {
 		(*Control_Loss)(nil),
 		(*Control_ChangeTopology)(nil),
 		(*Control_ControlDevice)(nil),
+		(*Control_Allotment)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2124,7 +2213,7 @@ func file_reprise_journal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_control_proto_rawDesc), len(file_reprise_journal_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

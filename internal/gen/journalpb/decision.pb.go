@@ -89,6 +89,8 @@ type Request struct {
 	//	*Request_Settled
 	//	*Request_Paused
 	//	*Request_PauseEnded
+	//	*Request_Dodge
+	//	*Request_Reopen
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -293,6 +295,24 @@ func (x *Request) GetPauseEnded() *PauseEnded {
 	return nil
 }
 
+func (x *Request) GetDodge() *Dodge {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Dodge); ok {
+			return x.Dodge
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetReopen() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Reopen); ok {
+			return x.Reopen
+		}
+	}
+	return ""
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -383,6 +403,16 @@ type Request_PauseEnded struct {
 	PauseEnded *PauseEnded `protobuf:"bytes,41,opt,name=pause_ended,json=pauseEnded,proto3,oneof"`
 }
 
+type Request_Dodge struct {
+	// Since semantics 4.
+	Dodge *Dodge `protobuf:"bytes,42,opt,name=dodge,proto3,oneof"`
+}
+
+type Request_Reopen struct {
+	// Answers a back: the queue may use this device again. Since semantics 4.
+	Reopen string `protobuf:"bytes,43,opt,name=reopen,proto3,oneof"`
+}
+
 func (*Request_Book) isRequest_Kind() {}
 
 func (*Request_Claim) isRequest_Kind() {}
@@ -419,6 +449,64 @@ func (*Request_Paused) isRequest_Kind() {}
 
 func (*Request_PauseEnded) isRequest_Kind() {}
 
+func (*Request_Dodge) isRequest_Kind() {}
+
+func (*Request_Reopen) isRequest_Kind() {}
+
+// Gives back, free of charge, a turn that landed on a device that is down.
+type Dodge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ids   []uint64               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// The queue is to pass these over.
+	Devices       []string `protobuf:"bytes,2,rep,name=devices,proto3" json:"devices,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dodge) Reset() {
+	*x = Dodge{}
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dodge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dodge) ProtoMessage() {}
+
+func (x *Dodge) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dodge.ProtoReflect.Descriptor instead.
+func (*Dodge) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Dodge) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *Dodge) GetDevices() []string {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
 // Asks for a refund of the time that windows have lost to a fault so far.
 type Lost struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -434,7 +522,7 @@ type Lost struct {
 
 func (x *Lost) Reset() {
 	*x = Lost{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +534,7 @@ func (x *Lost) String() string {
 func (*Lost) ProtoMessage() {}
 
 func (x *Lost) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +547,7 @@ func (x *Lost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lost.ProtoReflect.Descriptor instead.
 func (*Lost) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Lost) GetFault() uint64 {
@@ -501,7 +589,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +601,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +614,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Receipt) GetId() uint64 {
@@ -557,7 +645,7 @@ type Starved struct {
 
 func (x *Starved) Reset() {
 	*x = Starved{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +657,7 @@ func (x *Starved) String() string {
 func (*Starved) ProtoMessage() {}
 
 func (x *Starved) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +670,7 @@ func (x *Starved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Starved.ProtoReflect.Descriptor instead.
 func (*Starved) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Starved) GetDevice() string {
@@ -620,7 +708,7 @@ type Paused struct {
 
 func (x *Paused) Reset() {
 	*x = Paused{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +720,7 @@ func (x *Paused) String() string {
 func (*Paused) ProtoMessage() {}
 
 func (x *Paused) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +733,7 @@ func (x *Paused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paused.ProtoReflect.Descriptor instead.
 func (*Paused) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Paused) GetDevice() string {
@@ -688,7 +776,7 @@ type PauseEnded struct {
 
 func (x *PauseEnded) Reset() {
 	*x = PauseEnded{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +788,7 @@ func (x *PauseEnded) String() string {
 func (*PauseEnded) ProtoMessage() {}
 
 func (x *PauseEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +801,7 @@ func (x *PauseEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseEnded.ProtoReflect.Descriptor instead.
 func (*PauseEnded) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PauseEnded) GetId() uint64 {
@@ -740,7 +828,7 @@ type Together struct {
 
 func (x *Together) Reset() {
 	*x = Together{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +840,7 @@ func (x *Together) String() string {
 func (*Together) ProtoMessage() {}
 
 func (x *Together) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +853,7 @@ func (x *Together) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Together.ProtoReflect.Descriptor instead.
 func (*Together) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Together) GetBooks() []*Book {
@@ -795,15 +883,21 @@ type Book struct {
 	// Each result of a free-running device goes to the part that its key names.
 	Spread bool `protobuf:"varint,10,opt,name=spread,proto3" json:"spread,omitempty"`
 	// As after an await request.
-	Awaited       bool    `protobuf:"varint,11,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	Resume        *Resume `protobuf:"bytes,12,opt,name=resume,proto3" json:"resume,omitempty"`
+	Awaited bool    `protobuf:"varint,11,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	Resume  *Resume `protobuf:"bytes,12,opt,name=resume,proto3" json:"resume,omitempty"`
+	// It waits in the queue. Since semantics 4.
+	Queued *Queued `protobuf:"bytes,13,opt,name=queued,proto3" json:"queued,omitempty"`
+	// Since semantics 4.
+	Needs *reprisev1.Needs `protobuf:"bytes,14,opt,name=needs,proto3" json:"needs,omitempty"`
+	// An await request may follow. Since semantics 4.
+	MayAwait      bool `protobuf:"varint,15,opt,name=may_await,json=mayAwait,proto3" json:"may_await,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Book) Reset() {
 	*x = Book{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +909,7 @@ func (x *Book) String() string {
 func (*Book) ProtoMessage() {}
 
 func (x *Book) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +922,7 @@ func (x *Book) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Book.ProtoReflect.Descriptor instead.
 func (*Book) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Book) GetId() uint64 {
@@ -915,6 +1009,97 @@ func (x *Book) GetResume() *Resume {
 	return nil
 }
 
+func (x *Book) GetQueued() *Queued {
+	if x != nil {
+		return x.Queued
+	}
+	return nil
+}
+
+func (x *Book) GetNeeds() *reprisev1.Needs {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
+}
+
+func (x *Book) GetMayAwait() bool {
+	if x != nil {
+		return x.MayAwait
+	}
+	return false
+}
+
+// What orders a request among those of its researcher.
+type Queued struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Priority int32                  `protobuf:"zigzag32,1,opt,name=priority,proto3" json:"priority,omitempty"`
+	Deadline int64                  `protobuf:"varint,2,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// The cell's time at the first request for this turn, and the id of that request.
+	Since         int64  `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
+	FirstId       uint64 `protobuf:"varint,4,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Queued) Reset() {
+	*x = Queued{}
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Queued) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Queued) ProtoMessage() {}
+
+func (x *Queued) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Queued.ProtoReflect.Descriptor instead.
+func (*Queued) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Queued) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *Queued) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+func (x *Queued) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Queued) GetFirstId() uint64 {
+	if x != nil {
+		return x.FirstId
+	}
+	return 0
+}
+
 // A booking that takes the place of an earlier one, which a fault interrupted.
 type Resume struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -929,7 +1114,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1126,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1139,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Resume) GetId() uint64 {
@@ -991,7 +1176,7 @@ type ReservationSet struct {
 
 func (x *ReservationSet) Reset() {
 	*x = ReservationSet{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1188,7 @@ func (x *ReservationSet) String() string {
 func (*ReservationSet) ProtoMessage() {}
 
 func (x *ReservationSet) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1201,7 @@ func (x *ReservationSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationSet.ProtoReflect.Descriptor instead.
 func (*ReservationSet) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReservationSet) GetIds() []uint64 {
@@ -1052,7 +1237,7 @@ type Escalate struct {
 
 func (x *Escalate) Reset() {
 	*x = Escalate{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1249,7 @@ func (x *Escalate) String() string {
 func (*Escalate) ProtoMessage() {}
 
 func (x *Escalate) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1262,7 @@ func (x *Escalate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escalate.ProtoReflect.Descriptor instead.
 func (*Escalate) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Escalate) GetProcess() uint64 {
@@ -1112,7 +1297,7 @@ type Idle struct {
 
 func (x *Idle) Reset() {
 	*x = Idle{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1309,7 @@ func (x *Idle) String() string {
 func (*Idle) ProtoMessage() {}
 
 func (x *Idle) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1322,7 @@ func (x *Idle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Idle.ProtoReflect.Descriptor instead.
 func (*Idle) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Idle) GetSent() []uint64 {
@@ -1167,7 +1352,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1364,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1377,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ended) GetState() reprisev1.JobState {
@@ -1226,7 +1411,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1423,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1436,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Decisions) GetDecisions() []*Decision {
@@ -1284,6 +1469,7 @@ type Decision struct {
 	//	*Decision_Missed
 	//	*Decision_Settle
 	//	*Decision_Slow
+	//	*Decision_Back
 	Kind isDecision_Kind `protobuf_oneof:"kind"`
 	// Who asked for a stop or a finish, if a client did. Since semantics 4.
 	Author        *reprisev1.Author `protobuf:"bytes,70,opt,name=author,proto3" json:"author,omitempty"`
@@ -1293,7 +1479,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1491,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1504,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Decision) GetKind() isDecision_Kind {
@@ -1499,6 +1685,15 @@ func (x *Decision) GetSlow() *Slow {
 	return nil
 }
 
+func (x *Decision) GetBack() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Decision_Back); ok {
+			return x.Back
+		}
+	}
+	return ""
+}
+
 func (x *Decision) GetAuthor() *reprisev1.Author {
 	if x != nil {
 		return x.Author
@@ -1597,6 +1792,11 @@ type Decision_Slow struct {
 	Slow *Slow `protobuf:"bytes,30,opt,name=slow,proto3,oneof"`
 }
 
+type Decision_Back struct {
+	// This device, which the cell has dodged, is up. The cell answers with reopen. Since semantics 4.
+	Back string `protobuf:"bytes,40,opt,name=back,proto3,oneof"`
+}
+
 func (*Decision_Start) isDecision_Kind() {}
 
 func (*Decision_Granted) isDecision_Kind() {}
@@ -1635,6 +1835,8 @@ func (*Decision_Settle) isDecision_Kind() {}
 
 func (*Decision_Slow) isDecision_Kind() {}
 
+func (*Decision_Back) isDecision_Kind() {}
+
 // The windows on a provider's devices have passed to another agent.
 type Succession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1646,7 +1848,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1860,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1873,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Succession) GetProvider() string {
@@ -1700,7 +1902,7 @@ type Slow struct {
 
 func (x *Slow) Reset() {
 	*x = Slow{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1914,7 @@ func (x *Slow) String() string {
 func (*Slow) ProtoMessage() {}
 
 func (x *Slow) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1927,7 @@ func (x *Slow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slow.ProtoReflect.Descriptor instead.
 func (*Slow) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Slow) GetWorker() uint32 {
@@ -1767,7 +1969,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1981,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1994,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Start) GetOwner() string {
@@ -1889,7 +2091,7 @@ type StartRef struct {
 
 func (x *StartRef) Reset() {
 	*x = StartRef{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +2103,7 @@ func (x *StartRef) String() string {
 func (*StartRef) ProtoMessage() {}
 
 func (x *StartRef) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2116,7 @@ func (x *StartRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRef.ProtoReflect.Descriptor instead.
 func (*StartRef) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StartRef) GetCell() uint64 {
@@ -1943,7 +2145,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2157,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2170,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{20}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Link) GetName() string {
@@ -2015,7 +2217,7 @@ type Granted struct {
 
 func (x *Granted) Reset() {
 	*x = Granted{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2229,7 @@ func (x *Granted) String() string {
 func (*Granted) ProtoMessage() {}
 
 func (x *Granted) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2242,7 @@ func (x *Granted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Granted.ProtoReflect.Descriptor instead.
 func (*Granted) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{21}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Granted) GetId() uint64 {
@@ -2104,7 +2306,7 @@ type Moved struct {
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2318,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2331,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{22}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Moved) GetId() uint64 {
@@ -2169,7 +2371,7 @@ type Shared struct {
 
 func (x *Shared) Reset() {
 	*x = Shared{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2383,7 @@ func (x *Shared) String() string {
 func (*Shared) ProtoMessage() {}
 
 func (x *Shared) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2396,7 @@ func (x *Shared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shared.ProtoReflect.Descriptor instead.
 func (*Shared) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{23}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Shared) GetId() uint64 {
@@ -2235,7 +2437,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2449,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2462,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{24}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Refused) GetId() uint64 {
@@ -2295,7 +2497,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2509,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2522,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{25}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Waiting) GetId() uint64 {
@@ -2385,7 +2587,7 @@ type FaultNotice struct {
 
 func (x *FaultNotice) Reset() {
 	*x = FaultNotice{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2599,7 @@ func (x *FaultNotice) String() string {
 func (*FaultNotice) ProtoMessage() {}
 
 func (x *FaultNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2612,7 @@ func (x *FaultNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultNotice.ProtoReflect.Descriptor instead.
 func (*FaultNotice) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{26}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FaultNotice) GetFault() uint64 {
@@ -2490,7 +2692,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[27]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2704,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[27]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2717,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{27}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Window) GetCell() uint64 {
@@ -2605,7 +2807,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[28]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2819,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[28]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2832,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{28}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Schedule) GetAgent() uint32 {
@@ -2695,7 +2897,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"!reprise/journal/v1/decision.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x16reprise/v1/types.proto\"C\n" +
 	"\bRequests\x127\n" +
-	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xf6\x06\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xc3\a\n" +
 	"\aRequest\x12.\n" +
 	"\x04book\x18\x01 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x04book\x120\n" +
 	"\x05claim\x18\x02 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x05claim\x12>\n" +
@@ -2718,8 +2920,13 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\asettled\x18\x10 \x01(\x03H\x00R\asettled\x124\n" +
 	"\x06paused\x18( \x01(\v2\x1a.reprise.journal.v1.PausedH\x00R\x06paused\x12A\n" +
 	"\vpause_ended\x18) \x01(\v2\x1e.reprise.journal.v1.PauseEndedH\x00R\n" +
-	"pauseEndedB\x06\n" +
-	"\x04kind\"\x84\x01\n" +
+	"pauseEnded\x121\n" +
+	"\x05dodge\x18* \x01(\v2\x19.reprise.journal.v1.DodgeH\x00R\x05dodge\x12\x18\n" +
+	"\x06reopen\x18+ \x01(\tH\x00R\x06reopenB\x06\n" +
+	"\x04kind\"3\n" +
+	"\x05Dodge\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x18\n" +
+	"\adevices\x18\x02 \x03(\tR\adevices\"\x84\x01\n" +
 	"\x04Lost\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x127\n" +
 	"\breceipts\x18\x02 \x03(\v2\x1b.reprise.journal.v1.ReceiptR\breceipts\x12\x10\n" +
@@ -2742,7 +2949,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\":\n" +
 	"\bTogether\x12.\n" +
-	"\x05books\x18\x01 \x03(\v2\x18.reprise.journal.v1.BookR\x05books\"\xd7\x02\n" +
+	"\x05books\x18\x01 \x03(\v2\x18.reprise.journal.v1.BookR\x05books\"\xd1\x03\n" +
 	"\x04Book\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12*\n" +
@@ -2758,7 +2965,15 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x06spread\x18\n" +
 	" \x01(\bR\x06spread\x12\x18\n" +
 	"\aawaited\x18\v \x01(\bR\aawaited\x122\n" +
-	"\x06resume\x18\f \x01(\v2\x1a.reprise.journal.v1.ResumeR\x06resume\"Q\n" +
+	"\x06resume\x18\f \x01(\v2\x1a.reprise.journal.v1.ResumeR\x06resume\x122\n" +
+	"\x06queued\x18\r \x01(\v2\x1a.reprise.journal.v1.QueuedR\x06queued\x12'\n" +
+	"\x05needs\x18\x0e \x01(\v2\x11.reprise.v1.NeedsR\x05needs\x12\x1b\n" +
+	"\tmay_await\x18\x0f \x01(\bR\bmayAwait\"q\n" +
+	"\x06Queued\x12\x1a\n" +
+	"\bpriority\x18\x01 \x01(\x11R\bpriority\x12\x1a\n" +
+	"\bdeadline\x18\x02 \x01(\x03R\bdeadline\x12\x14\n" +
+	"\x05since\x18\x03 \x01(\x03R\x05since\x12\x19\n" +
+	"\bfirst_id\x18\x04 \x01(\x04R\afirstId\"Q\n" +
 	"\x06Resume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\trest_only\x18\x02 \x01(\bR\brestOnly\x12\x1a\n" +
@@ -2779,7 +2994,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x06result\x18\x02 \x01(\v2\x13.reprise.v1.PayloadR\x06result\x12'\n" +
 	"\x0funused_outcomes\x18\x03 \x01(\rR\x0eunusedOutcomes\"G\n" +
 	"\tDecisions\x12:\n" +
-	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\xcd\x06\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\xe3\x06\n" +
 	"\bDecision\x121\n" +
 	"\x05start\x18\x01 \x01(\v2\x19.reprise.journal.v1.StartH\x00R\x05start\x127\n" +
 	"\agranted\x18\x02 \x01(\v2\x1b.reprise.journal.v1.GrantedH\x00R\agranted\x127\n" +
@@ -2802,7 +3017,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"succession\x12\x18\n" +
 	"\x06missed\x18\x11 \x01(\x04H\x00R\x06missed\x12\x18\n" +
 	"\x06settle\x18\x12 \x01(\x03H\x00R\x06settle\x12.\n" +
-	"\x04slow\x18\x1e \x01(\v2\x18.reprise.journal.v1.SlowH\x00R\x04slow\x12*\n" +
+	"\x04slow\x18\x1e \x01(\v2\x18.reprise.journal.v1.SlowH\x00R\x04slow\x12\x14\n" +
+	"\x04back\x18( \x01(\tH\x00R\x04back\x12*\n" +
 	"\x06author\x18F \x01(\v2\x12.reprise.v1.AuthorR\x06authorB\x06\n" +
 	"\x04kind\">\n" +
 	"\n" +
@@ -2905,99 +3121,105 @@ func file_reprise_journal_v1_decision_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_decision_proto_rawDescData
 }
 
-var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*Requests)(nil),          // 0: reprise.journal.v1.Requests
 	(*Request)(nil),           // 1: reprise.journal.v1.Request
-	(*Lost)(nil),              // 2: reprise.journal.v1.Lost
-	(*Receipt)(nil),           // 3: reprise.journal.v1.Receipt
-	(*Starved)(nil),           // 4: reprise.journal.v1.Starved
-	(*Paused)(nil),            // 5: reprise.journal.v1.Paused
-	(*PauseEnded)(nil),        // 6: reprise.journal.v1.PauseEnded
-	(*Together)(nil),          // 7: reprise.journal.v1.Together
-	(*Book)(nil),              // 8: reprise.journal.v1.Book
-	(*Resume)(nil),            // 9: reprise.journal.v1.Resume
-	(*ReservationSet)(nil),    // 10: reprise.journal.v1.ReservationSet
-	(*Escalate)(nil),          // 11: reprise.journal.v1.Escalate
-	(*Idle)(nil),              // 12: reprise.journal.v1.Idle
-	(*Ended)(nil),             // 13: reprise.journal.v1.Ended
-	(*Decisions)(nil),         // 14: reprise.journal.v1.Decisions
-	(*Decision)(nil),          // 15: reprise.journal.v1.Decision
-	(*Succession)(nil),        // 16: reprise.journal.v1.Succession
-	(*Slow)(nil),              // 17: reprise.journal.v1.Slow
-	(*Start)(nil),             // 18: reprise.journal.v1.Start
-	(*StartRef)(nil),          // 19: reprise.journal.v1.StartRef
-	(*Link)(nil),              // 20: reprise.journal.v1.Link
-	(*Granted)(nil),           // 21: reprise.journal.v1.Granted
-	(*Moved)(nil),             // 22: reprise.journal.v1.Moved
-	(*Shared)(nil),            // 23: reprise.journal.v1.Shared
-	(*Refused)(nil),           // 24: reprise.journal.v1.Refused
-	(*Waiting)(nil),           // 25: reprise.journal.v1.Waiting
-	(*FaultNotice)(nil),       // 26: reprise.journal.v1.FaultNotice
-	(*Window)(nil),            // 27: reprise.journal.v1.Window
-	(*Schedule)(nil),          // 28: reprise.journal.v1.Schedule
-	(reprisev1.Domain)(0),     // 29: reprise.v1.Domain
-	(reprisev1.Reason)(0),     // 30: reprise.v1.Reason
-	(reprisev1.JobState)(0),   // 31: reprise.v1.JobState
-	(*reprisev1.Payload)(nil), // 32: reprise.v1.Payload
-	(*reprisev1.Author)(nil),  // 33: reprise.v1.Author
-	(*reprisev1.JobSpec)(nil), // 34: reprise.v1.JobSpec
-	(*Program)(nil),           // 35: reprise.journal.v1.Program
-	(*Loan)(nil),              // 36: reprise.journal.v1.Loan
-	(reprisev1.Action)(0),     // 37: reprise.v1.Action
+	(*Dodge)(nil),             // 2: reprise.journal.v1.Dodge
+	(*Lost)(nil),              // 3: reprise.journal.v1.Lost
+	(*Receipt)(nil),           // 4: reprise.journal.v1.Receipt
+	(*Starved)(nil),           // 5: reprise.journal.v1.Starved
+	(*Paused)(nil),            // 6: reprise.journal.v1.Paused
+	(*PauseEnded)(nil),        // 7: reprise.journal.v1.PauseEnded
+	(*Together)(nil),          // 8: reprise.journal.v1.Together
+	(*Book)(nil),              // 9: reprise.journal.v1.Book
+	(*Queued)(nil),            // 10: reprise.journal.v1.Queued
+	(*Resume)(nil),            // 11: reprise.journal.v1.Resume
+	(*ReservationSet)(nil),    // 12: reprise.journal.v1.ReservationSet
+	(*Escalate)(nil),          // 13: reprise.journal.v1.Escalate
+	(*Idle)(nil),              // 14: reprise.journal.v1.Idle
+	(*Ended)(nil),             // 15: reprise.journal.v1.Ended
+	(*Decisions)(nil),         // 16: reprise.journal.v1.Decisions
+	(*Decision)(nil),          // 17: reprise.journal.v1.Decision
+	(*Succession)(nil),        // 18: reprise.journal.v1.Succession
+	(*Slow)(nil),              // 19: reprise.journal.v1.Slow
+	(*Start)(nil),             // 20: reprise.journal.v1.Start
+	(*StartRef)(nil),          // 21: reprise.journal.v1.StartRef
+	(*Link)(nil),              // 22: reprise.journal.v1.Link
+	(*Granted)(nil),           // 23: reprise.journal.v1.Granted
+	(*Moved)(nil),             // 24: reprise.journal.v1.Moved
+	(*Shared)(nil),            // 25: reprise.journal.v1.Shared
+	(*Refused)(nil),           // 26: reprise.journal.v1.Refused
+	(*Waiting)(nil),           // 27: reprise.journal.v1.Waiting
+	(*FaultNotice)(nil),       // 28: reprise.journal.v1.FaultNotice
+	(*Window)(nil),            // 29: reprise.journal.v1.Window
+	(*Schedule)(nil),          // 30: reprise.journal.v1.Schedule
+	(reprisev1.Domain)(0),     // 31: reprise.v1.Domain
+	(*reprisev1.Needs)(nil),   // 32: reprise.v1.Needs
+	(reprisev1.Reason)(0),     // 33: reprise.v1.Reason
+	(reprisev1.JobState)(0),   // 34: reprise.v1.JobState
+	(*reprisev1.Payload)(nil), // 35: reprise.v1.Payload
+	(*reprisev1.Author)(nil),  // 36: reprise.v1.Author
+	(*reprisev1.JobSpec)(nil), // 37: reprise.v1.JobSpec
+	(*Program)(nil),           // 38: reprise.journal.v1.Program
+	(*Loan)(nil),              // 39: reprise.journal.v1.Loan
+	(reprisev1.Action)(0),     // 40: reprise.v1.Action
 }
 var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Requests.requests:type_name -> reprise.journal.v1.Request
-	8,  // 1: reprise.journal.v1.Request.book:type_name -> reprise.journal.v1.Book
-	8,  // 2: reprise.journal.v1.Request.claim:type_name -> reprise.journal.v1.Book
-	10, // 3: reprise.journal.v1.Request.release:type_name -> reprise.journal.v1.ReservationSet
-	10, // 4: reprise.journal.v1.Request.forfeit:type_name -> reprise.journal.v1.ReservationSet
-	11, // 5: reprise.journal.v1.Request.escalate:type_name -> reprise.journal.v1.Escalate
-	12, // 6: reprise.journal.v1.Request.idle:type_name -> reprise.journal.v1.Idle
-	13, // 7: reprise.journal.v1.Request.ended:type_name -> reprise.journal.v1.Ended
-	10, // 8: reprise.journal.v1.Request.keep:type_name -> reprise.journal.v1.ReservationSet
-	7,  // 9: reprise.journal.v1.Request.together:type_name -> reprise.journal.v1.Together
-	4,  // 10: reprise.journal.v1.Request.starved:type_name -> reprise.journal.v1.Starved
-	2,  // 11: reprise.journal.v1.Request.lost:type_name -> reprise.journal.v1.Lost
-	5,  // 12: reprise.journal.v1.Request.paused:type_name -> reprise.journal.v1.Paused
-	6,  // 13: reprise.journal.v1.Request.pause_ended:type_name -> reprise.journal.v1.PauseEnded
-	3,  // 14: reprise.journal.v1.Lost.receipts:type_name -> reprise.journal.v1.Receipt
-	8,  // 15: reprise.journal.v1.Together.books:type_name -> reprise.journal.v1.Book
-	29, // 16: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
-	9,  // 17: reprise.journal.v1.Book.resume:type_name -> reprise.journal.v1.Resume
-	30, // 18: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
-	31, // 19: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
-	32, // 20: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
-	15, // 21: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
-	18, // 22: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
-	21, // 23: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
-	24, // 24: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
-	25, // 25: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
-	26, // 26: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
-	31, // 27: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
-	22, // 28: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
-	23, // 29: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
-	16, // 30: reprise.journal.v1.Decision.succession:type_name -> reprise.journal.v1.Succession
-	17, // 31: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
-	33, // 32: reprise.journal.v1.Decision.author:type_name -> reprise.v1.Author
-	34, // 33: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
-	35, // 34: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
-	20, // 35: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
-	19, // 36: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
-	36, // 37: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
-	33, // 38: reprise.journal.v1.Start.author:type_name -> reprise.v1.Author
-	29, // 39: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
-	30, // 40: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
-	30, // 41: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
-	37, // 42: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
-	2,  // 43: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
-	27, // 44: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
-	27, // 45: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	9,  // 1: reprise.journal.v1.Request.book:type_name -> reprise.journal.v1.Book
+	9,  // 2: reprise.journal.v1.Request.claim:type_name -> reprise.journal.v1.Book
+	12, // 3: reprise.journal.v1.Request.release:type_name -> reprise.journal.v1.ReservationSet
+	12, // 4: reprise.journal.v1.Request.forfeit:type_name -> reprise.journal.v1.ReservationSet
+	13, // 5: reprise.journal.v1.Request.escalate:type_name -> reprise.journal.v1.Escalate
+	14, // 6: reprise.journal.v1.Request.idle:type_name -> reprise.journal.v1.Idle
+	15, // 7: reprise.journal.v1.Request.ended:type_name -> reprise.journal.v1.Ended
+	12, // 8: reprise.journal.v1.Request.keep:type_name -> reprise.journal.v1.ReservationSet
+	8,  // 9: reprise.journal.v1.Request.together:type_name -> reprise.journal.v1.Together
+	5,  // 10: reprise.journal.v1.Request.starved:type_name -> reprise.journal.v1.Starved
+	3,  // 11: reprise.journal.v1.Request.lost:type_name -> reprise.journal.v1.Lost
+	6,  // 12: reprise.journal.v1.Request.paused:type_name -> reprise.journal.v1.Paused
+	7,  // 13: reprise.journal.v1.Request.pause_ended:type_name -> reprise.journal.v1.PauseEnded
+	2,  // 14: reprise.journal.v1.Request.dodge:type_name -> reprise.journal.v1.Dodge
+	4,  // 15: reprise.journal.v1.Lost.receipts:type_name -> reprise.journal.v1.Receipt
+	9,  // 16: reprise.journal.v1.Together.books:type_name -> reprise.journal.v1.Book
+	31, // 17: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
+	11, // 18: reprise.journal.v1.Book.resume:type_name -> reprise.journal.v1.Resume
+	10, // 19: reprise.journal.v1.Book.queued:type_name -> reprise.journal.v1.Queued
+	32, // 20: reprise.journal.v1.Book.needs:type_name -> reprise.v1.Needs
+	33, // 21: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
+	34, // 22: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
+	35, // 23: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
+	17, // 24: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
+	20, // 25: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
+	23, // 26: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
+	26, // 27: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
+	27, // 28: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
+	28, // 29: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
+	34, // 30: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
+	24, // 31: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
+	25, // 32: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
+	18, // 33: reprise.journal.v1.Decision.succession:type_name -> reprise.journal.v1.Succession
+	19, // 34: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
+	36, // 35: reprise.journal.v1.Decision.author:type_name -> reprise.v1.Author
+	37, // 36: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
+	38, // 37: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
+	22, // 38: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
+	21, // 39: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
+	39, // 40: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
+	36, // 41: reprise.journal.v1.Start.author:type_name -> reprise.v1.Author
+	31, // 42: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
+	33, // 43: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
+	33, // 44: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
+	40, // 45: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
+	3,  // 46: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
+	29, // 47: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
+	29, // 48: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_decision_proto_init() }
@@ -3025,8 +3247,10 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Request_Settled)(nil),
 		(*Request_Paused)(nil),
 		(*Request_PauseEnded)(nil),
+		(*Request_Dodge)(nil),
+		(*Request_Reopen)(nil),
 	}
-	file_reprise_journal_v1_decision_proto_msgTypes[15].OneofWrappers = []any{
+	file_reprise_journal_v1_decision_proto_msgTypes[17].OneofWrappers = []any{
 		(*Decision_Start)(nil),
 		(*Decision_Granted)(nil),
 		(*Decision_Refused)(nil),
@@ -3046,6 +3270,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Decision_Missed)(nil),
 		(*Decision_Settle)(nil),
 		(*Decision_Slow)(nil),
+		(*Decision_Back)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3053,7 +3278,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_decision_proto_rawDesc), len(file_reprise_journal_v1_decision_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

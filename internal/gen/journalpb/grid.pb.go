@@ -47,9 +47,13 @@ type GridState struct {
 	// The version of the rules in force, left out if it is 1.
 	Semantics uint32 `protobuf:"varint,16,opt,name=semantics,proto3" json:"semantics,omitempty"`
 	// Since semantics 3.
-	Closures      []*GridClosure `protobuf:"bytes,17,rep,name=closures,proto3" json:"closures,omitempty"`
-	Pressure      *GridPressure  `protobuf:"bytes,41,opt,name=pressure,proto3" json:"pressure,omitempty"`
-	Bounds        *GridBounds    `protobuf:"bytes,60,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	Closures []*GridClosure `protobuf:"bytes,17,rep,name=closures,proto3" json:"closures,omitempty"`
+	Pressure *GridPressure  `protobuf:"bytes,41,opt,name=pressure,proto3" json:"pressure,omitempty"`
+	Bounds   *GridBounds    `protobuf:"bytes,60,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	// Since semantics 4, like the next two. All are in order of name.
+	Allotments    []*Allotment `protobuf:"bytes,95,rep,name=allotments,proto3" json:"allotments,omitempty"`
+	Uses          []*GridUse   `protobuf:"bytes,96,rep,name=uses,proto3" json:"uses,omitempty"`
+	Runs          []*GridRun   `protobuf:"bytes,97,rep,name=runs,proto3" json:"runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +221,299 @@ func (x *GridState) GetBounds() *GridBounds {
 	return nil
 }
 
+func (x *GridState) GetAllotments() []*Allotment {
+	if x != nil {
+		return x.Allotments
+	}
+	return nil
+}
+
+func (x *GridState) GetUses() []*GridUse {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
+func (x *GridState) GetRuns() []*GridRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+// The recent use of a project or, if one is named, of a researcher in it.
+type GridUse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Project    string                 `protobuf:"bytes,1,opt,name=project,proto3" json:"project,omitempty"`
+	Researcher string                 `protobuf:"bytes,2,opt,name=researcher,proto3" json:"researcher,omitempty"`
+	// In nanoseconds, as they counted at the start of the present half-life.
+	Use float64 `protobuf:"fixed64,3,opt,name=use,proto3" json:"use,omitempty"`
+	// The fraction of a turn that the researcher tends to use, or 0 before the first.
+	Habit         float64 `protobuf:"fixed64,4,opt,name=habit,proto3" json:"habit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GridUse) Reset() {
+	*x = GridUse{}
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GridUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GridUse) ProtoMessage() {}
+
+func (x *GridUse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GridUse.ProtoReflect.Descriptor instead.
+func (*GridUse) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GridUse) GetProject() string {
+	if x != nil {
+		return x.Project
+	}
+	return ""
+}
+
+func (x *GridUse) GetResearcher() string {
+	if x != nil {
+		return x.Researcher
+	}
+	return ""
+}
+
+func (x *GridUse) GetUse() float64 {
+	if x != nil {
+		return x.Use
+	}
+	return 0
+}
+
+func (x *GridUse) GetHabit() float64 {
+	if x != nil {
+		return x.Habit
+	}
+	return 0
+}
+
+// What an owner has booked on a device since the last gap that was left for the queue.
+type GridRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owner         string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Device        string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`
+	Length        int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	End           int64                  `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GridRun) Reset() {
+	*x = GridRun{}
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GridRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GridRun) ProtoMessage() {}
+
+func (x *GridRun) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GridRun.ProtoReflect.Descriptor instead.
+func (*GridRun) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GridRun) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *GridRun) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
+func (x *GridRun) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *GridRun) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+// A request in the queue.
+type GridWaiter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Books []*Book                `protobuf:"bytes,1,rep,name=books,proto3" json:"books,omitempty"`
+	// The devices and the time that are kept for it, if any.
+	Earmarked     []string `protobuf:"bytes,2,rep,name=earmarked,proto3" json:"earmarked,omitempty"`
+	Start         int64    `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	End           int64    `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GridWaiter) Reset() {
+	*x = GridWaiter{}
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GridWaiter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GridWaiter) ProtoMessage() {}
+
+func (x *GridWaiter) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GridWaiter.ProtoReflect.Descriptor instead.
+func (*GridWaiter) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GridWaiter) GetBooks() []*Book {
+	if x != nil {
+		return x.Books
+	}
+	return nil
+}
+
+func (x *GridWaiter) GetEarmarked() []string {
+	if x != nil {
+		return x.Earmarked
+	}
+	return nil
+}
+
+func (x *GridWaiter) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *GridWaiter) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+// What a project has been charged for stated times in the period that begins at some time.
+type GridAdvance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	At    int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	Used  int64                  `protobuf:"varint,2,opt,name=used,proto3" json:"used,omitempty"`
+	// That period has come, and the project's own count has taken this over.
+	Counted       bool `protobuf:"varint,3,opt,name=counted,proto3" json:"counted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GridAdvance) Reset() {
+	*x = GridAdvance{}
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GridAdvance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GridAdvance) ProtoMessage() {}
+
+func (x *GridAdvance) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GridAdvance.ProtoReflect.Descriptor instead.
+func (*GridAdvance) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GridAdvance) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *GridAdvance) GetUsed() int64 {
+	if x != nil {
+		return x.Used
+	}
+	return 0
+}
+
+func (x *GridAdvance) GetCounted() bool {
+	if x != nil {
+		return x.Counted
+	}
+	return false
+}
+
 // What the grid has lately been told of the cluster's load.
 type GridPressure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -231,7 +528,7 @@ type GridPressure struct {
 
 func (x *GridPressure) Reset() {
 	*x = GridPressure{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +540,7 @@ func (x *GridPressure) String() string {
 func (*GridPressure) ProtoMessage() {}
 
 func (x *GridPressure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +553,7 @@ func (x *GridPressure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridPressure.ProtoReflect.Descriptor instead.
 func (*GridPressure) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{1}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GridPressure) GetPasses() []uint32 {
@@ -300,7 +597,7 @@ type GridAgent struct {
 
 func (x *GridAgent) Reset() {
 	*x = GridAgent{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +609,7 @@ func (x *GridAgent) String() string {
 func (*GridAgent) ProtoMessage() {}
 
 func (x *GridAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +622,7 @@ func (x *GridAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridAgent.ProtoReflect.Descriptor instead.
 func (*GridAgent) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GridAgent) GetNode() uint32 {
@@ -416,14 +713,21 @@ type GridDevice struct {
 	// Until when its agent may use windows that have been given up or moved. Since semantics 3.
 	VacatedUntil int64 `protobuf:"varint,21,opt,name=vacated_until,json=vacatedUntil,proto3" json:"vacated_until,omitempty"`
 	// Until when an earlier incarnation of its agent may use it. Since semantics 3.
-	ClosedUntil   int64 `protobuf:"varint,22,opt,name=closed_until,json=closedUntil,proto3" json:"closed_until,omitempty"`
+	ClosedUntil int64 `protobuf:"varint,22,opt,name=closed_until,json=closedUntil,proto3" json:"closed_until,omitempty"`
+	// Since semantics 4, like the rest.
+	Gates []string `protobuf:"bytes,40,rep,name=gates,proto3" json:"gates,omitempty"`
+	// The queue passes it over until then, on this cell's word.
+	DodgedBy    uint64 `protobuf:"varint,41,opt,name=dodged_by,json=dodgedBy,proto3" json:"dodged_by,omitempty"`
+	DodgedUntil int64  `protobuf:"varint,42,opt,name=dodged_until,json=dodgedUntil,proto3" json:"dodged_until,omitempty"`
+	// Until when the queue waits for the answer to an offer.
+	OfferStands   int64 `protobuf:"varint,43,opt,name=offer_stands,json=offerStands,proto3" json:"offer_stands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GridDevice) Reset() {
 	*x = GridDevice{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +739,7 @@ func (x *GridDevice) String() string {
 func (*GridDevice) ProtoMessage() {}
 
 func (x *GridDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +752,7 @@ func (x *GridDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridDevice.ProtoReflect.Descriptor instead.
 func (*GridDevice) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GridDevice) GetName() string {
@@ -605,6 +909,34 @@ func (x *GridDevice) GetClosedUntil() int64 {
 	return 0
 }
 
+func (x *GridDevice) GetGates() []string {
+	if x != nil {
+		return x.Gates
+	}
+	return nil
+}
+
+func (x *GridDevice) GetDodgedBy() uint64 {
+	if x != nil {
+		return x.DodgedBy
+	}
+	return 0
+}
+
+func (x *GridDevice) GetDodgedUntil() int64 {
+	if x != nil {
+		return x.DodgedUntil
+	}
+	return 0
+}
+
+func (x *GridDevice) GetOfferStands() int64 {
+	if x != nil {
+		return x.OfferStands
+	}
+	return 0
+}
+
 // Maintenance of a whole provider, which also holds for devices that come on offer later.
 type GridClosure struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -617,7 +949,7 @@ type GridClosure struct {
 
 func (x *GridClosure) Reset() {
 	*x = GridClosure{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +961,7 @@ func (x *GridClosure) String() string {
 func (*GridClosure) ProtoMessage() {}
 
 func (x *GridClosure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +974,7 @@ func (x *GridClosure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridClosure.ProtoReflect.Descriptor instead.
 func (*GridClosure) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GridClosure) GetMaintenance() *Maintenance {
@@ -673,7 +1005,7 @@ type GridDoubt struct {
 
 func (x *GridDoubt) Reset() {
 	*x = GridDoubt{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +1017,7 @@ func (x *GridDoubt) String() string {
 func (*GridDoubt) ProtoMessage() {}
 
 func (x *GridDoubt) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +1030,7 @@ func (x *GridDoubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridDoubt.ProtoReflect.Descriptor instead.
 func (*GridDoubt) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GridDoubt) GetStart() int64 {
@@ -752,7 +1084,7 @@ type GridPastWindow struct {
 
 func (x *GridPastWindow) Reset() {
 	*x = GridPastWindow{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +1096,7 @@ func (x *GridPastWindow) String() string {
 func (*GridPastWindow) ProtoMessage() {}
 
 func (x *GridPastWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +1109,7 @@ func (x *GridPastWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridPastWindow.ProtoReflect.Descriptor instead.
 func (*GridPastWindow) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GridPastWindow) GetCell() uint64 {
@@ -867,7 +1199,7 @@ type GridOutage struct {
 
 func (x *GridOutage) Reset() {
 	*x = GridOutage{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +1211,7 @@ func (x *GridOutage) String() string {
 func (*GridOutage) ProtoMessage() {}
 
 func (x *GridOutage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +1224,7 @@ func (x *GridOutage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridOutage.ProtoReflect.Descriptor instead.
 func (*GridOutage) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GridOutage) GetFault() uint64 {
@@ -963,7 +1295,7 @@ type GridJob struct {
 
 func (x *GridJob) Reset() {
 	*x = GridJob{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1307,7 @@ func (x *GridJob) String() string {
 func (*GridJob) ProtoMessage() {}
 
 func (x *GridJob) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1320,7 @@ func (x *GridJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridJob.ProtoReflect.Descriptor instead.
 func (*GridJob) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GridJob) GetInfo() []byte {
@@ -1110,14 +1442,16 @@ type GridPart struct {
 	// In order of id. Since semantics 3.
 	Bills []*GridBill `protobuf:"bytes,8,rep,name=bills,proto3" json:"bills,omitempty"`
 	// The pauses that it told late and has yet to end, each up to when the grid heard of it. Since semantics 4.
-	LatePauses    []*Paused `protobuf:"bytes,40,rep,name=late_pauses,json=latePauses,proto3" json:"late_pauses,omitempty"`
+	LatePauses []*Paused `protobuf:"bytes,40,rep,name=late_pauses,json=latePauses,proto3" json:"late_pauses,omitempty"`
+	// In order of id. Since semantics 4.
+	Waiters       []*GridWaiter `protobuf:"bytes,41,rep,name=waiters,proto3" json:"waiters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GridPart) Reset() {
 	*x = GridPart{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1463,7 @@ func (x *GridPart) String() string {
 func (*GridPart) ProtoMessage() {}
 
 func (x *GridPart) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1476,7 @@ func (x *GridPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridPart.ProtoReflect.Descriptor instead.
 func (*GridPart) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GridPart) GetEnded() bool {
@@ -1208,6 +1542,13 @@ func (x *GridPart) GetLatePauses() []*Paused {
 	return nil
 }
 
+func (x *GridPart) GetWaiters() []*GridWaiter {
+	if x != nil {
+		return x.Waiters
+	}
+	return nil
+}
+
 // What was paid for a window that is over, while its cell may still ask for a refund.
 type GridBill struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1226,7 +1567,7 @@ type GridBill struct {
 
 func (x *GridBill) Reset() {
 	*x = GridBill{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1579,7 @@ func (x *GridBill) String() string {
 func (*GridBill) ProtoMessage() {}
 
 func (x *GridBill) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1592,7 @@ func (x *GridBill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridBill.ProtoReflect.Descriptor instead.
 func (*GridBill) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GridBill) GetId() uint64 {
@@ -1314,7 +1655,7 @@ type GridClearing struct {
 
 func (x *GridClearing) Reset() {
 	*x = GridClearing{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1667,7 @@ func (x *GridClearing) String() string {
 func (*GridClearing) ProtoMessage() {}
 
 func (x *GridClearing) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1680,7 @@ func (x *GridClearing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridClearing.ProtoReflect.Descriptor instead.
 func (*GridClearing) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GridClearing) GetForfeit() bool {
@@ -1366,7 +1707,7 @@ type GridFault struct {
 
 func (x *GridFault) Reset() {
 	*x = GridFault{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1719,7 @@ func (x *GridFault) String() string {
 func (*GridFault) ProtoMessage() {}
 
 func (x *GridFault) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1732,7 @@ func (x *GridFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridFault.ProtoReflect.Descriptor instead.
 func (*GridFault) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GridFault) GetFault() *reprisev1.Fault {
@@ -1421,7 +1762,7 @@ type GridProgram struct {
 
 func (x *GridProgram) Reset() {
 	*x = GridProgram{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1774,7 @@ func (x *GridProgram) String() string {
 func (*GridProgram) ProtoMessage() {}
 
 func (x *GridProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1787,7 @@ func (x *GridProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridProgram.ProtoReflect.Descriptor instead.
 func (*GridProgram) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GridProgram) GetHash() []byte {
@@ -1486,14 +1827,16 @@ type GridProject struct {
 	// What faults have refunded in this period and nobody has booked again, in order of job.
 	Refunds []*GridRefund `protobuf:"bytes,4,rep,name=refunds,proto3" json:"refunds,omitempty"`
 	// Their sum.
-	Refunded      int64 `protobuf:"varint,5,opt,name=refunded,proto3" json:"refunded,omitempty"`
+	Refunded int64 `protobuf:"varint,5,opt,name=refunded,proto3" json:"refunded,omitempty"`
+	// In order of time. Since semantics 4.
+	Advances      []*GridAdvance `protobuf:"bytes,6,rep,name=advances,proto3" json:"advances,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GridProject) Reset() {
 	*x = GridProject{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1848,7 @@ func (x *GridProject) String() string {
 func (*GridProject) ProtoMessage() {}
 
 func (x *GridProject) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1861,7 @@ func (x *GridProject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridProject.ProtoReflect.Descriptor instead.
 func (*GridProject) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GridProject) GetQuota() *Quota {
@@ -1556,6 +1899,13 @@ func (x *GridProject) GetRefunded() int64 {
 	return 0
 }
 
+func (x *GridProject) GetAdvances() []*GridAdvance {
+	if x != nil {
+		return x.Advances
+	}
+	return nil
+}
+
 type GridRefund struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Amount        int64                  `protobuf:"varint,1,opt,name=amount,proto3" json:"amount,omitempty"`
@@ -1567,7 +1917,7 @@ type GridRefund struct {
 
 func (x *GridRefund) Reset() {
 	*x = GridRefund{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1929,7 @@ func (x *GridRefund) String() string {
 func (*GridRefund) ProtoMessage() {}
 
 func (x *GridRefund) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1942,7 @@ func (x *GridRefund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridRefund.ProtoReflect.Descriptor instead.
 func (*GridRefund) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GridRefund) GetAmount() int64 {
@@ -1628,7 +1978,7 @@ type GridPressure_Owner struct {
 
 func (x *GridPressure_Owner) Reset() {
 	*x = GridPressure_Owner{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1990,7 @@ func (x *GridPressure_Owner) String() string {
 func (*GridPressure_Owner) ProtoMessage() {}
 
 func (x *GridPressure_Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +2003,7 @@ func (x *GridPressure_Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridPressure_Owner.ProtoReflect.Descriptor instead.
 func (*GridPressure_Owner) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{1, 0}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *GridPressure_Owner) GetName() string {
@@ -1681,7 +2031,7 @@ var File_reprise_journal_v1_grid_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/journal/v1/grid.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/decision.proto\x1a\x16reprise/v1/types.proto\"\xd7\x06\n" +
+	"\x1dreprise/journal/v1/grid.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/decision.proto\x1a\x16reprise/v1/types.proto\"\xf8\a\n" +
 	"\tGridState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -1705,7 +2055,34 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\tsemantics\x18\x10 \x01(\rR\tsemantics\x12;\n" +
 	"\bclosures\x18\x11 \x03(\v2\x1f.reprise.journal.v1.GridClosureR\bclosures\x12<\n" +
 	"\bpressure\x18) \x01(\v2 .reprise.journal.v1.GridPressureR\bpressure\x126\n" +
-	"\x06bounds\x18< \x01(\v2\x1e.reprise.journal.v1.GridBoundsR\x06bounds\"\xdc\x01\n" +
+	"\x06bounds\x18< \x01(\v2\x1e.reprise.journal.v1.GridBoundsR\x06bounds\x12=\n" +
+	"\n" +
+	"allotments\x18_ \x03(\v2\x1d.reprise.journal.v1.AllotmentR\n" +
+	"allotments\x12/\n" +
+	"\x04uses\x18` \x03(\v2\x1b.reprise.journal.v1.GridUseR\x04uses\x12/\n" +
+	"\x04runs\x18a \x03(\v2\x1b.reprise.journal.v1.GridRunR\x04runs\"k\n" +
+	"\aGridUse\x12\x18\n" +
+	"\aproject\x18\x01 \x01(\tR\aproject\x12\x1e\n" +
+	"\n" +
+	"researcher\x18\x02 \x01(\tR\n" +
+	"researcher\x12\x10\n" +
+	"\x03use\x18\x03 \x01(\x01R\x03use\x12\x14\n" +
+	"\x05habit\x18\x04 \x01(\x01R\x05habit\"a\n" +
+	"\aGridRun\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x16\n" +
+	"\x06device\x18\x02 \x01(\tR\x06device\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x10\n" +
+	"\x03end\x18\x04 \x01(\x03R\x03end\"\x82\x01\n" +
+	"\n" +
+	"GridWaiter\x12.\n" +
+	"\x05books\x18\x01 \x03(\v2\x18.reprise.journal.v1.BookR\x05books\x12\x1c\n" +
+	"\tearmarked\x18\x02 \x03(\tR\tearmarked\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\x12\x10\n" +
+	"\x03end\x18\x04 \x01(\x03R\x03end\"K\n" +
+	"\vGridAdvance\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
+	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x18\n" +
+	"\acounted\x18\x03 \x01(\bR\acounted\"\xdc\x01\n" +
 	"\fGridPressure\x12\x16\n" +
 	"\x06passes\x18\x01 \x03(\rR\x06passes\x12!\n" +
 	"\fpasses_until\x18\x02 \x01(\x03R\vpassesUntil\x12>\n" +
@@ -1727,7 +2104,7 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"told_until\x18\x06 \x01(\x03R\ttoldUntil\x12\x1b\n" +
 	"\tmade_good\x18\b \x01(\x03R\bmadeGood\x12\x1d\n" +
 	"\n" +
-	"stopped_at\x18\t \x01(\x03R\tstoppedAt\"\xfc\x05\n" +
+	"stopped_at\x18\t \x01(\x03R\tstoppedAt\"\xf5\x06\n" +
 	"\n" +
 	"GridDevice\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
@@ -1753,7 +2130,11 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\x05doubt\x18\x13 \x01(\v2\x1d.reprise.journal.v1.GridDoubtR\x05doubt\x126\n" +
 	"\x04past\x18\x14 \x03(\v2\".reprise.journal.v1.GridPastWindowR\x04past\x12#\n" +
 	"\rvacated_until\x18\x15 \x01(\x03R\fvacatedUntil\x12!\n" +
-	"\fclosed_until\x18\x16 \x01(\x03R\vclosedUntil\"l\n" +
+	"\fclosed_until\x18\x16 \x01(\x03R\vclosedUntil\x12\x14\n" +
+	"\x05gates\x18( \x03(\tR\x05gates\x12\x1b\n" +
+	"\tdodged_by\x18) \x01(\x04R\bdodgedBy\x12!\n" +
+	"\fdodged_until\x18* \x01(\x03R\vdodgedUntil\x12!\n" +
+	"\foffer_stands\x18+ \x01(\x03R\vofferStands\"l\n" +
 	"\vGridClosure\x12A\n" +
 	"\vmaintenance\x18\x01 \x01(\v2\x1f.reprise.journal.v1.MaintenanceR\vmaintenance\x12\x1a\n" +
 	"\bexcepted\x18\x02 \x03(\tR\bexcepted\"[\n" +
@@ -1798,7 +2179,7 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\arefusal\x18\f \x01(\x0e2\x12.reprise.v1.ReasonR\arefusal\x12\x16\n" +
 	"\x06weight\x18\r \x01(\x03R\x06weight\x12\x16\n" +
 	"\x06payers\x18\x0e \x03(\tR\x06payers\x12\x12\n" +
-	"\x04loss\x18< \x01(\x04R\x04loss\"\xed\x02\n" +
+	"\x04loss\x18< \x01(\x04R\x04loss\"\xa7\x03\n" +
 	"\bGridPart\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12,\n" +
 	"\x04idle\x18\x02 \x01(\v2\x18.reprise.journal.v1.IdleR\x04idle\x12\x1a\n" +
@@ -1809,7 +2190,8 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\bclearing\x18\a \x01(\v2 .reprise.journal.v1.GridClearingR\bclearing\x122\n" +
 	"\x05bills\x18\b \x03(\v2\x1c.reprise.journal.v1.GridBillR\x05bills\x12;\n" +
 	"\vlate_pauses\x18( \x03(\v2\x1a.reprise.journal.v1.PausedR\n" +
-	"latePauses\"\xb3\x01\n" +
+	"latePauses\x128\n" +
+	"\awaiters\x18) \x03(\v2\x1e.reprise.journal.v1.GridWaiterR\awaiters\"\xb3\x01\n" +
 	"\bGridBill\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x18\n" +
@@ -1829,13 +2211,14 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x125\n" +
 	"\aprogram\x18\x02 \x01(\v2\x1b.reprise.journal.v1.ProgramR\aprogram\x12\x1b\n" +
 	"\tlast_used\x18\x03 \x01(\x03R\blastUsed\x126\n" +
-	"\abrought\x18\x04 \x03(\v2\x1c.reprise.journal.v1.StartRefR\abrought\"\xbe\x01\n" +
+	"\abrought\x18\x04 \x03(\v2\x1c.reprise.journal.v1.StartRefR\abrought\"\xfb\x01\n" +
 	"\vGridProject\x12/\n" +
 	"\x05quota\x18\x01 \x01(\v2\x19.reprise.journal.v1.QuotaR\x05quota\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x03R\x05since\x128\n" +
 	"\arefunds\x18\x04 \x03(\v2\x1e.reprise.journal.v1.GridRefundR\arefunds\x12\x1a\n" +
-	"\brefunded\x18\x05 \x01(\x03R\brefunded\"N\n" +
+	"\brefunded\x18\x05 \x01(\x03R\brefunded\x12;\n" +
+	"\badvances\x18\x06 \x03(\v2\x1f.reprise.journal.v1.GridAdvanceR\badvances\"N\n" +
 	"\n" +
 	"GridRefund\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x03R\x06amount\x12\x10\n" +
@@ -1854,77 +2237,89 @@ func file_reprise_journal_v1_grid_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_grid_proto_rawDescData
 }
 
-var file_reprise_journal_v1_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_reprise_journal_v1_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_reprise_journal_v1_grid_proto_goTypes = []any{
 	(*GridState)(nil),          // 0: reprise.journal.v1.GridState
-	(*GridPressure)(nil),       // 1: reprise.journal.v1.GridPressure
-	(*GridAgent)(nil),          // 2: reprise.journal.v1.GridAgent
-	(*GridDevice)(nil),         // 3: reprise.journal.v1.GridDevice
-	(*GridClosure)(nil),        // 4: reprise.journal.v1.GridClosure
-	(*GridDoubt)(nil),          // 5: reprise.journal.v1.GridDoubt
-	(*GridPastWindow)(nil),     // 6: reprise.journal.v1.GridPastWindow
-	(*GridOutage)(nil),         // 7: reprise.journal.v1.GridOutage
-	(*GridJob)(nil),            // 8: reprise.journal.v1.GridJob
-	(*GridPart)(nil),           // 9: reprise.journal.v1.GridPart
-	(*GridBill)(nil),           // 10: reprise.journal.v1.GridBill
-	(*GridClearing)(nil),       // 11: reprise.journal.v1.GridClearing
-	(*GridFault)(nil),          // 12: reprise.journal.v1.GridFault
-	(*GridProgram)(nil),        // 13: reprise.journal.v1.GridProgram
-	(*GridProject)(nil),        // 14: reprise.journal.v1.GridProject
-	(*GridRefund)(nil),         // 15: reprise.journal.v1.GridRefund
-	(*GridPressure_Owner)(nil), // 16: reprise.journal.v1.GridPressure.Owner
-	(*Token)(nil),              // 17: reprise.journal.v1.Token
-	(*Submit)(nil),             // 18: reprise.journal.v1.Submit
-	(*GridBounds)(nil),         // 19: reprise.journal.v1.GridBounds
-	(reprisev1.Domain)(0),      // 20: reprise.v1.Domain
-	(*Maintenance)(nil),        // 21: reprise.journal.v1.Maintenance
-	(reprisev1.JobState)(0),    // 22: reprise.v1.JobState
-	(reprisev1.Reason)(0),      // 23: reprise.v1.Reason
-	(*Idle)(nil),               // 24: reprise.journal.v1.Idle
-	(*Paused)(nil),             // 25: reprise.journal.v1.Paused
-	(*Ended)(nil),              // 26: reprise.journal.v1.Ended
-	(*reprisev1.Fault)(nil),    // 27: reprise.v1.Fault
-	(*Program)(nil),            // 28: reprise.journal.v1.Program
-	(*StartRef)(nil),           // 29: reprise.journal.v1.StartRef
-	(*Quota)(nil),              // 30: reprise.journal.v1.Quota
+	(*GridUse)(nil),            // 1: reprise.journal.v1.GridUse
+	(*GridRun)(nil),            // 2: reprise.journal.v1.GridRun
+	(*GridWaiter)(nil),         // 3: reprise.journal.v1.GridWaiter
+	(*GridAdvance)(nil),        // 4: reprise.journal.v1.GridAdvance
+	(*GridPressure)(nil),       // 5: reprise.journal.v1.GridPressure
+	(*GridAgent)(nil),          // 6: reprise.journal.v1.GridAgent
+	(*GridDevice)(nil),         // 7: reprise.journal.v1.GridDevice
+	(*GridClosure)(nil),        // 8: reprise.journal.v1.GridClosure
+	(*GridDoubt)(nil),          // 9: reprise.journal.v1.GridDoubt
+	(*GridPastWindow)(nil),     // 10: reprise.journal.v1.GridPastWindow
+	(*GridOutage)(nil),         // 11: reprise.journal.v1.GridOutage
+	(*GridJob)(nil),            // 12: reprise.journal.v1.GridJob
+	(*GridPart)(nil),           // 13: reprise.journal.v1.GridPart
+	(*GridBill)(nil),           // 14: reprise.journal.v1.GridBill
+	(*GridClearing)(nil),       // 15: reprise.journal.v1.GridClearing
+	(*GridFault)(nil),          // 16: reprise.journal.v1.GridFault
+	(*GridProgram)(nil),        // 17: reprise.journal.v1.GridProgram
+	(*GridProject)(nil),        // 18: reprise.journal.v1.GridProject
+	(*GridRefund)(nil),         // 19: reprise.journal.v1.GridRefund
+	(*GridPressure_Owner)(nil), // 20: reprise.journal.v1.GridPressure.Owner
+	(*Token)(nil),              // 21: reprise.journal.v1.Token
+	(*Submit)(nil),             // 22: reprise.journal.v1.Submit
+	(*GridBounds)(nil),         // 23: reprise.journal.v1.GridBounds
+	(*Allotment)(nil),          // 24: reprise.journal.v1.Allotment
+	(*Book)(nil),               // 25: reprise.journal.v1.Book
+	(reprisev1.Domain)(0),      // 26: reprise.v1.Domain
+	(*Maintenance)(nil),        // 27: reprise.journal.v1.Maintenance
+	(reprisev1.JobState)(0),    // 28: reprise.v1.JobState
+	(reprisev1.Reason)(0),      // 29: reprise.v1.Reason
+	(*Idle)(nil),               // 30: reprise.journal.v1.Idle
+	(*Paused)(nil),             // 31: reprise.journal.v1.Paused
+	(*Ended)(nil),              // 32: reprise.journal.v1.Ended
+	(*reprisev1.Fault)(nil),    // 33: reprise.v1.Fault
+	(*Program)(nil),            // 34: reprise.journal.v1.Program
+	(*StartRef)(nil),           // 35: reprise.journal.v1.StartRef
+	(*Quota)(nil),              // 36: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
-	2,  // 0: reprise.journal.v1.GridState.agents:type_name -> reprise.journal.v1.GridAgent
-	3,  // 1: reprise.journal.v1.GridState.devices:type_name -> reprise.journal.v1.GridDevice
-	8,  // 2: reprise.journal.v1.GridState.jobs:type_name -> reprise.journal.v1.GridJob
-	12, // 3: reprise.journal.v1.GridState.faults:type_name -> reprise.journal.v1.GridFault
-	13, // 4: reprise.journal.v1.GridState.programs:type_name -> reprise.journal.v1.GridProgram
-	17, // 5: reprise.journal.v1.GridState.tokens:type_name -> reprise.journal.v1.Token
-	14, // 6: reprise.journal.v1.GridState.projects:type_name -> reprise.journal.v1.GridProject
-	18, // 7: reprise.journal.v1.GridState.admissions:type_name -> reprise.journal.v1.Submit
-	4,  // 8: reprise.journal.v1.GridState.closures:type_name -> reprise.journal.v1.GridClosure
-	1,  // 9: reprise.journal.v1.GridState.pressure:type_name -> reprise.journal.v1.GridPressure
-	19, // 10: reprise.journal.v1.GridState.bounds:type_name -> reprise.journal.v1.GridBounds
-	16, // 11: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
-	20, // 12: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
-	21, // 13: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
-	7,  // 14: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
-	5,  // 15: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
-	6,  // 16: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
-	21, // 17: reprise.journal.v1.GridClosure.maintenance:type_name -> reprise.journal.v1.Maintenance
-	9,  // 18: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
-	22, // 19: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
-	23, // 20: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
-	24, // 21: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
-	11, // 22: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
-	10, // 23: reprise.journal.v1.GridPart.bills:type_name -> reprise.journal.v1.GridBill
-	25, // 24: reprise.journal.v1.GridPart.late_pauses:type_name -> reprise.journal.v1.Paused
-	26, // 25: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
-	27, // 26: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
-	28, // 27: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
-	29, // 28: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
-	30, // 29: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
-	15, // 30: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	6,  // 0: reprise.journal.v1.GridState.agents:type_name -> reprise.journal.v1.GridAgent
+	7,  // 1: reprise.journal.v1.GridState.devices:type_name -> reprise.journal.v1.GridDevice
+	12, // 2: reprise.journal.v1.GridState.jobs:type_name -> reprise.journal.v1.GridJob
+	16, // 3: reprise.journal.v1.GridState.faults:type_name -> reprise.journal.v1.GridFault
+	17, // 4: reprise.journal.v1.GridState.programs:type_name -> reprise.journal.v1.GridProgram
+	21, // 5: reprise.journal.v1.GridState.tokens:type_name -> reprise.journal.v1.Token
+	18, // 6: reprise.journal.v1.GridState.projects:type_name -> reprise.journal.v1.GridProject
+	22, // 7: reprise.journal.v1.GridState.admissions:type_name -> reprise.journal.v1.Submit
+	8,  // 8: reprise.journal.v1.GridState.closures:type_name -> reprise.journal.v1.GridClosure
+	5,  // 9: reprise.journal.v1.GridState.pressure:type_name -> reprise.journal.v1.GridPressure
+	23, // 10: reprise.journal.v1.GridState.bounds:type_name -> reprise.journal.v1.GridBounds
+	24, // 11: reprise.journal.v1.GridState.allotments:type_name -> reprise.journal.v1.Allotment
+	1,  // 12: reprise.journal.v1.GridState.uses:type_name -> reprise.journal.v1.GridUse
+	2,  // 13: reprise.journal.v1.GridState.runs:type_name -> reprise.journal.v1.GridRun
+	25, // 14: reprise.journal.v1.GridWaiter.books:type_name -> reprise.journal.v1.Book
+	20, // 15: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
+	26, // 16: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
+	27, // 17: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
+	11, // 18: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
+	9,  // 19: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
+	10, // 20: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
+	27, // 21: reprise.journal.v1.GridClosure.maintenance:type_name -> reprise.journal.v1.Maintenance
+	13, // 22: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
+	28, // 23: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
+	29, // 24: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
+	30, // 25: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
+	15, // 26: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
+	14, // 27: reprise.journal.v1.GridPart.bills:type_name -> reprise.journal.v1.GridBill
+	31, // 28: reprise.journal.v1.GridPart.late_pauses:type_name -> reprise.journal.v1.Paused
+	3,  // 29: reprise.journal.v1.GridPart.waiters:type_name -> reprise.journal.v1.GridWaiter
+	32, // 30: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
+	33, // 31: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
+	34, // 32: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
+	35, // 33: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
+	36, // 34: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
+	19, // 35: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
+	4,  // 36: reprise.journal.v1.GridProject.advances:type_name -> reprise.journal.v1.GridAdvance
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_grid_proto_init() }
@@ -1941,7 +2336,7 @@ func file_reprise_journal_v1_grid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_grid_proto_rawDesc), len(file_reprise_journal_v1_grid_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,6 +45,7 @@ type Query struct {
 	//	*Query_Cancelling
 	//	*Query_Agents
 	//	*Query_Standing
+	//	*Query_Shares
 	Kind isQuery_Kind `protobuf_oneof:"kind"`
 	// With tokens: an earlier answer's tokens_mark, for only those that have changed since. A host may give all the same.
 	TokensSince uint64 `protobuf:"fixed64,20,opt,name=tokens_since,json=tokensSince,proto3" json:"tokens_since,omitempty"`
@@ -242,6 +243,15 @@ func (x *Query) GetStanding() *Versions {
 	return nil
 }
 
+func (x *Query) GetShares() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Shares); ok {
+			return x.Shares
+		}
+	}
+	return false
+}
+
 func (x *Query) GetTokensSince() uint64 {
 	if x != nil {
 		return x.TokensSince
@@ -305,7 +315,7 @@ type Query_EndedAmong struct {
 }
 
 type Query_WaitingAmong struct {
-	// Only the id and waiting_for of those of these jobs that wait.
+	// Only the id, waiting_for and queue of those of these jobs that wait.
 	WaitingAmong *JobList `protobuf:"bytes,12,opt,name=waiting_among,json=waitingAmong,proto3,oneof"`
 }
 
@@ -332,6 +342,11 @@ type Query_Agents struct {
 type Query_Standing struct {
 	// The quota or maintenance with this target and name.
 	Standing *Versions `protobuf:"bytes,70,opt,name=standing,proto3,oneof"`
+}
+
+type Query_Shares struct {
+	// Use against share, and the allotments. A researcher gets only their own projects.
+	Shares bool `protobuf:"varint,95,opt,name=shares,proto3,oneof"`
 }
 
 func (*Query_Job) isQuery_Kind() {}
@@ -365,6 +380,8 @@ func (*Query_Cancelling) isQuery_Kind() {}
 func (*Query_Agents) isQuery_Kind() {}
 
 func (*Query_Standing) isQuery_Kind() {}
+
+func (*Query_Shares) isQuery_Kind() {}
 
 type RequestNames struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -528,8 +545,11 @@ type Answer struct {
 	TokensPartial bool `protobuf:"varint,21,opt,name=tokens_partial,json=tokensPartial,proto3" json:"tokens_partial,omitempty"`
 	Cancelling    bool `protobuf:"varint,50,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
 	// The provider of each, or nothing for one that has been removed.
-	Agents        map[uint32]string `protobuf:"bytes,60,rep,name=agents,proto3" json:"agents,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Standing      *Standing         `protobuf:"bytes,70,opt,name=standing,proto3" json:"standing,omitempty"`
+	Agents   map[uint32]string `protobuf:"bytes,60,rep,name=agents,proto3" json:"agents,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Standing *Standing         `protobuf:"bytes,70,opt,name=standing,proto3" json:"standing,omitempty"`
+	// By project, each followed by its researchers.
+	Shares        []*reprisev1.ShareUse `protobuf:"bytes,95,rep,name=shares,proto3" json:"shares,omitempty"`
+	Allotments    []*Allotment          `protobuf:"bytes,96,rep,name=allotments,proto3" json:"allotments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -676,6 +696,20 @@ func (x *Answer) GetStanding() *Standing {
 	return nil
 }
 
+func (x *Answer) GetShares() []*reprisev1.ShareUse {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
+func (x *Answer) GetAllotments() []*Allotment {
+	if x != nil {
+		return x.Allotments
+	}
+	return nil
+}
+
 type Usage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Quota         *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
@@ -740,7 +774,7 @@ var File_reprise_journal_v1_query_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\xd9\x06\n" +
+	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\xf3\x06\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06viewer\x18\x01 \x01(\tR\x06viewer\x12\x12\n" +
 	"\x03job\x18\x02 \x01(\x04H\x00R\x03job\x12\x1f\n" +
@@ -764,7 +798,8 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"cancelling\x182 \x01(\bH\x00R\n" +
 	"cancelling\x12\x18\n" +
 	"\x06agents\x18< \x01(\bH\x00R\x06agents\x12:\n" +
-	"\bstanding\x18F \x01(\v2\x1c.reprise.journal.v1.VersionsH\x00R\bstanding\x12!\n" +
+	"\bstanding\x18F \x01(\v2\x1c.reprise.journal.v1.VersionsH\x00R\bstanding\x12\x18\n" +
+	"\x06shares\x18_ \x01(\bH\x00R\x06shares\x12!\n" +
 	"\ftokens_since\x18\x14 \x01(\x06R\vtokensSince\x12\x19\n" +
 	"\btoken_id\x18\x15 \x01(\tR\atokenIdB\x06\n" +
 	"\x04kind\"E\n" +
@@ -775,7 +810,7 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\"\x1d\n" +
 	"\aJobList\x12\x12\n" +
-	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\xd2\x05\n" +
+	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\xbf\x06\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\blast_job\x18\x02 \x01(\x04R\alastJob\x12#\n" +
@@ -796,7 +831,11 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"cancelling\x182 \x01(\bR\n" +
 	"cancelling\x12>\n" +
 	"\x06agents\x18< \x03(\v2&.reprise.journal.v1.Answer.AgentsEntryR\x06agents\x128\n" +
-	"\bstanding\x18F \x01(\v2\x1c.reprise.journal.v1.StandingR\bstanding\x1a9\n" +
+	"\bstanding\x18F \x01(\v2\x1c.reprise.journal.v1.StandingR\bstanding\x12,\n" +
+	"\x06shares\x18_ \x03(\v2\x14.reprise.v1.ShareUseR\x06shares\x12=\n" +
+	"\n" +
+	"allotments\x18` \x03(\v2\x1d.reprise.journal.v1.AllotmentR\n" +
+	"allotments\x1a9\n" +
 	"\vAgentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"k\n" +
@@ -838,7 +877,9 @@ var file_reprise_journal_v1_query_proto_goTypes = []any{
 	(*reprisev1.Fault)(nil),                   // 15: reprise.v1.Fault
 	(*Token)(nil),                             // 16: reprise.journal.v1.Token
 	(*Standing)(nil),                          // 17: reprise.journal.v1.Standing
-	(*Quota)(nil),                             // 18: reprise.journal.v1.Quota
+	(*reprisev1.ShareUse)(nil),                // 18: reprise.v1.ShareUse
+	(*Allotment)(nil),                         // 19: reprise.journal.v1.Allotment
+	(*Quota)(nil),                             // 20: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_query_proto_depIdxs = []int32{
 	7,  // 0: reprise.journal.v1.Query.jobs:type_name -> reprise.v1.ListJobsRequest
@@ -860,12 +901,14 @@ var file_reprise_journal_v1_query_proto_depIdxs = []int32{
 	3,  // 16: reprise.journal.v1.Answer.ended:type_name -> reprise.journal.v1.JobList
 	6,  // 17: reprise.journal.v1.Answer.agents:type_name -> reprise.journal.v1.Answer.AgentsEntry
 	17, // 18: reprise.journal.v1.Answer.standing:type_name -> reprise.journal.v1.Standing
-	18, // 19: reprise.journal.v1.Usage.quota:type_name -> reprise.journal.v1.Quota
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	18, // 19: reprise.journal.v1.Answer.shares:type_name -> reprise.v1.ShareUse
+	19, // 20: reprise.journal.v1.Answer.allotments:type_name -> reprise.journal.v1.Allotment
+	20, // 21: reprise.journal.v1.Usage.quota:type_name -> reprise.journal.v1.Quota
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_query_proto_init() }
@@ -892,6 +935,7 @@ func file_reprise_journal_v1_query_proto_init() {
 		(*Query_Cancelling)(nil),
 		(*Query_Agents)(nil),
 		(*Query_Standing)(nil),
+		(*Query_Shares)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

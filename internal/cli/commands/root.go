@@ -64,6 +64,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	addGroup(root, "Jobs:",
+		newRunCommand(),
 		newSubmitCommand(),
 		newStatusCommand(),
 		newJobsCommand(),

@@ -77,10 +77,7 @@ func (o *submitOptions) run(ctx context.Context, r remote, args []string) error 
 	if err != nil {
 		return err
 	}
-	var told sync.Once
-	job, err := r.api.Waiting(func(reason string) {
-		told.Do(func() { r.note("Waiting, since %s. Ctrl-C gives up.", format.Text(reason)) })
-	}).Submit(ctx, request)
+	job, err := r.patient().Submit(ctx, request)
 	if err != nil {
 		if code := connect.CodeOf(err); code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded || ctx.Err() != nil {
 			r.note("The job may have been saved. To be sure of one job, submit again with --request-id %s", request.RequestId)
@@ -94,6 +91,14 @@ func (o *submitOptions) run(ctx context.Context, r remote, args []string) error 
 		}
 	}
 	return r.showOutcome(job)
+}
+
+// patient returns a client that says so if a submission has to wait for room.
+func (r remote) patient() *client.Client {
+	var told sync.Once
+	return r.api.Waiting(func(reason string) {
+		told.Do(func() { r.note("Waiting, since %s. Ctrl-C gives up.", format.Text(reason)) })
+	})
 }
 
 func (o *submitOptions) request(command *cobra.Command, path string) (*reprisev1.SubmitRequest, error) {

@@ -111,7 +111,7 @@ func (p Place) Tag() int64 {
 	return int64(binary.BigEndian.Uint64(sum[:])>>2 | 1<<62)
 }
 
-// These are the values of Entry.Op. docs/specification.md says what each asks.
+// These are the values of Entry.Op.
 const (
 	OpOpen    = "open"
 	OpHold    = "hold"
@@ -139,6 +139,8 @@ type Entry struct {
 	Line string `json:"line,omitempty"`
 	// Session is the Tag of the entry that opened the session which was asked.
 	Session int64 `json:"session,omitempty"`
+	// Key is the position of that session among those that were booked together.
+	Key int `json:"key,omitempty"`
 	// Commands is how many were submitted.
 	Commands int `json:"commands,omitempty"`
 	// Answer is JSON text. A long one is stored as a file, whose hash is AnswerFile.
@@ -146,6 +148,11 @@ type Entry struct {
 	AnswerFile string `json:"answer_file,omitempty"`
 	// Borrowed says that the answer, or the outcomes, are those of the job that this one continues.
 	Borrowed bool `json:"borrowed,omitempty"`
+}
+
+// SameRequest reports whether two entries ask the same of the same session.
+func (e *Entry) SameRequest(other *Entry) bool {
+	return e.Op == other.Op && e.Hash == other.Hash && e.Session == other.Session && e.Key == other.Key
 }
 
 // The values of Line.Stream.

@@ -9,6 +9,7 @@ from .job import Job
 from .messages import Connection, Reply
 from .past import Comparison, Counterfactual, Explanation, Inspection, RecordedCommand, Rerun
 from .records import Record
+from .script import emit, now, set_result, sleep, step
 from .session import Batch, Command, Outcome, Session, Together, Window
 from .target import DeviceTarget, NativeInstruction, Qubit
 from .views import Author, Device, Divergence, Fault, Replay, Reservation, State, Status, Usage
@@ -55,4 +56,9 @@ __all__ = [
     "Usage",
     "Window",
     "connect",
+    "emit",
+    "now",
+    "set_result",
+    "sleep",
+    "step",
 ]

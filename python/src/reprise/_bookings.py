@@ -9,7 +9,8 @@ from typing import TYPE_CHECKING
 from ._fork import PerProcess
 from ._wire import Json, Seconds, in_utc, seconds_of
 from .errors import DeviceError, JobEnded
-from .session import Session
+from .session import Session, Window
+from .views import Reservation
 
 if TYPE_CHECKING:
     from .client import Client
@@ -56,11 +57,7 @@ class OwnBookings(PerProcess):
         now = datetime.now(UTC)
         targets = args.get("together", [args])
         for window in self._client.reservations(job=job):
-            if device == "quantum":  # another device may be free
-                in_time = window.start <= now + _ABOUT_NOW
-            else:
-                in_time = args["at"] is None or window.start <= now + timedelta(seconds=seconds_of(seconds))
-            if not in_time or window.end <= now or device not in ("quantum", window.device):
+            if not is_in_the_way(window, args, device, seconds, now):
                 continue
             domain = self._client.device(window.device).domain
             names = [target["device"] for target in targets]
@@ -77,6 +74,14 @@ class OwnBookings(PerProcess):
             if not known or known._channel.recovery != self._client._transport.recovery:
                 self._sessions[job, key] = Session(self._client._transport, self._client.job(job), args, key)
             return self._sessions[job, key]
+
+
+def is_in_the_way(window: Reservation | Window, args: Json, device: str, seconds: Seconds, now: datetime) -> bool:
+    if device == "quantum":  # another device may be free
+        in_time = window.start <= now + _ABOUT_NOW
+    else:
+        in_time = args["at"] is None or window.start <= now + timedelta(seconds=seconds_of(seconds))
+    return in_time and window.end > now and device in ("quantum", window.device)
 
 
 def takes_commands(booking: Session) -> bool:

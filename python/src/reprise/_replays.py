@@ -3,13 +3,13 @@
 import base64
 import json
 import os
-import secrets
 import tempfile
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 from ._line import JobLine
+from ._script.host import new_id
 from ._shapes import fill
 from ._text import read_program
 from ._transport import Transport
@@ -77,7 +77,7 @@ class Replays:
         source: str | None,
         request_id: str | None,
     ) -> Json:
-        request = {"requestId": request_id or secrets.token_hex(16), "rerun": self._rerun_request(path, args, source)}
+        request = {"requestId": request_id or new_id(16), "rerun": self._rerun_request(path, args, source)}
         job: Json = result_of(self._line, "Continue", request, "continuation")["job"]
         return job
 

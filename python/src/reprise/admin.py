@@ -1,9 +1,9 @@
 """What only operators may do."""
 
-import secrets
 from collections.abc import Sequence
 from datetime import datetime
 
+from ._script.host import new_id
 from ._transport import Transport
 from ._wire import Json, Seconds, encode_duration, in_utc, seconds_of
 
@@ -34,7 +34,7 @@ class Admin:
 
     def add_maintenance(self, device: str, start: datetime, end: datetime, *, name: str | None = None) -> str:
         """Keeps new bookings off a device, and returns the name by which to undo that."""
-        name = name or secrets.token_hex(4)
+        name = name or new_id(4)
         span = {"start": in_utc(start).isoformat(), "end": in_utc(end).isoformat()}
         self._change("SetMaintenance", {"requestId": name, "device": device} | span)
         return name

@@ -4,17 +4,18 @@ import json
 import math
 import os
 import re
-import secrets
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack
 from datetime import datetime
 from importlib.resources import files
+from itertools import count
 from pathlib import Path
 from typing import Literal, Self, TypedDict, Unpack
 
 from ._bookings import OwnBookings, booking_rules
 from ._pickling import Portable, Recipe
 from ._replays import result_of
+from ._script import host
 from ._shapes import fill
 from ._text import read_program
 from ._transport import Transport
@@ -24,13 +25,13 @@ from .config import Config
 from .errors import DeviceError, JobFailed, NotFound
 from .job import Job
 from .past import Counterfactual
-from .session import Batch, Session, Together, _found_batch
+from .session import Batch, Session, Together
 from .target import DeviceTarget
 from .views import Device, Fault, Reservation, State, Status, Usage
 
 _SESSION_PROGRAM = "session.star"
 # The language has no load, so they are joined.
-_SESSION_FILES = (_SESSION_PROGRAM, "windows.star")
+_SESSION_FILES = (_SESSION_PROGRAM, "windows.star", "door.star")
 _DEFAULT_MEMORY_MIB = 256
 # Stands for seed=0, since the API takes 0 for the job's number. The reprise command sends the same.
 _ZERO_SEED = 1 << 53
@@ -66,8 +67,13 @@ def connect(
     """Returns a client of the cluster in a client.json; see :meth:`Config.load`.
 
     An operator may act for a ``user``. A call that keeps failing is given up after ``retry_for``.
-    With ``math.inf``, it waits out an outage of any length.
+    With ``math.inf``, it waits out an outage of any length. So does a script under ``reprise run``,
+    whose client is always that of its own job's cluster.
     """
+    if host.SETTING:
+        from ._script.client import ScriptClient
+
+        return ScriptClient(user)
     retry_for_s = math.inf if retry_for == math.inf else seconds_of(retry_for)
     return Client(Transport(config if isinstance(config, Config) else Config.load(config), user, retry_for_s))
 
@@ -77,6 +83,8 @@ class Client(Portable):
 
     It can be pickled, as can all that comes from it. The pickle holds the token.
     """
+
+    _job_type: type[Job] = Job
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
@@ -122,15 +130,15 @@ class Client(Portable):
         if options.get("seed") == 0:
             spec["seed"] = _ZERO_SEED
         headers = {} if request_id else {"Reprise-New-Since": self._transport.recently()[1]}
-        request = {"requestId": request_id or secrets.token_hex(16), "filename": filename, "source": source}
+        request = {"requestId": request_id or host.new_id(16), "filename": filename, "source": source}
         status = Status._parse(self._transport.call("Submit", request | {"spec": spec}, headers=headers)["job"])
         if status.state == State.REFUSED:
             raise JobFailed(status)
-        return Job(self._transport, status)
+        return self._job_type(self._transport, status)
 
     def job(self, id: int) -> Job:
         """Finds a job again, running or long ended."""
-        return Job(self._transport, Status._parse(self._transport.call("GetJob", {"job": id})["job"]))
+        return self._job_type(self._transport, Status._parse(self._transport.call("GetJob", {"job": id})["job"]))
 
     # live_only leaves out jobs that have ended. Off, so that no result is hidden: set it to see what still runs. Gain
     # not measured, and no journal entry covers it.
@@ -200,8 +208,7 @@ class Client(Portable):
             raise ValueError("book_together takes a list of devices, such as ['alpha/q0', 'analog']")
         rules = booking_rules(at, expire)
         rules["together"] = [self._target(name) for name in devices]
-        job, args = self._submit_session(seconds, rules, options)
-        sessions = Together(Session(self._transport, job, args, key)._mark_used() for key in range(len(devices)))
+        sessions = Together(self._open_sessions(seconds, rules, options))
         with ExitStack() as on_failure:
             on_failure.enter_context(sessions)
             sessions[0].hold()
@@ -209,19 +216,25 @@ class Client(Portable):
         return sessions
 
     def _open_session(self, device: str, seconds: Seconds, rules: Mapping[str, object], options: JobOptions) -> Session:
-        job, args = self._submit_session(seconds, {**self._target(device), **rules}, options)
-        return Session(self._transport, job, args, 0)._mark_used()
+        return self._open_sessions(seconds, {**self._target(device), **rules}, options)[0]
 
     def _target(self, device: str) -> dict[str, str]:
         return {"device": device, "domain": device if device in ("quantum", "analog") else self.device(device).domain}
 
-    def _submit_session(self, seconds: Seconds, rules: Mapping[str, object], options: JobOptions) -> tuple[Job, Json]:
+    def _open_sessions(self, seconds: Seconds, rules: Mapping[str, object], options: JobOptions) -> list[Session]:
         if seconds_of(seconds) == 0:
             raise ValueError("a window needs more than 0 seconds")
-        source = "\n".join(files(__package__).joinpath(name).read_text(encoding="utf-8") for name in _SESSION_FILES)
         room = int(((options.get("memory_mib") or _DEFAULT_MEMORY_MIB) << 20) * _QUEUE_SHARE)
-        args = {"seconds": seconds_of(seconds), "room": room, "move": False, **rules}
-        return self._submit(_SESSION_PROGRAM, source, args, None, options), args
+        return self._start_sessions({"seconds": seconds_of(seconds), "room": room, "move": False, **rules}, options)
+
+    def _start_sessions(self, args: Json, options: JobOptions) -> list[Session]:
+        """Returns one for each device that the arguments of session.star ask for."""
+        source = "\n".join(files(__package__).joinpath(name).read_text(encoding="utf-8") for name in _SESSION_FILES)
+        job, counted = self._submit(_SESSION_PROGRAM, source, args, None, options), (os.getpid(), count(1))
+        sessions = [Session(self._transport, job, args, key) for key in range(len(args.get("together", [args])))]
+        for session in sessions:
+            session._mark_used()._counted = counted
+        return sessions
 
     def attach(self, id: int, position: int | None = None) -> Session:
         """Finds a session again, to go on with it or to read its batches.
@@ -230,14 +243,17 @@ class Client(Portable):
         """
         job = self._transport.call("GetJob", {"job": id})["job"]
         args = json.loads(job.get("spec", {}).get("argsJson") or "{}")
-        return Session(self._transport, Job(self._transport, Status._parse(job)), args, position, reattached=True)
+        return self._attach(self._job_type(self._transport, Status._parse(job)), args, position)
+
+    def _attach(self, job: Job, args: Json, position: int | None) -> Session:
+        return Session(self._transport, job, args, position, reattached=True)
 
     def batch(self, id: str) -> Batch:
         """Finds a batch again, finished or not."""
         parts = re.fullmatch(r"([0-9]+)-([0-9a-f]+)", id)
         if not parts:
             raise ValueError(f"{id!r} is not the id of a batch, which looks like '12-9f3c0d1e5a7b'")
-        return _found_batch(self.attach(int(parts[1])), int(parts[2], 16))
+        return self.attach(int(parts[1]))._batch(int(parts[2], 16))
 
     def devices(self) -> list[Device]:
         return [Device._parse(device) for device in self._transport.call("ListDevices", {}).get("devices", ())]

@@ -47,15 +47,20 @@ class Job(Replays, Portable):
 
     def wait(self, timeout: Seconds | None = None) -> Status:
         """Waits for a final state. A TimeoutError leaves the job running."""
-        deadline = Deadline(timeout)
+        if not (status := self._final_status(Deadline(timeout))).state.final:
+            waiting = f", and waits for {status.waiting_for}" if status.waiting_for else ""
+            raise TimeoutError(f"job {self.id} is still {status.state}{waiting}")
+        return status
+
+    def _final_status(self, deadline: Deadline) -> Status:
+        """Returns the latest one instead once the deadline has passed."""
         self._line.confirm(deadline)
         status = self._line.status
         while not status.state.final:
             wait_s = deadline.remaining(_POLL_S)
             status = self._line.update("GetJob", {"waitMs": round(wait_s * 1000)}, wait_s, deadline)
-            if deadline.passed and not status.state.final:
-                waiting = f", and waits for {status.waiting_for}" if status.waiting_for else ""
-                raise TimeoutError(f"job {self.id} is still {status.state}{waiting}")
+            if deadline.passed:
+                break
         return status
 
     def result(self, timeout: Seconds | None = None) -> Any:

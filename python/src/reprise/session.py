@@ -24,7 +24,7 @@ from ._transport import Transport
 from ._wire import MAX_PAYLOAD_BYTES, Deadline, Json, Seconds, decode_payload, encode_json
 from .errors import ApiError, DeviceError, JobEnded, JobFailed, RepriseError, Unavailable
 from .job import Job
-from .records import LogReader, records_of
+from .records import LogReader, Record, records_of
 
 Program = str | Mapping[str, Any]
 """OpenQASM text for a quantum device, or a dict for an analog one."""
@@ -38,6 +38,7 @@ _MAX_COMMAND_BYTES = MAX_PAYLOAD_BYTES - (64 << 10)
 _REQUEST_BYTES = 1024
 # Until the session takes a message, it lies in a mailbox at up to ten times its size.
 _MAX_UNTAKEN_MESSAGES = 4
+_FIRST_RANDOM_TAG = 1 << 48
 # A batch waits for room in the session while more comes free at least this often.
 _ROOM_PATIENCE_S, _ROOM_POLL_S = 5.0, 0.5
 
@@ -219,7 +220,11 @@ class Batch:
 
     def done(self) -> bool:
         """Says whether every command has its outcome, without waiting. Raises JobEnded if some never will."""
-        return self.session._await(self._answers, Deadline(0))
+        return self._await(Deadline(0)).complete
+
+    def _await(self, deadline: Deadline) -> _Answers:
+        self.session._await(self._answers, deadline)
+        return self._answers
 
     def result(self, timeout: Seconds | None = None) -> list[Outcome]:
         """Waits for every outcome, and returns them in order. A failed command is an outcome too.
@@ -229,10 +234,10 @@ class Batch:
         return self._result(Deadline(timeout))
 
     def _result(self, deadline: Deadline) -> list[Outcome]:
-        if not self.session._await(self._answers, deadline):
-            raise self.session._still_busy(self._answers)
+        if not (answers := self._await(deadline)).complete:
+            raise self.session._still_busy(answers)
         self.session._check_trust()
-        return list(self.so_far().values())
+        return [outcome for _, outcome in sorted(answers.outcomes.items())]
 
     def cancel(self) -> None:
         """Gives each unfinished command the error ``cancelled``. The session and its other batches go on."""
@@ -280,6 +285,8 @@ class Session(Portable):
         self._args = args
         self._keys = devices if key is None else [key]
         self._position, self._reattached = key, reattached
+        self._counted: tuple[int, Iterator[int]] | None = None
+        """The process that opened it, and its tags."""
         self._twin: Session | None = None
         self._open: dict[int, _Answers] = {}
         self._receipts: _Receipts = {}
@@ -341,11 +348,7 @@ class Session(Portable):
 
     def hold(self, timeout: Seconds | None = None) -> Window:
         """Returns the session's window, booking one if it has none. The window may not have opened yet."""
-        deadline, key, tag = Deadline(timeout), self._key(), _new_tag()
-        self._cancel_partial()
-        answers = self._open[tag] = _Answers()
-        answers.posted = self._channel.send([{"hold": True}], key, tag)
-        if not self._await(answers, deadline):
+        if not (answers := self._hold(Deadline(timeout))).complete:
             raise self._still_busy(answers)
         assert answers.hold is not None
         if "error" in answers.hold:
@@ -353,6 +356,14 @@ class Session(Portable):
         window = answers.hold["window"]
         start, end = (datetime.fromtimestamp(window[edge], UTC) for edge in ("start", "end"))
         return Window(window["id"], window["device"], start, end)
+
+    def _hold(self, deadline: Deadline) -> _Answers:
+        key, tag = self._key(), self._new_tag()
+        self._cancel_partial()
+        answers = self._open[tag] = _Answers()
+        answers.posted = self._channel.send([{"hold": True}], key, tag)
+        self._await(answers, deadline)
+        return answers
 
     def run(
         self,
@@ -389,12 +400,14 @@ class Session(Portable):
         encoded = [_encode(each if isinstance(each, Command) else Command(each), shots) for each in commands]
         if not encoded:
             raise ValueError("there is nothing to run; give at least one program")
-        messages, deadline = _messages(encoded, rules), deadline or Deadline(None)
+        return self._queue(_messages(encoded, rules), deadline or Deadline(None))
+
+    def _queue(self, messages: list[Json], deadline: Deadline) -> Batch:
         most_free, patience = -1, Deadline(None)
         while True:
-            key, tag = self._key(), _new_tag()
+            key, tag = self._key(), self._new_tag()
             self._cancel_partial()
-            answers = self._open[tag] = _Answers(len(encoded))
+            answers = self._open[tag] = _Answers(messages[0]["total"])
             try:
                 free = self._offer(messages, key, tag, deadline)
             except BaseException:
@@ -460,9 +473,10 @@ class Session(Portable):
         # Outcomes are pushed before the log has them.
         log = LogReader(self.job._line, self.id, ["sent"])
         records = chain.from_iterable(map(records_of, chain(log.blocks(self._channel.last_epoch), log.blocks())))
-        replies = (record.fields for record in records if "payload" in record.fields)
-        tags = dict.fromkeys(reply.get("tag", 0) for reply in replies if "index" in reply["payload"])
-        return [_found_batch(reader, tag) for tag in tags]
+        return [reader._batch(tag) for tag in tags_in(records)]
+
+    def _batch(self, tag: int) -> Batch:
+        return _found_batch(self, tag)
 
     def close(self) -> None:
         """Ends the session once its queued commands have run, without waiting. Their outcomes stay readable."""
@@ -474,9 +488,12 @@ class Session(Portable):
 
     def cancel(self) -> None:
         """Ends the session now. Commands without an outcome never get one."""
+        self._abandon()
+        self.job.cancel()
+
+    def _abandon(self) -> None:
         self._mark_closed()
         self._channel.close()
-        self.job.cancel()
 
     def _mark_used(self) -> Self:
         left_open.sessions[self._channel.recovery, self.id, self._keys[0]] = self._transport
@@ -486,6 +503,12 @@ class Session(Portable):
         self._closed = True
         for key in self._keys:
             left_open.sessions.pop((self._channel.recovery, self.id, key), None)
+
+    def _new_tag(self) -> int:
+        """The process that opened a session counts, so that equal runs are equal. No other knows how far it is."""
+        if self._counted and self._counted[0] == os.getpid():
+            return next(self._counted[1])
+        return _FIRST_RANDOM_TAG + secrets.randbits(48)
 
     def _key(self) -> int:
         """Which of the job's sessions a new request is for."""
@@ -523,11 +546,9 @@ class Session(Portable):
     def _answers(self, tag: int) -> _Answers:
         return self._open.setdefault(tag, _Answers())
 
-    def _await(self, answers: _Answers, deadline: Deadline) -> bool:
-        """Says whether the answers were complete in time."""
+    def _await(self, answers: _Answers, deadline: Deadline) -> None:
         self._channel.wait(lambda: answers.complete or None, self._file, deadline, answers.posted)
         self._hang_up_if_done()
-        return answers.complete
 
     def _file(self, reply: Json, _epoch: int) -> None:
         if (tag := int(reply.get("tag", 0))) < 0:
@@ -543,9 +564,10 @@ class Session(Portable):
             self._channel.close()
 
 
-def _new_tag() -> int:
-    """Tags are random, since a client that reattaches or forks cannot know those of requests under way."""
-    return 1 + secrets.randbits(48)
+def tags_in(records: Iterable[Record]) -> list[int]:
+    """The tags of the batches that a session's records answer, oldest first."""
+    replies = (record.fields for record in records if "payload" in record.fields)
+    return list(dict.fromkeys(reply.get("tag", 0) for reply in replies if "index" in reply["payload"]))
 
 
 class _NotANumber(TypeError, ValueError):
@@ -631,6 +653,5 @@ class Together(tuple[Session, ...]):
             elif issubclass(failure, TimeoutError):
                 session.__exit__(failure, error)
             else:
-                session._mark_closed()
-                session._channel.close()
+                session._abandon()
         self[0].__exit__(failure, error)

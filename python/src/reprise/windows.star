@@ -131,6 +131,11 @@ def let_go(state, args, rule):
     log("detached", rule = rule, id = window.id)
     state.update(window = None, lost = rule, revoked = window if interrupted else None)
 
+def leave(state, args, rule):
+    """Gives back all that a session has."""
+    if state["window"] or state["revoked"]:
+        let_go(state, args, rule)
+
 def note_times(state, window):
     """The grid may have brought a window forward while its commands waited. Says whether it is still held."""
     current = refresh(window)

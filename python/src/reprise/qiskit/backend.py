@@ -13,6 +13,7 @@ from qiskit.transpiler import Target
 from qiskit.transpiler.preset_passmanagers.plugin import list_stage_plugins
 
 from .._bookings import takes_commands
+from .._script import strands
 from .._wire import Json, Seconds, seconds_of
 from ..client import Client, JobOptions, connect
 from ..errors import ApiError
@@ -67,6 +68,7 @@ class RepriseBackend(BackendV2):
         if not self._devices:
             raise BackendNotFound("not_found", f"there is no quantum device {device!r}; Client.devices() lists them")
         self._target: Target | None = None
+        self._describing = strands.shared("target")
         self._device = device
         self._seconds = seconds
         self._move = move
@@ -85,7 +87,8 @@ class RepriseBackend(BackendV2):
     def target(self) -> Target:
         """The device's own, as it was when first read. For any device, theirs if they agree, or else all gates."""
         if self._target is None:
-            self._target = target_of(self._described(), min(each.size for each in self._devices))
+            with strands.entered(self._describing):
+                self._target = target_of(self._described(), min(each.size for each in self._devices))
         return self._target
 
     def _described(self) -> DeviceTarget:

@@ -1,0 +1,136 @@
+package commands
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/cli/format"
+	"github.com/reprise-grid/reprise/internal/script"
+	"github.com/reprise-grid/reprise/internal/script/process"
+	"github.com/reprise-grid/reprise/internal/script/record"
+)
+
+type runOptions struct {
+	spec    reprisev1.JobSpec
+	inputs  []string
+	python  string
+	threads uint16
+	resume  uint64
+}
+
+func newRunCommand() *cobra.Command {
+	o := new(runOptions)
+	command := connected(&cobra.Command{
+		Use:   "run FILE.py [-- ARGS]",
+		Short: "Run a Python script here, as a job that can be resumed and rerun",
+		Long: "Run a Python script here, as one job. The job records the script, its inputs, its commands and its output.\n" +
+			"After a crash or Ctrl-C, --resume starts it again against that record, and no command runs twice.\n\n" +
+			"The exit code is 0 only if the job succeeds.",
+		Example: "  reprise run examples/vqe_scipy.py\n  reprise run fit.py --input data.csv -- --rounds 20\n  reprise run --resume 12",
+		Args:    o.checkArguments,
+	}, o.run)
+	flags := command.Flags()
+	flags.Uint64Var(&o.resume, "resume", 0, "go on with this `job`, from its record")
+	flags.StringVar(&o.python, "python", "python3", "the `interpreter`")
+	flags.StringArrayVar(&o.inputs, "input", nil, "record the file or folder at this `PATH`, and put it beside the script")
+	flags.Uint16Var(&o.threads, "threads", 1, "threads for BLAS, OpenMP and Qiskit; with more than 1, their sums may not repeat")
+	flags.StringVar(&o.spec.Name, "name", "", "a name to show in lists (default: the script's)")
+	flags.StringVar(&o.spec.Project, "project", "", "the project that pays for the script's sessions")
+	flags.Uint64Var(&o.spec.Seed, "seed", 0, "seed the generators that the script leaves unseeded (default: the job's number)")
+	for _, recorded := range []string{"input", "threads", "name", "project", "seed"} {
+		command.MarkFlagsMutuallyExclusive("resume", recorded)
+	}
+	return command
+}
+
+func (o *runOptions) checkArguments(command *cobra.Command, args []string) error {
+	switch dash := command.ArgsLenAtDash(); {
+	case command.Flags().Changed("resume") && len(args) > 0:
+		return errors.New("--resume takes the script and its arguments from the job's record")
+	case command.Flags().Changed("resume"):
+		return nil
+	case dash != 1 && (dash >= 0 || len(args) != 1):
+		return errors.New("name one script, and put its own arguments after --")
+	case strings.HasSuffix(args[0], ".star"):
+		return errors.New("a Starlark program runs in the cluster; start it with `reprise submit`")
+	case o.threads == 0:
+		return errors.New("--threads must be 1 or more")
+	}
+	return nil
+}
+
+func (o *runOptions) run(ctx context.Context, r remote, args []string) error {
+	if _, err := process.FindPython(o.python); err != nil {
+		return err
+	}
+	if len(args) == 0 {
+		job, err := r.api.Job(ctx, o.resume)
+		if err != nil {
+			return err
+		}
+		return r.runScript(ctx, job, nil, o.python)
+	}
+	bundle, err := script.Pack(args[0], o.inputs, args[1:])
+	if err != nil {
+		return err
+	}
+	if bundle.Manifest.Threads = int(o.threads); r.command.Flags().Changed("seed") && o.spec.Seed == 0 {
+		o.spec.Seed = zeroSeed
+	}
+	job, err := script.Submit(ctx, r.patient(), bundle, &o.spec)
+	if err != nil {
+		return err
+	}
+	return r.runScript(ctx, job, bundle, o.python)
+}
+
+// runScript runs a job's script here, and prints what came of it. The bundle is as for script.Run.
+func (r remote) runScript(ctx context.Context, job *reprisev1.Job, bundle *script.Bundle, python string) error {
+	stdout := &lineEnder{Writer: r.command.OutOrStdout()}
+	note := func(text string) { r.note("%s", format.Text(text)) }
+	job, err := script.Run(ctx, r.api, job, bundle, script.Options{Python: python, Stdout: stdout, Stderr: r.command.ErrOrStderr(), Note: note})
+	if r.json() {
+		stdout.endLine()
+	}
+	if err == nil {
+		// Standard output is the script's.
+		if !r.json() {
+			r.command.SetOut(r.command.ErrOrStderr())
+		}
+		return r.showOutcome(job)
+	}
+	state := format.State(job)
+	if _, interrupted := errors.AsType[*script.Interruption](err); interrupted {
+		state, err = record.Interrupted, fmt.Errorf("job %d is interrupted: %w\n`reprise run --resume %d` goes on, and `reprise cancel %d` ends it", job.Id, err, job.Id, job.Id)
+	}
+	if r.json() {
+		difference, _ := errors.AsType[*script.Difference](err)
+		err = errors.Join(err, r.result(object("job", job.Id, "state", state, "result", nil, "error", err.Error(), "difference", difference), ""))
+	}
+	return err
+}
+
+// lineEnder lets what follows a script's output start on a line of its own.
+type lineEnder struct {
+	io.Writer
+	inLine bool
+}
+
+func (w *lineEnder) Write(text []byte) (int, error) {
+	if len(text) > 0 {
+		w.inLine = text[len(text)-1] != '\n'
+	}
+	return w.Writer.Write(text)
+}
+
+func (w *lineEnder) endLine() {
+	if w.inLine {
+		fmt.Fprintln(w)
+	}
+}

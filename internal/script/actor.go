@@ -1,0 +1,191 @@
+package script
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/reprise-grid/reprise/internal/script/record"
+)
+
+const (
+	// A longer answer is stored as a file.
+	maxInlineBytes = 16 << 10
+	// Each poll is logged, so one that repeats a fruitless one waits this long for news.
+	pollGap = 20 * time.Millisecond
+	// A thread waits this long for another to claim the recorded commands that it asks for.
+	claimPatience, claimPoll = time.Minute, 10 * time.Millisecond
+	// sharedMark is in the name of a strand that several threads or processes may run, and that has one answer for all.
+	sharedMark = "/shared:"
+)
+
+// progress answers a poll.
+type progress struct {
+	Replies  int  `json:"replies"`
+	Complete bool `json:"complete"`
+	// New and Ended are for a batch of another job: the replies that the script lacks, and that job if it has ended.
+	New   []string        `json:"new,omitempty"`
+	Ended json.RawMessage `json:"ended,omitempty"`
+}
+
+// actor carries out the requests that a record lacks, and logs each with its answer.
+type actor struct {
+	link     *link
+	batches  *batches
+	playback *playback
+	outside  *outside
+	lender   *lender
+	// polled has the time of each batch's last fruitless poll.
+	polled sync.Map
+	// shared has this incarnation's answers in shared strands, by place.
+	shared  sync.Map
+	sharing singleflight.Group
+}
+
+func newActor(ctx context.Context, l *link, h *host) (a *actor, err error) {
+	a = &actor{link: l, batches: h.batches, playback: h.playback, outside: newOutside(l, h.record)}
+	if old := h.record.Manifest.Continues; old != 0 {
+		a.lender, err = newLender(ctx, l.api, old, h.record.Entries)
+	}
+	return a, err
+}
+
+func (a *actor) act(ctx context.Context, asked *request) ([]byte, error) {
+	if !strings.Contains(asked.Strand, sharedMark) {
+		return a.actOnce(ctx, asked)
+	}
+	key := fmt.Sprint(asked.Place, asked.Hash)
+	answer, err, _ := a.sharing.Do(key, func() (any, error) {
+		if answer, given := a.shared.Load(key); given {
+			return answer, nil
+		}
+		answer, err := a.actOnce(ctx, asked)
+		if err == nil {
+			a.shared.Store(key, answer)
+		}
+		return answer, err
+	})
+	return answer.([]byte), err
+}
+
+// actOnce sends a request's effects with its entry, so that the job takes both or neither.
+func (a *actor) actOnce(ctx context.Context, asked *request) (answer []byte, err error) {
+	var effects []message
+	entry := asked.Entry
+	if answer, effects, entry.Borrowed = a.lender.lend(asked); entry.Borrowed {
+		a.takeBorrowed(asked, effects)
+	} else if answer, effects, err = a.carryOut(ctx, asked); err != nil {
+		return nil, err
+	}
+	// A step's result comes in base64.
+	if len(answer) > MaxFileBytes/3*4+maxInlineBytes {
+		answer = refusal(connect.CodeResourceExhausted, "the answer is over the %d MiB that a script's record takes; ask for less", MaxFileBytes>>20)
+	}
+	if entry.Answer, entry.AnswerFile = "", ""; len(answer) > maxInlineBytes {
+		entry.AnswerFile = a.link.store(answer)
+	} else {
+		entry.Answer = string(answer)
+	}
+	if len(effects) == 0 {
+		effects = []message{{}}
+	}
+	last := &effects[len(effects)-1]
+	last.Log = append(last.Log, [2]any{record.EntryName, entry})
+	a.link.post(effects...)
+	return answer, nil
+}
+
+func (a *actor) takeBorrowed(asked *request, replies []message) {
+	if len(replies) > 0 {
+		a.batches.expect(asked.Tag(), 0, 0, 0)
+	}
+	for _, m := range replies {
+		a.batches.add(asked.Tag(), string(m.Borrowed))
+	}
+}
+
+func (a *actor) carryOut(ctx context.Context, asked *request) (answer []byte, effects []message, err error) {
+	switch asked.Op {
+	case record.OpOpen:
+		effects = []message{{Open: asked.Body, Session: asked.Tag()}}
+	case record.OpHold, record.OpSubmit:
+		return a.submit(ctx, asked)
+	case record.OpCancel:
+		effects = a.cancel(asked)
+	case record.OpClose:
+		effects = []message{{Session: asked.Session, Key: asked.Key, Request: []byte(`{"close":"closed"}`)}}
+	case record.OpEmit:
+		effects = []message{logged(asked.Name, asked.Body)}
+	case record.OpStep:
+		answer = asked.Body
+	case record.OpNow:
+		answer = encode(float64(time.Now().UnixMicro()) / 1e6)
+	case record.OpSleep:
+		rest, cancel := asked.within(ctx, 0)
+		defer cancel()
+		<-rest.Done()
+		err = ctx.Err()
+	case record.OpPoll:
+		answer, err = a.poll(ctx, asked)
+	default:
+		answer, err = a.outside.answer(ctx, asked)
+	}
+	return answer, effects, err
+}
+
+// within returns a context that ends at the request's timeout, but not before the least time.
+func (r *request) within(ctx context.Context, least time.Duration) (context.Context, context.CancelFunc) {
+	if r.Timeout == nil {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, max(least, time.Duration(min(*r.Timeout, forever.Seconds())*float64(time.Second))))
+}
+
+func (a *actor) submit(ctx context.Context, asked *request) (answer []byte, effects []message, err error) {
+	for began := time.Now(); ctx.Err() == nil; time.Sleep(claimPoll) {
+		other := a.playback.paidElsewhere(&asked.Entry)
+		if other == nil {
+			break
+		}
+		if time.Since(began) > claimPatience {
+			return nil, nil, &Difference{&asked.Entry, other}
+		}
+	}
+	for _, part := range asked.Many {
+		effects = append(effects, message{Session: asked.Session, Key: asked.Key, Request: part, tag: asked.Tag()})
+	}
+	return nil, effects, a.batches.admit(ctx, asked)
+}
+
+func (a *actor) cancel(asked *request) (effects []message) {
+	for _, tag := range a.batches.meantBy(asked) {
+		if b, _ := a.batches.get(tag); !b.complete && b.session != 0 {
+			effects = append(effects, message{Session: b.session, Key: b.key, Request: []byte(`{"cancel":true}`), tag: tag})
+		}
+	}
+	return effects
+}
+
+func (a *actor) poll(ctx context.Context, asked *request) ([]byte, error) {
+	if asked.Job != 0 {
+		return a.outside.answer(ctx, asked)
+	}
+	var least time.Duration
+	if last, repeats := a.polled.LoadAndDelete(asked.Batch); repeats {
+		least = pollGap - time.Since(last.(time.Time))
+	}
+	patience, cancel := asked.within(ctx, least)
+	defer cancel()
+	complete := a.batches.await(patience, asked)
+	b, _ := a.batches.get(asked.Batch)
+	if complete = complete || b.complete; !complete {
+		a.polled.Store(asked.Batch, time.Now())
+	}
+	return encode(progress{Replies: len(b.replies), Complete: complete}), ctx.Err()
+}

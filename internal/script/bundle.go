@@ -1,0 +1,169 @@
+package script
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/reprise-grid/reprise/internal/script/record"
+)
+
+const (
+	// MaxFileBytes bounds a script, its modules and its inputs together, and also each answer, since the journal holds them.
+	MaxFileBytes = 32 << 20
+	maxFiles     = 2000
+)
+
+// Bundle is a script with all that it needs.
+type Bundle struct {
+	Manifest record.Manifest
+	// Files has their content, by hash.
+	Files map[string][]byte
+	// Folder is where the script lies.
+	Folder string
+
+	bytes int64
+}
+
+// Pack reads a script, the modules beside it that it imports, and its inputs, which are files or folders.
+// An input lies beside the script under its own name, and also at its path if that leads down from the working folder.
+func Pack(file string, inputs, args []string) (*Bundle, error) {
+	if !utf8.ValidString(strings.Join(args, " ")) {
+		return nil, errors.New("an argument is not UTF-8 text; use a UTF-8 locale")
+	}
+	folder, err := filepath.Abs(filepath.Dir(file))
+	if err != nil {
+		return nil, err
+	}
+	b := &Bundle{Folder: folder, Files: map[string][]byte{}}
+	b.Manifest = record.Manifest{Format: record.Version, Main: filepath.Base(file), Args: slices.Clone(args), Threads: 1}
+	if err := b.addModule(b.Manifest.Main); err != nil {
+		return nil, err
+	}
+	for _, input := range inputs {
+		if err := b.addInput(input); err != nil {
+			return nil, err
+		}
+	}
+	return b, nil
+}
+
+func (b *Bundle) addInput(input string) error {
+	whole, err := filepath.Abs(input)
+	if err != nil {
+		return err
+	}
+	name := filepath.Base(whole)
+	if err := b.addTree(name, input); err != nil {
+		return err
+	}
+	if filepath.IsLocal(input) {
+		return b.addTree(path.Clean(input), input)
+	}
+	// Any other path means nothing on the next machine.
+	for i, arg := range b.Manifest.Args {
+		if flag, isInput := strings.CutSuffix(arg, input); isInput && (flag == "" || strings.HasSuffix(flag, "=")) {
+			b.Manifest.Args[i] = flag + name
+		}
+	}
+	return nil
+}
+
+func (b *Bundle) addTree(name, from string) error {
+	if !isFolder(from) {
+		_, err := b.add(name, from, true)
+		return err
+	}
+	entries, err := os.ReadDir(from)
+	for _, entry := range entries {
+		if err == nil && entry.Name() != bytecodeFolder {
+			err = b.addTree(path.Join(name, entry.Name()), filepath.Join(from, entry.Name()))
+		}
+	}
+	return err
+}
+
+func isFolder(path string) bool {
+	found, err := os.Stat(path)
+	return err == nil && found.IsDir()
+}
+
+func (b *Bundle) find(name string) int {
+	return slices.IndexFunc(b.Manifest.Files, func(f record.File) bool { return f.Name == name })
+}
+
+func (b *Bundle) add(name, from string, input bool) ([]byte, error) {
+	tooLarge := fmt.Errorf("with %s, the script and its inputs pass the limit of %d MiB or %d files; have the script read large data from where it lies",
+		from, MaxFileBytes>>20, maxFiles)
+	switch found, err := os.Stat(from); {
+	case err != nil:
+		return nil, err
+	case !found.Mode().IsRegular():
+		return nil, fmt.Errorf("%s is not a plain file", from)
+	case !utf8.ValidString(name):
+		return nil, fmt.Errorf("the name %q is not UTF-8 text; rename the file", name)
+	case found.Size() > MaxFileBytes:
+		return nil, tooLarge
+	}
+	content, err := os.ReadFile(from)
+	if err != nil {
+		return nil, err
+	}
+	file := record.File{Name: name, SHA256: record.Hash(content), Size: len(content), Input: input}
+	if at := b.find(name); at < 0 {
+		b.Manifest.Files = append(b.Manifest.Files, file)
+	} else if b.Manifest.Files[at].SHA256 != file.SHA256 {
+		return nil, fmt.Errorf("two different files would lie beside the script as %s; rename %s", name, from)
+	}
+	if _, stored := b.Files[file.SHA256]; !stored {
+		b.Files[file.SHA256], b.bytes = content, b.bytes+int64(len(content))
+	}
+	if b.bytes > MaxFileBytes || len(b.Manifest.Files) > maxFiles {
+		return nil, tooLarge
+	}
+	return content, nil
+}
+
+var (
+	// imports matches an import statement with its further lines, or a call of import_module.
+	imports = regexp.MustCompile(`(?m)(?:^|[:;\r\x{feff}])[ \t]*(?:from[ \t.][^\n#]*?)?\bimport\b(?:\\\r?\n|\((?:#.*|[^)#])*\)|[^\n#])*|import_module\([^)]*\)`)
+	word    = regexp.MustCompile(`[\pL_][\pL\pN_]*`)
+)
+
+// addModule adds a source file, and every module that the words of one of its imports could name.
+func (b *Bundle) addModule(name string) error {
+	source, err := b.add(name, filepath.Join(b.Folder, name), false)
+	for _, statement := range imports.FindAllString(string(source), -1) {
+		words := append(word.FindAllString(statement, -1), "__init__")
+		// A relative import may start from any folder above the file.
+		for folder := name; folder != "." && err == nil; {
+			folder = path.Dir(folder)
+			err = b.addNamed(folder, words)
+		}
+	}
+	return err
+}
+
+func (b *Bundle) addNamed(folder string, words []string) error {
+	for i, each := range words {
+		name := path.Join(folder, each)
+		if _, err := fs.Stat(os.DirFS(b.Folder), name+".py"); err == nil && b.find(name+".py") < 0 {
+			if err := b.addModule(name + ".py"); err != nil {
+				return err
+			}
+		}
+		if isFolder(filepath.Join(b.Folder, name)) {
+			if err := b.addNamed(name, words[i+1:]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,322 @@
+package script
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/script/process"
+	"github.com/reprise-grid/reprise/internal/script/record"
+)
+
+// Options say how a script is started here.
+type Options struct {
+	// Python is the interpreter. The default is python3.
+	Python string
+	// Stdout and Stderr get all that the script prints, also what its record has already.
+	Stdout, Stderr io.Writer
+	// Note, if set, gets what the user should know.
+	Note func(text string)
+}
+
+func (o Options) note(format string, args ...any) {
+	if o.Note != nil {
+		o.Note(fmt.Sprintf(format, args...))
+	}
+}
+
+// These requests have no place and no entry, since the record settles their answers, or they want none.
+const (
+	opHello  = "hello"
+	opWait   = "wait"
+	opResult = "result"
+	opRaised = "raised"
+)
+
+// request is what python/src/reprise/_script/host.py sends.
+type request struct {
+	record.Entry
+	// Batch is the tag of the batch that is meant, of whose replies the script Has some. Without one, a wait is for the whole session.
+	Batch int64 `json:"batch"`
+	Has   int   `json:"has"`
+	// Job is set if the batch is another job's.
+	Job uint64 `json:"job"`
+	// Timeout is in seconds. Nil never passes.
+	Timeout *float64 `json:"timeout"`
+	// Name is that of a method, a step's strand, a sender or an emitted value.
+	Name string            `json:"name"`
+	Body json.RawMessage   `json:"body"`
+	Many []json.RawMessage `json:"many"`
+}
+
+type response struct {
+	Answer  json.RawMessage `json:"answer,omitempty"`
+	Replies []string        `json:"replies,omitempty"`
+}
+
+// refusal is the answer that the script's client raises.
+func refusal(code connect.Code, format string, args ...any) []byte {
+	return encode(map[string]any{"refused": map[string]string{"code": code.String(), "message": fmt.Sprintf(format, args...)}})
+}
+
+// host answers one start of a script.
+type host struct {
+	*transcript
+	options  Options
+	record   *record.Record
+	playback *playback
+	batches  *batches
+	// act answers a request that the record lacks. It is nil in a rerun.
+	act func(context.Context, *request) ([]byte, error)
+	// greet gets the script's environment.
+	greet func(record.Environment)
+	// changed says that the program is not the recorded one, so that its steps and emitted values are its own.
+	changed bool
+	stop    context.CancelCauseFunc
+
+	mu      sync.Mutex
+	began   bool
+	raised  record.End
+	results results
+	outcome Outcome
+}
+
+func newHost(r *record.Record, replies *batches, o Options, keep func([]record.Line)) *host {
+	for _, e := range r.Entries {
+		if hasReplies(&e) {
+			replies.expect(e.Tag(), 0, 0, 0)
+			for _, reply := range r.Replies[e.Tag()] {
+				replies.add(e.Tag(), reply)
+			}
+		}
+	}
+	return &host{transcript: newTranscript(r.Output, o, keep), options: o, record: r, playback: newPlayback(r.Entries), batches: replies}
+}
+
+// hasReplies reports whether an entry is a request that a session took.
+func hasReplies(e *record.Entry) bool {
+	return (e.Op == record.OpSubmit || e.Op == record.OpHold) && e.Answer == ""
+}
+
+// run starts the script, and returns once it is gone. The error says why it did not reach its own end, and may be a *Difference.
+func (h *host) run(ctx context.Context, python *process.Python, manifest *record.Manifest, at site) (end record.End, err error) {
+	ctx, h.stop = context.WithCancelCause(ctx)
+	defer h.stop(nil)
+	defer func() { h.transcript.close(err == nil) }()
+	ending, err := python.Run(ctx, process.Script{
+		Path: filepath.Join(at.folder, manifest.Main), Dir: at.working, Args: manifest.Args, Threads: manifest.Threads, Setting: settingOf(h.record.Job),
+	}, h)
+	switch {
+	case ctx.Err() != nil:
+		return end, context.Cause(ctx)
+	case err != nil:
+		return end, err
+	case ending.Signal != 0:
+		return end, fmt.Errorf("its script was ended by signal %d (%v)", int(ending.Signal), ending.Signal)
+	case !h.began:
+		return end, fmt.Errorf("the interpreter exited with status %d before the script began", ending.Status)
+	case ending.Status != 0:
+		end = h.raised
+		end.Error = cmp.Or(end.Error, fmt.Sprintf("the script exited with status %d", ending.Status))
+	}
+	if short := h.playback.shortfall(ending.Status == 0); short != nil && !h.changed {
+		return end, short
+	}
+	return end, nil
+}
+
+// settingOf is what a script knows of its job from the start, and so has nothing that changes.
+func settingOf(job *reprisev1.Job) any {
+	spec := proto.CloneOf(job.Spec)
+	spec.ArgsJson, spec.SharedWith, spec.Project = "", nil, cmp.Or(job.AskedProject, spec.Project)
+	begun := &reprisev1.Job{
+		Id: job.Id, Owner: job.Owner, Spec: spec, State: reprisev1.JobState_JOB_STATE_RUNNING,
+		ProgramHash: job.ProgramHash, StartEpoch: job.StartEpoch, SubmittedAt: job.SubmittedAt,
+	}
+	return map[string]any{"seed": record.SeedOf(job), "job": jsonOf(begun), "max_bytes": MaxFileBytes}
+}
+
+// jsonOf writes a message that has come from the API or the journal, and so is valid.
+func jsonOf(message proto.Message) json.RawMessage {
+	return json.RawMessage(protojson.MarshalOptions{}.Format(message))
+}
+
+// Answer is that of process.Host. Any failure ends the script, so that none of its handlers acts on what the record does not show.
+func (h *host) Answer(ctx context.Context, text []byte) []byte {
+	var (
+		asked request
+		given response
+	)
+	err := json.Unmarshal(text, &asked)
+	if err == nil {
+		given, err = h.respond(ctx, &asked)
+	}
+	if err == nil {
+		return encode(given)
+	}
+	if ctx.Err() == nil {
+		h.stop(err)
+	}
+	return nil
+}
+
+func (h *host) respond(ctx context.Context, asked *request) (given response, err error) {
+	if _, known := h.batches.get(asked.Batch); asked.Batch != 0 && asked.Job == 0 && !known {
+		return response{Answer: refusal(connect.CodeNotFound, "job %d has no batch %x", h.record.Job.Id, asked.Batch)}, nil
+	}
+	switch asked.Op {
+	case opWait:
+		return h.wait(ctx, asked)
+	case opHello, opResult, opRaised:
+		return given, h.hear(asked)
+	}
+	h.reach(asked.Place)
+	if given.Answer, err = h.answer(ctx, asked); err != nil {
+		return given, err
+	}
+	switch {
+	case asked.Op == record.OpEmit:
+		err = h.hear(asked)
+	case asked.Op == record.OpPoll && asked.Job == 0:
+		var seen progress
+		b, _ := h.batches.get(asked.Batch)
+		if err = json.Unmarshal(given.Answer, &seen); seen.Replies > len(b.replies) {
+			return given, &Difference{Asked: &asked.Entry}
+		}
+		given.Replies = between(b.replies, asked.Has, seen.Replies)
+	}
+	return given, err
+}
+
+func between(replies []string, from, to int) []string {
+	if from < 0 || from >= to {
+		return nil
+	}
+	return replies[from:to]
+}
+
+// answer gives the record's answer if it has one, and otherwise acts.
+func (h *host) answer(ctx context.Context, asked *request) ([]byte, error) {
+	computed := asked.Op == record.OpStep || asked.Op == record.OpEmit
+	var found *record.Entry
+	if !computed || !h.changed {
+		var err error
+		if found, err = h.playback.play(&asked.Entry); err != nil {
+			return nil, err
+		}
+	}
+	h.count(asked, found)
+	switch {
+	case found != nil:
+		return h.record.AnswerOf(found), h.replayed(ctx, asked, found)
+	case asked.Op == record.OpStep && asked.Body == nil: // It asks again with its result.
+		return nil, nil
+	case h.act != nil:
+		return h.act(ctx, asked)
+	case computed:
+		return nil, nil
+	}
+	return nil, &Difference{Asked: &asked.Entry}
+}
+
+func (h *host) count(asked *request, found *record.Entry) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch {
+	case asked.Op == record.OpStep && found != nil:
+		h.outcome.StepsRead++
+	case asked.Op == record.OpStep && asked.Body != nil:
+		h.outcome.StepsComputed++
+	case found != nil && hasReplies(found):
+		h.outcome.Commands += found.Commands
+	}
+}
+
+// replayed does what is left to do for a request that the record has answered.
+func (h *host) replayed(ctx context.Context, asked *request, found *record.Entry) error {
+	if asked.Op == record.OpStep {
+		h.playback.skip(asked.Name)
+		if lines := h.repeat(asked.Name); h.act == nil {
+			h.keep(lines)
+		}
+	}
+	if hasReplies(found) && h.act != nil {
+		return h.batches.admit(ctx, asked)
+	}
+	return nil
+}
+
+// wait returns once a batch is complete, or all of a session's are.
+func (h *host) wait(ctx context.Context, asked *request) (response, error) {
+	b, known := h.batches.get(asked.Batch)
+	if h.act == nil && known && !b.complete {
+		return response{}, &Difference{Asked: h.playback.entryOf(asked.Batch)}
+	}
+	if !h.batches.await(ctx, asked) {
+		return response{}, ctx.Err()
+	}
+	b, _ = h.batches.get(asked.Batch)
+	return response{Replies: between(b.replies, asked.Has, len(b.replies))}, nil
+}
+
+// hear takes what a script says of itself.
+func (h *host) hear(asked *request) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch asked.Op {
+	case opRaised:
+		return json.Unmarshal(asked.Body, &h.raised)
+	case opResult:
+		h.results.stated = asked.Body
+	case record.OpEmit:
+		h.results.emit(asked)
+		if h.act == nil {
+			h.outcome.Emitted = append(h.outcome.Emitted, Emitted{asked.Name, asked.Body})
+		}
+	case opHello:
+		var here record.Environment
+		if err := json.Unmarshal(asked.Body, &here); err != nil {
+			return errors.Join(errors.New("the script's client cannot be understood"), err)
+		}
+		if h.began = true; h.greet != nil {
+			h.greet(here)
+		}
+		if changes := changesSince(h.record.Environments, here); changes != nil {
+			h.options.note("The job began with %s. If that changes what the script asks, it stops there.", strings.Join(changes, ", "))
+		}
+	}
+	return nil
+}
+
+// changesSince lists the first few things that are no longer as in the first environment.
+func changesSince(earlier []record.Environment, here record.Environment) (changes []string) {
+	const most = 8
+	if len(earlier) == 0 {
+		return nil
+	}
+	compare := func(name, then, now string) {
+		if then != now && len(changes) < most {
+			changes = append(changes, fmt.Sprintf("%s %s (here: %s)", name, then, cmp.Or(now, "none")))
+		}
+	}
+	first := earlier[0]
+	compare("Python", first.Python, here.Python)
+	compare("the platform", first.Platform, here.Platform)
+	for _, name := range slices.Sorted(maps.Keys(first.Packages)) {
+		compare(name, first.Packages[name], here.Packages[name])
+	}
+	return changes
+}

@@ -1,0 +1,80 @@
+package script
+
+import (
+	"context"
+	"sync"
+
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/script/record"
+)
+
+// lender gives a continuation the answers of the job that it continues. A strand borrows until its first request that the old one did not make.
+type lender struct {
+	record  *record.Record
+	entries map[record.Place]*record.Entry
+
+	mu     sync.Mutex
+	parted map[string]bool
+	// lent has the tags of the batches that were borrowed.
+	lent map[int64]bool
+}
+
+// newLender reads the old job. own are the entries that the continuation has already.
+func newLender(ctx context.Context, api *client.Client, old uint64, own []record.Entry) (*lender, error) {
+	job, err := api.Job(ctx, old)
+	if err != nil {
+		return nil, err
+	}
+	r, err := record.Read(ctx, api, job, job.EndEpoch)
+	if err != nil {
+		return nil, err
+	}
+	l := &lender{record: r, entries: newPlayback(r.Entries).entries, parted: map[string]bool{}, lent: map[int64]bool{}}
+	for i := range own {
+		l.note(&own[i], own[i].Borrowed)
+	}
+	return l, nil
+}
+
+// ownOps are always carried out by the continuation itself.
+var ownOps = map[string]bool{record.OpOpen: true, record.OpClose: true, record.OpCancel: true, record.OpStep: true, record.OpEmit: true}
+
+func (l *lender) same(e *record.Entry) bool {
+	old := l.entries[e.Place]
+	return old != nil && old.SameRequest(e)
+}
+
+func (l *lender) note(e *record.Entry, borrowed bool) {
+	if borrowed {
+		l.lent[e.Tag()] = true
+	} else if e.Op != record.OpStep && (!ownOps[e.Op] || !l.same(e)) {
+		l.parted[e.Strand] = true
+	}
+}
+
+// lend returns the old answer to a request, and the messages that log its replies. A nil lender lends nothing.
+func (l *lender) lend(asked *request) (answer []byte, replies []message, lent bool) {
+	if l == nil {
+		return nil, nil, false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	defer func() { l.note(&asked.Entry, lent) }()
+	pollsOwn := asked.Op == record.OpPoll && asked.Job == 0 && asked.Batch != 0 && !l.lent[asked.Batch]
+	// The old sender has used numbers that this one would give to new messages.
+	if ownOps[asked.Op] || asked.Op == record.OpSend || l.parted[asked.Strand] || !l.same(&asked.Entry) || pollsOwn {
+		return nil, nil, false
+	}
+	old := l.entries[asked.Place]
+	if hasReplies(old) {
+		b := newBatch()
+		for _, reply := range l.record.Replies[old.Tag()] {
+			b.add(reply)
+			replies = append(replies, message{Session: asked.Session, Key: asked.Key, Borrowed: []byte(reply), tag: old.Tag()})
+		}
+		if !b.complete {
+			return nil, nil, false
+		}
+	}
+	return l.record.AnswerOf(old), replies, true
+}

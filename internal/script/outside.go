@@ -1,0 +1,159 @@
+package script
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"reflect"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/script/record"
+)
+
+const (
+	// waitMethod is GetJob, once the job has ended or the timeout has passed.
+	waitMethod = "Wait"
+	// A stream gets this long at one node before another is asked too.
+	streamTime = time.Minute
+)
+
+// outside answers what a script asks of the cluster beyond its own sessions.
+type outside struct {
+	link        *link
+	connections *connections
+}
+
+func newOutside(l *link, r *record.Record) *outside { return &outside{l, newConnections(l.api, r)} }
+
+func (o *outside) answer(ctx context.Context, asked *request) ([]byte, error) {
+	// Nothing may rest on an answer that a crash could still take back, or come from an incarnation that has been replaced.
+	saved, err := o.link.confirm(ctx, message{})
+	if err != nil {
+		return nil, err
+	}
+	var answer any
+	switch asked.Op {
+	case record.OpCall:
+		answer, err = o.call(ctx, asked)
+	case record.OpPoll:
+		answer, err = o.poll(ctx, asked)
+	case record.OpSend:
+		answer = o.connections.newSender(asked, saved.epoch)
+	case record.OpReceive:
+		answer, err = o.connections.receive(ctx, asked)
+	default:
+		err = fmt.Errorf("the script's client asked for %q, which this build does not know", asked.Op)
+	}
+	if refused, isRefusal := errors.AsType[*connect.Error](err); isRefusal && ctx.Err() == nil && !endsIncarnation(err) {
+		return refusal(refused.Code(), "%s", refused.Message()), nil
+	}
+	return encode(answer), err
+}
+
+// endsIncarnation reports whether an error is about the one who asks, and so is no answer to the script.
+func endsIncarnation(err error) bool {
+	return errors.Is(err, client.ErrRecovered) || connect.CodeOf(err) == connect.CodeUnauthenticated
+}
+
+// call returns the responses of a method of the API.
+func (o *outside) call(ctx context.Context, asked *request) ([]json.RawMessage, error) {
+	if asked.Name == waitMethod {
+		patience, cancel := asked.within(ctx, 0)
+		defer cancel()
+		job, err := o.link.api.Wait(patience, asked.Job)
+		if err != nil && patience.Err() != nil {
+			job, err = o.link.api.Job(ctx, asked.Job)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return []json.RawMessage{jsonOf(&reprisev1.GetJobResponse{Job: job})}, nil
+	}
+	method, found := reflect.TypeFor[client.API]().MethodByName(asked.Name)
+	if !found {
+		return nil, connect.NewError(connect.CodeUnimplemented, fmt.Errorf("a script cannot call %s", asked.Name))
+	}
+	field, _ := method.Type.In(1).Elem().FieldByName("Msg")
+	message := reflect.New(field.Type.Elem())
+	if err := protojson.Unmarshal(asked.Body, message.Interface().(proto.Message)); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	var expected time.Duration
+	if !method.Type.Out(0).Implements(reflect.TypeFor[connect.AnyResponse]()) {
+		expected = streamTime
+	}
+	responses, err := client.CallSlow(ctx, o.link.api, expected,
+		func(api client.API, ctx context.Context, from *connect.Request[struct{}]) (*connect.Response[[]json.RawMessage], error) {
+			responses, err := invoke(ctx, reflect.ValueOf(api).MethodByName(asked.Name), message, from.Header())
+			return connect.NewResponse(&responses), err
+		}, new(struct{}))
+	if err != nil {
+		return nil, err
+	}
+	return *responses, nil
+}
+
+// invoke calls a method of one node's client.API, and reads all its responses.
+func invoke(ctx context.Context, method, message reflect.Value, header http.Header) ([]json.RawMessage, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	request := reflect.New(method.Type().In(1).Elem())
+	request.Elem().FieldByName("Msg").Set(message)
+	maps.Copy(request.Interface().(connect.AnyRequest).Header(), header)
+	results := method.Call([]reflect.Value{reflect.ValueOf(ctx), request})
+	if err, failed := results[1].Interface().(error); failed {
+		return nil, err
+	}
+	if single, isSingle := results[0].Interface().(connect.AnyResponse); isSingle {
+		return []json.RawMessage{jsonOf(single.Any().(proto.Message))}, nil
+	}
+	stream := results[0].Interface().(interface {
+		Receive() bool
+		Err() error
+		Close() error
+	})
+	defer stream.Close()
+	defer cancel() // or Close would wait for the rest
+	responses := []json.RawMessage{}
+	// An answer that is cut here is over the record's limit too.
+	for size := 0; size <= 2*MaxFileBytes && stream.Receive(); size += len(responses[len(responses)-1]) {
+		responses = append(responses, encode(jsonOf(results[0].MethodByName("Msg").Call(nil)[0].Interface().(proto.Message))))
+	}
+	return responses, stream.Err()
+}
+
+// poll reads a batch of another job from its log.
+func (o *outside) poll(ctx context.Context, asked *request) (seen progress, err error) {
+	read := func(ctx context.Context, request *reprisev1.LogsRequest) (*batch, error) {
+		b := newBatch()
+		return b, followReplies(ctx, o.link.api, request, func(tag int64, reply string) bool {
+			if tag == asked.Batch {
+				b.add(reply)
+			}
+			return b.complete
+		})
+	}
+	patience, cancel := asked.within(ctx, 0)
+	defer cancel()
+	b, err := read(patience, &reprisev1.LogsRequest{Job: asked.Job, Follow: true})
+	if !b.complete && (err == nil || patience.Err() != nil) {
+		var job *reprisev1.Job
+		if job, err = o.link.api.Job(ctx, asked.Job); err != nil {
+			return seen, err
+		}
+		if b, err = read(ctx, &reprisev1.LogsRequest{Job: asked.Job, ThroughEpoch: job.EndEpoch}); client.Final(job.State) {
+			seen.Ended = jsonOf(job)
+		}
+	}
+	seen.Replies, seen.Complete, seen.New = len(b.replies), b.complete, b.replies
+	return seen, err
+}

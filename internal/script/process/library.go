@@ -1,0 +1,120 @@
+package process
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/reprise-grid/reprise/python"
+)
+
+const launcherName = "reprise_launcher.py"
+
+// launcher can be read by any Python.
+const launcher = `import sys
+
+if sys.version_info < (3, 11):
+    sys.exit("reprise: a script needs Python 3.11 or later, and this is %s; name another with --python" % sys.version.split()[0])
+
+import importlib.util
+import types
+
+# A script's client makes no connections of its own, so it works without the libraries for them.
+absent = [name for name in ("httpcore", "httpx") if not importlib.util.find_spec(name)]
+for name in absent:
+    sys.modules[name] = types.ModuleType(name)
+    sys.modules[name].__file__ = __file__
+    sys.modules[name].__getattr__ = lambda attribute: type(attribute, (Exception,), {})
+from reprise._script.main import main
+
+for name in absent:
+    del sys.modules[name]
+main()
+`
+
+// libraryFiles returns the client as pip would install it, and the launcher.
+func libraryFiles() (map[string][]byte, error) {
+	files := map[string][]byte{
+		launcherName:                           []byte(launcher),
+		"reprise-0.dist-info/METADATA":         []byte("Metadata-Version: 2.1\nName: reprise\nVersion: 0\n"),
+		"reprise-0.dist-info/entry_points.txt": []byte("[qiskit.transpiler.translation]\nreprise = reprise.qiskit.plugin:Translation\n"),
+	}
+	return files, fs.WalkDir(python.Source, "src", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			files[strings.TrimPrefix(path, "src/")], err = python.Source.ReadFile(path)
+		}
+		return err
+	})
+}
+
+// installLibrary returns a folder that has libraryFiles. It is kept, so that Python compiles them once.
+func installLibrary() (string, error) {
+	files, err := libraryFiles()
+	if err != nil {
+		return "", err
+	}
+	hash := sha256.New()
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		fmt.Fprintf(hash, "%s %d %s", name, len(files[name]), files[name])
+	}
+	cache, err := cacheFolder()
+	if err != nil {
+		return "", err
+	}
+	// A cleaner of old files may have taken any of them.
+	folder := filepath.Join(cache, fmt.Sprintf("python-%x", hash.Sum(nil)[:8]))
+	maps.DeleteFunc(files, func(name string, content []byte) bool {
+		found, err := os.Stat(filepath.Join(folder, name))
+		return err == nil && found.Size() == int64(len(content))
+	})
+	return folder, WriteFiles(folder, files)
+}
+
+// cacheFolder returns one in which no other user can put code.
+func cacheFolder() (string, error) {
+	if cache, err := os.UserCacheDir(); err == nil {
+		const writable = 2
+		if folder := filepath.Join(cache, "reprise"); os.MkdirAll(folder, 0o700) == nil && syscall.Access(folder, writable) == nil {
+			return folder, nil
+		}
+	}
+	folder := filepath.Join(os.TempDir(), fmt.Sprintf("reprise-cache-%d", os.Getuid()))
+	_ = os.Mkdir(folder, 0o700) // It may exist, and is checked next.
+	found, err := os.Lstat(folder)
+	if err != nil || !found.IsDir() || found.Mode().Perm() != 0o700 || int(found.Sys().(*syscall.Stat_t).Uid) != os.Getuid() {
+		return "", fmt.Errorf("there is no cache folder for the Python client, and %s is not yours alone; set XDG_CACHE_HOME", folder)
+	}
+	return folder, nil
+}
+
+// WriteFiles puts files below a folder. Each appears whole, since another script may be reading it.
+func WriteFiles(folder string, files map[string][]byte) error {
+	for name, content := range files {
+		if !filepath.IsLocal(name) {
+			return fmt.Errorf("the file %q would lie outside its folder", name)
+		}
+		path := filepath.Join(folder, name)
+		if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
+			return err
+		}
+		draft, err := os.CreateTemp(filepath.Dir(path), ".draft-*")
+		if err != nil {
+			return err
+		}
+		_, err = draft.Write(content)
+		if err = errors.Join(err, draft.Close()); err == nil {
+			err = os.Rename(draft.Name(), path)
+		}
+		if err != nil {
+			return errors.Join(err, os.Remove(draft.Name()))
+		}
+	}
+	return nil
+}

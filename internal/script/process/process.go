@@ -1,0 +1,141 @@
+// Package process supervises one start of a Python script: its environment, its output, its requests and its end.
+// It knows nothing of jobs or records.
+package process
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+// Script says what to start.
+type Script struct {
+	// Path is the file to run, and Dir its working folder.
+	Path, Dir string
+	Args      []string
+	// Threads is how many each numerical library may use.
+	Threads int
+	// Setting reaches the script's client as JSON.
+	Setting any
+}
+
+// Host is told all that a script does.
+type Host interface {
+	// Print gets output in the order in which it was written, and is never called concurrently.
+	// The strand is empty for the main thread, and for what was not written through sys.stdout or sys.stderr.
+	Print(stream, strand string, text []byte)
+	// Answer returns the response to a request, once Print has had all that was written before it. The context ends if
+	// the asker stops waiting. After a nil response, the asker waits until it is ended.
+	Answer(ctx context.Context, request []byte) []byte
+}
+
+// Ending is how a script's main process ended: by a Signal, or if that is 0, with a Status.
+type Ending struct {
+	Status int
+	Signal syscall.Signal
+}
+
+// Python is an interpreter, with this build's client at hand.
+type Python struct {
+	executable, library string
+}
+
+// FindPython looks for an interpreter, by default python3.
+func FindPython(name string) (*Python, error) {
+	executable, err := exec.LookPath(cmp.Or(name, "python3"))
+	if err == nil {
+		executable, err = filepath.Abs(executable)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("a script needs Python 3.11 or later: %w; install it, or name it with --python", err)
+	}
+	library, err := installLibrary()
+	return &Python{executable, library}, err
+}
+
+// Run returns once the script's main process has ended, or the context has. It then has ended the script's whole process group,
+// which also ends if the caller dies. The host gets no call afterwards.
+func (p *Python) Run(ctx context.Context, script Script, host Host) (Ending, error) {
+	output, err := openOutput(host)
+	if err != nil {
+		return Ending{}, err
+	}
+	defer output.close()
+	requests, err := listen(ctx, output, host)
+	if err != nil {
+		return Ending{}, err
+	}
+	defer requests.close()
+	group, err := newGroup(requests.folder)
+	if err != nil {
+		return Ending{}, err
+	}
+	defer group.end()
+
+	command := exec.CommandContext(ctx, p.executable, append([]string{filepath.Join(p.library, launcherName), script.Path}, script.Args...)...)
+	command.Dir, command.Stdout, command.Stderr = script.Dir, output.pipes[0].writer, output.pipes[1].writer
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: group.id()}
+	settings, err := p.environment(script, requests.path())
+	if err != nil {
+		return Ending{}, err
+	}
+	command.Env = append(command.Environ(), settings...)
+	if err := command.Run(); command.ProcessState == nil {
+		return Ending{}, fmt.Errorf("cannot start %s: %w", p.executable, err)
+	}
+	if status := command.ProcessState.Sys().(syscall.WaitStatus); status.Signaled() {
+		return Ending{Signal: status.Signal()}, nil
+	}
+	return Ending{Status: command.ProcessState.ExitCode()}, nil
+}
+
+// threadSettings are read by the libraries whose sums depend on their number of threads.
+var threadSettings = []string{
+	"OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "BLIS_NUM_THREADS",
+	"VECLIB_MAXIMUM_THREADS", "NUMEXPR_NUM_THREADS", "NUMBA_NUM_THREADS", "RAYON_NUM_THREADS",
+}
+
+func (p *Python) environment(script Script, socket string) ([]string, error) {
+	setting, err := json.Marshal(script.Setting)
+	path := strings.TrimSuffix(p.library+string(os.PathListSeparator)+os.Getenv("PYTHONPATH"), string(os.PathListSeparator))
+	settings := []string{
+		"REPRISE_SCRIPT=" + string(setting), "REPRISE_SCRIPT_SOCKET=" + socket,
+		"PYTHONPATH=" + path, "PYTHONHASHSEED=0", "PYTHONUTF8=1", "PYTHONUNBUFFERED=1",
+	}
+	for _, name := range threadSettings {
+		settings = append(settings, name+"="+strconv.Itoa(script.Threads))
+	}
+	return settings, err
+}
+
+// group is a process group. Its leader is a shell that kills it when its standard input ends, as it does if this process dies.
+type group struct {
+	leader   *exec.Cmd
+	lifeline interface{ Close() error }
+}
+
+// newGroup starts a group, whose end also removes a folder.
+func newGroup(folder string) (*group, error) {
+	leader := exec.Command("/bin/sh", "-c", `trap '' HUP INT TERM; read -r _; rm -rf "$0"; kill -KILL 0`, folder)
+	leader.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	lifeline, err := leader.StdinPipe()
+	if err == nil {
+		err = leader.Start()
+	}
+	return &group{leader, lifeline}, err
+}
+
+func (g *group) id() int { return g.leader.Process.Pid }
+
+// end does not rely on the leader, which may be stopped. The group's id is no other's until the leader has been waited for.
+func (g *group) end() {
+	_ = errors.Join(syscall.Kill(-g.id(), syscall.SIGKILL), g.lifeline.Close(), g.leader.Wait()) // It ends by that signal.
+}

@@ -1,0 +1,94 @@
+package process
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+)
+
+const (
+	// maxRequestBytes leaves room for the largest batch.
+	maxRequestBytes = 256 << 20
+	// A socket's path has about a hundred bytes at most.
+	maxTempDirBytes = 64
+)
+
+// requests serves a script's client, which sends a request after its length, and waits for a line. Each of its threads has a connection.
+type requests struct {
+	folder   string
+	listener net.Listener
+	stop     context.CancelFunc
+	tasks    sync.WaitGroup
+}
+
+func listen(ctx context.Context, output *output, host Host) (r *requests, err error) {
+	r, parent := new(requests), os.TempDir()
+	if len(parent) > maxTempDirBytes || !filepath.IsAbs(parent) {
+		parent = "/tmp"
+	}
+	if r.folder, err = os.MkdirTemp(parent, "reprise-script-"); err != nil {
+		return nil, err
+	}
+	if r.listener, err = net.Listen("unix", r.path()); err != nil {
+		return nil, errors.Join(err, os.Remove(r.folder))
+	}
+	// Connections outlive the script, so that it never acts on their end.
+	ctx, r.stop = context.WithCancel(context.WithoutCancel(ctx))
+	r.tasks.Go(func() {
+		defer r.listener.Close()
+		for {
+			connection, err := r.listener.Accept()
+			if err != nil {
+				return
+			}
+			r.tasks.Go(func() { r.serve(ctx, connection, output, host) })
+		}
+	})
+	return r, nil
+}
+
+func (r *requests) path() string { return filepath.Join(r.folder, "host") }
+
+func (r *requests) serve(ctx context.Context, connection net.Conn, output *output, host Host) {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	// It goes on reading meanwhile, to see the asker hang up.
+	for reader := bufio.NewReader(connection); ; {
+		request, err := readRequest(reader)
+		if err != nil {
+			return
+		}
+		r.tasks.Go(func() {
+			output.drain()
+			if response := host.Answer(ctx, request); response != nil {
+				_, _ = connection.Write(append(response, '\n')) // The asker may be gone.
+			}
+		})
+	}
+}
+
+func readRequest(reader io.Reader) ([]byte, error) {
+	var size uint32
+	if err := binary.Read(reader, binary.BigEndian, &size); err != nil {
+		return nil, err
+	}
+	if size > maxRequestBytes {
+		return nil, bufio.ErrTooLong
+	}
+	request := make([]byte, size)
+	_, err := io.ReadFull(reader, request)
+	return request, err
+}
+
+func (r *requests) close() {
+	r.stop()
+	_ = errors.Join(r.listener.Close(), os.RemoveAll(r.folder)) // At worst an empty folder stays.
+	r.tasks.Wait()
+}

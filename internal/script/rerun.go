@@ -1,0 +1,107 @@
+package script
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"sync"
+
+	"github.com/reprise-grid/reprise/internal/script/process"
+	"github.com/reprise-grid/reprise/internal/script/record"
+)
+
+// RerunOptions say what to run against a record.
+type RerunOptions struct {
+	Options
+	// Program is the path of a script to run in place of the recorded one, beside the recorded modules and inputs.
+	Program string
+	// Args, unless nil, replace the recorded ones.
+	Args []string
+}
+
+// The values of Outcome.State.
+const (
+	Succeeded = "succeeded"
+	Failed    = "failed"
+	Stopped   = "stopped"
+)
+
+// Outcome is what came of a rerun.
+type Outcome struct {
+	State  string
+	Result json.RawMessage
+	// Error is the script's exception, or why it stopped.
+	Error      string
+	Difference *Difference
+	// Commands counts those whose outcomes were read from the record. A step's result is read too, unless the program or its arguments are new.
+	Commands, StepsRead, StepsComputed int
+	// Output includes the recorded lines of the steps that were read, and Emitted leaves out their values.
+	Output  []record.Line
+	Emitted []Emitted
+}
+
+// Emitted is a value that a script passed to reprise.emit.
+type Emitted struct {
+	Name  string
+	Value json.RawMessage
+}
+
+// Rerun runs a script against a record, in a temporary folder, and reaches no cluster.
+func Rerun(ctx context.Context, r *record.Record, o RerunOptions) (Outcome, error) {
+	python, err := process.FindPython(o.Python)
+	if err != nil {
+		return Outcome{}, err
+	}
+	folder, err := os.MkdirTemp("", "reprise-rerun-")
+	if err != nil {
+		return Outcome{}, err
+	}
+	defer os.RemoveAll(folder)
+	manifest, at, err := o.unpack(r, folder)
+	if err != nil {
+		return Outcome{}, err
+	}
+	var (
+		printing sync.Mutex
+		output   []record.Line
+	)
+	h := newHost(r, newBatches(), o.Options, func(lines []record.Line) {
+		printing.Lock()
+		defer printing.Unlock()
+		output = append(output, lines...)
+	})
+	h.changed = o.Program != "" || o.Args != nil
+	end, err := h.run(ctx, python, &manifest, at)
+	outcome := h.outcome
+	outcome.Output = output
+	switch {
+	case errors.As(err, &outcome.Difference):
+		outcome.State, outcome.Error = Stopped, err.Error()
+	case err != nil:
+		return outcome, err
+	case end.Error != "":
+		outcome.State, outcome.Error = Failed, end.Error
+	default:
+		outcome.State, outcome.Result = Succeeded, h.results.value()
+	}
+	return outcome, nil
+}
+
+func (o RerunOptions) unpack(r *record.Record, folder string) (manifest record.Manifest, at site, err error) {
+	if manifest = *r.Manifest; o.Args != nil {
+		manifest.Args = o.Args
+	}
+	b, err := bundleOf(r)
+	if err == nil {
+		at, err = b.unpack(folder)
+	}
+	if err != nil || o.Program == "" {
+		return manifest, at, err
+	}
+	if b, err = Pack(o.Program, nil, nil); err == nil {
+		manifest.Main = b.Manifest.Main
+		at, err = b.unpack(folder)
+	}
+	return manifest, at, err
+}

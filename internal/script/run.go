@@ -1,0 +1,253 @@
+package script
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/script/process"
+	"github.com/reprise-grid/reprise/internal/script/record"
+	"github.com/reprise-grid/reprise/python"
+)
+
+const (
+	forever = 100 * 365 * 24 * time.Hour
+	// farewell is how long an incarnation that is over tries to say so. The job's own timeout does the rest.
+	farewell = 3 * time.Second
+	// linesPerMessage of the longest kind fit in one, whatever their escapes.
+	linesPerMessage = 8
+)
+
+// programFiles make up the program of a script's job.
+var programFiles = []string{"script.star", "session.star", "windows.star"}
+
+// Submit starts a job for a script, with the given options. Run then runs the script.
+func Submit(ctx context.Context, api *client.Client, b *Bundle, spec *reprisev1.JobSpec) (*reprisev1.Job, error) {
+	var source strings.Builder
+	for _, name := range programFiles {
+		text, err := python.Source.ReadFile("src/reprise/" + name)
+		if err != nil {
+			return nil, err
+		}
+		fmt.Fprintf(&source, "%s\n", text)
+	}
+	whole := &reprisev1.JobSpec{Name: strings.TrimSuffix(b.Manifest.Main, ".py")}
+	proto.Merge(whole, spec)
+	whole.ArgsJson = string(encode(record.Args{Script: &b.Manifest}))
+	return api.Submit(ctx, &reprisev1.SubmitRequest{Filename: programFiles[0], Source: source.String(), Spec: whole})
+}
+
+// Interruption is the error of a script that did not reach its end, and whose job can be resumed.
+type Interruption struct{ Cause error }
+
+func (i *Interruption) Error() string { return i.Cause.Error() }
+
+func (i *Interruption) Unwrap() error { return i.Cause }
+
+// Run runs a job's script here, as its next incarnation, and returns the job once that has ended. The bundle is the one that
+// was submitted, or nil to take it from the record. Run waits out any outage. The error may be an *Interruption.
+func Run(ctx context.Context, api *client.Client, job *reprisev1.Job, b *Bundle, o Options) (*reprisev1.Job, error) {
+	if _, err := record.New(job); err != nil || client.Final(job.State) {
+		return job, err
+	}
+	if err := checkNotSetBack(ctx, api, job); err != nil {
+		return job, err
+	}
+	interpreter, err := process.FindPython(o.Python)
+	if err != nil {
+		return job, err
+	}
+	in := &incarnation{api: api.RetryingFor(forever), job: job, options: o, python: interpreter, batches: newBatches()}
+	alive, stop := context.WithCancelCause(ctx)
+	defer in.tasks.Wait()
+	defer stop(nil)
+	if in.link, err = openLink(alive, in.api, job.Id, stop, in.batches.add); err != nil {
+		return job, err
+	}
+	defer in.link.session.Close()
+	// During an outage, only closing the session frees those who wait for room in it.
+	context.AfterFunc(alive, func() { time.AfterFunc(farewell, in.link.session.Close) })
+	in.tasks.Go(func() {
+		ended, err := in.api.Wait(alive, job.Id)
+		if err == nil {
+			err = jobEnded{ended}
+		}
+		stop(err)
+	})
+	if err = in.run(alive, b); err == nil {
+		<-alive.Done()
+	}
+	stop(err)
+	return in.conclude(ctx, context.Cause(alive))
+}
+
+// checkNotSetBack refuses a job whose record may lack commands that have run.
+func checkNotSetBack(ctx context.Context, api *client.Client, job *reprisev1.Job) error {
+	for before := uint64(0); len(job.Faults) > 0; {
+		page, err := client.Call(ctx, api, client.API.ListFaults, &reprisev1.ListFaultsRequest{Job: job.Id, Before: before})
+		if err != nil || len(page.Faults) == 0 {
+			return err
+		}
+		for _, fault := range page.Faults {
+			if before = fault.Id; fault.Reason == reprisev1.Reason_REASON_OUTCOME_UNKNOWN {
+				return fmt.Errorf("a recovery or restore has set job %d back (fault %d), so its record may lack commands that have run; "+
+					"if those may run again, go on with `reprise rerun %d --continue`", job.Id, fault.Id, job.Id)
+			}
+		}
+	}
+	return nil
+}
+
+// jobEnded ends an incarnation whose job is over.
+type jobEnded struct{ job *reprisev1.Job }
+
+func (e jobEnded) Error() string { return fmt.Sprintf("job %d has ended", e.job.Id) }
+
+// incarnation is one start of a script for its live job.
+type incarnation struct {
+	api     *client.Client
+	job     *reprisev1.Job
+	options Options
+	python  *process.Python
+	link    *link
+	batches *batches
+	tasks   sync.WaitGroup
+}
+
+// run returns nil once the job has been told of the script's end.
+func (in *incarnation) run(ctx context.Context, b *Bundle) error {
+	begun, err := in.link.confirm(ctx, message{Begin: true})
+	if err != nil {
+		return err
+	}
+	in.tasks.Go(func() { in.link.keepAlive(ctx) })
+	r, err := record.New(in.job)
+	if begun.Incarnation > 1 {
+		r, err = record.Read(ctx, in.api, in.job, begun.epoch)
+	}
+	if err != nil {
+		return err
+	}
+	if b, err = in.saved(ctx, r, b); err != nil {
+		return err
+	}
+	h := newHost(r, in.batches, in.options, in.logOutput)
+	h.follow(r.Output)
+	in.inherit(ctx, r, begun.epoch)
+	actor, err := newActor(ctx, in.link, h)
+	if err != nil {
+		return err
+	}
+	h.act, h.greet = actor.act, func(here record.Environment) { in.link.post(logged(record.EnvironmentName, here)) }
+
+	working, err := os.Getwd()
+	if err != nil {
+		return err
+	}
+	at, found := b.siteHere(working)
+	if !found {
+		folder := filepath.Join(working, fmt.Sprintf("reprise-job-%d", in.job.Id))
+		in.options.note("It runs in %s, where any files that it writes will stay.", folder)
+		defer b.clear(folder)
+		if at, err = b.unpack(folder); err != nil {
+			return err
+		}
+	}
+	end, err := h.run(ctx, in.python, r.Manifest, at)
+	if err != nil {
+		return err
+	}
+	// Commands that a script leaves behind still run, unless it has failed.
+	if end.Error == "" && !in.batches.await(ctx, new(request)) {
+		return context.Cause(ctx)
+	}
+	last := logged(record.EndName, end)
+	last.End = &ending{end.Error, h.results.value()}
+	in.link.post(last)
+	return nil
+}
+
+// saved returns the script's files once the job has them.
+func (in *incarnation) saved(ctx context.Context, r *record.Record, b *Bundle) (*Bundle, error) {
+	if b == nil {
+		commands := 0
+		for _, e := range r.Entries {
+			commands += e.Commands
+		}
+		in.options.note("Job %d goes on from its record. Commands so far: %d.", in.job.Id, commands)
+		return bundleOf(r)
+	}
+	stored := map[string]bool{}
+	for _, file := range b.Manifest.Files {
+		if !stored[file.SHA256] {
+			stored[in.link.store(b.Files[file.SHA256])] = true
+		}
+	}
+	_, err := in.link.confirm(ctx, message{})
+	if err == nil {
+		in.options.note("Job %d is running. If it is interrupted, `reprise run --resume %d` goes on.", in.job.Id, in.job.Id)
+	}
+	return b, err
+}
+
+func (in *incarnation) logOutput(lines []record.Line) {
+	for some := range slices.Chunk(lines, linesPerMessage) {
+		var m message
+		for _, line := range some {
+			m.Log = append(m.Log, [2]any{record.OutputName, line})
+		}
+		in.link.post(m)
+	}
+}
+
+// inherit attaches to the requests that were in flight. Their replies go to an earlier incarnation, so it reads them from the log.
+func (in *incarnation) inherit(ctx context.Context, r *record.Record, afterEpoch uint64) {
+	inFlight := map[int64]bool{}
+	for _, e := range r.Entries {
+		if b, known := in.batches.get(e.Tag()); known && !b.complete {
+			inFlight[e.Tag()] = true
+		}
+	}
+	if len(inFlight) == 0 {
+		return
+	}
+	in.tasks.Go(func() {
+		request := &reprisev1.LogsRequest{Job: in.job.Id, FromEpoch: afterEpoch + 1, Follow: true}
+		err := followReplies(ctx, in.api, request, func(tag int64, reply string) bool {
+			if inFlight[tag] {
+				in.batches.add(tag, reply)
+				if b, _ := in.batches.get(tag); b.complete {
+					delete(inFlight, tag)
+				}
+			}
+			return len(inFlight) == 0
+		})
+		if err != nil {
+			in.link.fail(err)
+		}
+	})
+}
+
+// conclude turns what ended an incarnation into Run's results.
+func (in *incarnation) conclude(ctx context.Context, cause error) (*reprisev1.Job, error) {
+	if ended, isOver := errors.AsType[jobEnded](cause); isOver {
+		return ended.job, nil
+	}
+	if errors.Is(cause, errDismissed) {
+		return in.job, cause
+	}
+	patience, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewell)
+	defer cancel()
+	_, _ = in.link.confirm(patience, message{Interrupt: cause.Error()}) // See farewell.
+	return in.job, &Interruption{cause}
+}

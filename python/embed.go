@@ -1,0 +1,9 @@
+// Package python holds the source of the Python client, so that the reprise command can run scripts where it is not installed.
+package python
+
+import "embed"
+
+// Source has the package under src/reprise.
+//
+//go:embed src/reprise/*.py src/reprise/*.star src/reprise/*/*.py
+var Source embed.FS

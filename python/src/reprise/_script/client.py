@@ -1,0 +1,77 @@
+"""The client that a script gets from ``connect``."""
+
+from collections.abc import Mapping
+from datetime import UTC, datetime
+
+from .._bookings import _MARK, OwnBookings, is_in_the_way
+from .._pickling import Recipe
+from .._wire import Json, Seconds
+from ..client import Client
+from ..errors import DeviceError
+from ..job import Job
+from ..session import Session
+from . import host
+from .jobs import ScriptJob, ScriptTransport
+from .sessions import ScriptSession, SessionJob
+
+# These change nothing in what a session does or who pays for it.
+_HARMLESS_OPTIONS = ("name", "seed", "millicores", "memory_mib")
+
+_bookings: list[ScriptSession] = []
+"""Those that any of this process's clients has made."""
+
+
+class _ScriptBookings(OwnBookings):
+    def in_the_way(self, device: str, seconds: Seconds, project: str | None) -> Session | None:
+        for booking in [each for each in _bookings if not each._closed]:
+            try:
+                window = booking.hold()
+            except DeviceError:
+                continue
+            if is_in_the_way(
+                window, booking._args, device, seconds, datetime.fromtimestamp(host.ask("now").answer, UTC)
+            ):
+                return booking
+        return None
+
+
+class ScriptClient(Client):
+    _job_type = ScriptJob
+
+    def __init__(self, user: str | None = None) -> None:
+        if user not in (None, host.SETTING["job"]["owner"]):
+            raise ValueError(f"a script acts for its job's owner; to act for {user}, use `reprise run --as`")
+        super().__init__(ScriptTransport())
+        self._bookings = _ScriptBookings(self)
+
+    def _recipe(self) -> Recipe:
+        return ScriptClient, ()
+
+    def _start_sessions(self, args: Json, options: Mapping[str, object]) -> list[Session]:
+        for name, value in options.items():
+            _check_option(name, value)
+        targets = args.get("together", [args])
+        host.check_fits(args)
+        tag = host.ask("open", _identity(args), body=args).tag
+        job = SessionJob(self._transport, tag, len(targets))
+        sessions = [ScriptSession(self._transport, job, args, key, tag) for key in range(len(targets))]
+        if args.get(_MARK):
+            _bookings.extend(each for each, its in zip(sessions, targets, strict=True) if its["domain"] == "quantum")
+        return list(sessions)
+
+    def _attach(self, job: Job, args: Json, position: int | None) -> Session:
+        assert isinstance(job, ScriptJob)
+        return ScriptSession(self._transport, job, args, position)
+
+
+def _identity(args: Json) -> Json:
+    """Only the devices bear on a session's outcomes. A stated time, in particular, is often read from the clock."""
+    return {"devices": [each["device"] for each in args.get("together", [args])]}
+
+
+def _check_option(name: str, value: object) -> None:
+    """A session is part of the script's job, and so has that job's options."""
+    if name == "project" and value and value != host.SETTING["job"]["spec"].get("project"):
+        raise ValueError(f"one project pays for all of a script's sessions; use `reprise run --project {value}`")
+    if name != "project" and name not in _HARMLESS_OPTIONS and value and (name, value) != ("on_fault", "retry"):
+        raise ValueError(f"a script's session is part of the script's job, so it cannot have its own {name}")

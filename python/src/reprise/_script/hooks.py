@@ -1,0 +1,44 @@
+"""Changes a module once it is imported, so that a script pays only for the libraries that it uses."""
+
+import functools
+import sys
+from collections.abc import Callable, Sequence
+from importlib.machinery import ModuleSpec, PathFinder
+from types import ModuleType
+from typing import Any
+
+_pending: dict[str, Callable[[Any], None]] = {}
+
+
+class _Finder:
+    @staticmethod
+    def find_spec(name: str, path: Sequence[str] | None = None, target: ModuleType | None = None) -> ModuleSpec | None:
+        if name not in _pending or not (spec := PathFinder.find_spec(name, path, target)) or not spec.loader:
+            return None
+
+        def run_and_change(run: Callable[[ModuleType], None], module: ModuleType) -> None:
+            run(module)
+            _pending[name](module)
+
+        wrap(spec.loader, "exec_module", run_and_change)
+        return spec
+
+
+def when_imported(name: str, change: Callable[[Any], None]) -> None:
+    if name in sys.modules:
+        change(sys.modules[name])
+        return
+    if not _pending:
+        sys.meta_path.insert(0, _Finder)
+    _pending[name] = change
+
+
+def wrap(owner: object, name: str, wrapper: Callable[..., Any]) -> None:
+    """Has calls of a function or method go to ``wrapper``, with the original before their arguments."""
+    original = getattr(owner, name)
+
+    @functools.wraps(original)
+    def wrapped(*args: Any, **keywords: Any) -> Any:
+        return wrapper(original, *args, **keywords)
+
+    setattr(owner, name, wrapped)

@@ -1,0 +1,128 @@
+"""Asks the command that has started this script. It answers from the job's record, or else from the cluster."""
+
+import hashlib
+import json
+import os
+import secrets
+import socket
+import sys
+from collections import deque
+from dataclasses import dataclass
+from io import BufferedReader
+from pathlib import Path
+from types import FrameType
+from typing import Any
+
+from .._fork import PerProcess
+from .._wire import Json, encode_json
+from ..errors import ApiError, NotFound, RepriseError
+from .strands import MAIN, Strand, here
+
+SETTING: Json = json.loads(os.environ.get("REPRISE_SCRIPT", "{}"))
+"""Has the ``job``, its ``seed`` and the ``max_bytes`` of an answer. It is empty outside ``reprise run``."""
+JOB = int(SETTING["job"]["id"]) if SETTING else 0
+
+_SOCKET = os.environ.get("REPRISE_SCRIPT_SOCKET", "")
+_LIBRARIES = (str(Path(__file__).parents[2]), str(Path(os.__file__).parent), "<")
+# The record keeps this much of a request, to show how a later one differs.
+_ASK_LENGTH = 2048
+
+
+class _Connections(PerProcess):
+    """Each serves one request at a time, and is dropped if a signal breaks off the wait."""
+
+    def _enter_process(self) -> None:
+        self._idle: deque[tuple[socket.socket, BufferedReader]] = deque()
+
+    def exchange(self, request: Json) -> Json:
+        text = encode_json(request, allow_nan=True).encode()
+        try:
+            stream, lines = self._idle.pop()
+        except IndexError:
+            stream = socket.socket(socket.AF_UNIX)
+            stream.settimeout(None)
+            stream.connect(_SOCKET)
+            lines = stream.makefile("rb")
+        try:
+            stream.sendall(len(text).to_bytes(4) + text)
+            line = lines.readline()
+        except BaseException:
+            lines.close()
+            stream.close()
+            raise
+        if not line.endswith(b"\n"):  # The host is gone, so nothing that this process does would be recorded.
+            os._exit(1)
+        self._idle.append((stream, lines))
+        response: Json = json.loads(line)
+        return response
+
+
+_connections = _Connections()
+
+
+def tell(op: str, **fields: Any) -> Json:
+    """Makes a request that takes no place in the record. Raises ApiError if it is refused."""
+    response = _connections.exchange({"op": op, **fields})
+    match response.get("answer"):
+        case {"refused": {"code": code, "message": message}}:
+            raise (NotFound if code == "not_found" else ApiError)(code, message)
+    return response
+
+
+@dataclass(frozen=True)
+class Asked:
+    """A request's ``tag`` names it within the job, as Place.Tag in internal/script/record does."""
+
+    tag: int
+    answer: Any
+    replies: list[str]
+
+
+def strand() -> Strand:
+    if here.strand is None:
+        ways = "threading, multiprocessing or concurrent.futures"
+        raise RepriseError(f"under `reprise run`, only threads and processes that {ways} started can use the client")
+    return here.strand
+
+
+def ask(op: str, what: object = None, place: tuple[str, int] | None = None, **fields: Any) -> Asked:
+    """Makes the strand's next request. It is the recorded one if ``what`` is the same; the ``fields`` may differ."""
+    name, position = place or (strand().name, strand().next("request"))
+    text = "" if what is None else encode_json(what, allow_nan=True)
+    identity = {"ask": text[:_ASK_LENGTH], "hash": hashlib.sha256(text.encode()).hexdigest()}
+    response = tell(op, strand=name, position=position, line=_line(), **identity, **fields)
+    tag = position + 1 if name == MAIN else int.from_bytes(digest(f"{name}#{position}")[:8]) >> 2 | 1 << 62
+    return Asked(tag, response.get("answer"), response.get("replies", []))
+
+
+def digest(text: str) -> bytes:
+    return hashlib.sha256(text.encode()).digest()
+
+
+def new_id(size: int) -> str:
+    """Returns so many bytes that name nothing else, in hexadecimal. A script that resumes gets the same again."""
+    if not SETTING:
+        return secrets.token_hex(size)
+    return digest(f"{JOB} {SETTING['job'].get('submittedAt')} {strand().name} {strand().next('id')}")[:size].hex()
+
+
+def _line() -> str:
+    """Where the script's own code asks."""
+    frame: FrameType | None = sys._getframe()
+    while frame:
+        path = frame.f_code.co_filename
+        if not path.startswith(_LIBRARIES) and "-packages/" not in path:
+            return f"{path.rpartition('/')[2]}:{frame.f_lineno}"
+        frame = frame.f_back
+    return ""
+
+
+def check_fits(value: object, depth: int = 190) -> None:
+    """Raises ValueError for plain JSON that a job would reject."""
+    if isinstance(value, int) and not -(1 << 63) <= value < 1 << 63:
+        raise ValueError(f"the whole number {value} does not fit in 64 bits; give it as a float or as text")
+    if isinstance(value, dict | list):
+        if not depth:
+            raise ValueError("a value may be nested 190 deep")
+        for each in value.values() if isinstance(value, dict) else value:
+            check_fits(each, depth - 1)

@@ -1,0 +1,57 @@
+"""Runs a script as ``python SCRIPT ARGS`` would, with its causes of chance fixed."""
+
+import os
+import platform
+import sys
+import traceback
+import types
+from contextlib import suppress
+from pathlib import Path
+
+from .._farewell import error_text
+from . import host
+from .strands import MAIN, Strand, here
+from .tasks import install
+
+_MAX_TRACEBACK_LENGTH = 64 << 10
+
+
+def _packages() -> dict[str, str]:
+    """Reads only the names of folders, which takes a hundredth of the time of importlib.metadata."""
+    found: dict[str, str] = {}
+    for folder in sys.path:
+        with suppress(OSError):
+            for entry in Path(folder).glob("*-*.*-info"):
+                name, version, *_ = entry.stem.split("-")
+                found.setdefault(name.lower(), version)
+    found.pop("reprise", None)
+    return dict(sorted(found.items()))
+
+
+def _text(anything: object) -> str:
+    return str(anything).encode(errors="replace").decode()
+
+
+def main() -> None:
+    del sys.argv[0]
+    path, pid = Path(sys.argv[0]), os.getpid()
+    sys.path[0] = str(path.parent)
+    machine = {"python": platform.python_version(), "platform": f"{sys.platform}/{platform.machine()}"}
+    host.tell("hello", body=machine | {"packages": _packages(), "folder": _text(path.parent)})
+    here.strand = Strand(MAIN)
+    install()
+    script = sys.modules["__main__"] = sys.modules["__mp_main__"] = types.ModuleType("__main__")
+    script.__file__ = str(path)
+    try:
+        exec(compile(path.read_bytes(), path, "exec", dont_inherit=True), vars(script))
+    except SystemExit as ending:
+        if not isinstance(ending.code, int | None) and os.getpid() == pid:
+            host.tell("raised", body={"error": error_text(ending)})
+        raise
+    except BaseException as error:
+        error.__traceback__ = error.__traceback__ and error.__traceback__.tb_next
+        if os.getpid() == pid:
+            lines = _text("".join(traceback.format_exception(error))[-_MAX_TRACEBACK_LENGTH:])
+            host.tell("raised", body={"error": error_text(error), "traceback": lines})
+        sys.excepthook(type(error), error, error.__traceback__)
+        sys.exit(1)

@@ -1,0 +1,177 @@
+"""A script's sessions, which are processes of its own job."""
+
+import os
+from collections.abc import Mapping
+from dataclasses import replace
+from typing import Any, Self
+
+from .._pickling import Recipe
+from .._transport import Transport
+from .._wire import Deadline, Json, Seconds, decode_payload
+from ..errors import JobEnded, RepriseError
+from ..session import Batch, Outcome, Session, _Answers, tags_in
+from ..views import State, Status
+from . import host
+from .jobs import ScriptJob, timeout_of
+
+# Nothing else of a command reaches the device.
+_ASKED = ("inputs", "shots", "program")
+
+
+class ScriptBatch(Batch):
+    """Asks at each look, so that what one thread sees does not depend on another's looks."""
+
+    session: "ScriptSession"
+
+    def __init__(self, session: "ScriptSession", tag: int, labels: list[Any] | None = None) -> None:
+        """The ``labels`` replace the recorded ones, which may name Qiskit's circuits otherwise."""
+        super().__init__(session, tag, _Answers(len(labels) if labels else None))
+        self._labels = labels
+        self._replies: list[str] = []
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return ScriptBatch, (self.session, self._tag, self._labels)
+
+    def _look(self, deadline: Deadline) -> tuple[_Answers, Json | None]:
+        """Returns the answers by then, and the job if that has ended."""
+        known, timeout, job = self._replies, timeout_of(deadline), self.session._other_job
+        if timeout is None and not job:
+            seen, replies = {}, known + host.tell("wait", batch=self._tag, has=len(known)).get("replies", [])
+        else:
+            which = {"batch": self._tag} | ({"job": job} if job else {})
+            asked = host.ask("poll", which, None, **which, has=len(known), timeout=timeout)
+            seen = asked.answer
+            replies = seen.get("new", known + asked.replies)[: seen["replies"]]
+        answers = self._answers
+        if len(replies) != len(known) or not answers.complete or not seen.get("complete", True):
+            answers = self._parse(replies)
+        if len(replies) > len(self._replies):
+            self._answers, self._replies = answers, replies
+        return answers, seen.get("ended")
+
+    def _parse(self, replies: list[str]) -> _Answers:
+        answers = _Answers(self.total)
+        for number, reply in enumerate(replies):
+            body = decode_payload({"json": reply})
+            if self._labels and "label" in body:
+                body["label"] = self._labels[body["index"]]
+            answers.add(number, body)
+        return answers
+
+    def _await(self, deadline: Deadline) -> _Answers:
+        answers, ended = self._look(deadline)
+        if ended and not answers.complete:
+            raise JobEnded(Status._parse(ended))
+        return answers
+
+    def cancel(self) -> None:
+        self.session._check_own()
+        host.ask("cancel", {"batch": self._tag}, batch=self._tag)
+
+    def so_far(self) -> dict[int, Outcome]:
+        return dict(sorted(self._look(Deadline(0))[0].outcomes.items()))
+
+
+class ScriptSession(Session):
+    """Is known by the ``tag`` of the request that opened it. Without one it is another job's, and can only be read."""
+
+    def __init__(self, transport: Transport, job: ScriptJob, args: Json, key: int | None, tag: int = 0) -> None:
+        self._transport, self._args, self._position, self._tag = transport, args, key, tag
+        self._keys, self._closed, self._entered_in = [key or 0], False, os.getpid()
+        self._submitted: list[int] = []
+        self._other_job = 0 if job.id == host.JOB else job.id
+        self.job, self.id = job, job.id
+
+    def _recipe(self) -> Recipe:
+        return ScriptSession, (self._transport, self.job, self._args, self._position, self._tag)
+
+    def _mark_used(self) -> Self:
+        return self
+
+    def _check_own(self) -> None:
+        if not self._tag:
+            raise RepriseError(f"a script can read session {self.id}, but runs commands only in those that it opens")
+
+    def _ask(self, op: str, what: Mapping[str, object], **fields: Any) -> int:
+        self._check_own()
+        return host.ask(op, what, session=self._tag, key=self._key(), **fields).tag
+
+    def _hold(self, deadline: Deadline) -> _Answers:
+        return ScriptBatch(self, self._ask("hold", {}, many=[{"hold": True}]))._await(deadline)
+
+    def _queue(self, messages: list[Json], deadline: Deadline) -> Batch:
+        commands = [command for message in messages for command in message["commands"]]
+        what = {"commands": [{key: each[key] for key in _ASKED} for each in commands], "stream": messages[0]["stream"]}
+        host.check_fits(commands)
+        tag = self._ask("submit", what, many=messages, commands=len(commands))
+        self._submitted.append(tag)
+        return ScriptBatch(self, tag, [each["label"] for each in commands])
+
+    def _batch(self, tag: int) -> Batch:
+        return ScriptBatch(self, tag)
+
+    def batches(self) -> list[Batch]:
+        tags = self._submitted if self._tag else tags_in(self.job.records("sent"))
+        return [self._batch(tag) for tag in tags]
+
+    def _tell(self, request: Json, tag: int = 0) -> None:
+        """An exception that leaves a ``with`` block is the script's own to catch."""
+
+    def close(self) -> None:
+        self._check_own()
+        self._closed = True
+        assert isinstance(self.job, SessionJob)
+        self.job._close(self._keys[0], State.SUCCEEDED)
+
+    def _abandon(self) -> None:
+        self._closed = True
+
+
+class SessionJob(ScriptJob):
+    """The script's job as one of its sessions sees it. That ends when the session does."""
+
+    def __init__(self, transport: Transport, tag: int, devices: int) -> None:
+        super().__init__(transport, Status._parse(host.SETTING["job"]))
+        self._tag, self._devices = tag, devices
+        self._endings: dict[int, State] = {}
+
+    def _recipe(self) -> Recipe:
+        return SessionJob, (self._transport, self._tag, self._devices)
+
+    def _close(self, key: int, ending: State) -> None:
+        self._endings[key] = ending
+        host.ask("close", session=self._tag, key=key)
+
+    def _drained(self, timeout: float | None) -> Status | None:
+        """Returns the status if the session has no unfinished batch within the timeout."""
+        if timeout is None:
+            host.tell("wait", session=self._tag)
+        elif not host.ask("poll", session=self._tag, timeout=timeout).answer["complete"]:
+            return None
+        return replace(self._line.status, state=self._endings[0] if self._is_closed else State.RUNNING)
+
+    @property
+    def _is_closed(self) -> bool:
+        return len(self._endings) == self._devices
+
+    def status(self) -> Status:
+        if self._is_closed and (ended := self._drained(0)):
+            return ended
+        return replace(Status._parse(self._transport.call("GetJob", {"job": self.id})["job"]), id=self.id)
+
+    def wait(self, timeout: Seconds | None = None) -> Status:
+        if status := self._drained(timeout_of(Deadline(timeout))):
+            return status
+        raise TimeoutError(f"a session of job {self.id} still has commands to run")
+
+    def cancel(self) -> Status:
+        host.ask("cancel", session=self._tag)
+        return self._end(State.CANCELLED)
+
+    def finish(self) -> Status:
+        return self._end(State.SUCCEEDED)
+
+    def _end(self, state: State) -> Status:
+        for key in range(self._devices):
+            self._close(key, state)
+        return replace(self._line.status, state=state)

@@ -1,0 +1,56 @@
+"""Names each thread, task and step of a script by who started it, so that timing changes no request's place."""
+
+import hashlib
+import re
+import threading
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+MAIN = "main"
+# As sharedMark in internal/script.
+SHARED = "shared:"
+_MAX_KIND, _MAX_NAME = 40, 200
+
+
+class Strand:
+    """A stretch of a script that makes its requests in one order."""
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self._counts: Counter[str] = Counter()
+
+    def next(self, what: str) -> int:
+        """Counts from 0. Each kind of thing has its own count, so that a library's lazy start shifts no other."""
+        self._counts[what] += 1
+        return self._counts[what] - 1
+
+    def child(self, kind: str) -> str:
+        kind = re.sub(r"[^\w:]", "", kind, flags=re.ASCII)[:_MAX_KIND]
+        parent = self.name
+        if len(parent) > _MAX_NAME:  # as when each timer starts the next
+            parent = f"{MAIN}/{hashlib.sha256(parent.encode()).hexdigest()[:24]}"
+        return f"{parent}/{kind}.{self.next('/' + kind)}"
+
+
+class _Here(threading.local):
+    strand: Strand | None = None
+    """None outside a script, and in a thread or process that was started by other means than Python's own."""
+
+
+here = _Here()
+
+
+@contextmanager
+def entered(name: str | None) -> Iterator[None]:
+    outer = here.strand
+    here.strand = Strand(name) if name else outer
+    try:
+        yield
+    finally:
+        here.strand = outer
+
+
+def shared(kind: str) -> str | None:
+    """Names a strand for reads that fill a cache. Whichever threads enter it get the same answers."""
+    return here.strand.child(SHARED + kind) if here.strand else None

@@ -1,0 +1,151 @@
+# The job of a Python script. It logs the script's record, and runs its sessions, each as a process of session.star.
+#
+# One incarnation of the script holds the job at a time, and numbers its messages in their keys. Bytes are a piece of a file.
+# Any other message is a dict, which is empty for a heartbeat:
+#
+#   "begin"                       makes the sender the next incarnation
+#   "log": [[name, value], ...]   is emitted
+#   "open": args, "session": id   opens a session, or several that are booked together
+#   "request", "session", "key"   goes to a session under the message's tag
+#   "borrowed", "session", "key"  is a reply from the job that this one continues, and is given again under the message's tag
+#   "more"                        keeps the request or reply back until a message without it, so that a batch is taken whole
+#   "interrupt": why              ends the incarnation
+#   "end": {"result" or "error"}  ends the job
+#   "confirm"                     is answered under DOOR_TAG with {"serial", "incarnation"}
+#
+# An incarnation that loses the job gets {"dismissed": why} under DOOR_TAG.
+
+DOOR_TAG = -1
+
+# A script is interrupted after so many silent beats. They are counted, so that an outage of the cluster is only one.
+BEAT, SILENT_BEATS = 1.0, 4
+
+def set_state(script, state, why = None):
+    script["state"] = state
+    emit("script.state", dict(state = state, incarnation = script["incarnation"], **({"why": why} if why else {})))
+    for each in script["served"]:
+        send(each, {"absent": state == "interrupted"})
+
+def dismiss(script, why):
+    if script["holder"]:
+        reply(script["origin"], {"dismissed": why}, tag = DOOR_TAG)
+    script.update(holder = None, kept = [])
+
+def begin(script, m):
+    dismiss(script, "the job was resumed elsewhere")
+    script.update(holder = m.sender, origin = m.origin, serial = m.key - 1, incarnation = script["incarnation"] + 1)
+    set_state(script, "running")
+
+def start_serving(script, id, windows):
+    """Starts a process for each device of a session, and gives them the requests that have waited."""
+    session = script["sessions"][id]
+    args = session["args"]
+    for each, window in zip(args.get("together", [{}]), windows):
+        own = dict(args, expire = LONGEST_WAIT, **each)
+        session["pids"].append(spawn(serve, dict(own, at = window.start) if window else own, window, me(), domain = own["domain"], name = "session", watch = True))
+        script["served"][session["pids"][-1]] = id
+    for key, request, tag, origin in session.pop("early"):
+        send(session["pids"][key], request, tag = tag, origin = origin)
+
+def pass_on(script, id, key, request, tag):
+    session = script["sessions"].get(id)
+    if not session or (key in session["closed"] and "cancel" not in request):
+        turn_away(script, request, tag)
+        return
+    if "close" in request:
+        session["closed"].append(key)
+        request["leave"] = True
+    if session["pids"]:
+        send(session["pids"][key], request, tag = tag, origin = script["origin"])
+        return
+    session["early"].append((key, request, tag, script["origin"]))
+    if "together" not in session["args"] or all(["close" in each[1] for each in session["early"]]):
+        start_serving(script, id, [None] * len(session["args"].get("together", [{}])))
+    elif len(session["early"]) == 1:
+        script["booking"][spawn(book_together, session["args"], watch = True)] = id
+
+def turn_away(script, request, tag):
+    """Answers a request for a session that another of the script's processes has closed."""
+    if "hold" in request:
+        reply(script["origin"], {"error": "closed"}, tag = tag)
+    for i in range(len(json.decode(request.get("commands", "[]")))):
+        reply(script["origin"], dict(index = request["first"] + i, total = request["total"], label = None, error = "closed"), tag = tag)
+
+def give_again(script, id, body, tag):
+    """The session keeps the device of a borrowed outcome or window, as the script may have calibrated for that one."""
+    reply(script["origin"], body, tag = tag)
+    args = script["sessions"].get(id, {}).get("args", {})
+    device = body.get("window", body).get("device")
+    if device and args.get("move") == False and not body.get("error"):
+        args["device"] = device
+
+def take(script, m):
+    value = m.value
+    if "open" in value:
+        script["sessions"][value["session"]] = dict(args = value["open"], pids = [], early = [], closed = [])
+    if "commands" in value.get("request", {}):  # as text, they take a fraction of the memory
+        value["request"]["commands"] = json.encode(value["request"]["commands"])
+    if "request" in value or "borrowed" in value:
+        script["kept"].append((value, m.tag))
+    for name, each in value.get("log", []):
+        emit(name, each)
+    if "more" in value:
+        return
+    kept, script["kept"] = script["kept"], []
+    for each, tag in kept:
+        if "request" in each:
+            pass_on(script, each["session"], each.get("key", 0), each["request"], tag)
+        else:
+            give_again(script, each["session"], each["borrowed"], tag)
+    if "confirm" in value:
+        reply(m.origin, {"serial": m.key, "incarnation": script["incarnation"]}, tag = DOOR_TAG)
+    if "interrupt" in value:
+        script["holder"] = None
+        set_state(script, "interrupted", value["interrupt"])
+
+def is_next(script, m):
+    """Says whether a client's message is the next of the incarnation that holds the job."""
+    if type(m.value) == "dict" and m.value.get("begin") == True:
+        begin(script, m)
+    if m.sender != script["holder"]:
+        return False
+    if m.key != script["serial"] + 1:  # What follows a gap could act without what led to it being on record.
+        why = "the job rejected one of its script's messages"
+        dismiss(script, why)
+        set_state(script, "interrupted", why)
+        return False
+    script.update(serial = m.key, silent = 0, beat = now() + BEAT)
+    if script["state"] == "interrupted":
+        set_state(script, "running", "its script is heard again")
+    return True
+
+def take_exit(script, m):
+    if m.sender in script["booking"]:
+        start_serving(script, script["booking"].pop(m.sender), m.value)
+        return
+    id = script["served"].pop(m.sender)
+    if not any([each in script["served"] for each in script["sessions"][id]["pids"]]):
+        script["sessions"].pop(id)
+
+def main(args):
+    script = dict(state = None, incarnation = 0, holder = None, origin = 0, serial = 0, silent = 0, beat = now() + BEAT, kept = [], sessions = {}, served = {}, booking = {})
+    while True:
+        m = recv() if script["state"] == "interrupted" else recv_until(script["beat"])
+        if m == None:
+            script.update(silent = script["silent"] + 1, beat = now() + BEAT)
+            if script["silent"] >= SILENT_BEATS:
+                set_state(script, "interrupted", "nothing was heard of its script for %g s" % (SILENT_BEATS * BEAT))
+        elif m.kind == "exit":
+            take_exit(script, m)
+        elif m.kind == "finish":
+            fail("the job was finished before its script ended")
+        elif m.kind != "client" or not is_next(script, m):
+            continue
+        elif type(m.value) == "bytes":
+            emit("script.blob", m.value)
+        else:
+            take(script, m)
+            if "error" in m.value.get("end", {}):
+                fail(m.value["end"]["error"])
+            if "end" in m.value:
+                return m.value["end"].get("result")

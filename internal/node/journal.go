@@ -106,7 +106,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 		Memory: memory, LargestPart: budget.LargestPart(memory), ReplayRoom: replayRoom(memory), Workers: o.Cluster.Workers,
 	})
 	defer api.Close()
-	defer api.Witness(o.identity, history.OtherRun)()
+	defer api.Witness(o.identity, func() error { return cmp.Or(o.identity.Ended(), history.OtherRun()) })()
 	stopFollowing, err := o.followNotices(told, api.Epoch)
 	if err != nil {
 		return err

@@ -113,3 +113,44 @@ func TestFoldersThatARecoveryHasReplacedDoNotServeAgain(t *testing.T) {
 		})
 	}
 }
+
+// Nothing that knows of the recovery is up at first, which is the same as a restart during an outage of the archive.
+func TestReplacedFoldersStopServingForGoodOnceAnythingShowsTheRecovery(t *testing.T) {
+	for _, witness := range []string{"the archive", "a worker"} {
+		t.Run(witness, func(t *testing.T) {
+			s, worker := newSaga(t, "archive"), model.NodeOf(model.Worker, 1)
+			s.Wait(s.Submit(returnsOne, nil))
+			putBack, location := s.stopAndCopy(), s.ArchiveLocation()
+			s.recoverWith(s.Archive, "")
+			s.archiveJob()
+			putRight := s.stopAndCopy()
+			putBack(s.Nodes()...)
+			must(t, os.Rename(location, location+"-away"))
+			s.Start(s.Nodes()...)
+			kept := s.Wait(s.Submit(returnsOne, nil))
+
+			if witness == "a worker" {
+				putRight(worker)
+				s.Start(worker)
+			} else {
+				must(t, os.Symlink(location+"-away", location))
+			}
+			historytest.Eventually(t, "word of the recovery", func() bool {
+				status, _ := operator.Cluster{API: s.Client}.Status(t.Context())
+				return strings.Contains(status.String(), "replaced")
+			})
+			s.wantNoService("which a recovery has replaced")
+			s.Stop(s.Nodes()...)
+			must(t, os.RemoveAll(location))
+			putBack(worker)
+			s.Start(s.Nodes()...)
+			s.wantNoService("which a recovery has replaced")
+
+			s.Stop(s.Nodes()...)
+			must(t, os.Rename(location+"-away", location))
+			s.Rewind = true
+			s.recoverWith(s.Archive, "")
+			s.wantJobs(kept)
+		})
+	}
+}

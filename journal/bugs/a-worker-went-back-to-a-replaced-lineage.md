@@ -1,11 +1,12 @@
 # A worker went back to a lineage that a recovery had replaced
 
-**This bug is open.**
+**How it showed.** After two recoveries, the journal nodes' folders from between them were put back and started without a recovery. A worker of the second recovery followed them.
 
-**How it showed.** After two recoveries, the journal nodes' folders from between them were put back and started without a recovery. Later a node of the second recovery returned, and the worker followed the old folders, which it should never do.
+**Found by.** [The generator](../lineage-generator.md): seed 730006925, one of 10,000.
 
-**Found by.** [The generator](../lineage-generator.md): seed 730006925, one of 10,000. It has not been tried on real processes.
+**Cause.** An origin's chain of parents did two jobs: it said where inherited segments lie, and which lineages had ended. The middle lineage had never reached the archive, so the archive's origin of the last one skipped it, and nodes took that origin for their own.
+Then nothing knew that the middle lineage had ended: no worker, no journal node, and not the archive. The first guess, that `Rejoin` writes a lineage without its origin, was a second hole, but not this seed's.
 
-**Cause.** Not traced, so the generator may also be at fault. `weighLineages` refuses only if the worker holds its lineage's origin. By reading, `Rejoin` writes a lineage without one, so a worker's folder can lack it.
+**Fix.** An origin lists the ended lineages apart from its parents. Each folder keeps the union of all such lists that it has heard, also when it follows another lineage.
 
-**Tests.** `TestNoWorkerGoesBackToAReplacedLineage` is marked as a known bug.
+**Tests.** `TestNoWorkerGoesBackToAReplacedLineage` and `TestWordThatALineageHasEndedSpreadsAndLasts`. The generator now checks every ancestor, in the worker and in the archive.

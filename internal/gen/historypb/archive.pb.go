@@ -294,7 +294,9 @@ type Origin struct {
 	// The lineage has no parent.
 	Founded bool `protobuf:"varint,11,opt,name=founded,proto3" json:"founded,omitempty"`
 	// The parent had yet to archive as much as it began with, so it is read as the extent of its own origin.
-	AsBegun       bool `protobuf:"varint,12,opt,name=as_begun,json=asBegun,proto3" json:"as_begun,omitempty"`
+	AsBegun bool `protobuf:"varint,12,opt,name=as_begun,json=asBegun,proto3" json:"as_begun,omitempty"`
+	// The ancestors that recoveries have ended, whether or not they ever reached an archive.
+	Ended         []string `protobuf:"bytes,13,rep,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +415,13 @@ func (x *Origin) GetAsBegun() bool {
 	return false
 }
 
+func (x *Origin) GetEnded() []string {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
 // A journal node's file "origin": a copy of its archive's, for the archive that takes the place of a lost one.
 type KeptOrigin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -500,7 +509,7 @@ const file_reprise_history_v1_archive_proto_rawDesc = "" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\x04R\n" +
 	"afterEpoch\x12\x16\n" +
-	"\x06undone\x18\x04 \x01(\rR\x06undone\"\x94\x03\n" +
+	"\x06undone\x18\x04 \x01(\rR\x06undone\"\xaa\x03\n" +
 	"\x06Origin\x12\x18\n" +
 	"\aarchive\x18\x01 \x01(\tR\aarchive\x12\x1a\n" +
 	"\bsegments\x18\x02 \x03(\x04R\bsegments\x12\x14\n" +
@@ -514,7 +523,8 @@ const file_reprise_history_v1_archive_proto_rawDesc = "" +
 	"\x06before\x18\n" +
 	" \x01(\v2\x1a.reprise.history.v1.OriginR\x06before\x12\x18\n" +
 	"\afounded\x18\v \x01(\bR\afounded\x12\x19\n" +
-	"\bas_begun\x18\f \x01(\bR\aasBegun\"r\n" +
+	"\bas_begun\x18\f \x01(\bR\aasBegun\x12\x14\n" +
+	"\x05ended\x18\r \x03(\tR\x05ended\"r\n" +
 	"\n" +
 	"KeptOrigin\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +

@@ -92,6 +92,8 @@ type Identity struct {
 	Growth *Growth `protobuf:"bytes,6,opt,name=growth,proto3" json:"growth,omitempty"`
 	// Word that has shown its disk to be an old copy.
 	Outgrown *Growth `protobuf:"bytes,7,opt,name=outgrown,proto3" json:"outgrown,omitempty"`
+	// Every lineage that it knows a recovery to have ended, sorted.
+	Ended []string `protobuf:"bytes,9,rep,name=ended,proto3" json:"ended,omitempty"`
 	// Only on the links of a journal node that holds entries: the replicas of the control lane.
 	Control []uint32 `protobuf:"varint,30,rep,packed,name=control,proto3" json:"control,omitempty"`
 	// Only on links: the encoded Origin of its lineage, if that has one.
@@ -175,6 +177,13 @@ func (x *Identity) GetGrowth() *Growth {
 func (x *Identity) GetOutgrown() *Growth {
 	if x != nil {
 		return x.Outgrown
+	}
+	return nil
+}
+
+func (x *Identity) GetEnded() []string {
+	if x != nil {
+		return x.Ended
 	}
 	return nil
 }
@@ -363,7 +372,7 @@ const file_reprise_journal_v1_identity_proto_rawDesc = "" +
 	"!reprise/journal/v1/identity.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\"7\n" +
 	"\vClusterName\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
-	"\alineage\x18\x02 \x01(\tR\alineage\"\xeb\x02\n" +
+	"\alineage\x18\x02 \x01(\tR\alineage\"\x81\x03\n" +
 	"\bIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x123\n" +
 	"\x04name\x18\x02 \x01(\v2\x1f.reprise.journal.v1.ClusterNameR\x04name\x12\x14\n" +
@@ -371,7 +380,8 @@ const file_reprise_journal_v1_identity_proto_rawDesc = "" +
 	"\bfounding\x18\x04 \x01(\v2\x1c.reprise.journal.v1.TopologyR\bfounding\x12\x18\n" +
 	"\aarchive\x18\x05 \x01(\tR\aarchive\x122\n" +
 	"\x06growth\x18\x06 \x01(\v2\x1a.reprise.journal.v1.GrowthR\x06growth\x126\n" +
-	"\boutgrown\x18\a \x01(\v2\x1a.reprise.journal.v1.GrowthR\boutgrown\x12\x18\n" +
+	"\boutgrown\x18\a \x01(\v2\x1a.reprise.journal.v1.GrowthR\boutgrown\x12\x14\n" +
+	"\x05ended\x18\t \x03(\tR\x05ended\x12\x18\n" +
 	"\acontrol\x18\x1e \x03(\rR\acontrol\x12\x16\n" +
 	"\x06origin\x18\x1f \x01(\fR\x06originJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15\"H\n" +
 	"\x06Growth\x12\x1a\n" +

@@ -147,10 +147,10 @@ func (a *Archive) withoutLostAncestors(ctx context.Context, origin *historypb.Or
 	}
 	for ancestor := origin.GetBefore(); ancestor != nil; ancestor = ancestor.Before {
 		if ancestor.Archive != "" {
-			return a.locate(ctx, &historypb.Origin{Archive: ancestor.Archive, Lineage: ancestor.Lineage, Cuts: origin.Cuts, FirstTokens: origin.FirstTokens})
+			return a.locate(ctx, &historypb.Origin{Archive: ancestor.Archive, Lineage: ancestor.Lineage, Cuts: origin.Cuts, FirstTokens: origin.FirstTokens, Ended: origin.Ended})
 		}
 	}
-	return &historypb.Origin{Founded: true, FirstTokens: origin.GetFirstTokens()}, nil
+	return &historypb.Origin{Founded: true, FirstTokens: origin.GetFirstTokens(), Ended: origin.GetEnded()}, nil
 }
 
 // lastInherited returns the last entry of a lane that lies with the parent that an origin names, or 0.

@@ -33,7 +33,7 @@ func CutOf(lane model.LaneID, snapshot wal.Snapshot) (*historypb.Position, error
 
 // Descend returns the origin of a lineage that inherits each lane through a cut. The parent's own origin may be nil.
 func Descend(parent *journalpb.ClusterName, parentOrigin *historypb.Origin, cuts []*historypb.Position) *historypb.Origin {
-	origin := &historypb.Origin{Lineage: LineageOf(parent), Cuts: cuts, FirstTokens: parentOrigin.GetFirstTokens()}
+	origin := &historypb.Origin{Lineage: LineageOf(parent), Cuts: cuts, FirstTokens: parentOrigin.GetFirstTokens(), Ended: parentOrigin.GetEnded()}
 	if o := parentOrigin; o != nil && !o.Founded {
 		origin.Before = &historypb.Origin{Archive: o.Archive, Lineage: cmp.Or(o.Lineage, Root), Before: o.Before}
 	}
@@ -45,7 +45,7 @@ func (a *Archive) locate(ctx context.Context, origin *historypb.Origin) (*histor
 	if origin.Founded || len(origin.Segments) > 0 {
 		return proto.CloneOf(origin), nil
 	}
-	located := &historypb.Origin{Archive: a.location, Cuts: origin.Cuts, FirstTokens: origin.FirstTokens}
+	located := &historypb.Origin{Archive: a.location, Cuts: origin.Cuts, FirstTokens: origin.FirstTokens, Ended: origin.Ended}
 	for ancestor := origin; ancestor != nil; ancestor = ancestor.Before {
 		located.Archive, located.Lineage = cmp.Or(ancestor.Archive, located.Archive), cmp.Or(ancestor.Lineage, Root)
 		located.Before = ancestor.Before
@@ -60,7 +60,7 @@ func (a *Archive) locate(ctx context.Context, origin *historypb.Origin) (*histor
 	if slices.ContainsFunc(origin.Cuts, func(cut *historypb.Position) bool { return cut.GetIndex() > 0 }) {
 		return nil, fmt.Errorf("archive %s lacks the lineage %s, which has the entries that the logs have let go; mount the cluster's own archive, or copy it there", a.location, origin.Lineage)
 	}
-	return &historypb.Origin{Founded: true, Cuts: origin.Cuts, FirstTokens: origin.FirstTokens}, nil
+	return &historypb.Origin{Founded: true, Cuts: origin.Cuts, FirstTokens: origin.FirstTokens, Ended: origin.Ended}, nil
 }
 
 // locateIn sets the segments and the forks of an origin, if the lineage that it names has begun.

@@ -12,8 +12,8 @@ import (
 type Testimony struct {
 	// Committed has an entry of each lane that was committed.
 	Committed []uint64
-	// Heir, if set, is a lineage that a recovery began from it.
-	Heir string
+	// Ended has the lineages of the cluster that recoveries have ended.
+	Ended []string
 }
 
 // Testify returns as much as can be read of a cluster's lineage. It lists no lane, so a long history does not slow it.
@@ -33,9 +33,8 @@ func Testify(ctx context.Context, location string, cluster Cluster, lanes int) (
 	}
 	ids, _ := a.lineageIDs(ctx)
 	for _, id := range ids {
-		if origin, err := a.originOf(ctx, id); err == nil && origin.GetArchive() == "" && origin.GetLineage() == a.Lineage() {
-			said.Heir = id
-		}
+		origin, _ := a.originOf(ctx, id)
+		said.Ended = append(said.Ended, origin.GetEnded()...)
 	}
 	reading.Wait()
 	return said

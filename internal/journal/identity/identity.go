@@ -53,7 +53,6 @@ type Record struct {
 	Config
 	introduction atomic.Pointer[journalpb.Identity]
 	outnumbered  atomic.Bool
-	heir         atomic.Value
 
 	mu sync.Mutex
 	// known is replaced and never changed. saved is what the disk has.
@@ -134,7 +133,7 @@ func (r *Record) read(journal bool) (_ *journalpb.Identity, err error) {
 // resume takes up the record of a folder that is this cluster's.
 func (r *Record) resume(saved *journalpb.Identity, journal bool) error {
 	r.known.Name.Lineage, r.known.Archive, r.known.Blank = saved.GetName().GetLineage(), saved.Archive, saved.Blank
-	r.known.Growth = saved.Growth
+	r.known.Growth, r.known.Ended = saved.Growth, saved.Ended
 	if saved.Outgrown != nil && journal {
 		if r.known.Outgrown = saved.Outgrown; !r.AcceptLoss {
 			return errOutgrown
@@ -224,7 +223,9 @@ func (r *Record) Settle() {
 }
 
 func (r *Record) settle() {
-	r.change(func(next *journalpb.Identity) { next.Blank = next.Blank && !r.holdsEntries() })
+	r.change(func(next *journalpb.Identity) {
+		next.Blank, next.Ended = next.Blank && !r.holdsEntries(), union(next.Ended, r.origin().GetEnded())
+	})
 }
 
 // change edits the record, and saves it before any peer hears of it. A disk that is full stops nothing.

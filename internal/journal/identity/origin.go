@@ -61,3 +61,11 @@ func loadOrigin(files disk.FS) (*historypb.KeptOrigin, error) {
 	}
 	return kept, nil
 }
+
+func originIn(said *journalpb.Identity) *historypb.Origin {
+	origin := new(historypb.Origin)
+	if len(said.Origin) == 0 || proto.Unmarshal(said.Origin, origin) != nil {
+		return nil
+	}
+	return origin
+}

@@ -33,7 +33,7 @@ func (r *Record) Meet(from model.NodeID, msg proto.Message) error {
 	if err == nil {
 		r.hearOfGrowth(from, said.Growth)
 	}
-	if r.hearOfHeir(from, said); from.Role() != model.Journal {
+	if r.hearOfEnded(from, said); from.Role() != model.Journal {
 		return err
 	}
 	if err == nil {
@@ -46,10 +46,10 @@ func (r *Record) Meet(from model.NodeID, msg proto.Message) error {
 	return err
 }
 
-// Admit drops a message from a peer of another lineage, whose link began while this node was blank.
+// Admit drops a message from a peer of another lineage, whose link began while this node was blank. In a lineage that has ended, it drops all.
 func (r *Record) Admit(from model.NodeID, introduction, _ proto.Message) error {
 	said, _ := introduction.(*journalpb.Identity)
-	return r.otherLineage(from, said)
+	return cmp.Or(r.otherLineage(from, said), r.Ended())
 }
 
 func (r *Record) learn(next, said *journalpb.Identity) {

@@ -72,7 +72,7 @@ func (r *Record) weighLineages() {
 				lead--
 			}
 		}
-		if lead > 0 && len(theirs) > len(r.holders(r.known.Name.Lineage)) && !hasEnded(r.origin(), said.GetName().GetLineage()) {
+		if lead > 0 && len(theirs) > len(r.holders(r.known.Name.Lineage)) && !hasEnded(r.known, said.GetName().GetLineage()) {
 			r.Stop(adrift{said.GetName().GetLineage()})
 			return
 		}
@@ -81,16 +81,15 @@ func (r *Record) weighLineages() {
 
 const strayAdvice = "keep a copy of each folder that a recovery or a restore has left behind, and start its node with an empty one"
 
-// Problems names the journal nodes of other lineages that are running, and any heir.
+// Problems names the journal nodes of other lineages that are running, and says if the node's own has ended.
 func (r *Record) Problems() (problems []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, node := range r.strays() {
 		problems = append(problems, fmt.Sprintf("%v, so they do not talk; %s", r.otherLineage(node, r.heard[node].said), strayAdvice))
 	}
-	if heir := r.Heir(); heir != "" {
-		problems = append(problems, fmt.Sprintf("%s is of lineage %s, and has met a node of %s, which replaced it by a recovery; "+
-			"put back the later folders, or restart every journal node with --accept-loss", r.Self, Shown(r.Lineage()), heir))
+	if err := r.Ended(); err != nil {
+		problems = append(problems, err.Error())
 	}
 	return problems
 }
@@ -122,5 +121,5 @@ func (r *Record) Rejoin(cause error) (bool, error) {
 	if err := forget(r.Disk); err != nil {
 		return true, err
 	}
-	return true, write(r.Disk, &journalpb.Identity{Format: format, Name: &journalpb.ClusterName{Id: r.ID, Lineage: found.lineage}})
+	return true, write(r.Disk, &journalpb.Identity{Format: format, Name: &journalpb.ClusterName{Id: r.ID, Lineage: found.lineage}, Ended: r.known.Ended})
 }

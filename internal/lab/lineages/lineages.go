@@ -42,6 +42,10 @@ type Violation struct {
 	Detail string
 }
 
+func (v Violation) String() string {
+	return fmt.Sprintf("seed %d breaks %q: %s", v.Seed, v.Rule, v.Detail)
+}
+
 // Summary is the outcome of some seeds.
 type Summary struct {
 	Seeds      int

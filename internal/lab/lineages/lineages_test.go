@@ -13,7 +13,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/journal/identity"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 var (
@@ -115,7 +114,6 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 }
 
 func TestNoWorkerGoesBackToAReplacedLineage(t *testing.T) {
-	knownbug.Fails(t, `the worker has gone back to the lineage`)
 	for _, v := range Run(t.Context(), 730006925, nil).Violations {
 		t.Errorf("it breaks %q: %s", v.Rule, v.Detail)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -39,7 +40,7 @@ func (w *world) serve(stray int, check func(saved, whole model.Hash)) {
 	// A node of another lineage follows this one only once most of its replicas hold entries.
 	s.author = w.newAuthor(w.introduce(nodes))
 	s.members = w.introduce(nodes)
-	w.expect(w.truth.ended[workers] != now.run.lineage || !slices.Contains(s.members, nodes[w.journals()]), Apart, "the worker has gone back to the lineage that %s ended", workers)
+	w.expect(!w.hasEnded(workers, now.run.lineage) || !slices.Contains(s.members, nodes[w.journals()]), Apart, "the worker has gone back to the lineage that %s ended", workers)
 	if s.checkLinks(nodes, stray); check != nil {
 		saved := s.author.control().Hash
 		w.truth.inherit(now.run.lineage, saved)
@@ -70,12 +71,12 @@ func (w *world) serve(stray int, check func(saved, whole model.Hash)) {
 	}
 }
 
-// checkLinks wants all but a stray to be members, and to talk only to each other. A worker of an heir may stay out, if it has warned them all.
+// checkLinks wants all but a stray to be members, and to talk only to each other. A worker may stay out of a lineage that has ended, if they all know of that.
 func (s *shift) checkLinks(nodes []*node, stray int) {
 	for i, n := range nodes {
 		member := slices.Contains(s.members, n)
-		objects := i == s.journals() && s.hasEnded(n.record.Lineage(), s.site.now.run.lineage) &&
-			!slices.ContainsFunc(s.members, func(m *node) bool { return m.record.Heir() == "" })
+		objects := i == s.journals() && !slices.ContainsFunc(s.members, func(m *node) bool { return m.record.Ended() == nil })
+		s.expect(n.record.Ended() == nil || slices.Contains(slices.Collect(maps.Values(s.truth.ended)), n.record.Lineage()), Unstopped, "no recovery went on from it, yet %v", n.record.Ended())
 		s.expect(i == stray || objects || member && n.record.Outnumbered() == nil, Unstopped, "%s is left out, in lineage %q", n.record.Self, n.record.Lineage())
 		for _, other := range nodes {
 			if same := member == slices.Contains(s.members, other); other != n {

@@ -2,6 +2,7 @@ package lineages
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
@@ -45,6 +46,9 @@ func (w *world) survey(s *site) []archive.Lineage {
 		w.expect(l.Problem == nil || errors.Is(l.Problem, archive.ErrEmpty), Apart, "%v", l)
 		w.expect(w.truth.hashes[l.ID][l.Hash], Apart, "a lineage ends with another's hash: %v", l)
 		w.expect(l.Epoch >= s.archived[l.ID], Apart, "a lineage that reached epoch %d has shrunk: %v", s.archived[l.ID], l)
+		for ended, recovered := w.truth.ended[l.ID]; recovered; ended, recovered = w.truth.ended[ended] {
+			w.expect(slices.Contains(l.Origin.GetEnded(), ended), Apart, "the archive does not show that %s has ended %s", l.ID, ended)
+		}
 		s.archived[l.ID] = l.Epoch
 	}
 	w.expect(len(all) == len(s.archived), Apart, "of %d lineages, only these are listed: %v", len(s.archived), all)

@@ -125,7 +125,8 @@ func (w *world) newSite() *site {
 }
 
 func (w *world) play() {
-	w.found()
+	w.foundSite()
+	w.serve(nobody, nil)
 	for range episodes {
 		w.survey(w.site)
 		pick(w, []func(){w.restart, w.recoverLoss, w.recoverLoss, w.recoverLoss, w.restore, w.putBack, w.bringBack})()
@@ -142,7 +143,7 @@ func (w *world) newName() *journalpb.ClusterName {
 
 func (s *site) open() *archive.Archive { return got(archive.Open(s.store.Location())) }
 
-func (w *world) found() {
+func (w *world) foundSite() {
 	name := w.newName()
 	w.note("foundings", "lineage", name.Lineage)
 	w.site = w.newSite()
@@ -153,7 +154,6 @@ func (w *world) found() {
 		record.NoteArchive()
 	}
 	w.begin(name.Lineage)
-	w.serve(nobody, nil)
 }
 
 // begin notes that the site's folders are now of a new lineage.

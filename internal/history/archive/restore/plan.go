@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/journal/identity"
 )
 
 // refusal is why the logs that are left cannot be recovered, however long the nodes wait.
@@ -81,6 +82,7 @@ func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryP
 		return nil, err
 	}
 	plan.Lineage, plan.Parent, plan.Parties = archive.NewLineage(r.Rand), s.lineage, s.those(undecided)
+	plan.Origin.Ended = identity.Ending(plan.Origin.Ended, s.lineage)
 	for _, a := range s.answers {
 		plan.Term = max(plan.Term, a.Term+1)
 	}

@@ -69,7 +69,7 @@ func (s *source) plan(ctx context.Context, plan *historypb.RecoveryPlan, wanted 
 	before, err := s.Archive().Origin(ctx)
 	plan.Topology, plan.FromArchive = next, true
 	plan.Origin = proto.CloneOf(s.At)
-	plan.Origin.FirstTokens = slices.Clone(before.GetFirstTokens())
+	plan.Origin.FirstTokens, plan.Origin.Ended = slices.Clone(before.GetFirstTokens()), before.GetEnded()
 	for _, lane := range s.lanes {
 		plan.Origin.Segments = append(plan.Origin.Segments, lane.inherited)
 	}

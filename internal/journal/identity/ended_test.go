@@ -1,0 +1,60 @@
+package identity
+
+import (
+	"testing"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+)
+
+func TestOnlyARecoveryEndsALineage(t *testing.T) {
+	for name, c := range map[string]struct {
+		old    string
+		origin *historypb.Origin
+		ended  bool
+	}{
+		"a recovery":                    {"a", &historypb.Origin{Lineage: "a", Ended: Ending(nil, "a")}, true},
+		"two recoveries":                {"a", &historypb.Origin{Lineage: "b", Ended: Ending(Ending(nil, "a"), "b")}, true},
+		"of an earlier release":         {"1700000000-WORD+7", &historypb.Origin{Lineage: "root", Ended: Ending(nil, "1700000000-WORD+8")}, true},
+		"of an earlier release's drill": {"", &historypb.Origin{Lineage: "root", Ended: Ending(nil, "1700000000-WORD")}, false},
+		"of another lineage":            {"a", &historypb.Origin{Lineage: "b", Ended: Ending(nil, "b")}, false},
+		"a founding":                    {"", &historypb.Origin{Founded: true}, false},
+		"a restore":                     {"a", &historypb.Origin{Archive: "old", Lineage: "a"}, false},
+		"a recovery of a restore":       {"a", &historypb.Origin{Lineage: "b", Before: &historypb.Origin{Archive: "old", Lineage: "a"}, Ended: Ending(nil, "b")}, false},
+	} {
+		for _, role := range []model.Role{model.Worker, model.Agent} {
+			old, party, n := journals(t, c.old), journals(t, "b")[0], newNode(t, role, 1).start()
+			party.must(party.Enter("c", c.origin, party.Founding))
+			meet(n, party)
+			n.start()
+			for _, journal := range old {
+				meet(n, journal)
+			}
+			if follows := n.stopped != nil; follows == c.ended || (old[0].Ended() != nil) != (c.ended && role == model.Worker) {
+				t.Errorf("%s: %s stops with %v, and the old nodes say %v", name, n.Self, n.stopped, old[0].Ended())
+			}
+			if meet(party, old[1]); party.Ended() != nil || (old[1].Ended() != nil) != c.ended {
+				t.Errorf("%s: journal nodes that have met say %v and %v", name, party.Ended(), old[1].Ended())
+			}
+		}
+	}
+}
+
+func TestWordThatALineageHasEndedSpreadsAndLasts(t *testing.T) {
+	old, party, worker := journals(t, "a"), journals(t, "a")[0], newNode(t, model.Worker, 1).start()
+	party.must(party.Enter("b", &historypb.Origin{Lineage: "a", Ended: Ending(nil, "a")}, party.Founding))
+	meet(worker, party)
+	for _, journal := range journals(t, "unrelated") {
+		meet(worker, journal)
+	}
+	if again, err := worker.Rejoin(worker.stopped); !again || err != nil {
+		t.Fatalf("the worker does not follow: %v", err)
+	}
+	meet(worker.start(), old[0])
+	meet(old[0].start(), old[1])
+	wantError(t, old[1].start().Ended(), "which a recovery has replaced")
+	wantError(t, old[1].Admit(old[2].Self, old[2].Introduction(), nil), "which a recovery has replaced")
+	if meet(worker, old[2]); worker.stopped != nil {
+		t.Errorf("the worker goes back: %v", worker.stopped)
+	}
+}

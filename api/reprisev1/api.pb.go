@@ -2152,6 +2152,7 @@ type ReplayJobResponse struct {
 	Divergences []*Divergence `protobuf:"bytes,4,rep,name=divergences,proto3" json:"divergences,omitempty"`
 	// The head of the job's hash chain.
 	Hash          []byte `protobuf:"bytes,5,opt,name=hash,proto3" json:"hash,omitempty"`
+	Basis         *Basis `protobuf:"bytes,6,opt,name=basis,proto3" json:"basis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2217,6 +2218,13 @@ func (x *ReplayJobResponse) GetDivergences() []*Divergence {
 func (x *ReplayJobResponse) GetHash() []byte {
 	if x != nil {
 		return x.Hash
+	}
+	return nil
+}
+
+func (x *ReplayJobResponse) GetBasis() *Basis {
+	if x != nil {
+		return x.Basis
 	}
 	return nil
 }
@@ -4304,7 +4312,7 @@ var File_reprise_v1_api_proto protoreflect.FileDescriptor
 const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14reprise/v1/api.proto\x12\n" +
-	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18reprise/v1/cluster.proto\x1a\x16reprise/v1/debug.proto\x1a\x17reprise/v1/device.proto\x1a\x17reprise/v1/record.proto\x1a\x16reprise/v1/rerun.proto\x1a\x16reprise/v1/types.proto\"\x8b\x01\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18reprise/v1/cluster.proto\x1a\x16reprise/v1/debug.proto\x1a\x17reprise/v1/device.proto\x1a\x17reprise/v1/record.proto\x1a\x16reprise/v1/rerun.proto\x1a\x17reprise/v1/script.proto\x1a\x16reprise/v1/types.proto\"\x8b\x01\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
@@ -4461,13 +4469,14 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x04part\x18\x03 \x01(\rR\x04part\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\rR\x05index\x12\x1a\n" +
 	"\brecorded\x18\x05 \x01(\tR\brecorded\x12\x1a\n" +
-	"\breplayed\x18\x06 \x01(\tR\breplayed\"\xc1\x01\n" +
+	"\breplayed\x18\x06 \x01(\tR\breplayed\"\xea\x01\n" +
 	"\x11ReplayJobResponse\x12'\n" +
 	"\x0fepochs_verified\x18\x01 \x01(\x04R\x0eepochsVerified\x12!\n" +
 	"\fepochs_total\x18\x02 \x01(\x04R\vepochsTotal\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x128\n" +
 	"\vdivergences\x18\x04 \x03(\v2\x16.reprise.v1.DivergenceR\vdivergences\x12\x12\n" +
-	"\x04hash\x18\x05 \x01(\fR\x04hash\"$\n" +
+	"\x04hash\x18\x05 \x01(\fR\x04hash\x12'\n" +
+	"\x05basis\x18\x06 \x01(\v2\x11.reprise.v1.BasisR\x05basis\"$\n" +
 	"\x10ExportJobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\"?\n" +
 	"\x11ExportJobResponse\x12\x16\n" +
@@ -4611,7 +4620,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x06device\x18\x03 \x01(\v2 .reprise.v1.ControlDeviceRequestH\x00R\x06deviceB\b\n" +
 	"\x06change\".\n" +
 	"\x12GetVersionResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\tR\aversion2\xee\x16\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion2\xba\x17\n" +
 	"\x0eRepriseService\x12?\n" +
 	"\x06Submit\x12\x19.reprise.v1.SubmitRequest\x1a\x1a.reprise.v1.SubmitResponse\x12?\n" +
 	"\x06GetJob\x12\x19.reprise.v1.GetJobRequest\x1a\x1a.reprise.v1.GetJobResponse\x12E\n" +
@@ -4635,7 +4644,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x0fExportTelemetry\x12\".reprise.v1.ExportTelemetryRequest\x1a#.reprise.v1.ExportTelemetryResponse0\x01\x12D\n" +
 	"\aInspect\x12\x1a.reprise.v1.InspectRequest\x1a\x1b.reprise.v1.InspectResponse0\x01\x128\n" +
 	"\x03Why\x12\x16.reprise.v1.WhyRequest\x1a\x17.reprise.v1.WhyResponse0\x01\x12;\n" +
-	"\x04Diff\x12\x17.reprise.v1.DiffRequest\x1a\x18.reprise.v1.DiffResponse0\x01\x12A\n" +
+	"\x04Diff\x12\x17.reprise.v1.DiffRequest\x1a\x18.reprise.v1.DiffResponse0\x01\x12J\n" +
+	"\tGetScript\x12\x1c.reprise.v1.GetScriptRequest\x1a\x1d.reprise.v1.GetScriptResponse0\x01\x12A\n" +
 	"\x06WhatIf\x12\x19.reprise.v1.WhatIfRequest\x1a\x1a.reprise.v1.WhatIfResponse0\x01\x12S\n" +
 	"\fListCommands\x12\x1f.reprise.v1.ListCommandsRequest\x1a .reprise.v1.ListCommandsResponse0\x01\x12>\n" +
 	"\x05Rerun\x12\x18.reprise.v1.RerunRequest\x1a\x19.reprise.v1.RerunResponse0\x01\x12G\n" +
@@ -4750,29 +4760,32 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*Device)(nil),                   // 75: reprise.v1.Device
 	(*Reservation)(nil),              // 76: reprise.v1.Reservation
 	(*Fault)(nil),                    // 77: reprise.v1.Fault
-	(*NodeStatus)(nil),               // 78: reprise.v1.NodeStatus
-	(*NodeNames)(nil),                // 79: reprise.v1.NodeNames
-	(*durationpb.Duration)(nil),      // 80: google.protobuf.Duration
-	(*DescribeDeviceRequest)(nil),    // 81: reprise.v1.DescribeDeviceRequest
-	(*InspectRequest)(nil),           // 82: reprise.v1.InspectRequest
-	(*WhyRequest)(nil),               // 83: reprise.v1.WhyRequest
-	(*DiffRequest)(nil),              // 84: reprise.v1.DiffRequest
-	(*WhatIfRequest)(nil),            // 85: reprise.v1.WhatIfRequest
-	(*ListCommandsRequest)(nil),      // 86: reprise.v1.ListCommandsRequest
-	(*RerunRequest)(nil),             // 87: reprise.v1.RerunRequest
-	(*ContinueRequest)(nil),          // 88: reprise.v1.ContinueRequest
-	(*ChangeTopologyRequest)(nil),    // 89: reprise.v1.ChangeTopologyRequest
-	(*DeclareLostRequest)(nil),       // 90: reprise.v1.DeclareLostRequest
-	(*DescribeDeviceResponse)(nil),   // 91: reprise.v1.DescribeDeviceResponse
-	(*InspectResponse)(nil),          // 92: reprise.v1.InspectResponse
-	(*WhyResponse)(nil),              // 93: reprise.v1.WhyResponse
-	(*DiffResponse)(nil),             // 94: reprise.v1.DiffResponse
-	(*WhatIfResponse)(nil),           // 95: reprise.v1.WhatIfResponse
-	(*ListCommandsResponse)(nil),     // 96: reprise.v1.ListCommandsResponse
-	(*RerunResponse)(nil),            // 97: reprise.v1.RerunResponse
-	(*ContinueResponse)(nil),         // 98: reprise.v1.ContinueResponse
-	(*ChangeTopologyResponse)(nil),   // 99: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostResponse)(nil),      // 100: reprise.v1.DeclareLostResponse
+	(*Basis)(nil),                    // 78: reprise.v1.Basis
+	(*NodeStatus)(nil),               // 79: reprise.v1.NodeStatus
+	(*NodeNames)(nil),                // 80: reprise.v1.NodeNames
+	(*durationpb.Duration)(nil),      // 81: google.protobuf.Duration
+	(*DescribeDeviceRequest)(nil),    // 82: reprise.v1.DescribeDeviceRequest
+	(*InspectRequest)(nil),           // 83: reprise.v1.InspectRequest
+	(*WhyRequest)(nil),               // 84: reprise.v1.WhyRequest
+	(*DiffRequest)(nil),              // 85: reprise.v1.DiffRequest
+	(*GetScriptRequest)(nil),         // 86: reprise.v1.GetScriptRequest
+	(*WhatIfRequest)(nil),            // 87: reprise.v1.WhatIfRequest
+	(*ListCommandsRequest)(nil),      // 88: reprise.v1.ListCommandsRequest
+	(*RerunRequest)(nil),             // 89: reprise.v1.RerunRequest
+	(*ContinueRequest)(nil),          // 90: reprise.v1.ContinueRequest
+	(*ChangeTopologyRequest)(nil),    // 91: reprise.v1.ChangeTopologyRequest
+	(*DeclareLostRequest)(nil),       // 92: reprise.v1.DeclareLostRequest
+	(*DescribeDeviceResponse)(nil),   // 93: reprise.v1.DescribeDeviceResponse
+	(*InspectResponse)(nil),          // 94: reprise.v1.InspectResponse
+	(*WhyResponse)(nil),              // 95: reprise.v1.WhyResponse
+	(*DiffResponse)(nil),             // 96: reprise.v1.DiffResponse
+	(*GetScriptResponse)(nil),        // 97: reprise.v1.GetScriptResponse
+	(*WhatIfResponse)(nil),           // 98: reprise.v1.WhatIfResponse
+	(*ListCommandsResponse)(nil),     // 99: reprise.v1.ListCommandsResponse
+	(*RerunResponse)(nil),            // 100: reprise.v1.RerunResponse
+	(*ContinueResponse)(nil),         // 101: reprise.v1.ContinueResponse
+	(*ChangeTopologyResponse)(nil),   // 102: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostResponse)(nil),      // 103: reprise.v1.DeclareLostResponse
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
 	70,  // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
@@ -4800,111 +4813,114 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	76,  // 22: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
 	77,  // 23: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
 	33,  // 24: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
-	43,  // 25: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
-	78,  // 26: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
-	79,  // 27: reprise.v1.GetClusterResponse.names:type_name -> reprise.v1.NodeNames
-	47,  // 28: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
-	48,  // 29: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
-	46,  // 30: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
-	73,  // 31: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
-	51,  // 32: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
-	51,  // 33: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
-	80,  // 34: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
-	80,  // 35: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
-	58,  // 36: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
-	58,  // 37: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
-	80,  // 38: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
-	73,  // 39: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
-	61,  // 40: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
-	73,  // 41: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
-	73,  // 42: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
-	76,  // 43: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
-	59,  // 44: reprise.v1.GetVersionRequest.quota:type_name -> reprise.v1.SetQuotaRequest
-	64,  // 45: reprise.v1.GetVersionRequest.maintenance:type_name -> reprise.v1.SetMaintenanceRequest
-	26,  // 46: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
-	0,   // 47: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	2,   // 48: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
-	4,   // 49: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
-	6,   // 50: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
-	8,   // 51: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	10,  // 52: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
-	12,  // 53: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
-	15,  // 54: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
-	18,  // 55: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
-	19,  // 56: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
-	21,  // 57: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
-	24,  // 58: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
-	81,  // 59: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
-	26,  // 60: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
-	28,  // 61: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	30,  // 62: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
-	32,  // 63: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	35,  // 64: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
-	37,  // 65: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
-	82,  // 66: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
-	83,  // 67: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
-	84,  // 68: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
-	85,  // 69: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
-	86,  // 70: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
-	87,  // 71: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
-	88,  // 72: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
-	39,  // 73: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	41,  // 74: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	89,  // 75: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	90,  // 76: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
-	44,  // 77: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	49,  // 78: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	52,  // 79: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	54,  // 80: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	56,  // 81: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	59,  // 82: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	62,  // 83: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	64,  // 84: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	66,  // 85: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
-	1,   // 86: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	3,   // 87: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	5,   // 88: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	7,   // 89: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	9,   // 90: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	11,  // 91: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	13,  // 92: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	16,  // 93: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	20,  // 94: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	20,  // 95: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
-	23,  // 96: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	25,  // 97: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	91,  // 98: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
-	27,  // 99: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	29,  // 100: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	31,  // 101: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	34,  // 102: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	36,  // 103: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	38,  // 104: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
-	92,  // 105: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	93,  // 106: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	94,  // 107: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	95,  // 108: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	96,  // 109: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
-	97,  // 110: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
-	98,  // 111: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
-	40,  // 112: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	42,  // 113: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	99,  // 114: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	100, // 115: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
-	45,  // 116: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	50,  // 117: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	53,  // 118: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	55,  // 119: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	57,  // 120: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	60,  // 121: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	63,  // 122: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	65,  // 123: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	67,  // 124: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
-	86,  // [86:125] is the sub-list for method output_type
-	47,  // [47:86] is the sub-list for method input_type
-	47,  // [47:47] is the sub-list for extension type_name
-	47,  // [47:47] is the sub-list for extension extendee
-	0,   // [0:47] is the sub-list for field type_name
+	78,  // 25: reprise.v1.ReplayJobResponse.basis:type_name -> reprise.v1.Basis
+	43,  // 26: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
+	79,  // 27: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
+	80,  // 28: reprise.v1.GetClusterResponse.names:type_name -> reprise.v1.NodeNames
+	47,  // 29: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
+	48,  // 30: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
+	46,  // 31: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
+	73,  // 32: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
+	51,  // 33: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
+	51,  // 34: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
+	81,  // 35: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
+	81,  // 36: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
+	58,  // 37: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
+	58,  // 38: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
+	81,  // 39: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
+	73,  // 40: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
+	61,  // 41: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
+	73,  // 42: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
+	73,  // 43: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
+	76,  // 44: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
+	59,  // 45: reprise.v1.GetVersionRequest.quota:type_name -> reprise.v1.SetQuotaRequest
+	64,  // 46: reprise.v1.GetVersionRequest.maintenance:type_name -> reprise.v1.SetMaintenanceRequest
+	26,  // 47: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
+	0,   // 48: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	2,   // 49: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
+	4,   // 50: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
+	6,   // 51: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
+	8,   // 52: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	10,  // 53: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
+	12,  // 54: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
+	15,  // 55: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
+	18,  // 56: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
+	19,  // 57: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
+	21,  // 58: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
+	24,  // 59: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
+	82,  // 60: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
+	26,  // 61: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
+	28,  // 62: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	30,  // 63: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
+	32,  // 64: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
+	35,  // 65: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
+	37,  // 66: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
+	83,  // 67: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
+	84,  // 68: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
+	85,  // 69: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
+	86,  // 70: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
+	87,  // 71: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	88,  // 72: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
+	89,  // 73: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
+	90,  // 74: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
+	39,  // 75: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	41,  // 76: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	91,  // 77: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	92,  // 78: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
+	44,  // 79: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	49,  // 80: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	52,  // 81: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	54,  // 82: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	56,  // 83: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	59,  // 84: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	62,  // 85: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	64,  // 86: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	66,  // 87: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
+	1,   // 88: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	3,   // 89: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	5,   // 90: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	7,   // 91: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	9,   // 92: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	11,  // 93: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	13,  // 94: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	16,  // 95: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	20,  // 96: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	20,  // 97: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
+	23,  // 98: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	25,  // 99: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	93,  // 100: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
+	27,  // 101: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	29,  // 102: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	31,  // 103: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	34,  // 104: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	36,  // 105: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	38,  // 106: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	94,  // 107: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	95,  // 108: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	96,  // 109: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	97,  // 110: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
+	98,  // 111: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	99,  // 112: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
+	100, // 113: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
+	101, // 114: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
+	40,  // 115: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	42,  // 116: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	102, // 117: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	103, // 118: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
+	45,  // 119: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	50,  // 120: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	53,  // 121: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	55,  // 122: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	57,  // 123: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	60,  // 124: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	63,  // 125: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	65,  // 126: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	67,  // 127: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
+	88,  // [88:128] is the sub-list for method output_type
+	48,  // [48:88] is the sub-list for method input_type
+	48,  // [48:48] is the sub-list for extension type_name
+	48,  // [48:48] is the sub-list for extension extendee
+	0,   // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }
@@ -4917,6 +4933,7 @@ func file_reprise_v1_api_proto_init() {
 	file_reprise_v1_device_proto_init()
 	file_reprise_v1_record_proto_init()
 	file_reprise_v1_rerun_proto_init()
+	file_reprise_v1_script_proto_init()
 	file_reprise_v1_types_proto_init()
 	file_reprise_v1_api_proto_msgTypes[66].OneofWrappers = []any{
 		(*GetVersionRequest_Quota)(nil),

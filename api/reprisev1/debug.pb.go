@@ -75,6 +75,60 @@ func (x *Progress) GetTotal() uint64 {
 	return 0
 }
 
+// What an answer about a Python script's job rests on. Answers about other jobs have none.
+type Basis struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What was computed again, and what was only read from the record, in words for people.
+	Computed      string `protobuf:"bytes,1,opt,name=computed,proto3" json:"computed,omitempty"`
+	Read          string `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Basis) Reset() {
+	*x = Basis{}
+	mi := &file_reprise_v1_debug_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Basis) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Basis) ProtoMessage() {}
+
+func (x *Basis) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_debug_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Basis.ProtoReflect.Descriptor instead.
+func (*Basis) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Basis) GetComputed() string {
+	if x != nil {
+		return x.Computed
+	}
+	return ""
+}
+
+func (x *Basis) GetRead() string {
+	if x != nil {
+		return x.Read
+	}
+	return ""
+}
+
 // Where one record lies.
 type Place struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -89,7 +143,7 @@ type Place struct {
 
 func (x *Place) Reset() {
 	*x = Place{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[1]
+	mi := &file_reprise_v1_debug_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -101,7 +155,7 @@ func (x *Place) String() string {
 func (*Place) ProtoMessage() {}
 
 func (x *Place) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[1]
+	mi := &file_reprise_v1_debug_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -114,7 +168,7 @@ func (x *Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Place.ProtoReflect.Descriptor instead.
 func (*Place) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{1}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Place) GetJob() uint64 {
@@ -150,7 +204,7 @@ type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Time  *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
-	// The name of a Record field; or "fault", "timer", "private" or "link_down"; or an input:
+	// The name of a Record field; or "fault", "timer", "private", "script" or "link_down"; or an input:
 	// "submission", "client", "result", "cancel", "finish" or "devices_up".
 	Kind string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	// One sentence for people, which a traceback may follow on further lines. Its wording can change.
@@ -171,7 +225,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[2]
+	mi := &file_reprise_v1_debug_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +237,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[2]
+	mi := &file_reprise_v1_debug_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +250,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{2}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Event) GetEpoch() uint64 {
@@ -283,7 +337,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[3]
+	mi := &file_reprise_v1_debug_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +349,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[3]
+	mi := &file_reprise_v1_debug_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +362,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{3}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *InspectRequest) GetJob() uint64 {
@@ -370,7 +424,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[4]
+	mi := &file_reprise_v1_debug_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +436,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[4]
+	mi := &file_reprise_v1_debug_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +449,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{4}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *InspectResponse) GetProgress() *Progress {
@@ -429,7 +483,7 @@ type Inspection struct {
 
 func (x *Inspection) Reset() {
 	*x = Inspection{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[5]
+	mi := &file_reprise_v1_debug_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +495,7 @@ func (x *Inspection) String() string {
 func (*Inspection) ProtoMessage() {}
 
 func (x *Inspection) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[5]
+	mi := &file_reprise_v1_debug_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +508,7 @@ func (x *Inspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
 func (*Inspection) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{5}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Inspection) GetJob() uint64 {
@@ -516,7 +570,7 @@ type PartState struct {
 
 func (x *PartState) Reset() {
 	*x = PartState{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[6]
+	mi := &file_reprise_v1_debug_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +582,7 @@ func (x *PartState) String() string {
 func (*PartState) ProtoMessage() {}
 
 func (x *PartState) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[6]
+	mi := &file_reprise_v1_debug_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +595,7 @@ func (x *PartState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartState.ProtoReflect.Descriptor instead.
 func (*PartState) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{6}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PartState) GetPart() uint32 {
@@ -622,7 +676,7 @@ type ProcessState struct {
 
 func (x *ProcessState) Reset() {
 	*x = ProcessState{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[7]
+	mi := &file_reprise_v1_debug_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +688,7 @@ func (x *ProcessState) String() string {
 func (*ProcessState) ProtoMessage() {}
 
 func (x *ProcessState) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[7]
+	mi := &file_reprise_v1_debug_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +701,7 @@ func (x *ProcessState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessState.ProtoReflect.Descriptor instead.
 func (*ProcessState) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{7}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProcessState) GetProcess() uint64 {
@@ -735,7 +789,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[8]
+	mi := &file_reprise_v1_debug_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +801,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[8]
+	mi := &file_reprise_v1_debug_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +814,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{8}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Frame) GetFunction() string {
@@ -815,7 +869,7 @@ type Variable struct {
 
 func (x *Variable) Reset() {
 	*x = Variable{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[9]
+	mi := &file_reprise_v1_debug_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +881,7 @@ func (x *Variable) String() string {
 func (*Variable) ProtoMessage() {}
 
 func (x *Variable) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[9]
+	mi := &file_reprise_v1_debug_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +894,7 @@ func (x *Variable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Variable.ProtoReflect.Descriptor instead.
 func (*Variable) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{9}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Variable) GetName() string {
@@ -869,7 +923,7 @@ type WaitingMessage struct {
 
 func (x *WaitingMessage) Reset() {
 	*x = WaitingMessage{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[10]
+	mi := &file_reprise_v1_debug_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +935,7 @@ func (x *WaitingMessage) String() string {
 func (*WaitingMessage) ProtoMessage() {}
 
 func (x *WaitingMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[10]
+	mi := &file_reprise_v1_debug_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +948,7 @@ func (x *WaitingMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingMessage.ProtoReflect.Descriptor instead.
 func (*WaitingMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{10}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WaitingMessage) GetKind() string {
@@ -940,7 +994,7 @@ type HeldReservation struct {
 
 func (x *HeldReservation) Reset() {
 	*x = HeldReservation{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[11]
+	mi := &file_reprise_v1_debug_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1006,7 @@ func (x *HeldReservation) String() string {
 func (*HeldReservation) ProtoMessage() {}
 
 func (x *HeldReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[11]
+	mi := &file_reprise_v1_debug_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1019,7 @@ func (x *HeldReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldReservation.ProtoReflect.Descriptor instead.
 func (*HeldReservation) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{11}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HeldReservation) GetId() uint64 {
@@ -1033,7 +1087,7 @@ type WhyRequest struct {
 
 func (x *WhyRequest) Reset() {
 	*x = WhyRequest{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[12]
+	mi := &file_reprise_v1_debug_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1099,7 @@ func (x *WhyRequest) String() string {
 func (*WhyRequest) ProtoMessage() {}
 
 func (x *WhyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[12]
+	mi := &file_reprise_v1_debug_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1112,7 @@ func (x *WhyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyRequest.ProtoReflect.Descriptor instead.
 func (*WhyRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{12}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WhyRequest) GetJob() uint64 {
@@ -1134,7 +1188,7 @@ type WhyResponse struct {
 
 func (x *WhyResponse) Reset() {
 	*x = WhyResponse{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[13]
+	mi := &file_reprise_v1_debug_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1200,7 @@ func (x *WhyResponse) String() string {
 func (*WhyResponse) ProtoMessage() {}
 
 func (x *WhyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[13]
+	mi := &file_reprise_v1_debug_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1213,7 @@ func (x *WhyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyResponse.ProtoReflect.Descriptor instead.
 func (*WhyResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{13}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WhyResponse) GetProgress() *Progress {
@@ -1186,13 +1240,14 @@ type Explanation struct {
 	// What the last step is: "input" (journaled), "private" (in a job that the caller may not
 	// see), or "limit" (the chain goes on; ask again about that step).
 	Root          string `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
+	Basis         *Basis `protobuf:"bytes,20,opt,name=basis,proto3" json:"basis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[14]
+	mi := &file_reprise_v1_debug_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1259,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[14]
+	mi := &file_reprise_v1_debug_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1272,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{14}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Explanation) GetSteps() []*Event {
@@ -1248,6 +1303,13 @@ func (x *Explanation) GetRoot() string {
 	return ""
 }
 
+func (x *Explanation) GetBasis() *Basis {
+	if x != nil {
+		return x.Basis
+	}
+	return nil
+}
+
 type DiffRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Job      uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -1262,7 +1324,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[15]
+	mi := &file_reprise_v1_debug_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1336,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[15]
+	mi := &file_reprise_v1_debug_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1349,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{15}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DiffRequest) GetJob() uint64 {
@@ -1328,7 +1390,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[16]
+	mi := &file_reprise_v1_debug_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1402,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[16]
+	mi := &file_reprise_v1_debug_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1415,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{16}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DiffResponse) GetProgress() *Progress {
@@ -1380,14 +1442,15 @@ type Comparison struct {
 	Differing uint64 `protobuf:"varint,3,opt,name=differing,proto3" json:"differing,omitempty"`
 	Matched   uint64 `protobuf:"varint,4,opt,name=matched,proto3" json:"matched,omitempty"`
 	// False if a job is still running, or the runs drifted too far apart to compare them to the end.
-	Complete      bool `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"`
+	Complete      bool   `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"`
+	Basis         *Basis `protobuf:"bytes,20,opt,name=basis,proto3" json:"basis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[17]
+	mi := &file_reprise_v1_debug_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1462,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[17]
+	mi := &file_reprise_v1_debug_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1475,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{17}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Comparison) GetSettings() []*Setting {
@@ -1450,6 +1513,13 @@ func (x *Comparison) GetComplete() bool {
 	return false
 }
 
+func (x *Comparison) GetBasis() *Basis {
+	if x != nil {
+		return x.Basis
+	}
+	return nil
+}
+
 type Setting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1461,7 +1531,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[18]
+	mi := &file_reprise_v1_debug_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1543,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[18]
+	mi := &file_reprise_v1_debug_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1556,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{18}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Setting) GetName() string {
@@ -1527,7 +1597,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[19]
+	mi := &file_reprise_v1_debug_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1609,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[19]
+	mi := &file_reprise_v1_debug_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1622,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{19}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Difference) GetThread() string {
@@ -1601,7 +1671,7 @@ type WhatIfRequest struct {
 
 func (x *WhatIfRequest) Reset() {
 	*x = WhatIfRequest{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[20]
+	mi := &file_reprise_v1_debug_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1683,7 @@ func (x *WhatIfRequest) String() string {
 func (*WhatIfRequest) ProtoMessage() {}
 
 func (x *WhatIfRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[20]
+	mi := &file_reprise_v1_debug_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1696,7 @@ func (x *WhatIfRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhatIfRequest.ProtoReflect.Descriptor instead.
 func (*WhatIfRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{20}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WhatIfRequest) GetFault() uint64 {
@@ -1653,7 +1723,7 @@ type WhatIfResponse struct {
 
 func (x *WhatIfResponse) Reset() {
 	*x = WhatIfResponse{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[21]
+	mi := &file_reprise_v1_debug_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1735,7 @@ func (x *WhatIfResponse) String() string {
 func (*WhatIfResponse) ProtoMessage() {}
 
 func (x *WhatIfResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[21]
+	mi := &file_reprise_v1_debug_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1748,7 @@ func (x *WhatIfResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhatIfResponse.ProtoReflect.Descriptor instead.
 func (*WhatIfResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{21}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WhatIfResponse) GetProgress() *Progress {
@@ -1708,7 +1778,7 @@ type Counterfactual struct {
 
 func (x *Counterfactual) Reset() {
 	*x = Counterfactual{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[22]
+	mi := &file_reprise_v1_debug_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1790,7 @@ func (x *Counterfactual) String() string {
 func (*Counterfactual) ProtoMessage() {}
 
 func (x *Counterfactual) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[22]
+	mi := &file_reprise_v1_debug_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1803,7 @@ func (x *Counterfactual) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counterfactual.ProtoReflect.Descriptor instead.
 func (*Counterfactual) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{22}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Counterfactual) GetFault() uint64 {
@@ -1779,7 +1849,7 @@ type ContainmentTest struct {
 
 func (x *ContainmentTest) Reset() {
 	*x = ContainmentTest{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[23]
+	mi := &file_reprise_v1_debug_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1861,7 @@ func (x *ContainmentTest) String() string {
 func (*ContainmentTest) ProtoMessage() {}
 
 func (x *ContainmentTest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[23]
+	mi := &file_reprise_v1_debug_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1874,7 @@ func (x *ContainmentTest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContainmentTest.ProtoReflect.Descriptor instead.
 func (*ContainmentTest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{23}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ContainmentTest) GetTest() uint32 {
@@ -1852,7 +1922,7 @@ type ChangedJob struct {
 
 func (x *ChangedJob) Reset() {
 	*x = ChangedJob{}
-	mi := &file_reprise_v1_debug_proto_msgTypes[24]
+	mi := &file_reprise_v1_debug_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1934,7 @@ func (x *ChangedJob) String() string {
 func (*ChangedJob) ProtoMessage() {}
 
 func (x *ChangedJob) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_debug_proto_msgTypes[24]
+	mi := &file_reprise_v1_debug_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1947,7 @@ func (x *ChangedJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangedJob.ProtoReflect.Descriptor instead.
 func (*ChangedJob) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{24}
+	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangedJob) GetJob() uint64 {
@@ -1930,7 +2000,10 @@ const file_reprise_v1_debug_proto_rawDesc = "" +
 	"reprise.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17reprise/v1/record.proto\x1a\x16reprise/v1/types.proto\"4\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\x04R\x04done\x12\x14\n" +
-	"\x05total\x18\x02 \x01(\x04R\x05total\"Y\n" +
+	"\x05total\x18\x02 \x01(\x04R\x05total\"7\n" +
+	"\x05Basis\x12\x1a\n" +
+	"\bcomputed\x18\x01 \x01(\tR\bcomputed\x12\x12\n" +
+	"\x04read\x18\x02 \x01(\tR\x04read\"Y\n" +
 	"\x05Place\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x14\n" +
@@ -2037,13 +2110,14 @@ const file_reprise_v1_debug_proto_rawDesc = "" +
 	"\f_reservation\"z\n" +
 	"\vWhyResponse\x120\n" +
 	"\bprogress\x18\x01 \x01(\v2\x14.reprise.v1.ProgressR\bprogress\x129\n" +
-	"\vexplanation\x18\x02 \x01(\v2\x17.reprise.v1.ExplanationR\vexplanation\"\x83\x01\n" +
+	"\vexplanation\x18\x02 \x01(\v2\x17.reprise.v1.ExplanationR\vexplanation\"\xac\x01\n" +
 	"\vExplanation\x12'\n" +
 	"\x05steps\x18\x01 \x03(\v2\x11.reprise.v1.EventR\x05steps\x12\x18\n" +
 	"\aomitted\x18\x02 \x01(\x04R\aomitted\x12\x1d\n" +
 	"\n" +
 	"omitted_at\x18\x03 \x01(\rR\tomittedAt\x12\x12\n" +
-	"\x04root\x18\x04 \x01(\tR\x04root\"h\n" +
+	"\x04root\x18\x04 \x01(\tR\x04root\x12'\n" +
+	"\x05basis\x18\x14 \x01(\v2\x11.reprise.v1.BasisR\x05basis\"h\n" +
 	"\vDiffRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1b\n" +
 	"\tother_job\x18\x02 \x01(\x04R\botherJob\x12\x14\n" +
@@ -2053,14 +2127,15 @@ const file_reprise_v1_debug_proto_rawDesc = "" +
 	"\bprogress\x18\x01 \x01(\v2\x14.reprise.v1.ProgressR\bprogress\x126\n" +
 	"\n" +
 	"comparison\x18\x02 \x01(\v2\x16.reprise.v1.ComparisonR\n" +
-	"comparison\"\xcb\x01\n" +
+	"comparison\"\xf4\x01\n" +
 	"\n" +
 	"Comparison\x12/\n" +
 	"\bsettings\x18\x01 \x03(\v2\x13.reprise.v1.SettingR\bsettings\x128\n" +
 	"\vdifferences\x18\x02 \x03(\v2\x16.reprise.v1.DifferenceR\vdifferences\x12\x1c\n" +
 	"\tdiffering\x18\x03 \x01(\x04R\tdiffering\x12\x18\n" +
 	"\amatched\x18\x04 \x01(\x04R\amatched\x12\x1a\n" +
-	"\bcomplete\x18\x05 \x01(\bR\bcomplete\"T\n" +
+	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12'\n" +
+	"\x05basis\x18\x14 \x01(\v2\x11.reprise.v1.BasisR\x05basis\"T\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x1f\n" +
@@ -2111,78 +2186,81 @@ func file_reprise_v1_debug_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_debug_proto_rawDescData
 }
 
-var file_reprise_v1_debug_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_reprise_v1_debug_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_reprise_v1_debug_proto_goTypes = []any{
 	(*Progress)(nil),              // 0: reprise.v1.Progress
-	(*Place)(nil),                 // 1: reprise.v1.Place
-	(*Event)(nil),                 // 2: reprise.v1.Event
-	(*InspectRequest)(nil),        // 3: reprise.v1.InspectRequest
-	(*InspectResponse)(nil),       // 4: reprise.v1.InspectResponse
-	(*Inspection)(nil),            // 5: reprise.v1.Inspection
-	(*PartState)(nil),             // 6: reprise.v1.PartState
-	(*ProcessState)(nil),          // 7: reprise.v1.ProcessState
-	(*Frame)(nil),                 // 8: reprise.v1.Frame
-	(*Variable)(nil),              // 9: reprise.v1.Variable
-	(*WaitingMessage)(nil),        // 10: reprise.v1.WaitingMessage
-	(*HeldReservation)(nil),       // 11: reprise.v1.HeldReservation
-	(*WhyRequest)(nil),            // 12: reprise.v1.WhyRequest
-	(*WhyResponse)(nil),           // 13: reprise.v1.WhyResponse
-	(*Explanation)(nil),           // 14: reprise.v1.Explanation
-	(*DiffRequest)(nil),           // 15: reprise.v1.DiffRequest
-	(*DiffResponse)(nil),          // 16: reprise.v1.DiffResponse
-	(*Comparison)(nil),            // 17: reprise.v1.Comparison
-	(*Setting)(nil),               // 18: reprise.v1.Setting
-	(*Difference)(nil),            // 19: reprise.v1.Difference
-	(*WhatIfRequest)(nil),         // 20: reprise.v1.WhatIfRequest
-	(*WhatIfResponse)(nil),        // 21: reprise.v1.WhatIfResponse
-	(*Counterfactual)(nil),        // 22: reprise.v1.Counterfactual
-	(*ContainmentTest)(nil),       // 23: reprise.v1.ContainmentTest
-	(*ChangedJob)(nil),            // 24: reprise.v1.ChangedJob
-	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
-	(*Record)(nil),                // 26: reprise.v1.Record
-	(Domain)(0),                   // 27: reprise.v1.Domain
-	(JobState)(0),                 // 28: reprise.v1.JobState
+	(*Basis)(nil),                 // 1: reprise.v1.Basis
+	(*Place)(nil),                 // 2: reprise.v1.Place
+	(*Event)(nil),                 // 3: reprise.v1.Event
+	(*InspectRequest)(nil),        // 4: reprise.v1.InspectRequest
+	(*InspectResponse)(nil),       // 5: reprise.v1.InspectResponse
+	(*Inspection)(nil),            // 6: reprise.v1.Inspection
+	(*PartState)(nil),             // 7: reprise.v1.PartState
+	(*ProcessState)(nil),          // 8: reprise.v1.ProcessState
+	(*Frame)(nil),                 // 9: reprise.v1.Frame
+	(*Variable)(nil),              // 10: reprise.v1.Variable
+	(*WaitingMessage)(nil),        // 11: reprise.v1.WaitingMessage
+	(*HeldReservation)(nil),       // 12: reprise.v1.HeldReservation
+	(*WhyRequest)(nil),            // 13: reprise.v1.WhyRequest
+	(*WhyResponse)(nil),           // 14: reprise.v1.WhyResponse
+	(*Explanation)(nil),           // 15: reprise.v1.Explanation
+	(*DiffRequest)(nil),           // 16: reprise.v1.DiffRequest
+	(*DiffResponse)(nil),          // 17: reprise.v1.DiffResponse
+	(*Comparison)(nil),            // 18: reprise.v1.Comparison
+	(*Setting)(nil),               // 19: reprise.v1.Setting
+	(*Difference)(nil),            // 20: reprise.v1.Difference
+	(*WhatIfRequest)(nil),         // 21: reprise.v1.WhatIfRequest
+	(*WhatIfResponse)(nil),        // 22: reprise.v1.WhatIfResponse
+	(*Counterfactual)(nil),        // 23: reprise.v1.Counterfactual
+	(*ContainmentTest)(nil),       // 24: reprise.v1.ContainmentTest
+	(*ChangedJob)(nil),            // 25: reprise.v1.ChangedJob
+	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
+	(*Record)(nil),                // 27: reprise.v1.Record
+	(Domain)(0),                   // 28: reprise.v1.Domain
+	(JobState)(0),                 // 29: reprise.v1.JobState
 }
 var file_reprise_v1_debug_proto_depIdxs = []int32{
-	25, // 0: reprise.v1.Event.time:type_name -> google.protobuf.Timestamp
-	1,  // 1: reprise.v1.Event.place:type_name -> reprise.v1.Place
-	26, // 2: reprise.v1.Event.record:type_name -> reprise.v1.Record
-	1,  // 3: reprise.v1.Event.related:type_name -> reprise.v1.Place
+	26, // 0: reprise.v1.Event.time:type_name -> google.protobuf.Timestamp
+	2,  // 1: reprise.v1.Event.place:type_name -> reprise.v1.Place
+	27, // 2: reprise.v1.Event.record:type_name -> reprise.v1.Record
+	2,  // 3: reprise.v1.Event.related:type_name -> reprise.v1.Place
 	0,  // 4: reprise.v1.InspectResponse.progress:type_name -> reprise.v1.Progress
-	5,  // 5: reprise.v1.InspectResponse.inspection:type_name -> reprise.v1.Inspection
-	25, // 6: reprise.v1.Inspection.time:type_name -> google.protobuf.Timestamp
-	2,  // 7: reprise.v1.Inspection.stopped_at:type_name -> reprise.v1.Event
-	6,  // 8: reprise.v1.Inspection.parts:type_name -> reprise.v1.PartState
-	9,  // 9: reprise.v1.PartState.globals:type_name -> reprise.v1.Variable
-	7,  // 10: reprise.v1.PartState.processes:type_name -> reprise.v1.ProcessState
-	11, // 11: reprise.v1.PartState.reservations:type_name -> reprise.v1.HeldReservation
-	27, // 12: reprise.v1.ProcessState.domain:type_name -> reprise.v1.Domain
-	25, // 13: reprise.v1.ProcessState.until:type_name -> google.protobuf.Timestamp
-	8,  // 14: reprise.v1.ProcessState.stack:type_name -> reprise.v1.Frame
-	10, // 15: reprise.v1.ProcessState.mailbox:type_name -> reprise.v1.WaitingMessage
-	9,  // 16: reprise.v1.Frame.variables:type_name -> reprise.v1.Variable
-	25, // 17: reprise.v1.HeldReservation.start:type_name -> google.protobuf.Timestamp
-	25, // 18: reprise.v1.HeldReservation.end:type_name -> google.protobuf.Timestamp
+	6,  // 5: reprise.v1.InspectResponse.inspection:type_name -> reprise.v1.Inspection
+	26, // 6: reprise.v1.Inspection.time:type_name -> google.protobuf.Timestamp
+	3,  // 7: reprise.v1.Inspection.stopped_at:type_name -> reprise.v1.Event
+	7,  // 8: reprise.v1.Inspection.parts:type_name -> reprise.v1.PartState
+	10, // 9: reprise.v1.PartState.globals:type_name -> reprise.v1.Variable
+	8,  // 10: reprise.v1.PartState.processes:type_name -> reprise.v1.ProcessState
+	12, // 11: reprise.v1.PartState.reservations:type_name -> reprise.v1.HeldReservation
+	28, // 12: reprise.v1.ProcessState.domain:type_name -> reprise.v1.Domain
+	26, // 13: reprise.v1.ProcessState.until:type_name -> google.protobuf.Timestamp
+	9,  // 14: reprise.v1.ProcessState.stack:type_name -> reprise.v1.Frame
+	11, // 15: reprise.v1.ProcessState.mailbox:type_name -> reprise.v1.WaitingMessage
+	10, // 16: reprise.v1.Frame.variables:type_name -> reprise.v1.Variable
+	26, // 17: reprise.v1.HeldReservation.start:type_name -> google.protobuf.Timestamp
+	26, // 18: reprise.v1.HeldReservation.end:type_name -> google.protobuf.Timestamp
 	0,  // 19: reprise.v1.WhyResponse.progress:type_name -> reprise.v1.Progress
-	14, // 20: reprise.v1.WhyResponse.explanation:type_name -> reprise.v1.Explanation
-	2,  // 21: reprise.v1.Explanation.steps:type_name -> reprise.v1.Event
-	0,  // 22: reprise.v1.DiffResponse.progress:type_name -> reprise.v1.Progress
-	17, // 23: reprise.v1.DiffResponse.comparison:type_name -> reprise.v1.Comparison
-	18, // 24: reprise.v1.Comparison.settings:type_name -> reprise.v1.Setting
-	19, // 25: reprise.v1.Comparison.differences:type_name -> reprise.v1.Difference
-	2,  // 26: reprise.v1.Difference.event:type_name -> reprise.v1.Event
-	2,  // 27: reprise.v1.Difference.other_event:type_name -> reprise.v1.Event
-	0,  // 28: reprise.v1.WhatIfResponse.progress:type_name -> reprise.v1.Progress
-	22, // 29: reprise.v1.WhatIfResponse.counterfactual:type_name -> reprise.v1.Counterfactual
-	23, // 30: reprise.v1.Counterfactual.tests:type_name -> reprise.v1.ContainmentTest
-	24, // 31: reprise.v1.ContainmentTest.changed:type_name -> reprise.v1.ChangedJob
-	28, // 32: reprise.v1.ChangedJob.state:type_name -> reprise.v1.JobState
-	28, // 33: reprise.v1.ChangedJob.state_without:type_name -> reprise.v1.JobState
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	15, // 20: reprise.v1.WhyResponse.explanation:type_name -> reprise.v1.Explanation
+	3,  // 21: reprise.v1.Explanation.steps:type_name -> reprise.v1.Event
+	1,  // 22: reprise.v1.Explanation.basis:type_name -> reprise.v1.Basis
+	0,  // 23: reprise.v1.DiffResponse.progress:type_name -> reprise.v1.Progress
+	18, // 24: reprise.v1.DiffResponse.comparison:type_name -> reprise.v1.Comparison
+	19, // 25: reprise.v1.Comparison.settings:type_name -> reprise.v1.Setting
+	20, // 26: reprise.v1.Comparison.differences:type_name -> reprise.v1.Difference
+	1,  // 27: reprise.v1.Comparison.basis:type_name -> reprise.v1.Basis
+	3,  // 28: reprise.v1.Difference.event:type_name -> reprise.v1.Event
+	3,  // 29: reprise.v1.Difference.other_event:type_name -> reprise.v1.Event
+	0,  // 30: reprise.v1.WhatIfResponse.progress:type_name -> reprise.v1.Progress
+	23, // 31: reprise.v1.WhatIfResponse.counterfactual:type_name -> reprise.v1.Counterfactual
+	24, // 32: reprise.v1.Counterfactual.tests:type_name -> reprise.v1.ContainmentTest
+	25, // 33: reprise.v1.ContainmentTest.changed:type_name -> reprise.v1.ChangedJob
+	29, // 34: reprise.v1.ChangedJob.state:type_name -> reprise.v1.JobState
+	29, // 35: reprise.v1.ChangedJob.state_without:type_name -> reprise.v1.JobState
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_debug_proto_init() }
@@ -2192,15 +2270,15 @@ func file_reprise_v1_debug_proto_init() {
 	}
 	file_reprise_v1_record_proto_init()
 	file_reprise_v1_types_proto_init()
-	file_reprise_v1_debug_proto_msgTypes[3].OneofWrappers = []any{}
-	file_reprise_v1_debug_proto_msgTypes[12].OneofWrappers = []any{}
+	file_reprise_v1_debug_proto_msgTypes[4].OneofWrappers = []any{}
+	file_reprise_v1_debug_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_debug_proto_rawDesc), len(file_reprise_v1_debug_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

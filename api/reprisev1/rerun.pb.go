@@ -433,8 +433,12 @@ type Rerun struct {
 	// What it emitted, up to 8 MiB, and how many values came after that.
 	Telemetry        []*Emitted `protobuf:"bytes,10,rep,name=telemetry,proto3" json:"telemetry,omitempty"`
 	TelemetryOmitted uint64     `protobuf:"varint,11,opt,name=telemetry_omitted,json=telemetryOmitted,proto3" json:"telemetry_omitted,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The rest is for a Python script, which only the reprise command reruns.
+	Basis *Basis `protobuf:"bytes,12,opt,name=basis,proto3" json:"basis,omitempty"`
+	// The first way in which its standard output, result or ending is not the job's. Empty if there is none.
+	Differs       string `protobuf:"bytes,13,opt,name=differs,proto3" json:"differs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rerun) Reset() {
@@ -542,6 +546,20 @@ func (x *Rerun) GetTelemetryOmitted() uint64 {
 		return x.TelemetryOmitted
 	}
 	return 0
+}
+
+func (x *Rerun) GetBasis() *Basis {
+	if x != nil {
+		return x.Basis
+	}
+	return nil
+}
+
+func (x *Rerun) GetDiffers() string {
+	if x != nil {
+		return x.Differs
+	}
+	return ""
 }
 
 type Emitted struct {
@@ -838,7 +856,7 @@ const file_reprise_v1_rerun_proto_rawDesc = "" +
 	"\targs_json\x18\x04 \x01(\tR\bargsJson\"j\n" +
 	"\rRerunResponse\x120\n" +
 	"\bprogress\x18\x01 \x01(\v2\x14.reprise.v1.ProgressR\bprogress\x12'\n" +
-	"\x05rerun\x18\x02 \x01(\v2\x11.reprise.v1.RerunR\x05rerun\"\xb2\x03\n" +
+	"\x05rerun\x18\x02 \x01(\v2\x11.reprise.v1.RerunR\x05rerun\"\xf5\x03\n" +
 	"\x05Rerun\x12\x19\n" +
 	"\brerun_of\x18\x01 \x01(\x04R\arerunOf\x12!\n" +
 	"\fprogram_hash\x18\x02 \x01(\fR\vprogramHash\x12\x14\n" +
@@ -851,7 +869,9 @@ const file_reprise_v1_rerun_proto_rawDesc = "" +
 	"\brecorded\x18\t \x01(\v2\x13.reprise.v1.CommandR\brecorded\x121\n" +
 	"\ttelemetry\x18\n" +
 	" \x03(\v2\x13.reprise.v1.EmittedR\ttelemetry\x12+\n" +
-	"\x11telemetry_omitted\x18\v \x01(\x04R\x10telemetryOmitted\"\x84\x01\n" +
+	"\x11telemetry_omitted\x18\v \x01(\x04R\x10telemetryOmitted\x12'\n" +
+	"\x05basis\x18\f \x01(\v2\x11.reprise.v1.BasisR\x05basis\x12\x18\n" +
+	"\adiffers\x18\r \x01(\tR\adiffers\"\x84\x01\n" +
 	"\aEmitted\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x04R\aprocess\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
@@ -898,7 +918,8 @@ var file_reprise_v1_rerun_proto_goTypes = []any{
 	(*Payload)(nil),               // 10: reprise.v1.Payload
 	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
 	(*Progress)(nil),              // 12: reprise.v1.Progress
-	(*Job)(nil),                   // 13: reprise.v1.Job
+	(*Basis)(nil),                 // 13: reprise.v1.Basis
+	(*Job)(nil),                   // 14: reprise.v1.Job
 }
 var file_reprise_v1_rerun_proto_depIdxs = []int32{
 	10, // 0: reprise.v1.Command.request:type_name -> reprise.v1.Payload
@@ -915,16 +936,17 @@ var file_reprise_v1_rerun_proto_depIdxs = []int32{
 	0,  // 11: reprise.v1.Rerun.asked:type_name -> reprise.v1.Command
 	0,  // 12: reprise.v1.Rerun.recorded:type_name -> reprise.v1.Command
 	6,  // 13: reprise.v1.Rerun.telemetry:type_name -> reprise.v1.Emitted
-	10, // 14: reprise.v1.Emitted.value:type_name -> reprise.v1.Payload
-	3,  // 15: reprise.v1.ContinueRequest.rerun:type_name -> reprise.v1.RerunRequest
-	12, // 16: reprise.v1.ContinueResponse.progress:type_name -> reprise.v1.Progress
-	9,  // 17: reprise.v1.ContinueResponse.continuation:type_name -> reprise.v1.Continuation
-	13, // 18: reprise.v1.Continuation.job:type_name -> reprise.v1.Job
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	13, // 14: reprise.v1.Rerun.basis:type_name -> reprise.v1.Basis
+	10, // 15: reprise.v1.Emitted.value:type_name -> reprise.v1.Payload
+	3,  // 16: reprise.v1.ContinueRequest.rerun:type_name -> reprise.v1.RerunRequest
+	12, // 17: reprise.v1.ContinueResponse.progress:type_name -> reprise.v1.Progress
+	9,  // 18: reprise.v1.ContinueResponse.continuation:type_name -> reprise.v1.Continuation
+	14, // 19: reprise.v1.Continuation.job:type_name -> reprise.v1.Job
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_rerun_proto_init() }

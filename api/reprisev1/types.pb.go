@@ -704,8 +704,9 @@ type Job struct {
 	SubmittedBy *Author  `protobuf:"bytes,71,opt,name=submitted_by,json=submittedBy,proto3" json:"submitted_by,omitempty"`
 	// Who told it to stop. It may have succeeded all the same.
 	CancelledBy *Author `protobuf:"bytes,72,opt,name=cancelled_by,json=cancelledBy,proto3" json:"cancelled_by,omitempty"`
-	// It is admitted, but a part has not begun, since its lane is down. Set by GetJob, ListJobs and Submit.
-	Starting bool `protobuf:"varint,80,opt,name=starting,proto3" json:"starting,omitempty"`
+	// The word to show in place of "running", if that would mislead; waiting_for then says why. Set by GetJob, ListJobs and Submit.
+	// It is "starting" if a part has not begun, since its lane is down, and "interrupted" if a Python script has died.
+	ShownState string `protobuf:"bytes,80,opt,name=shown_state,json=shownState,proto3" json:"shown_state,omitempty"`
 	// Set while a request of the job waits in the queue, wherever waiting_for is.
 	Queue         *QueuePlace `protobuf:"bytes,95,opt,name=queue,proto3" json:"queue,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -917,11 +918,11 @@ func (x *Job) GetCancelledBy() *Author {
 	return nil
 }
 
-func (x *Job) GetStarting() bool {
+func (x *Job) GetShownState() string {
 	if x != nil {
-		return x.Starting
+		return x.ShownState
 	}
-	return false
+	return ""
 }
 
 func (x *Job) GetQueue() *QueuePlace {
@@ -1860,7 +1861,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"memory_mib\x18\x0f \x01(\rR\tmemoryMib\x12\"\n" +
 	"\rno_freed_time\x18\x10 \x01(\bR\vnoFreedTime\x12\x1c\n" +
 	"\tcontinues\x18\x14 \x01(\x04R\tcontinues\x12+\n" +
-	"\x11continues_through\x18\x1f \x01(\x04R\x10continuesThrough\"\xea\a\n" +
+	"\x11continues_through\x18\x1f \x01(\x04R\x10continuesThrough\"\xef\a\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12'\n" +
@@ -1890,8 +1891,9 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\x0funused_outcomes\x18\x16 \x01(\rR\x0eunusedOutcomes\x12\x1a\n" +
 	"\bservices\x18F \x03(\x04R\bservices\x125\n" +
 	"\fsubmitted_by\x18G \x01(\v2\x12.reprise.v1.AuthorR\vsubmittedBy\x125\n" +
-	"\fcancelled_by\x18H \x01(\v2\x12.reprise.v1.AuthorR\vcancelledBy\x12\x1a\n" +
-	"\bstarting\x18P \x01(\bR\bstarting\x12,\n" +
+	"\fcancelled_by\x18H \x01(\v2\x12.reprise.v1.AuthorR\vcancelledBy\x12\x1f\n" +
+	"\vshown_state\x18P \x01(\tR\n" +
+	"shownState\x12,\n" +
 	"\x05queue\x18_ \x01(\v2\x16.reprise.v1.QueuePlaceR\x05queue\"\xff\x01\n" +
 	"\n" +
 	"QueuePlace\x12\x14\n" +

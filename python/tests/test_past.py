@@ -155,3 +155,18 @@ def main(args):
         repr([each.value for each in offline.telemetry]) == "[nan, 'NaN', inf, 1.0, 1, -0.0, {'base64': 'QQ=='}, b'A']"
     )
     assert repr(offline) == repr(job.rerun(source=source))
+
+
+def test_equal_sessions_show_no_difference_and_a_changed_angle_is_named(client, noiseless):
+    def work(*angles):
+        with client.session("alpha/q0", seed=1) as session:
+            session.hold(60)
+            for angle in angles:
+                program = "input float theta; qubit q; bit c; rz(theta) q; c = measure q;"
+                assert session.run(program, {"theta": angle}, shots=3000, stream=True, timeout=60).counts == {"0": 3000}
+        return session.job
+
+    first = work(0.1, 0.3)
+    same, (changed,) = first.diff(work(0.1, 0.3)), first.diff(work(0.1, 0.4)).differences
+    assert not same.differences and same.complete and same.matched >= 5
+    assert changed.detail.startswith("0.3 became 0.4") and "theta" in changed.detail

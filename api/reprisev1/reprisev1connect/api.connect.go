@@ -87,6 +87,9 @@ const (
 	RepriseServiceWhyProcedure = "/reprise.v1.RepriseService/Why"
 	// RepriseServiceDiffProcedure is the fully-qualified name of the RepriseService's Diff RPC.
 	RepriseServiceDiffProcedure = "/reprise.v1.RepriseService/Diff"
+	// RepriseServiceGetScriptProcedure is the fully-qualified name of the RepriseService's GetScript
+	// RPC.
+	RepriseServiceGetScriptProcedure = "/reprise.v1.RepriseService/GetScript"
 	// RepriseServiceWhatIfProcedure is the fully-qualified name of the RepriseService's WhatIf RPC.
 	RepriseServiceWhatIfProcedure = "/reprise.v1.RepriseService/WhatIf"
 	// RepriseServiceListCommandsProcedure is the fully-qualified name of the RepriseService's
@@ -175,6 +178,8 @@ type RepriseServiceClient interface {
 	Why(context.Context, *connect.Request[reprisev1.WhyRequest]) (*connect.ServerStreamForClient[reprisev1.WhyResponse], error)
 	// Finds where two jobs first did something different.
 	Diff(context.Context, *connect.Request[reprisev1.DiffRequest]) (*connect.ServerStreamForClient[reprisev1.DiffResponse], error)
+	// Summarises the record of a Python script's job.
+	GetScript(context.Context, *connect.Request[reprisev1.GetScriptRequest]) (*connect.ServerStreamForClient[reprisev1.GetScriptResponse], error)
 	// Replays the grid without a fault, and lists the caller's jobs that change.
 	WhatIf(context.Context, *connect.Request[reprisev1.WhatIfRequest]) (*connect.ServerStreamForClient[reprisev1.WhatIfResponse], error)
 	// Lists what a job sent to devices, and what came back.
@@ -352,6 +357,12 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(repriseServiceMethods.ByName("Diff")),
 			connect.WithClientOptions(opts...),
 		),
+		getScript: connect.NewClient[reprisev1.GetScriptRequest, reprisev1.GetScriptResponse](
+			httpClient,
+			baseURL+RepriseServiceGetScriptProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("GetScript")),
+			connect.WithClientOptions(opts...),
+		),
 		whatIf: connect.NewClient[reprisev1.WhatIfRequest, reprisev1.WhatIfResponse](
 			httpClient,
 			baseURL+RepriseServiceWhatIfProcedure,
@@ -481,6 +492,7 @@ type repriseServiceClient struct {
 	inspect          *connect.Client[reprisev1.InspectRequest, reprisev1.InspectResponse]
 	why              *connect.Client[reprisev1.WhyRequest, reprisev1.WhyResponse]
 	diff             *connect.Client[reprisev1.DiffRequest, reprisev1.DiffResponse]
+	getScript        *connect.Client[reprisev1.GetScriptRequest, reprisev1.GetScriptResponse]
 	whatIf           *connect.Client[reprisev1.WhatIfRequest, reprisev1.WhatIfResponse]
 	listCommands     *connect.Client[reprisev1.ListCommandsRequest, reprisev1.ListCommandsResponse]
 	rerun            *connect.Client[reprisev1.RerunRequest, reprisev1.RerunResponse]
@@ -610,6 +622,11 @@ func (c *repriseServiceClient) Diff(ctx context.Context, req *connect.Request[re
 	return c.diff.CallServerStream(ctx, req)
 }
 
+// GetScript calls reprise.v1.RepriseService.GetScript.
+func (c *repriseServiceClient) GetScript(ctx context.Context, req *connect.Request[reprisev1.GetScriptRequest]) (*connect.ServerStreamForClient[reprisev1.GetScriptResponse], error) {
+	return c.getScript.CallServerStream(ctx, req)
+}
+
 // WhatIf calls reprise.v1.RepriseService.WhatIf.
 func (c *repriseServiceClient) WhatIf(ctx context.Context, req *connect.Request[reprisev1.WhatIfRequest]) (*connect.ServerStreamForClient[reprisev1.WhatIfResponse], error) {
 	return c.whatIf.CallServerStream(ctx, req)
@@ -735,6 +752,8 @@ type RepriseServiceHandler interface {
 	Why(context.Context, *connect.Request[reprisev1.WhyRequest], *connect.ServerStream[reprisev1.WhyResponse]) error
 	// Finds where two jobs first did something different.
 	Diff(context.Context, *connect.Request[reprisev1.DiffRequest], *connect.ServerStream[reprisev1.DiffResponse]) error
+	// Summarises the record of a Python script's job.
+	GetScript(context.Context, *connect.Request[reprisev1.GetScriptRequest], *connect.ServerStream[reprisev1.GetScriptResponse]) error
 	// Replays the grid without a fault, and lists the caller's jobs that change.
 	WhatIf(context.Context, *connect.Request[reprisev1.WhatIfRequest], *connect.ServerStream[reprisev1.WhatIfResponse]) error
 	// Lists what a job sent to devices, and what came back.
@@ -908,6 +927,12 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		connect.WithSchema(repriseServiceMethods.ByName("Diff")),
 		connect.WithHandlerOptions(opts...),
 	)
+	repriseServiceGetScriptHandler := connect.NewServerStreamHandler(
+		RepriseServiceGetScriptProcedure,
+		svc.GetScript,
+		connect.WithSchema(repriseServiceMethods.ByName("GetScript")),
+		connect.WithHandlerOptions(opts...),
+	)
 	repriseServiceWhatIfHandler := connect.NewServerStreamHandler(
 		RepriseServiceWhatIfProcedure,
 		svc.WhatIf,
@@ -1056,6 +1081,8 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 			repriseServiceWhyHandler.ServeHTTP(w, r)
 		case RepriseServiceDiffProcedure:
 			repriseServiceDiffHandler.ServeHTTP(w, r)
+		case RepriseServiceGetScriptProcedure:
+			repriseServiceGetScriptHandler.ServeHTTP(w, r)
 		case RepriseServiceWhatIfProcedure:
 			repriseServiceWhatIfHandler.ServeHTTP(w, r)
 		case RepriseServiceListCommandsProcedure:
@@ -1185,6 +1212,10 @@ func (UnimplementedRepriseServiceHandler) Why(context.Context, *connect.Request[
 
 func (UnimplementedRepriseServiceHandler) Diff(context.Context, *connect.Request[reprisev1.DiffRequest], *connect.ServerStream[reprisev1.DiffResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.Diff is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) GetScript(context.Context, *connect.Request[reprisev1.GetScriptRequest], *connect.ServerStream[reprisev1.GetScriptResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.GetScript is not implemented"))
 }
 
 func (UnimplementedRepriseServiceHandler) WhatIf(context.Context, *connect.Request[reprisev1.WhatIfRequest], *connect.ServerStream[reprisev1.WhatIfResponse]) error {

@@ -13,8 +13,7 @@ import (
 
 func (g *Gateway) debugger() *debugger.Session {
 	return debugger.NewSession(g.history, g.records.logs, func(ctx context.Context, id uint64) (*reprisev1.Job, error) {
-		job, err := g.job(ctx, id)
-		job, err = g.withArgs(ctx, job, err)
+		job, err := g.wholeJob(ctx, id)
 		if connect.CodeOf(err) == connect.CodeNotFound {
 			return nil, nil
 		}
@@ -38,25 +37,25 @@ func (g *Gateway) Inspect(ctx context.Context, r *connect.Request[reprisev1.Insp
 
 // Why follows a record back to its cause, through the jobs that the caller may see.
 func (g *Gateway) Why(ctx context.Context, r *connect.Request[reprisev1.WhyRequest], stream *connect.ServerStream[reprisev1.WhyResponse]) error {
-	job, err := g.job(ctx, r.Msg.Job)
-	if job, err = g.withArgs(ctx, job, err); err != nil {
+	job, err := g.wholeJob(ctx, r.Msg.Job)
+	if err != nil {
 		return err
 	}
 	session := g.debugger()
 	progress := func() *reprisev1.WhyResponse { return &reprisev1.WhyResponse{Progress: session.Progress()} }
 	return runReplay(ctx, g, g.records.replays, stream, progress, func(ctx context.Context) (*reprisev1.WhyResponse, error) {
-		explanation, err := session.Why(ctx, job, r.Msg)
+		explanation, err := session.Why(ctx, g.showState(ctx, job), r.Msg)
 		return &reprisev1.WhyResponse{Explanation: explanation}, err
 	})
 }
 
 // Diff compares two jobs.
 func (g *Gateway) Diff(ctx context.Context, r *connect.Request[reprisev1.DiffRequest], stream *connect.ServerStream[reprisev1.DiffResponse]) error {
-	job, err := g.job(ctx, r.Msg.Job)
+	job, err := g.wholeJob(ctx, r.Msg.Job)
 	if err != nil {
 		return err
 	}
-	other, err := g.job(ctx, r.Msg.OtherJob)
+	other, err := g.wholeJob(ctx, r.Msg.OtherJob)
 	if err != nil {
 		return err
 	}

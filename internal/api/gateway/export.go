@@ -24,8 +24,8 @@ func (g *Gateway) ExportJob(ctx context.Context, r *connect.Request[reprisev1.Ex
 		return err
 	}
 	defer g.door.release(caller, openReplays, 1)
-	job, err := g.job(ctx, r.Msg.Job)
-	switch job, err = g.withArgs(ctx, job, err); {
+	job, err := g.wholeJob(ctx, r.Msg.Job)
+	switch {
 	case err != nil:
 		return err
 	case job.State == reprisev1.JobState_JOB_STATE_REFUSED:
@@ -60,6 +60,13 @@ func (g *Gateway) ExportTelemetry(ctx context.Context, r *connect.Request[repris
 	unwanted := func(record *reprisev1.Record) bool {
 		_, named := slices.BinarySearch(names, record.GetTelemetry().GetName())
 		return len(names) > 0 && !named
+	}
+	if len(names) == 0 && r.Msg.Job != 0 {
+		job, err := g.wholeJob(ctx, r.Msg.Job)
+		if err != nil {
+			return err
+		}
+		unwanted = telemetry.NotEmittedBy(job)
 	}
 	pieces := &pieceWriter{send: func(offset uint64, data []byte) error {
 		return stream.Send(&reprisev1.ExportTelemetryResponse{Offset: offset, Data: data})

@@ -80,6 +80,7 @@ type Gateway struct {
 	lookUps  *lookUps
 	heard    *heardJobs
 	laneNews laneNews
+	scripts  *scriptStates
 	// begun is the latest epoch that a lane or the grid is known to have begun.
 	begun highest
 
@@ -97,7 +98,7 @@ func Start(config Config) *Gateway {
 	g := &Gateway{
 		node: config.Node, history: config.History, problems: config.Problems, stuck: config.Stuck, signer: config.SigningKey,
 		removed: config.Removed, log: cmp.Or(config.Log, slog.Default()), metrics: newCallMetrics(),
-		door: newDoor(), programs: newPrograms(), known: newKnownJobs(), effects: newEffects(), heard: newHeardJobs(),
+		door: newDoor(), programs: newPrograms(), known: newKnownJobs(), scripts: newScriptStates(), effects: newEffects(), heard: newHeardJobs(),
 		largestPartMiB: uint32(min(cmp.Or(config.LargestPart>>20, cell.MaxMemoryMiB), cell.MaxMemoryMiB)),
 		records:        newRecordReaders(config.History, config.ReplayRoom), mux: http.NewServeMux(), stop: stop, foundingWorkers: config.Workers,
 	}

@@ -74,7 +74,7 @@ func (g *Gateway) GetJob(ctx context.Context, r *connect.Request[reprisev1.GetJo
 		job = proto.CloneOf(job)
 		job.Behind = g.behind(ctx, job)
 	}
-	return respond(&reprisev1.GetJobResponse{Job: g.markStarting(ctx, job)}, err)
+	return respond(&reprisev1.GetJobResponse{Job: g.showState(ctx, job)}, err)
 }
 
 // change applies a control input to a job that the caller may use, and returns the job afterwards.

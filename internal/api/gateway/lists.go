@@ -47,8 +47,9 @@ func (g *Gateway) ListJobs(ctx context.Context, r *connect.Request[reprisev1.Lis
 		return nil, err
 	}
 	for i, job := range answer.Jobs {
-		answer.Jobs[i] = g.markStarting(ctx, grid.Abridge(job))
+		answer.Jobs[i] = grid.Abridge(job)
 	}
+	g.showStates(ctx, answer.Jobs)
 	jobs, next := paged(answer.Jobs, r.Msg.Limit)
 	return respond(&reprisev1.ListJobsResponse{Jobs: jobs, NextBefore: next}, g.addWaits(ctx, jobs))
 }
@@ -58,7 +59,7 @@ func (g *Gateway) addWaits(ctx context.Context, jobs []*reprisev1.Job) error {
 	var ids []uint64
 	running := map[uint64]*reprisev1.Job{}
 	for _, job := range slices.Backward(jobs) {
-		if job.State == reprisev1.JobState_JOB_STATE_RUNNING && !job.Starting {
+		if job.State == reprisev1.JobState_JOB_STATE_RUNNING && job.ShownState == "" {
 			ids, running[job.Id] = append(ids, job.Id), job
 		}
 	}
@@ -88,6 +89,12 @@ func (g *Gateway) ListFaults(ctx context.Context, r *connect.Request[reprisev1.L
 		next = 0
 	}
 	return respond(&reprisev1.ListFaultsResponse{Faults: faults, NextBefore: next}, err)
+}
+
+// wholeJob returns a job with its arguments.
+func (g *Gateway) wholeJob(ctx context.Context, id uint64) (*reprisev1.Job, error) {
+	job, err := g.job(ctx, id)
+	return g.withArgs(ctx, job, err)
 }
 
 // withArgs adds the arguments that the grid has let go of.

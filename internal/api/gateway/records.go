@@ -19,6 +19,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/replay"
 	"github.com/reprise-grid/reprise/internal/replay/debugger"
 	"github.com/reprise-grid/reprise/internal/replay/rerun"
+	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
 // progressEvery paces the responses of a replay.
@@ -84,7 +85,7 @@ func (g *Gateway) streamLogs(ctx context.Context, query records.Query, send func
 
 // ReplayJob runs a job again, and streams the progress and the verdict.
 func (g *Gateway) ReplayJob(ctx context.Context, r *connect.Request[reprisev1.ReplayJobRequest], stream *connect.ServerStream[reprisev1.ReplayJobResponse]) error {
-	job, err := g.job(ctx, r.Msg.Job)
+	job, err := g.wholeJob(ctx, r.Msg.Job)
 	if err != nil {
 		return err
 	}
@@ -100,7 +101,9 @@ func (g *Gateway) ReplayJob(ctx context.Context, r *connect.Request[reprisev1.Re
 		if err != nil {
 			return nil, fmt.Errorf("job %d cannot be replayed: %w", job.Id, err)
 		}
-		return verdict(report), nil
+		response := verdict(report)
+		response.Basis = record.ReplayBasis(job)
+		return response, nil
 	})
 }
 

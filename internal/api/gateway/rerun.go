@@ -18,6 +18,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/vm"
 	"github.com/reprise-grid/reprise/internal/replay/debugger"
 	"github.com/reprise-grid/reprise/internal/replay/rerun"
+	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
 const (
@@ -35,8 +36,8 @@ type recorder struct {
 }
 
 func (g *Gateway) newRecorder(ctx context.Context, id uint64) (*recorder, error) {
-	job, err := g.job(ctx, id)
-	if job, err = g.withArgs(ctx, job, err); err != nil {
+	job, err := g.wholeJob(ctx, id)
+	if err != nil {
 		return nil, err
 	} else if job.State == reprisev1.JobState_JOB_STATE_REFUSED {
 		return nil, refuse(connect.CodeFailedPrecondition, "job %d was refused, so it has no results; `reprise status` says why", job.Id)
@@ -146,6 +147,9 @@ func (g *Gateway) prepareRerun(ctx context.Context, r *reprisev1.RerunRequest) (
 		return nil, program, err
 	}
 	recorder, err := g.newRecorder(ctx, r.Job)
+	if err == nil && record.ManifestOf(recorder.job.Spec) != nil {
+		err = refuse(connect.CodeFailedPrecondition, "job %d is a Python script's, which no journal node runs; use `reprise rerun %d` where its packages are", r.Job, r.Job)
+	}
 	return recorder, program, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -13,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/history/records"
+	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
 // laneNewsLife is how long the control leader's word on silent lanes is used.
@@ -36,6 +38,39 @@ func (g *Gateway) silentLanes(ctx context.Context) map[uint32]uint64 {
 	return n.sealed.Load().GetSilentLanes()
 }
 
+// statesAtOnce jobs of a list have their scripts looked at.
+const statesAtOnce = 64
+
+// showStates replaces each job that only seems to run with a copy that has its ShownState.
+func (g *Gateway) showStates(ctx context.Context, jobs []*reprisev1.Job) {
+	for i, job := range jobs {
+		jobs[i] = g.markStarting(ctx, job)
+	}
+	ctx, cancel := context.WithTimeout(ctx, stateWait)
+	defer cancel()
+	var looks errgroup.Group
+	looks.SetLimit(statesAtOnce)
+	for i, job := range jobs {
+		if job.GetState() != reprisev1.JobState_JOB_STATE_RUNNING || job.ShownState != "" || !g.scripts.mayHave(job) {
+			continue
+		}
+		looks.Go(func() error {
+			if awaited := g.interruption(ctx, job); awaited != "" {
+				jobs[i] = proto.CloneOf(job)
+				jobs[i].ShownState, jobs[i].WaitingFor = record.Interrupted, awaited
+			}
+			return nil
+		})
+	}
+	_ = looks.Wait() // None fails.
+}
+
+func (g *Gateway) showState(ctx context.Context, job *reprisev1.Job) *reprisev1.Job {
+	one := []*reprisev1.Job{job}
+	g.showStates(ctx, one)
+	return one[0]
+}
+
 // markStarting tells a job that runs from one that the grid has admitted to a lane that is down.
 func (g *Gateway) markStarting(ctx context.Context, job *reprisev1.Job) *reprisev1.Job {
 	if job.GetState() != reprisev1.JobState_JOB_STATE_RUNNING {
@@ -48,7 +83,7 @@ func (g *Gateway) markStarting(ctx context.Context, job *reprisev1.Job) *reprise
 	for _, cell := range records.CellsOf(job) {
 		if begun, down := silent[uint32(cell.Lane())]; down && begun < job.StartEpoch {
 			job = proto.CloneOf(job)
-			job.Starting, job.WaitingFor = true, fmt.Sprintf("lane %d, which is down", cell.Lane())
+			job.ShownState, job.WaitingFor = "starting", fmt.Sprintf("lane %d, which is down", cell.Lane())
 			break
 		}
 	}

@@ -18,7 +18,8 @@ func newDiffCommand() *cobra.Command {
 		Short: "Find where two runs first differ",
 		Long: "Find where two runs first differ. Each process, each reservation and each part's replies are compared\n" +
 			"on their own, so the way in which they interleave does not count. Nor do epochs, times, the queue for a\n" +
-			"window, or the ids of jobs, faults and sessions. The exit code is 0 whether or not the runs differ.\n\n" + placeHelp,
+			"window, or the ids of jobs, faults and sessions. Of Python's sessions and scripts, it compares the\n" +
+			"requests, outcomes, output and emitted values. The exit code is 0 whether or not the runs differ.\n\n" + placeHelp,
 		Example: "  reprise diff 7 8\n  reprise diff 7 8 --kind telemetry --json",
 		Args:    cobra.ExactArgs(2),
 	}, forJob(func(ctx context.Context, r remote, job uint64, rest []string) (err error) {
@@ -77,5 +78,5 @@ func describeComparison(c *reprisev1.Comparison, job, other uint64) string {
 	if !c.Complete {
 		out.WriteString("Not all was compared: a job is still running, or one run is too far ahead of the other.\n")
 	}
-	return out.String()
+	return out.String() + describeBasis(c.Basis)
 }

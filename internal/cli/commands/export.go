@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -95,8 +96,14 @@ func fetchEvidence(ctx context.Context, api *client.Client, job uint64, file *os
 func fetchTelemetry(ctx context.Context, api *client.Client, job uint64, out telemetry.Writer, progress func(rows uint64)) error {
 	var rows []telemetry.Row
 	var count uint64
-	err := api.Logs(ctx, &reprisev1.LogsRequest{Job: job, Kinds: []string{"telemetry"}}, func(response *reprisev1.LogsResponse) error {
+	found, err := api.Job(ctx, job)
+	if err != nil {
+		return err
+	}
+	unwanted := telemetry.NotEmittedBy(found)
+	err = api.Logs(ctx, &reprisev1.LogsRequest{Job: job, Kinds: []string{"telemetry"}}, func(response *reprisev1.LogsResponse) error {
 		for _, block := range response.Blocks {
+			block.Records = slices.DeleteFunc(block.Records, unwanted)
 			rows = telemetry.Rows(rows[:0], block)
 			if _, err := out.Write(rows); err != nil {
 				return err

@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/cli/format"
+	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -197,6 +198,10 @@ func describeJob(job *reprisev1.Job) *table {
 	t.detail("job", job.Id)
 	t.detail("name", job.Spec.GetName())
 	t.detail("owner", job.Owner)
+	if m := record.ManifestOf(job.Spec); m != nil {
+		t.detail("script", m.CommandLine())
+		t.detail("continues job", nonZero(m.Continues))
+	}
 	t.detail("continues job", nonZero(job.Spec.GetContinues()))
 	t.detail("unused outcomes", nonZero(uint64(job.UnusedOutcomes)))
 	t.detail("shared with", job.Spec.GetSharedWith())

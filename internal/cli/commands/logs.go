@@ -14,16 +14,18 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/cli/format"
+	script "github.com/reprise-grid/reprise/internal/script/record"
 )
 
 func newLogsCommand() *cobra.Command {
 	var request reprisev1.LogsRequest
+	var output bool
 	command := connected(&cobra.Command{
 		Use:   "logs [JOB]",
 		Short: "List what a job or the whole grid did, in the original order",
 		Long: "List the verified records of a job, in their original order. Without a job, an operator gets those\n" +
 			"of every job and the grid, merged. With --json, each record is one object on a line of its own.",
-		Example: "  reprise logs 7 --kind telemetry --follow\n  reprise logs --grid-only --kind fault,scope --from 1200 --json",
+		Example: "  reprise logs 7 --kind telemetry --follow\n  reprise logs 7 --output\n  reprise logs --grid-only --kind fault,scope --from 1200 --json",
 		Args:    cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, r remote, args []string) (err error) {
 		if request.Job, err = optionalID("job", args); err != nil {
@@ -34,6 +36,12 @@ func newLogsCommand() *cobra.Command {
 		write, out := writeRecordText, bufio.NewWriter(r.command.OutOrStdout())
 		if r.json() {
 			write = writeRecordJSON
+		}
+		if output {
+			if write, err = r.outputWriter(ctx, request.Job, out); err != nil {
+				return err
+			}
+			request.Kinds = []string{"telemetry"}
 		}
 		err = r.api.Logs(ctx, &request, func(response *reprisev1.LogsResponse) error {
 			for _, block := range response.Blocks {
@@ -60,7 +68,38 @@ func newLogsCommand() *cobra.Command {
 	// Leaves out the records of jobs' parts. Off, so that the log is whole: set it to study bookings and faults. Gain not measured, and
 	// no journal entry covers it.
 	flags.BoolVar(&request.GridOnly, "grid-only", false, "only the grid's own decisions")
+	// Gives what a script printed, as it printed it. Off, so that the log is whole: set it to read a script's results. Gain not
+	// measured (journal/reading-scripts.md).
+	flags.BoolVar(&output, "output", false, "only what the job's Python script printed, each line once and to its own stream")
+	command.MarkFlagsMutuallyExclusive("output", "kind")
 	return command
+}
+
+type recordWriter = func(io.Writer, *reprisev1.Block, *reprisev1.Record) error
+
+// outputWriter returns a writer of a script's printed lines.
+func (r remote) outputWriter(ctx context.Context, id uint64, stdout *bufio.Writer) (recordWriter, error) {
+	job, err := r.api.Job(ctx, id)
+	if err == nil {
+		_, err = script.New(job)
+	}
+	stderr := r.command.ErrOrStderr()
+	tamed := map[string]io.Writer{script.Stdout: tame(stdout, r.command.OutOrStdout()), script.Stderr: tame(stderr, stderr)}
+	return func(_ io.Writer, block *reprisev1.Block, record *reprisev1.Record) (err error) {
+		line, isLine := script.Decode(record.GetTelemetry()).(*script.Line)
+		switch {
+		case !isLine || tamed[line.Stream] == nil:
+			return nil
+		case r.json():
+			return writeJSON(stdout, object("time", format.Time(block.Time.AsTime()), "stream", line.Stream, "thread", line.Strand, "text", line.Text))
+		case line.Stream == script.Stderr:
+			err = stdout.Flush()
+		}
+		if err == nil {
+			_, err = io.WriteString(tamed[line.Stream], line.Text)
+		}
+		return err
+	}, err
 }
 
 func recordKinds() (kinds []string) {

@@ -81,6 +81,14 @@ func (t *table) addEvent(label string, event *reprisev1.Event) {
 	}
 }
 
+// describeBasis says what an answer about a script's job rests on. It is empty for nil.
+func describeBasis(b *reprisev1.Basis) string {
+	t := new(table)
+	t.detail("computed again", b.GetComputed())
+	t.detail("only read", b.GetRead())
+	return t.String()
+}
+
 // more returns a line that counts what a list leaves out, if it does.
 func more(indent string, total uint64, shown int, what string) string {
 	if total <= uint64(shown) {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"reflect"
+	"regexp"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -53,7 +54,7 @@ func (p *printer) note(format string, args ...any) {
 func (p *printer) progress(unit string) (report func(done, total uint64), end func()) {
 	stderr := p.command.ErrOrStderr()
 	pace, start, finish := 5*time.Second, "", "\n"
-	if file, ok := stderr.(*os.File); ok && term.IsTerminal(int(file.Fd())) {
+	if isTerminal(stderr) {
 		pace, start, finish = 200*time.Millisecond, "\r\x1b[K", ""
 	}
 	last := time.Now()
@@ -69,6 +70,28 @@ func (p *printer) progress(unit string) (report func(done, total uint64), end fu
 		}
 	}
 	return report, func() { fmt.Fprint(stderr, start) }
+}
+
+func isTerminal(w io.Writer) bool {
+	file, ok := w.(*os.File)
+	return ok && term.IsTerminal(int(file.Fd()))
+}
+
+// tame returns a writer for what another user's script may have printed. If w leads to a terminal, it escapes what would control that.
+func tame(w, leadsTo io.Writer) io.Writer {
+	if isTerminal(leadsTo) {
+		return escaper{w}
+	}
+	return w
+}
+
+type escaper struct{ to io.Writer }
+
+var controls = regexp.MustCompile(`[^\P{Cc}\t\n\r]`)
+
+func (e escaper) Write(text []byte) (int, error) {
+	_, err := e.to.Write(controls.ReplaceAllFunc(text, func(control []byte) []byte { return []byte(format.Text(string(control))) }))
+	return len(text), err
 }
 
 func writeJSON(w io.Writer, object any) error {

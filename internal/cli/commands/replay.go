@@ -99,7 +99,7 @@ func replayJob(ctx context.Context, r remote, job uint64) error {
 	if end(); err != nil {
 		return err
 	}
-	v := replayVerdict{subject: fmt.Sprintf("Job %d", job), verified: verdict.EpochsVerified, total: verdict.EpochsTotal, hash: verdict.Hash, began: began}
+	v := replayVerdict{subject: fmt.Sprintf("Job %d", job), verified: verdict.EpochsVerified, total: verdict.EpochsTotal, hash: verdict.Hash, began: began, basis: verdict.Basis}
 	if len(verdict.Divergences) > 0 {
 		v.divergence = verdict.Divergences[0]
 	}
@@ -210,10 +210,11 @@ type replayVerdict struct {
 	hash            []byte
 	divergence      *reprisev1.Divergence
 	began           time.Time
+	basis           *reprisev1.Basis
 }
 
 func verdictOf(subject string, report *replay.Report, began time.Time) replayVerdict {
-	return replayVerdict{subject, report.EpochsVerified, uint64(report.Through - report.From), report.Hash[:], report.Divergence, began}
+	return replayVerdict{subject, report.EpochsVerified, uint64(report.Through - report.From), report.Hash[:], report.Divergence, began, nil}
 }
 
 // showVerdict prints a verdict after what the command has to say itself, and fails on a divergence.
@@ -221,9 +222,12 @@ func (p *printer) showVerdict(report format.Object, text string, v replayVerdict
 	elapsed := time.Since(v.began).Round(time.Millisecond)
 	report = append(report, object("epochs_verified", v.verified, "epochs_total", v.total, "divergences", 0, "first_divergence", nil,
 		"hash", hex.EncodeToString(v.hash), "seconds", elapsed.Seconds())...)
+	if v.basis != nil {
+		report = report.With("basis", format.Message(v.basis))
+	}
 	d := v.divergence
 	if d == nil {
-		return p.result(report, fmt.Sprintf("%s%s: all %d epochs match, in %v.\nhash %x", text, v.subject, v.verified, elapsed, v.hash))
+		return p.result(report, fmt.Sprintf("%s%s: all %d epochs match, in %v.\nhash %x\n%s", text, v.subject, v.verified, elapsed, v.hash, describeBasis(v.basis)))
 	}
 	machine, selector := fmt.Sprintf("job %d, part %d", d.Job, d.Part), strconv.FormatUint(d.Job, 10)
 	if d.Job == 0 {

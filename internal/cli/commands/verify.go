@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 	"github.com/reprise-grid/reprise/internal/replay"
 	"github.com/reprise-grid/reprise/internal/replay/evidence"
+	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
 func newVerifyCommand() *cobra.Command {
@@ -39,11 +40,18 @@ func newVerifyCommand() *cobra.Command {
 		}
 		text := describeJob(verdict.Job)
 		text.detail("program", fmt.Sprintf("%x", verdict.Job.ProgramHash))
+		if m := record.ManifestOf(verdict.Job.Spec); m != nil {
+			for _, file := range m.Files {
+				text.add("file", file.SHA256+"  "+file.Name)
+			}
+		}
 		if !client.Final(verdict.Job.State) {
 			text.detail("covers", fmt.Sprintf("only the run through epoch %d", verdict.Through))
 		}
 		report := format.Message(verdict.Job).With("verified", verdict.Divergence == nil && verdict.Job.Mismatch == nil).With("through_epoch", verdict.Through)
-		err = out.showVerdict(report, text.String()+"\nThe signature is the cluster's.\n", verdictOf("The replay", verdict.Report, began))
+		replayed := verdictOf("The replay", verdict.Report, began)
+		replayed.basis = record.ReplayBasis(verdict.Job)
+		err = out.showVerdict(report, text.String()+"\nThe signature is the cluster's.\n", replayed)
 		if verdict.Job.Mismatch != nil {
 			err = errors.Join(err, fmt.Errorf("%s is not verified: %s", args[0], untrusted(verdict.Job)))
 		}

@@ -81,11 +81,11 @@ func describeExplanation(e *reprisev1.Explanation) string {
 	if first.Related != nil {
 		text += fmt.Sprintf("The reason for the rejection: reprise why %s\n", placeText(first.Related))
 	}
-	if first.Place != nil {
+	if first.Place != nil && e.Basis == nil {
 		text += fmt.Sprintf("The state at that moment:  reprise inspect %s\n", placeText(first.Place))
 	}
 	if last.Fault != 0 {
 		text += fmt.Sprintf("The run without the fault: reprise whatif %d\n", last.Fault)
 	}
-	return text
+	return text + describeBasis(e.Basis)
 }

@@ -5,6 +5,7 @@ package format
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
@@ -92,19 +93,14 @@ func message(m protoreflect.Message, zeros bool) Object {
 			object = append(object, Field{key(field), fieldValue(field, m.Get(field), zeros)})
 		}
 	}
-	if job, is := m.Interface().(*reprisev1.Job); is && job.GetStarting() {
+	if job, is := m.Interface().(*reprisev1.Job); is && job.GetShownState() != "" {
 		return object.With("state", State(job))
 	}
 	return object
 }
 
 // State names a job's state.
-func State(job *reprisev1.Job) string {
-	if job.GetStarting() {
-		return "starting"
-	}
-	return Name(job.GetState())
-}
+func State(job *reprisev1.Job) string { return cmp.Or(job.GetShownState(), Name(job.GetState())) }
 
 // key names a field as it is written: a job's or fault's id by what it is, and a duration with its unit.
 func key(field protoreflect.FieldDescriptor) string {

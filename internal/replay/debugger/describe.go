@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/cli/format"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/vm"
+	script "github.com/reprise-grid/reprise/internal/script/record"
 )
 
 const (
@@ -99,6 +100,9 @@ func describe(r *reprisev1.Record, value string) string {
 		return with(because(text, j.Reason), ": %s", value)
 	case *reprisev1.Record_Telemetry:
 		t := kind.Telemetry
+		if text := script.Describe(t); text != "" {
+			return text
+		}
 		return fmt.Sprintf("process %s emitted %s = %s", ProcessName(t.Process), t.Name, describeTelemetry(t))
 	case *reprisev1.Record_Sent:
 		return describeSent(kind.Sent)

@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/cli/format"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history/records"
+	script "github.com/reprise-grid/reprise/internal/script/record"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	// maxUnmatchedBytes bounds the records of one run that wait for their partners in the other.
 	maxUnmatchedBytes = 64 << 20
 	entryBytes        = 128
+	// shownRecords is what a comparison computes again.
+	shownRecords = "the job's records that are shown here, by replay"
 )
 
 // thread is a sequence of records whose order does not depend on how a run's
@@ -30,9 +33,14 @@ type thread struct {
 	kind string
 	part int
 	id   uint64
+	// name is set in a dialogue.
+	name string
 }
 
 func (t thread) String() string {
+	if t.name != "" {
+		return t.name
+	}
 	switch t.kind {
 	case "process":
 		return "process " + ProcessName(t.id)
@@ -55,11 +63,11 @@ func threadOf(at spot, r *reprisev1.Record) (thread, bool) {
 		return thread{}, false
 	}
 	if s := r.GetSettings(); s != nil {
-		return thread{"settings", part, s.Reservation}, true
+		return thread{kind: "settings", part: part, id: s.Reservation}, true
 	} else if pid, ok := processOf(r); ok {
-		return thread{"process", part, pid}, true
+		return thread{kind: "process", part: part, id: pid}, true
 	} else if id := reservationOf(r); id != 0 {
-		return thread{"reservation", part, id}, true
+		return thread{kind: "reservation", part: part, id: id}, true
 	} else if r.GetSent() != nil {
 		return thread{kind: "replies", part: part}, r.GetSent().GetAddress() != 0
 	}
@@ -171,16 +179,28 @@ func comparedKinds(asked []string, jobs [2]*reprisev1.Job) []string {
 	return []string{"delivery", "telemetry", "rejection", "escalation", "process", "job"}
 }
 
-// entries yields a job's records of those kinds, and then sets failed.
-func (s *Session) entries(ctx context.Context, job *reprisev1.Job, kinds []string, failed *error) iter.Seq[entry] {
+// sorter returns what is to be compared of a run's next record.
+type sorter func(spot, *reprisev1.Record) []entry
+
+func byThread(kinds []string) sorter {
+	return func(at spot, r *reprisev1.Record) []entry {
+		if t, compared := threadOf(at, r); compared && (len(kinds) == 0 || slices.Contains(kinds, string(kindField(r).Name()))) {
+			return []entry{{spot: at, thread: t, essence: essence(r)}}
+		}
+		return nil
+	}
+}
+
+// entries yields those of a job, and then sets failed.
+func (s *Session) entries(ctx context.Context, job *reprisev1.Job, sort sorter, failed *error) iter.Seq[entry] {
 	return func(yield func(entry) bool) {
 		last, err := s.lastEpoch(ctx, job)
 		var position uint64
 		if err == nil {
 			err = s.scan(ctx, job, model.Epoch(job.StartEpoch), cmp.Or(model.Epoch(job.EndEpoch), last), func(at spot, r *reprisev1.Record) error {
-				t, compared := threadOf(at, r)
-				if compared && (len(kinds) == 0 || slices.Contains(kinds, string(kindField(r).Name()))) {
-					if position++; !yield(entry{at, t, position, essence(r)}) {
+				for _, e := range sort(at, r) {
+					position++
+					if e.position = position; !yield(e) {
 						return errEnough
 					}
 				}
@@ -199,7 +219,12 @@ func (s *Session) Diff(ctx context.Context, job, other *reprisev1.Job, request *
 		return nil, err
 	}
 	jobs, c := [2]*reprisev1.Job{job, other}, &comparer{threads: map[thread]*pairing{}}
-	exhausted, err := s.compare(ctx, c, jobs, comparedKinds(request.Kinds, jobs))
+	dialogues, plain := dialoguesOf(jobs, request.Kinds), byThread(comparedKinds(request.Kinds, jobs))
+	sorters := [2]sorter{plain, plain}
+	if dialogues[0] != nil {
+		sorters = [2]sorter{dialogues[0].sort, dialogues[1].sort}
+	}
+	exhausted, err := s.compare(ctx, c, jobs, sorters)
 	if err != nil {
 		return nil, err
 	}
@@ -219,10 +244,16 @@ func (s *Session) Diff(ctx context.Context, job, other *reprisev1.Job, request *
 		}
 	}
 	slices.SortFunc(differing, func(a, b *pairing) int {
-		return cmp.Or(cmp.Compare(a.position(), b.position()), cmp.Compare(a.thread().String(), b.thread().String()))
+		return cmp.Or(cmp.Compare(a.position(), b.position()), cmp.Compare(a.thread().String(), b.thread().String()), cmp.Compare(a.thread().id, b.thread().id))
 	})
+	// A noisy device's outcomes all differ, and would hide the rest.
+	isOutcome := func(p *pairing) bool { return p.thread().kind == outcomes }
+	if after := slices.IndexFunc(differing, isOutcome) + 1; after > 0 {
+		differing = append(differing[:after], slices.DeleteFunc(differing[after:], isOutcome)...)
+	}
 	result := &reprisev1.Comparison{
-		Settings: append(settings(job, other), deviceSettings(differing)...), Differing: uint64(len(differing)), Matched: c.matched, Complete: over[0] && over[1] && allMail,
+		Settings: append(settings(jobs, dialogues), deviceSettings(differing)...), Differing: uint64(len(differing)), Matched: c.matched, Complete: over[0] && over[1] && allMail,
+		Basis: cmp.Or(script.BasisOf(job, shownRecords), script.BasisOf(other, shownRecords)),
 	}
 	for _, p := range differing[:min(len(differing), int(min(cmp.Or(request.Limit, defaultDifferences), maxDifferences)))] {
 		d, err := s.difference(ctx, p)
@@ -237,11 +268,11 @@ func (s *Session) Diff(ctx context.Context, job, other *reprisev1.Job, request *
 func (p *pairing) thread() thread { return cmp.Or(p.differing[0], p.differing[1]).thread }
 
 // compare reads both runs in step, and reports which it has read to the end.
-func (s *Session) compare(ctx context.Context, c *comparer, jobs [2]*reprisev1.Job, kinds []string) (exhausted [2]bool, err error) {
+func (s *Session) compare(ctx context.Context, c *comparer, jobs [2]*reprisev1.Job, sorters [2]sorter) (exhausted [2]bool, err error) {
 	var next [2]func() (entry, bool)
 	for run, job := range jobs {
 		var stop func()
-		next[run], stop = iter.Pull(s.entries(ctx, job, kinds, &err))
+		next[run], stop = iter.Pull(s.entries(ctx, job, sorters[run], &err))
 		defer stop()
 	}
 	for run := 0; err == nil && exhausted != [2]bool{true, true} && c.unmatched <= maxUnmatchedBytes; run = 1 - run {
@@ -268,12 +299,36 @@ func (s *Session) difference(ctx context.Context, p *pairing) (*reprisev1.Differ
 		}
 	}
 	d := &reprisev1.Difference{Thread: p.thread().String(), Matched: p.matched, Event: events[0], OtherEvent: events[1]}
-	if a, b := records[0].GetTelemetry(), records[1].GetTelemetry(); a != nil && b != nil {
+	contents, err := s.contents(ctx, p, events, records)
+	switch a, b := records[0].GetTelemetry(), records[1].GetTelemetry(); {
+	case err != nil:
+		return nil, err
+	case contents[0] != contents[1] && contents[0] != "" && contents[1] != "":
+		d.Detail = firstChange(contents[0], contents[1])
+	case a != nil && b != nil && script.Decode(a) == nil:
 		d.Detail = firstElement(a, b)
-	} else if events[0].GetText() == events[1].GetText() {
+	case events[0].GetText() == events[1].GetText():
 		d.Detail = "the contents differ beyond what is shown"
 	}
 	return d, s.date(ctx, events[:]...)
+}
+
+// contents returns the two requests that differ, if the thread is one of Python's requests.
+func (s *Session) contents(ctx context.Context, p *pairing, events [2]*reprisev1.Event, records [2]*reprisev1.Record) (texts [2]string, err error) {
+	a, isEntry := script.Decode(records[0].GetTelemetry()).(*script.Entry)
+	b, bothAre := script.Decode(records[1].GetTelemetry()).(*script.Entry)
+	switch {
+	case p.thread().name == "":
+	case !isEntry || !bothAre:
+		texts = [2]string{events[0].GetValue(), events[1].GetValue()}
+	case a.Ask != b.Ask:
+		texts = [2]string{a.Ask, b.Ask}
+	default:
+		if texts[0], err = s.wholeRequest(ctx, p.differing[0].spot, a); err == nil {
+			texts[1], err = s.wholeRequest(ctx, p.differing[1].spot, b)
+		}
+	}
+	return texts, err
 }
 
 // firstElement names the first number in which two arrays of telemetry differ.
@@ -289,14 +344,21 @@ func firstElement(a, b *reprisev1.Telemetry) string {
 }
 
 // settings lists what the submissions differ in, but for what cannot change a run.
-func settings(job, other *reprisev1.Job) (differing []*reprisev1.Setting) {
+func settings(jobs [2]*reprisev1.Job, dialogues [2]*dialogue) (differing []*reprisev1.Setting) {
+	scripts := dialogues[0] != nil && dialogues[0].isScript
+	if scripts {
+		differing = scriptSettings(jobs, dialogues)
+	}
 	fields := func(job *reprisev1.Job) format.Object {
 		spec := proto.CloneOf(job.Spec)
 		spec.Name, spec.SharedWith, spec.Parts, spec.Seed = "", nil, partsOf(job), cmp.Or(spec.Seed, job.Id)
+		if scripts {
+			spec.ArgsJson = ""
+		}
 		return format.Message(spec).With("program_hash", fmt.Sprintf("%.8x", job.ProgramHash))
 	}
-	theirs := fields(other)
-	for i, field := range fields(job) {
+	theirs := fields(jobs[1])
+	for i, field := range fields(jobs[0]) {
 		if value, otherValue := format.Text(field.Value), format.Text(theirs[i].Value); value != otherValue {
 			differing = append(differing, &reprisev1.Setting{Name: field.Key, Value: abbreviate(value), OtherValue: abbreviate(otherValue)})
 		}

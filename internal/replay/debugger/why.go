@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
+	script "github.com/reprise-grid/reprise/internal/script/record"
 )
 
 const (
@@ -30,7 +31,7 @@ const (
 
 // Why follows a record back, cause by cause, to the input from outside that began it.
 func (s *Session) Why(ctx context.Context, job *reprisev1.Job, request *reprisev1.WhyRequest) (*reprisev1.Explanation, error) {
-	w := &walk{Session: s, ctx: ctx, found: new(reprisev1.Explanation)}
+	w := &walk{Session: s, ctx: ctx, found: &reprisev1.Explanation{Basis: script.BasisOf(job, "the causes within the job, by replay")}}
 	last, err := s.lastEpoch(ctx, job)
 	if err != nil {
 		return nil, err
@@ -73,8 +74,13 @@ func (s *Session) locate(ctx context.Context, job *reprisev1.Job, request *repri
 		return nil, err
 	}
 	var found *spot
-	if job.EndEpoch != 0 && proto.Equal(request, &reprisev1.WhyRequest{Job: request.Job, Part: request.Part, What: request.What}) &&
-		(request.What == "" || what == "end") {
+	wholeJob := proto.Equal(request, &reprisev1.WhyRequest{Job: request.Job, Part: request.Part, What: request.What}) && (request.What == "" || what == "end")
+	if wholeJob {
+		if found, err = s.findScriptsFate(ctx, job, last); found != nil || err != nil {
+			return found, err
+		}
+	}
+	if job.EndEpoch != 0 && wholeJob {
 		found, err = s.findEnd(ctx, job, part)
 	} else {
 		found, err = s.findLast(ctx, job, part, through, wanted)
@@ -130,7 +136,11 @@ func (w *walk) end(root string, epoch model.Epoch, kind, format string, args ...
 func (w *walk) submission(job *reprisev1.Job) move {
 	return func() (move, error) {
 		text := with(fmt.Sprintf("%s submitted job %d", cmp.Or(format.Author(job.SubmittedBy), job.Owner), job.Id), " (%s)", job.Spec.GetName())
-		text = with(text, " with arguments %s", validText(job.Spec.GetArgsJson()))
+		if m := script.ManifestOf(job.Spec); m != nil {
+			text += " to run " + m.CommandLine()
+		} else {
+			text = with(text, " with arguments %s", validText(job.Spec.GetArgsJson()))
+		}
 		if job.State == reprisev1.JobState_JOB_STATE_REFUSED {
 			text = because(text+", which was refused", job.Reason) + "\n" + job.Error
 		}
@@ -164,6 +174,8 @@ func (w *walk) shortcut(at spot, r *reprisev1.Record) (move, error) {
 	reason := cmp.Or(r.GetDelivery().GetError(), r.GetRejection().GetReason())
 	sender := cmp.Or(r.GetDelivery().GetSender(), r.GetRejection().GetSender())
 	switch {
+	case r.GetTelemetry() != nil && isScript(at.job):
+		return w.acrossScript(at, r.GetTelemetry())
 	case reason == reprisev1.Reason_REASON_LINK_DOWN && sender != 0:
 		return func() (move, error) { return w.linkDown(model.JobID(sender), at.Epoch) }, nil
 	case r.GetDelivery().GetError() == reprisev1.Reason_REASON_RESERVATION_REVOKED:

@@ -23,6 +23,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/starts"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/replay"
+	script "github.com/reprise-grid/reprise/internal/script/record"
 )
 
 var (
@@ -36,6 +37,28 @@ var (
 type Verdict struct {
 	Job *reprisev1.Job
 	*replay.Report
+	// logged has the blocks of a script's job, if the replay was watched.
+	logged [][]byte
+}
+
+// Script returns the record of a script's job, as a watched replay has derived it.
+func (v *Verdict) Script() (*script.Record, error) {
+	whole, err := script.New(v.Job)
+	if err != nil {
+		return nil, err
+	}
+	for _, block := range v.logged {
+		for packed := range record.All(block) {
+			r, err := packed.Decode()
+			if err == nil {
+				err = whole.Add(&reprisev1.Block{Records: []*reprisev1.Record{r}})
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return whole, nil
 }
 
 // Verify checks that the key signed the file, and replays its job against the
@@ -65,7 +88,12 @@ func Watch(ctx context.Context, file io.ReaderAt, size int64, key ed25519.Public
 		return nil, err
 	}
 	var result *reprisev1.Payload
+	var logged [][]byte
+	keepsBlocks := watch != nil && script.ManifestOf(job.Spec) != nil
 	report, err := replay.Job(ctx, src, job, replay.JobOptions{Through: through, Progress: progress, Watch: watch, Block: func(d model.CellDigest, records []byte) {
+		if keepsBlocks {
+			logged = append(logged, bytes.Clone(records))
+		}
 		if d.Cell == cells[0] {
 			result = lastResult(records, result)
 		}
@@ -80,7 +108,7 @@ func Watch(ctx context.Context, file io.ReaderAt, size int64, key ed25519.Public
 	case job.State == reprisev1.JobState_JOB_STATE_SUCCEEDED && !proto.Equal(result, job.Result):
 		return nil, errors.New("the result that it shows is not the one that the replay returns")
 	}
-	return &Verdict{Job: job, Report: report}, nil
+	return &Verdict{Job: job, Report: report, logged: logged}, nil
 }
 
 func checkSignature(file io.ReaderAt, size int64, key ed25519.PublicKey) error {

@@ -14,6 +14,7 @@ class State(StrEnum):
 
     STARTING = "starting"
     RUNNING = "running"
+    INTERRUPTED = "interrupted"
     FINISHING = "finishing"
     CANCELLING = "cancelling"
     TERMINATING = "terminating"
@@ -26,7 +27,7 @@ class State(StrEnum):
     @property
     def final(self) -> bool:
         """A final state never changes."""
-        return self not in (State.STARTING, State.RUNNING, State.FINISHING, State.CANCELLING, State.TERMINATING)
+        return self in (State.SUCCEEDED, State.FAILED, State.CANCELLED, State.TERMINATED, State.REFUSED)
 
 
 @dataclass(frozen=True)
@@ -79,7 +80,7 @@ class Status:
             id=int(job["id"]),
             name=job.get("spec", {}).get("name", ""),
             owner=job["owner"],
-            state=State.STARTING if job.get("starting") else State(job["state"].removeprefix("JOB_STATE_").lower()),
+            state=State(job.get("shownState") or job["state"].removeprefix("JOB_STATE_").lower()),
             result=decode_payload(job.get("result")),
             reason=enum_name(job.get("reason"), "REASON_"),
             error=job.get("error"),

@@ -60,7 +60,7 @@ export const darkMode = matchMedia("(prefers-color-scheme: dark)");
 
 export const isLive = (/** @type {api.Job} */ job) => word(job.state).endsWith("ing");
 
-export function statePill(/** @type {api.Job["state"]} */ state) {
+export function statePill(/** @type {string | undefined} */ state) {
   const name = word(state);
   const tones = { running: "busy", succeeded: "good", failed: "bad", terminated: "bad", refused: "bad", cancelled: "" };
   return name && pill(name, new Map(Object.entries(tones)).get(name) ?? "warn");

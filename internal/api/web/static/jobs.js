@@ -48,12 +48,7 @@ const detail = (/** @type {api.Job} */ job) =>
   job.waitingFor ? `waits for ${waiting(job.waitingFor)}` : word(job.reason);
 
 export const jobPills = (/** @type {api.Job} */ job) =>
-  h(
-    "span",
-    "",
-    job.starting ? pill("starting", "warn") : statePill(job.state),
-    job.mismatch && [" ", pill("untrusted", "bad")],
-  );
+  h("span", "", statePill(job.shownState ?? job.state), job.mismatch && [" ", pill("untrusted", "bad")]);
 
 export function faultLinks(/** @type {string[]} */ ids = [], most = 3) {
   return (

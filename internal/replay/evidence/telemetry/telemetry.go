@@ -11,6 +11,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/cli/format"
+	script "github.com/reprise-grid/reprise/internal/script/record"
 )
 
 // rowsPerGroup bounds the memory of a Parquet writer.
@@ -63,6 +64,12 @@ func Rows(rows []Row, block *reprisev1.Block) []Row {
 		}
 	}
 	return rows
+}
+
+// NotEmittedBy returns a test for the telemetry that a job's owner did not emit, since it is the record of their script.
+func NotEmittedBy(job *reprisev1.Job) func(*reprisev1.Record) bool {
+	isScript := script.ManifestOf(job.GetSpec()) != nil
+	return func(r *reprisev1.Record) bool { return isScript && !script.IsEmitted(r.GetTelemetry().GetName()) }
 }
 
 // Writer takes rows. The file is whole only after Close.

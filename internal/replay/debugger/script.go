@@ -1,0 +1,90 @@
+package debugger
+
+import (
+	"cmp"
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
+	"github.com/reprise-grid/reprise/internal/history/records"
+	script "github.com/reprise-grid/reprise/internal/script/record"
+)
+
+// What is asked about a Python script is read from its job's log. No script is ever run here.
+
+func isScript(job *reprisev1.Job) bool { return script.ManifestOf(job.GetSpec()) != nil }
+
+func named(name string) matcher {
+	return matcher{filter: record.Named(name), needle: []byte(name), test: func(r *reprisev1.Record) bool { return r.GetTelemetry().GetName() == name }}
+}
+
+// Script summarises a script's record.
+func (s *Session) Script(ctx context.Context, job *reprisev1.Job) (*reprisev1.Script, error) {
+	empty, err := script.New(job)
+	if err = cmp.Or(err, checkRan(job)); err != nil {
+		return nil, refuse(ErrBadRequest, "%v", err)
+	}
+	summary := script.NewSummary(empty.Manifest, describeTelemetry)
+	query := records.Query{Request: &reprisev1.LogsRequest{Job: job.Id}, Job: job, Whole: true}
+	err = s.logs.Stream(ctx, query, func(response *reprisev1.LogsResponse) error {
+		for _, b := range response.Blocks {
+			for i, r := range b.Records {
+				summary.Add(r, &reprisev1.Place{Job: b.Job, Part: b.Part, Epoch: b.Epoch, Index: uint32(i)}, b.Time)
+			}
+		}
+		s.done.Store(max(response.ThroughEpoch, job.StartEpoch) - job.StartEpoch)
+		return nil
+	})
+	return summary.Script(), err
+}
+
+// ScriptState returns the last state that a script's job logged in some verified epochs, or nil.
+func (s *Session) ScriptState(ctx context.Context, job *reprisev1.Job, after, through model.Epoch) (*script.State, error) {
+	rest := proto.CloneOf(job)
+	rest.StartEpoch = max(job.StartEpoch, uint64(after)+1)
+	found, err := s.findLast(ctx, rest, nil, through, named(script.StateName))
+	if found == nil {
+		return nil, err
+	}
+	var state *script.State
+	for packed := range record.All(found.block) {
+		r, _ := packed.Decode() // It has matched its digest.
+		if later, isState := script.Decode(r.GetTelemetry()).(*script.State); isState {
+			state = later
+		}
+	}
+	return state, err
+}
+
+// findScriptsFate returns the record of a script's end, or of the interruption that it has not got over, or nil.
+func (s *Session) findScriptsFate(ctx context.Context, job *reprisev1.Job, last model.Epoch) (*spot, error) {
+	switch {
+	case job.ShownState == script.Interrupted:
+		return s.findLast(ctx, job, nil, last, named(script.StateName))
+	case isScript(job) && (job.State == reprisev1.JobState_JOB_STATE_SUCCEEDED || job.State == reprisev1.JobState_JOB_STATE_FAILED):
+		return s.findLast(ctx, job, nil, model.Epoch(job.EndEpoch), named(script.EndName))
+	}
+	return nil, nil
+}
+
+// acrossScript goes from something that a script did to the last outcome that it had been sent. For any other record it returns nil.
+func (w *walk) acrossScript(at spot, t *reprisev1.Telemetry) (move, error) {
+	switch script.Decode(t).(type) {
+	case *script.Entry, *script.Line, *script.End:
+	default:
+		if !script.IsEmitted(t.Name) {
+			return nil, nil
+		}
+	}
+	outcome := ofKind(record.KindSent, func(r *reprisev1.Record) bool { return script.ReplyOf(r).Total > 0 })
+	next, err := w.lastRecord(at.at(at.Epoch-1, 0), outcome)
+	if next == nil {
+		w.addText(at.Epoch, "script", "the script computed that, and had got no outcome yet")
+		return w.submission(at.job), err
+	}
+	w.addText(at.Epoch, "script", "the script computed that; it may have used any earlier outcome, and this was the last")
+	return next, err
+}

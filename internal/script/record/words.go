@@ -1,0 +1,119 @@
+package record
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+)
+
+// sessionsName is the telemetry in which sessions log their windows.
+const sessionsName = "session"
+
+// IsEmitted reports whether telemetry of that name, in a script's job, is a value that the script emitted.
+func IsEmitted(name string) bool { return name != sessionsName && !strings.HasPrefix(name, Prefix) }
+
+// CommandLine returns the script's name and arguments, for people.
+func (m *Manifest) CommandLine() string {
+	words := append([]string{m.Main}, m.Args...)
+	for i, word := range words {
+		if word == "" || strings.ContainsAny(word, " \t\n\"") {
+			words[i] = strconv.Quote(word)
+		}
+	}
+	return strings.Join(words, " ")
+}
+
+// Decode returns the *Entry, *Line, *State, *Environment, *File or *End that telemetry holds, or else nil.
+func Decode(t *reprisev1.Telemetry) (value any) {
+	switch t.GetName() {
+	case EntryName:
+		value = new(Entry)
+	case OutputName:
+		value = new(Line)
+	case StateName:
+		value = new(State)
+	case EnvironmentName:
+		value = new(Environment)
+	case FileName:
+		value = new(File)
+	case EndName:
+		value = new(End)
+	}
+	if value == nil || json.Unmarshal([]byte(t.Value.GetJson()), value) != nil {
+		return nil
+	}
+	return value
+}
+
+// Describe puts a piece of a script's record into words. It returns "" for other telemetry.
+func Describe(t *reprisev1.Telemetry) string {
+	switch v := Decode(t).(type) {
+	case *Entry:
+		who := cmp.Or(v.Line, "the script")
+		if v.Op == OpSubmit {
+			return fmt.Sprintf("%s submitted a batch of %d: %s", who, v.Commands, v.Ask)
+		}
+		return fmt.Sprintf("%s made the request %q: %s", who, v.Op, v.Ask)
+	case *Line:
+		return fmt.Sprintf("the script printed to %s: %s", v.Stream, strings.TrimSuffix(v.Text, "\n"))
+	case *State:
+		if v.State == Interrupted {
+			return fmt.Sprintf("incarnation %d was interrupted: %s", v.Incarnation, v.Why)
+		}
+		return fmt.Sprintf("incarnation %d is %s", v.Incarnation, v.State)
+	case *Environment:
+		return fmt.Sprintf("the script started in Python %s on %s", v.Python, v.Platform)
+	case *File:
+		return fmt.Sprintf("a file of %d bytes was stored as %.16s", v.Size, v.SHA256)
+	case *End:
+		if v.Error == "" {
+			return "the script ended with status 0"
+		}
+		return strings.TrimSpace(fmt.Sprintf("the script failed: %s\n%s", v.Error, v.Traceback))
+	}
+	if piece := t.GetValue().GetRaw(); t.GetName() == BlobName && piece != nil {
+		return fmt.Sprintf("%d bytes of a file arrived", len(piece))
+	}
+	return ""
+}
+
+// Reply is what a reader needs of a session's reply. session.star lists them all.
+type Reply struct {
+	// Index is that of the command in its batch, if the reply is about one.
+	Index *int `json:"index"`
+	// Total is set in an outcome.
+	Total int    `json:"total"`
+	Error string `json:"error"`
+	// Shots, which count From one of the command's, and each Part of a value, come ahead of the outcome.
+	From  int               `json:"from"`
+	Shots []json.RawMessage `json:"shots"`
+	Part  json.RawMessage   `json:"part"`
+}
+
+// ReplyOf returns the zero Reply unless a record is a session's reply about a command.
+func ReplyOf(r *reprisev1.Record) (reply Reply) {
+	if json.Unmarshal([]byte(r.GetSent().GetPayload().GetJson()), &reply) != nil || reply.Index == nil {
+		return Reply{}
+	}
+	return reply
+}
+
+// BasisOf says what an answer rests on for which that much was computed, and no Python. It is nil unless the job is a script's.
+func BasisOf(job *reprisev1.Job, computed string) *reprisev1.Basis {
+	if ManifestOf(job.GetSpec()) == nil {
+		return nil
+	}
+	return &reprisev1.Basis{
+		Computed: computed,
+		Read:     "the devices' outcomes, and all that the script asked, printed, emitted, raised and returned; `reprise rerun` runs the script itself",
+	}
+}
+
+// ReplayBasis is BasisOf a replay.
+func ReplayBasis(job *reprisev1.Job) *reprisev1.Basis {
+	return BasisOf(job, "how the job booked time, passed on each command and outcome, and logged them")
+}

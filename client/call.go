@@ -120,8 +120,8 @@ func callAny[Req, Res any](ctx context.Context, c *Client, apis []API, answered 
 			if a.err == nil {
 				answered.note(a.endpoint)
 				// A late answer from a node that other calls have since left must not bring them back.
-				if a.endpoint != first%n {
-					c.preferred.Store(int32(a.endpoint))
+				if a.endpoint != first%n && c.preferred.Swap(int32(a.endpoint)) != int32(a.endpoint) {
+					c.announcePreference()
 				}
 				if expected <= minHedge {
 					c.latency.Add((int64(a.took) - c.latency.Load()) / 16)

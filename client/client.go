@@ -54,6 +54,7 @@ type cluster struct {
 	endpoints      atomic.Pointer[endpoints]
 	// preferred is the endpoint that last answered first.
 	preferred  atomic.Int32
+	preference atomic.Pointer[preference]
 	comparison comparison
 	// latency is a moving average of the time to an answer, in nanoseconds.
 	latency atomic.Int64
@@ -81,6 +82,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{cluster: shared, retryFor: defaultRetryFor, token: config.Token}
 	c.http = &http.Client{Transport: authorizer{shared, shared.transport, c}}
 	shared.endpoints.Store(shared.newEndpoints(0, config.Endpoints))
+	shared.announcePreference()
 	shared.now.Store(new(reading))
 	shared.history.Store(new(history))
 	shared.growth.Store(&config.Growth)

@@ -30,7 +30,7 @@ type node struct {
 	// sendFrom, if set, is first told the address of a Send's connection.
 	sendFrom func(peer string)
 	logs     func(*reprisev1.LogsRequest, func(*reprisev1.LogsResponse) error) error
-	replies  func(context.Context, func(*reprisev1.RepliesResponse) error) error
+	replies  func(context.Context, *reprisev1.RepliesRequest, func(*reprisev1.RepliesResponse) error) error
 	logged   func(*reprisev1.ReadRepliesRequest, func(*reprisev1.RepliesResponse) error) error
 }
 
@@ -55,8 +55,8 @@ func (n *node) Logs(_ context.Context, r *connect.Request[reprisev1.LogsRequest]
 	return n.logs(r.Msg, s.Send)
 }
 
-func (n *node) Replies(ctx context.Context, _ *connect.Request[reprisev1.RepliesRequest], s *connect.ServerStream[reprisev1.RepliesResponse]) error {
-	return n.replies(ctx, s.Send)
+func (n *node) Replies(ctx context.Context, r *connect.Request[reprisev1.RepliesRequest], s *connect.ServerStream[reprisev1.RepliesResponse]) error {
+	return n.replies(ctx, r.Msg, s.Send)
 }
 
 func (n *node) ReadReplies(_ context.Context, r *connect.Request[reprisev1.ReadRepliesRequest], s *connect.ServerStream[reprisev1.RepliesResponse]) error {
@@ -223,35 +223,6 @@ func TestSessionSavesEachMessageOnceAndInOrder(t *testing.T) {
 	defer mu.Unlock()
 	if !slices.Equal(saved[1], want) || !slices.Equal(saved[2], want) {
 		t.Errorf("%d and %d messages were saved, or out of order", len(saved[1]), len(saved[2]))
-	}
-}
-
-func TestRepliesOfTwoNodesAreMerged(t *testing.T) {
-	pushing := func(numbers ...uint64) *node {
-		return &node{replies: func(ctx context.Context, send func(*reprisev1.RepliesResponse) error) error {
-			for _, n := range numbers {
-				if err := send(&reprisev1.RepliesResponse{Replies: []*reprisev1.Reply{{Job: 1, Number: n}}}); err != nil {
-					return err
-				}
-			}
-			<-ctx.Done()
-			return nil
-		}}
-	}
-	c, servers := serve(t, &node{}, pushing(1, 2, 4, 6), pushing(1, 3, 3, 4, 5))
-	servers[0].Close()
-	numbers := make(chan uint64, 9)
-	s, err := c.OpenSession(t.Context(), func(r *reprisev1.Reply) { numbers <- r.Number })
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer s.Close()
-	var got []uint64
-	for len(got) < 6 {
-		got = append(got, <-numbers)
-	}
-	if slices.Sort(got); !slices.Equal(got, []uint64{1, 2, 3, 4, 5, 6}) {
-		t.Errorf("replies %v", got)
 	}
 }
 

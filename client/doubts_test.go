@@ -109,10 +109,10 @@ func TestASendThatGaveUpCanBeRepeated(t *testing.T) {
 func TestASessionCanBeClosedFromItsCallbacks(t *testing.T) {
 	sent, closed := make(chan struct{}), make(chan struct{}, 2)
 	n := &node{send: func(*reprisev1.SendRequest) error { return nil }}
-	n.replies = func(ctx context.Context, send func(*reprisev1.RepliesResponse) error) error {
+	n.replies = func(ctx context.Context, _ *reprisev1.RepliesRequest, send func(*reprisev1.RepliesResponse) error) error {
 		_ = send(&reprisev1.RepliesResponse{})
 		<-sent
-		_ = send(&reprisev1.RepliesResponse{Replies: numbered(1, 5)})
+		_ = send(&reprisev1.RepliesResponse{Replies: []*reprisev1.Reply{{Number: 1, Epoch: 1}, {Number: 2, Epoch: 1}, {Number: 3, Epoch: 1}}})
 		<-ctx.Done()
 		return nil
 	}

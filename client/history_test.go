@@ -54,7 +54,7 @@ func TestNoStreamIsResumedAfterARecovery(t *testing.T) {
 			logs: func(_ *reprisev1.LogsRequest, send func(*reprisev1.LogsResponse) error) error {
 				return errors.Join(send(&reprisev1.LogsResponse{ThroughEpoch: 9000}), failure(connect.CodeUnavailable))
 			},
-			replies: func(_ context.Context, send func(*reprisev1.RepliesResponse) error) error {
+			replies: func(_ context.Context, _ *reprisev1.RepliesRequest, send func(*reprisev1.RepliesResponse) error) error {
 				return send(&reprisev1.RepliesResponse{Replies: []*reprisev1.Reply{{Job: 1, Number: opened.Load(), Epoch: 9000}}})
 			},
 		})

@@ -3,46 +3,38 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
 const (
-	// Replies are pushed and not stored, so two nodes listen and either may fail.
-	replyListeners = 2
-	// secondListenerWait bounds how long one unhealthy node delays the opening of a session.
-	secondListenerWait = time.Second
+	// A stream that misses its heartbeats for firstPatience moves to the next node.
+	heartbeat, firstPatience = 200 * time.Millisecond, 600 * time.Millisecond
+	// A request lists the latestJobs that the session has written to. It needs them all only if the node goes to the logs.
+	latestJobs = 1024
 )
 
-// inbox merges the listeners' replies and drops the repeats.
+// inbox passes on each reply once.
 type inbox struct {
 	mu      sync.Mutex
 	onReply func(*reprisev1.Reply)
+	// Every reply through this epoch has come. seen has the later ones, which the next stream may repeat.
+	through uint64
+	seen    map[jobPart]seenReplies
 
 	// state guards the rest. It is free during onReply, which may therefore send.
 	state sync.Mutex
-	// seen has the replies after through, by job and part.
-	seen map[jobPart]seenReplies
-	// endpoints holds each listener's node.
-	endpoints []int
-	streams   []replyStream
-	openings  uint64
-	// resumed says that a job may have replied before any stream opened, so that none can vouch for an epoch.
-	resumed bool
-	// through is an epoch through which a whole stream has brought every reply.
-	through uint64
-	// asked has, for each job that was written to or named, an epoch before which it has not replied. No job ever leaves it.
-	asked map[uint64]uint64
-	// lastAsked numbers those jobs by their latest message, of which there have been asks.
-	lastAsked map[uint64]uint64
-	asks      uint64
+	// written has the session's jobs, in order, and firstEpochs an epoch before which each had no message. No job ever leaves them.
+	written     []uint64
+	firstEpochs map[uint64]uint64
 	// address names the session in the jobs' logs.
 	address uint64
-	// gap has a value if replies may have been missed.
-	gap chan struct{}
 }
 
 type jobPart struct {
@@ -50,92 +42,168 @@ type jobPart struct {
 	part uint32
 }
 
-func newInbox(listeners int, resumed bool) *inbox {
-	return &inbox{
-		seen: map[jobPart]seenReplies{}, endpoints: slices.Repeat([]int{-1}, listeners),
-		streams: make([]replyStream, listeners), asked: map[uint64]uint64{}, lastAsked: map[uint64]uint64{}, gap: make(chan struct{}, 1), resumed: resumed,
-	}
+// follower keeps one Replies stream open, at the node that the client prefers.
+type follower struct {
+	*Session
+	cursor     []byte
+	afterEpoch uint64
+	opened     func()
+	// listsAll says that the next request needs every job.
+	listsAll bool
+	next     func() int
+	patience time.Duration
+
+	// The present stream began then, with the jobs of written from one index to the other.
+	began            time.Time
+	listFrom, listTo int
+	leave            context.CancelFunc
+	silence          *time.Timer
+	// It follows a change of the preference, but only once it has passed an epoch, or one that moved often would bring nothing.
+	preference  context.Context
+	stayThrough uint64
+	unfollow    func() bool
 }
 
 func (s *Session) listen(ctx context.Context, onReply func(*reprisev1.Reply)) error {
-	listeners := min(replyListeners, len(s.client.apis()))
-	s.replies = newInbox(listeners, s.resumed)
-	s.replies.onReply = func(reply *reprisev1.Reply) {
-		if s.ctx.Err() == nil {
-			callBack(func() { onReply(reply) })
+	s.replies = &inbox{onReply: onReply, seen: map[jobPart]seenReplies{}, firstEpochs: map[uint64]uint64{}}
+	listening := make(chan struct{})
+	f := &follower{Session: s, opened: sync.OnceFunc(func() { close(listening) })}
+	s.tasks.Go(func() {
+		defer f.rest()
+		err := subscription[reprisev1.RepliesRequest, reprisev1.RepliesResponse]{
+			method: f.open, pick: f.pick, resume: f.request, yield: f.take, endless: true,
+			patient: true, // A node ends every stream while it has no majority, and jobs may go on replying.
+		}.run(s.ctx, s.client)
+		if f.cursor != nil {
+			err = fmt.Errorf("replies may have been missed: %w", err)
 		}
+		s.close(err)
+	})
+	select {
+	case <-listening:
+		s.readEarlier(s.named...)
+		return nil
+	case <-s.ctx.Done():
+		return s.Err()
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	if len(s.named) > 0 {
-		now, err := s.client.recent(ctx)
-		if err != nil {
-			return err
-		}
-		for _, job := range s.named {
-			s.replies.ask(job, s.epochAt(now))
-		}
+}
+
+// rest follows each stream, and reports whether it had fallen silent.
+func (f *follower) rest() (silent bool) {
+	if f.unfollow != nil {
+		f.unfollow()
+		f.unfollow = nil
 	}
-	s.tasks.Go(func() { s.close(s.recoverReplies()) })
-	listening := make(chan struct{}, listeners)
-	for listener := range listeners {
-		announce := sync.OnceFunc(func() { listening <- struct{}{} })
-		rotation := s.client.rotation()
-		s.tasks.Go(func() {
-			s.close(subscription[reprisev1.RepliesRequest, reprisev1.RepliesResponse]{
-				method:  API.Replies,
-				endless: true,
-				patient: true, // A node ends every stream while it has no majority, and jobs may go on replying.
-				pick:    func() int { return s.replies.move(listener, rotation) },
-				resume: func() *reprisev1.RepliesRequest {
-					return &reprisev1.RepliesRequest{Session: s.name, Jobs: s.named}
-				},
-				yield: func(response *reprisev1.RepliesResponse) error {
-					s.replies.heard(listener, response.Address)
-					announce()
-					for _, reply := range response.Replies {
-						raise(&s.epoch, reply.Epoch)
-						s.replies.pass(reply)
-					}
-					s.replies.reached(listener, response.ThroughEpoch)
-					return nil
-				},
-			}.run(s.ctx, s.client))
-		})
+	return f.silence != nil && !f.silence.Stop()
+}
+
+func (f *follower) pick() int {
+	// A large reply on a slow link is silence too, and must get through in the end.
+	if silent := f.rest(); time.Since(f.began) > 10*f.patience {
+		f.patience = firstPatience
+	} else if silent {
+		f.patience *= 2
 	}
-	var enough <-chan time.Time
-	for range listeners {
-		select {
-		case <-listening:
-			enough = time.After(secondListenerWait)
-		case <-enough:
-		case <-s.ctx.Done():
-			return s.Err()
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	if f.preference == nil || f.preference.Err() != nil {
+		f.preference = f.client.preference.Load().Context
+		f.next = f.client.rotation()
+	}
+	return f.next()
+}
+
+func (f *follower) request() *reprisev1.RepliesRequest {
+	b := f.replies
+	b.state.Lock()
+	defer b.state.Unlock()
+	if f.listFrom, f.listTo = 0, len(b.written); !f.listsAll {
+		f.listFrom = max(0, f.listTo-latestJobs)
+	}
+	f.listsAll = false
+	return &reprisev1.RepliesRequest{
+		Session: f.name, Jobs: f.named, Cursor: f.cursor, Written: b.written[f.listFrom:], AfterEpoch: f.afterEpoch, HeartbeatMs: uint32(heartbeat.Milliseconds()),
+	}
+}
+
+func (f *follower) open(api API, ctx context.Context, r *connect.Request[reprisev1.RepliesRequest]) (*connect.ServerStreamForClient[reprisev1.RepliesResponse], error) {
+	ctx, f.leave = context.WithCancel(ctx)
+	f.began, f.silence, f.stayThrough = time.Now(), time.AfterFunc(f.patience, f.leave), 0
+	return api.Replies(ctx, r)
+}
+
+func (f *follower) take(response *reprisev1.RepliesResponse) error {
+	if f.listsAll = f.listsAll || f.hasUnlisted(response.LoggedThroughEpoch); f.listsAll {
+		f.leave()
+		return nil
+	}
+	if f.cursor == nil {
+		f.replies.state.Lock()
+		f.replies.address, f.afterEpoch = response.Address, f.epochAt(f.client.now.Load())-1
+		f.replies.state.Unlock()
+		raise(&f.epoch, f.afterEpoch+1)
+		f.opened()
+	}
+	if f.silence.Stop() {
+		defer f.silence.Reset(f.patience)
+	}
+	if f.pass(response.Replies); !f.resumed { // Its old replies come beside the stream.
+		f.replies.reach(response.ThroughEpoch)
+	}
+	if response.Cursor != nil {
+		f.cursor = response.Cursor
+	}
+	if f.stayThrough = cmp.Or(f.stayThrough, response.LoggedThroughEpoch, response.ThroughEpoch); f.unfollow == nil && response.ThroughEpoch > f.stayThrough {
+		f.unfollow = context.AfterFunc(f.preference, f.leave)
 	}
 	return nil
 }
 
-// move gives a listener the next node that no other uses.
-func (b *inbox) move(listener int, rotation func() int) int {
+// hasUnlisted reports whether a job that the request does not list may have replied by an epoch.
+func (f *follower) hasUnlisted(epoch uint64) bool {
+	if epoch == 0 {
+		return false
+	}
+	b := f.replies
 	b.state.Lock()
 	defer b.state.Unlock()
-	b.endpoints[listener], b.streams[listener] = -1, replyStream{}
-	b.considerRecovery()
-	endpoint := rotation()
-	// The cluster may have shrunk to fewer nodes than there are listeners.
-	for tries := len(b.endpoints); tries > 0 && slices.Contains(b.endpoints, endpoint); tries-- {
-		endpoint = rotation()
-	}
-	b.endpoints[listener] = endpoint
-	return endpoint
+	return f.listFrom > 0 || slices.ContainsFunc(b.written[f.listTo:], func(job uint64) bool { return b.firstEpochs[job] <= epoch })
 }
 
-// reached notes a stream's word that it has brought every reply through an epoch, since it opened.
-func (b *inbox) reached(listener int, epoch uint64) {
+// write notes that a job may reply from an epoch on, and reports whether it is a new one.
+func (b *inbox) write(job, epoch uint64) (first bool) {
 	b.state.Lock()
 	defer b.state.Unlock()
-	if !b.streams[listener].whole || b.resumed || epoch <= b.through {
+	if first = b.firstEpochs[job] == 0; first {
+		b.written, b.firstEpochs[job] = append(b.written, job), epoch
+	}
+	return first
+}
+
+func (s *Session) pass(replies []*reprisev1.Reply) {
+	b := s.replies
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	callBack(func() {
+		for _, reply := range replies {
+			if raise(&s.epoch, reply.Epoch); b.fresh(reply) && s.ctx.Err() == nil {
+				b.onReply(reply)
+			}
+		}
+	})
+}
+
+func (b *inbox) fresh(reply *reprisev1.Reply) (fresh bool) {
+	if part := (jobPart{reply.Job, reply.Part}); reply.Epoch > b.through {
+		b.seen[part], fresh = b.seen[part].with(reply)
+	}
+	return fresh
+}
+
+func (b *inbox) reach(epoch uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if epoch <= b.through {
 		return
 	}
 	b.through = epoch
@@ -147,25 +215,6 @@ func (b *inbox) reached(listener int, epoch uint64) {
 			delete(b.seen, part)
 		}
 	}
-}
-
-func (b *inbox) pass(reply *reprisev1.Reply) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.fresh(reply) {
-		b.onReply(reply)
-	}
-}
-
-func (b *inbox) fresh(reply *reprisev1.Reply) (fresh bool) {
-	b.state.Lock()
-	defer b.state.Unlock()
-	if b.through != 0 && reply.Epoch <= b.through {
-		return false
-	}
-	part := jobPart{reply.Job, reply.Part}
-	b.seen[part], fresh = b.seen[part].with(reply)
-	return fresh
 }
 
 // seenReplies holds the numbers of a part's replies that have come, in order.

@@ -1,22 +1,150 @@
 package client
 
 import (
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
-func TestAReplyIsNotRepeatedOnceItsNumberIsForgotten(t *testing.T) {
-	b, got := newInbox(1, false), 0
-	b.onReply = func(*reprisev1.Reply) { got++ }
-	b.heard(0, 1)
-	b.ask(1, 5)
-	reply := &reprisev1.Reply{Job: 1, Number: 1, Epoch: 7}
-	for _, through := range []uint64{6, 7, 8} {
-		b.pass(reply)
-		b.reached(0, through)
+type sendReplies = func(*reprisev1.RepliesResponse) error
+
+// replier is a cluster whose job 1 has replied, in each epoch, once from each of two parts. Part 1 is far behind the other.
+type replier struct {
+	epochs uint64
+	asked  chan struct{}
+	// logged, if set, says that only the logs have the replies.
+	logged bool
+	// fault is called before each response but the first.
+	fault func(ctx context.Context, node int) error
+}
+
+const firstEpoch, partLag = 9000, 7
+
+func (c *replier) node(number int) *node {
+	return &node{send: func(*reprisev1.SendRequest) error { return nil }, replies: func(ctx context.Context, r *reprisev1.RepliesRequest, send sendReplies) error {
+		at, _ := binary.Uvarint(r.Cursor)
+		first := &reprisev1.RepliesResponse{Address: 77, Cursor: binary.AppendUvarint(nil, at)}
+		if c.logged && r.Cursor != nil {
+			first.LoggedThroughEpoch = firstEpoch + c.epochs
+		}
+		err := send(first)
+		if <-c.asked; c.logged && r.Cursor == nil {
+			return failure(connect.CodeUnavailable)
+		}
+		for n := at + 1; n <= c.epochs+partLag && err == nil; n++ {
+			behind := max(at+partLag, n) - partLag
+			response := &reprisev1.RepliesResponse{Cursor: binary.AppendUvarint(nil, behind), ThroughEpoch: firstEpoch + behind}
+			for part, n := range []uint64{n, behind} {
+				if at < n && n <= c.epochs && (!c.logged || slices.Contains(r.Written, 1) && r.AfterEpoch <= firstEpoch) {
+					response.Replies = append(response.Replies, &reprisev1.Reply{Job: 1, Part: uint32(part), Number: n, Epoch: firstEpoch + n})
+				}
+			}
+			if err = c.fault(ctx, number); err == nil {
+				err = send(response)
+			}
+		}
+		if err == nil {
+			<-ctx.Done()
+		}
+		return err
+	}}
+}
+
+// expect has a session write to job 1 and then do more, and demands each reply once and in order. It returns the session's error.
+func (c *replier) expect(t *testing.T, more func(*Session)) error {
+	c.asked = make(chan struct{})
+	client, _ := serve(t, c.node(0), c.node(1))
+	var last [2]uint64
+	all := make(chan struct{})
+	s, err := client.OpenSession(t.Context(), func(r *reprisev1.Reply) {
+		if last[r.Part]++; r.Number != last[r.Part] {
+			t.Errorf("%v came in place %d", r, last[r.Part])
+		} else if last == [2]uint64{c.epochs, c.epochs} {
+			close(all)
+		}
+	})
+	if err == nil {
+		defer s.Close()
+		err = s.Send(t.Context(), Message{Job: 1, WantReply: true})
+		more(s)
 	}
-	if got != 1 || len(b.seen) > 0 {
-		t.Errorf("the reply came %d times, and %v is remembered", got, b.seen)
+	if close(c.asked); err != nil {
+		t.Fatal(err)
+	}
+	select {
+	case <-s.Done():
+		return s.Err()
+	case <-all:
+	case <-time.After(20 * time.Second):
+	}
+	if s.Close(); last != [2]uint64{c.epochs, c.epochs} || len(s.replies.seen) > 0 {
+		t.Errorf("%v of %d replies came, and %v is remembered", last, c.epochs, s.replies.seen)
+	}
+	return nil
+}
+
+func breaking(context.Context, int) error {
+	if rand.N(20) == 0 {
+		return failure(connect.CodeUnavailable)
+	}
+	return nil
+}
+
+func TestEachReplyComesOnceAndInOrderThroughFaults(t *testing.T) {
+	silent := func(ctx context.Context, node int) error {
+		if node == 0 {
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	}
+	for name, c := range map[string]struct {
+		*replier
+		more func(*Session)
+	}{
+		"streams break":                    {&replier{epochs: 200, fault: breaking}, func(*Session) {}},
+		"a node falls silent":              {&replier{epochs: 20, fault: silent}, func(*Session) {}},
+		"a forgotten job's are in the log": {&replier{epochs: 20, logged: true, fault: breaking}, func(s *Session) { s.Forget(1) }},
+		"the oldest of many jobs' are in the log": {&replier{epochs: 20, logged: true, fault: breaking}, func(s *Session) {
+			for job := range uint64(latestJobs) {
+				_ = s.Post(Message{Job: 2 + job}, func(error) {})
+			}
+			_ = s.Send(t.Context(), Message{Job: 1 + latestJobs})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if err := c.expect(t, c.more); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestAStreamLeavesANodeThatCallsHaveFoundSlow(t *testing.T) {
+	var slow atomic.Int32
+	c := &replier{epochs: 100, fault: func(_ context.Context, node int) error {
+		if node == 0 {
+			slow.Add(1)
+			time.Sleep(20 * time.Millisecond)
+		}
+		return nil
+	}}
+	if err := c.expect(t, func(s *Session) { s.client.preferred.Store(1); s.client.announcePreference() }); err != nil || slow.Load() > 50 {
+		t.Errorf("%d responses came from the slow node: %v", slow.Load(), err)
+	}
+}
+
+func TestASessionEndsIfMissedRepliesCannotBeRead(t *testing.T) {
+	c := &replier{epochs: 5, logged: true, fault: func(context.Context, int) error { return failure(connect.CodeDataLoss) }}
+	if err := c.expect(t, func(*Session) {}); err == nil || !strings.Contains(err.Error(), "replies may have been missed") {
+		t.Error(err)
 	}
 }

@@ -114,8 +114,8 @@ func (s *Session) take(epoch uint64) (runs []*run, few bool) {
 			if m.sent != nil {
 				r.blocked++
 			}
-			if s.replies != nil {
-				s.replies.ask(m.Job, m.epoch)
+			if s.replies != nil && s.replies.write(m.Job, m.epoch) {
+				s.readEarlier(m.Job)
 			}
 		}
 		r.messages, stream.waiting = stream.waiting[:n:n], stream.waiting[n:]

@@ -66,10 +66,11 @@ type Session struct {
 	// named are the jobs that it hears without writing to them.
 	named []uint64
 	// resumed says that its messages may have been sent before, at any time.
-	resumed bool
-	ctx     context.Context
-	close   context.CancelCauseFunc
-	tasks   sync.WaitGroup
+	resumed        bool
+	readingEarlier sync.Mutex
+	ctx            context.Context
+	close          context.CancelCauseFunc
+	tasks          sync.WaitGroup
 	// epoch is the latest that the session has seen. No later message is placed before it.
 	epoch   atomic.Uint64
 	replies *inbox
@@ -123,10 +124,10 @@ type queuedMessage struct {
 	epoch uint64
 }
 
-// OpenSession starts a session. With onReply it listens on two nodes, returns
-// once they listen, and calls onReply once for each reply, never concurrently.
+// OpenSession starts a session. With onReply it returns once a node listens, and calls onReply
+// once for each reply, in each part's order and never concurrently, whichever nodes fail.
 // It hears the jobs that it writes to, those named in hear, and the services that any of them has called.
-// Replies that both nodes missed are read from the logs; if that fails, the session ends.
+// It ends if replies that have left the nodes' memory cannot be read from the logs.
 // It also ends, with ErrRecovered, once it finds that the cluster has been recovered.
 // The context bounds only the opening.
 func (c *Client) OpenSession(ctx context.Context, onReply func(*reprisev1.Reply), hear ...uint64) (*Session, error) {

@@ -15,6 +15,7 @@ from cluster import nothing_verified
 from programs import DICE, ECHO
 
 import reprise
+from reprise._listener import Listener
 
 # Answers a question only when the next has come, and never one that is negative.
 LATE = """
@@ -30,7 +31,7 @@ def main(args):
 
 
 def takes_in_replies(code):
-    names = {"_accept", "_read_log", "_take_pushed", "_file", "add", "_whole", "decode_payload"}
+    names = {"_accept", "_read_log", "_take", "_file", "add", "_whole", "decode_payload"}
     return code.co_name in names and Path(code.co_filename).parent == Path(reprise.__file__).parent
 
 
@@ -108,22 +109,20 @@ def test_threads_get_the_answers_to_their_own_questions(client):
         assert list(pool.map(lambda n: connection.ask(n, timeout=60), range(200))) == list(range(200))
 
 
-def test_a_timeout_holds_while_nothing_is_verified_and_the_reply_is_kept(client, monkeypatch):
-    # As after a change of workers, a push does not say whose the replies before it were.
-    monkeypatch.setattr("reprise._channel._previous", lambda push: int(push["number"]) - 1)
-    job = client.submit(source=ECHO)
-    with nothing_verified(client):
-        with job.connect() as first:
-            first.ask("so that the next reply is not number 1", timeout=60)
-        with pytest.raises(TimeoutError):
-            job.connect().receive(0)
-        second = job.connect()
-        second.send("mine")
-        began = time.monotonic()
-        with pytest.raises(TimeoutError):
-            second.receive(1)
-        assert time.monotonic() - began < 15
-    assert second.receive(60).value == "mine"
+def test_a_timeout_holds_while_a_reply_is_held_up_and_the_reply_is_kept(client, monkeypatch):
+    take, released = Listener._take, threading.Event()
+    monkeypatch.setattr(Listener, "_take", lambda self, m: ("replies" in m and released.wait(), take(self, m)))
+    with client.submit(source=ECHO).connect() as connection:
+        with nothing_verified(client):
+            with pytest.raises(TimeoutError):
+                connection.receive(0)
+            connection.send("mine")
+            began = time.monotonic()
+            with pytest.raises(TimeoutError):
+                connection.receive(1)
+            assert time.monotonic() - began < 15
+        released.set()
+        assert connection.receive(60).value == "mine"
 
 
 def test_a_timeout_holds_while_the_cluster_itself_verifies_nothing(cluster, client):

@@ -6,8 +6,8 @@ from itertools import count
 import pytest
 
 import reprise
-from reprise._listener import Pushes
-from reprise._others import OtherReplies
+from reprise._listener import Listener
+from reprise._transport import Transient
 
 # The tag names the part that is to answer.
 ROUTER = """
@@ -23,11 +23,17 @@ def main(args):
 """
 
 
-@pytest.fixture(params=[lambda n: True, lambda n: n % 3 == 1, lambda n: False], ids=["all", "some", "none"])
+@pytest.fixture(params=[0, 3, 2], ids=["whole", "broken", "shattered"])
 def pushes(request, monkeypatch):
-    """Lets all, some or none of the pushed replies through."""
-    add, pushed, keeps = Pushes.add, count(), request.param
-    monkeypatch.setattr(Pushes, "add", lambda self, replies: add(self, [r for r in replies if keeps(next(pushed))]))
+    """Breaks the stream in place of none, every third or every second of its responses with replies."""
+    take, pushed = Listener._take, count()
+
+    def take_or_break(self, message):
+        if request.param and "replies" in message and next(pushed) % request.param == 0:
+            raise Transient("the stream broke off")
+        take(self, message)
+
+    monkeypatch.setattr(Listener, "_take", take_or_break)
 
 
 def test_each_parts_replies_come_once_and_in_order_whichever_are_pushed(client, pushes):
@@ -94,8 +100,7 @@ def test_a_services_replies_come_once_and_in_order_whichever_are_pushed(client, 
             connection.receive(20)
 
 
-def test_a_service_whose_log_is_closed_to_the_client_holds_up_no_reply(cluster, client, user, monkeypatch):
-    monkeypatch.setattr(Pushes, "add", lambda self, replies: None)
+def test_a_service_whose_log_is_closed_to_the_client_holds_up_no_reply(cluster, client, user, pushes):
     cluster.operator.submit(source=RELAY, args={"next": None}, serves=user, allow=["*"])
     caller = """
 def main(args):
@@ -161,28 +166,31 @@ def main(args):
         assert connection.receive(20).value == 0
 
 
-def test_a_services_log_that_is_slow_to_derive_holds_up_no_pushed_reply(client, user, monkeypatch):
-    tries = count()
-
-    def never_derived(self, through_epoch=0, deadline=None, takes_s=0):
-        next(tries)
-        time.sleep(deadline.remaining(60))
-        raise TimeoutError
-        yield
-
-    monkeypatch.setattr(OtherReplies, "blocks", never_derived)
-    client.submit(source=RELAY, args={"next": None}, serves=user)
-    caller = """
+def test_replies_that_no_node_holds_come_from_the_logs_in_order(cluster, client, user, monkeypatch):
+    source = """
 def main(args):
-    while True:
-        m = recv()
-        call(args["service"], [0, None])
-        sleep(1)
-        reply(m.origin, m.value)
+    m = recv()
+    reply(m.origin)
+    recv()
+    for n in range(6):
+        reply(m.value, [n, "x" * (n % 2 * 1000000)])
 """
-    with client.submit(source=caller, args={"service": user}, links=[user]).connect() as connection:
-        assert [connection.ask(n, timeout=20) for n in range(4)] == list(range(4))
-    assert next(tries) > 0
+    take, logged = Listener._take, []
+    monkeypatch.setattr(Listener, "_take", lambda self, m: (logged.append("loggedThroughEpoch" in m), take(self, m)))
+    service = cluster.operator.submit(source=source, serves=user, allow=["*"])
+    job = client.submit(source=f"def main(args): call({user!r}, recv().origin)", links=[user])
+    with job.connect() as connection:
+        connection.send(None)
+        job.wait(20)
+        connection.close()
+        time.sleep(1.2)  # Nodes are sent no large reply once nobody listens there.
+        service.send(None)
+        service.wait(20)
+        time.sleep(0.3)
+        assert [connection.receive(20).value[0] for _ in range(6)] == list(range(6))
+        with pytest.raises(reprise.JobEnded):
+            connection.receive(20)
+    assert any(logged)
 
 
 def test_a_callers_reply_to_its_services_client_comes_exactly_if_the_caller_is_named(client, user, pushes):

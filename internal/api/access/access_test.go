@@ -178,20 +178,17 @@ func TestAgentSpeaksOnlyForItself(t *testing.T) {
 		msg     proto.Message
 		allowed bool
 	}{
-		"own start":         {start("alpha", "alpha/q1"), true},
-		"own results":       {offer(agent.Node, model.KindResults, nil), true},
-		"own address":       {&meshpb.Listen{Addresses: []uint64{model.AgentAddress(agent.Node)}}, true},
-		"another provider":  {start("beta", "beta/q1"), false},
-		"another's device":  {start("alpha", "alphabet/q1"), false},
-		"another's results": {offer(other, model.KindResults, nil), false},
-		"another's address": {&meshpb.Listen{Addresses: []uint64{model.AgentAddress(other)}}, false},
-		"a client message":  {offer(agent.Node, model.KindClient, nil), false},
-		"a cancellation":    {offer(agent.Node, model.KindControl, &journalpb.Control{Kind: &journalpb.Control_Cancel{Cancel: 1}}), false},
-		"own detour":        {&meshpb.Detour{Kind: &meshpb.Detour_Listen{Listen: &meshpb.Listen{Addresses: []uint64{model.AgentAddress(agent.Node)}}}}, true},
-		"another's detour":  {&meshpb.Detour{Kind: &meshpb.Detour_Listen{Listen: &meshpb.Listen{Addresses: []uint64{model.AgentAddress(other)}}}}, false},
-		"a relay's detour":  {&meshpb.Detour{Kind: &meshpb.Detour_Outputs{Outputs: &meshpb.Outputs{}}}, false},
-		"a query":           {&meshpb.GridQuery{}, false},
-		"a topology":        {&journalpb.Topology{Version: 9}, false},
+		"own start":          {start("alpha", "alpha/q1"), true},
+		"own results":        {offer(agent.Node, model.KindResults, nil), true},
+		"a wish for replies": {&meshpb.Listen{}, true},
+		"another provider":   {start("beta", "beta/q1"), false},
+		"another's device":   {start("alpha", "alphabet/q1"), false},
+		"another's results":  {offer(other, model.KindResults, nil), false},
+		"a client message":   {offer(agent.Node, model.KindClient, nil), false},
+		"a cancellation":     {offer(agent.Node, model.KindControl, &journalpb.Control{Kind: &journalpb.Control_Cancel{Cancel: 1}}), false},
+		"a relay's replies":  {&meshpb.Replies{}, false},
+		"a query":            {&meshpb.GridQuery{}, false},
+		"a topology":         {&journalpb.Topology{Version: 9}, false},
 	} {
 		if err := MeshPolicy(agent, actor.PortMain, c.msg); (err == nil) != c.allowed {
 			t.Errorf("%s: %v", name, err)

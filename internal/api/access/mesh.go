@@ -23,21 +23,8 @@ func MeshPolicy(from pki.Identity, to actor.Port, msg proto.Message) error {
 	}
 	switch m := msg.(type) {
 	case *meshpb.WhoLeads, *meshpb.GetTopology, *meshpb.WatchSchedule, *meshpb.GetTime, *meshpb.ClockSample,
-		*meshpb.DeviceControlled, *meshpb.OutputsTaken, *reprisev1.NodeStatus:
+		*meshpb.DeviceControlled, *meshpb.Listen, *meshpb.RepliesTaken, *reprisev1.NodeStatus:
 		return nil
-	case *meshpb.Listen:
-		for _, address := range m.Addresses {
-			if address != model.AgentAddress(from.Node) {
-				return fmt.Errorf("%s may listen only at its own address", from.Node)
-			}
-		}
-		return nil
-	case *meshpb.Detour:
-		if m.GetListen() != nil {
-			return MeshPolicy(from, to, m.GetListen())
-		} else if m.GetTaken() != nil {
-			return nil
-		}
 	case *meshpb.Offer:
 		for in := range model.Inputs(m.Inputs) {
 			if err := checkAgentInput(from, in); err != nil {

@@ -51,6 +51,8 @@ type testCluster struct {
 	isolated atomic.Uint32
 	// lagging is a data lane that hears of no new epoch.
 	lagging atomic.Uint32
+	// deaf is a node that gets no replies from the others.
+	deaf atomic.Uint32
 	// errands, while it is locked, keeps busy cells from coming back to their shards.
 	errands  sync.RWMutex
 	operator *client.Client
@@ -107,6 +109,9 @@ func (c *testCluster) startNode(id pki.Identity, listener net.Listener) (*live.N
 			}
 			if _, markers := msg.(*meshpb.Markers); markers && to == actor.LanePort(model.LaneID(c.lagging.Load())) {
 				return errors.New("lagging")
+			}
+			if _, replies := msg.(*meshpb.Replies); replies && id.Node == model.NodeID(c.deaf.Load()) {
+				return errors.New("deaf")
 			}
 			return access.MeshPolicy(from, to, msg)
 		},

@@ -11,7 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/internal/api/access"
-	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
+	"github.com/reprise-grid/reprise/internal/api/gateway/tail"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 )
@@ -95,7 +95,7 @@ func public(ctx context.Context, err error) error {
 		return refuse(connect.CodeAborted, "%w; send each part's messages again, from the first that is not acknowledged", err)
 	case errors.As(err, new(*producer.ForgottenError)):
 		return refuse(connect.CodeFailedPrecondition, "%w; if the message is new, send it with a recent after_epoch, which the %s header starts with", err, NowHeader)
-	case errors.Is(err, producer.ErrBusy), errors.Is(err, uplink.ErrOverflow):
+	case errors.Is(err, producer.ErrBusy), errors.Is(err, tail.ErrOverflow):
 		return overloaded(busyHint, err)
 	}
 	// What remains is this node's trouble, and another may do better.

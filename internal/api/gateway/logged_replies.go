@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/api/gateway/tail"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -25,22 +27,12 @@ const parallelReplyLogs = 4
 
 // ReadReplies streams from the logs what some jobs and their services have replied to some sessions.
 func (g *Gateway) ReadReplies(ctx context.Context, r *connect.Request[reprisev1.ReadRepliesRequest], stream *connect.ServerStream[reprisev1.RepliesResponse]) error {
-	req, caller := r.Msg, access.CallerOf(ctx)
-	if err := firstInvalid(atMost("the number of sessions", len(req.Sessions), maxMessages), atMost("the number of jobs", len(req.Jobs), maxNames)); err != nil {
+	req := r.Msg
+	addresses, err := sessionAddresses(ctx, req.Sessions)
+	if err = cmp.Or(err, firstInvalid(atMost("the number of jobs", len(req.Jobs), maxNames))); err != nil {
 		return err
 	}
-	reading := &replyReading{g: g, sessions: map[uint64]bool{}, through: req.ThroughEpoch, send: stream.Send}
-	for _, session := range req.Sessions {
-		address, err := sessionAddress(ctx, session)
-		if err != nil {
-			return err
-		}
-		reading.sessions[address] = true
-	}
-	if err := g.door.hold(caller, openLogs, 1); err != nil {
-		return err
-	}
-	defer g.door.release(caller, openLogs, 1)
+	reading := &replyReading{g: g, through: req.ThroughEpoch, send: stream.Send}
 	if req.ThroughNow {
 		now, err := g.query(ctx, &journalpb.Query{})
 		if err != nil {
@@ -48,14 +40,57 @@ func (g *Gateway) ReadReplies(ctx context.Context, r *connect.Request[reprisev1.
 		}
 		reading.through = now.Epoch + 1
 	}
-	if err := reading.findLogs(ctx, req.Jobs); err != nil {
+	return reading.run(ctx, addresses, req.Jobs)
+}
+
+// fillGaps reads the replies that a stream is owed, and that the tail lacks.
+func (g *Gateway) fillGaps(ctx context.Context, req *reprisev1.RepliesRequest, addresses []uint64, gaps map[model.LaneID]tail.Gap, found chan<- *reprisev1.RepliesResponse) error {
+	reading, after := &replyReading{g: g, gaps: gaps}, uint64(math.MaxUint64)
+	for _, gap := range gaps {
+		after, reading.through = min(after, uint64(gap.After)), max(reading.through, uint64(gap.Through))
+	}
+	reading.send = func(response *reprisev1.RepliesResponse) error {
+		if response.ThroughEpoch = 0; len(response.Replies) > 0 {
+			select {
+			case found <- response:
+			case <-ctx.Done():
+			}
+		}
+		return ctx.Err()
+	}
+	var jobs []*reprisev1.ReadRepliesRequest_Job
+	// A long session has many jobs, and those that it still talks to should not wait for the others.
+	for _, id := range slices.Backward(slices.Concat(req.Written, req.Jobs)) {
+		jobs = append(jobs, &reprisev1.ReadRepliesRequest_Job{Id: id, AfterEpoch: max(after, req.AfterEpoch)})
+	}
+	if s, _ := g.door.shareOf(ctx, connect.Spec{}); s != nil {
+		turn, err := s.takeTurn(ctx, s.heavy, workLease)
+		defer turn.end()
+		if err != nil {
+			return err
+		}
+	}
+	return reading.run(ctx, addresses, jobs)
+}
+
+func (r *replyReading) run(ctx context.Context, addresses []uint64, jobs []*reprisev1.ReadRepliesRequest_Job) error {
+	r.sessions = map[uint64]bool{}
+	for _, address := range addresses {
+		r.sessions[address] = true
+	}
+	caller := access.CallerOf(ctx)
+	if err := r.g.door.hold(caller, openLogs, 1); err != nil {
+		return err
+	}
+	defer r.g.door.release(caller, openLogs, 1)
+	if err := r.findLogs(ctx, jobs); err != nil {
 		return err
 	}
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(parallelReplyLogs)
-	for _, log := range reading.logs {
+	for _, log := range r.logs {
 		readers.Go(func() error {
-			if err := reading.read(ctx, log); err != nil && !reading.passOver(ctx, log) {
+			if err := r.read(ctx, log); err != nil && !r.passOver(ctx, log) {
 				return err
 			}
 			return nil
@@ -64,13 +99,33 @@ func (g *Gateway) ReadReplies(ctx context.Context, r *connect.Request[reprisev1.
 	return readers.Wait()
 }
 
-// replyReading is one call of ReadReplies.
+// wants reports whether a cell's replies are wanted in some epoch after one and through another.
+func (r *replyReading) wants(cell model.CellID, after, through model.Epoch) bool {
+	gap := r.gaps[cell.Lane()]
+	return r.gaps == nil || after < gap.Through && gap.After < through
+}
+
+func (r *replyReading) needs(log *replyLog) bool {
+	if log.job.refused || log.job.end != 0 && log.through >= log.job.end || r.through != 0 && log.through >= r.through {
+		return false
+	}
+	for part := range log.job.parts {
+		if r.wants(model.CellOf(model.JobID(log.id), part, log.job.lanes), model.Epoch(log.through), math.MaxUint64) {
+			return true
+		}
+	}
+	return false
+}
+
+// replyReading is one search of the logs.
 type replyReading struct {
 	g        *Gateway
 	hearing  *hearing
 	sessions map[uint64]bool
 	through  uint64
-	logs     []*replyLog
+	// gaps, if set, has the only lanes and epochs that are wanted.
+	gaps map[model.LaneID]tail.Gap
+	logs []*replyLog
 
 	// mu guards send, said, and how far each log has been read.
 	mu   sync.Mutex
@@ -132,9 +187,7 @@ func (r *replyReading) findLogs(ctx context.Context, jobs []*reprisev1.ReadRepli
 	if err != nil {
 		return err
 	}
-	r.logs = slices.DeleteFunc(r.logs, func(log *replyLog) bool {
-		return log.job.refused || log.job.end != 0 && log.through >= log.job.end || r.through != 0 && log.through >= r.through
-	})
+	r.logs = slices.DeleteFunc(r.logs, func(log *replyLog) bool { return !r.needs(log) })
 	if len(r.logs) == 0 {
 		return r.send(&reprisev1.RepliesResponse{ThroughEpoch: r.through})
 	}
@@ -163,6 +216,9 @@ func (r *replyReading) read(ctx context.Context, log *replyLog) error {
 			Id: log.id, StartEpoch: uint64(log.job.start), Lanes: uint32(log.job.lanes), Spec: &reprisev1.JobSpec{Parts: uint32(log.job.parts)},
 		},
 		Raw: func(d model.CellDigest, block []byte) error {
+			if !r.wants(d.Cell, d.Epoch-1, d.Epoch) {
+				return nil
+			}
 			return r.eachReply(block, func(sent *reprisev1.Sent) (err error) {
 				if sent.GetAddress() != session || size > responseBytes {
 					err = flush(0)

@@ -2,60 +2,177 @@ package gateway
 
 import (
 	"context"
+	"math"
+	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/api/gateway/tail"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
 )
 
-// Replies pushes the replies that a session hears.
+const (
+	// A node that has just started gives the lanes so long to elect their leaders, before it opens a stream without having heard them all.
+	lanePatience = 2 * time.Second
+	// A stream looks after itself at its heartbeat, or else every longestRest.
+	leastHeartbeat, longestRest = 50 * time.Millisecond, time.Second
+)
+
+// Replies streams the replies that a session hears, from a cursor on. What the tail lacks when the stream opens comes from the logs.
+// If it lacks any later, the stream ends, since only the client knows which jobs it has written to by then.
 func (g *Gateway) Replies(ctx context.Context, r *connect.Request[reprisev1.RepliesRequest], stream *connect.ServerStream[reprisev1.RepliesResponse]) error {
-	address, err := sessionAddress(ctx, r.Msg.Session)
+	req := r.Msg
+	addresses, err := sessionAddresses(ctx, append([]string{req.Session}, req.OtherSessions...))
 	if err != nil {
 		return err
-	}
-	if err := firstInvalid(atMost("the number of jobs", len(r.Msg.Jobs), maxNames)); err != nil {
+	} else if err := firstInvalid(atMost("the number of jobs", len(req.Jobs), maxNames)); err != nil {
 		return err
-	} else if err := g.lookUp(ctx, r.Msg.Jobs, map[uint64]*outline{}); err != nil {
+	} else if err := g.lookUp(ctx, req.Jobs, map[uint64]*outline{}); err != nil {
 		return err
 	}
-	sealed := g.uplink.Jobs.Epoch()
-	if sealed == 0 {
-		// This node has just started. If all have, word may follow of replies that were lost before.
-		now, err := g.query(ctx, &journalpb.Query{})
-		if err != nil {
-			return err
-		}
-		sealed = now.Epoch
+	s := &replyStream{g: g, send: stream.Send, hearing: g.newHearing(req.Jobs), sieves: map[uint64]*sieve{}}
+	if s.taken, err = g.cursorOf(ctx, req); err != nil {
+		return err
+	}
+	// The session could as well name these, and their first replies here then need no search.
+	for _, id := range req.Written[max(0, len(req.Written)-maxNames):] {
+		s.hearing.named[id] = s.hearing.named[id] || g.known.get(access.CallerOf(ctx), id) != nil
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	listener := g.uplink.Listen(ctx, address, g.uplink.Ended(model.Epoch(sealed)), exchangeOf(ctx))
-	if err := stream.Send(&reprisev1.RepliesResponse{Address: address}); err != nil {
+	var gaps map[model.LaneID]tail.Gap
+	s.reader, gaps = g.uplink.Replies.Read(ctx, addresses, s.taken, len(req.Cursor) > 0, exchangeOf(ctx))
+	g.uplink.Hasten(addresses...)
+
+	first := &reprisev1.RepliesResponse{Address: addresses[0], Cursor: s.taken.Encode()}
+	if s.told = slices.Clone(s.taken); len(gaps) > 0 {
+		for _, gap := range gaps {
+			first.LoggedThroughEpoch = max(first.LoggedThroughEpoch, uint64(gap.Through))
+		}
+		s.logged, s.filled = make(chan *reprisev1.RepliesResponse), make(chan error, 1)
+		go func() { s.filled <- g.fillGaps(ctx, req, addresses, gaps, s.logged) }()
+	}
+	if err := s.send(first); err != nil {
 		return err
 	}
-	sieve := newSieve(ctx, g.newHearing(r.Msg.Jobs), address, exchangeOf(ctx), listener.Ready)
-	for {
-		if err := g.await(ctx, listener.Ready); err != nil {
-			return err
-		}
-		replies, through, err := listener.Take(responseBytes)
-		if err == nil {
-			replies, err = sieve.pass(replies)
-		}
-		if err == nil && len(replies) > 0 {
-			err = inBatches(replies, func(some []*reprisev1.Reply, last bool) error {
-				response := &reprisev1.RepliesResponse{Replies: some}
-				if last {
-					response.ThroughEpoch = sieve.vouch(uint64(through))
-				}
-				return stream.Send(response)
-			})
-		}
-		if err != nil {
-			return err
+	return s.run(ctx, time.Duration(req.HeartbeatMs)*time.Millisecond)
+}
+
+func sessionAddresses(ctx context.Context, sessions []string) (addresses []uint64, err error) {
+	err = firstInvalid(atMost("the number of sessions", len(sessions), maxMessages))
+	for i := 0; i < len(sessions) && err == nil; i++ {
+		addresses = append(addresses, 0)
+		addresses[i], err = sessionAddress(ctx, sessions[i])
+	}
+	return addresses, err
+}
+
+func (g *Gateway) cursorOf(ctx context.Context, req *reprisev1.RepliesRequest) (tail.Cursor, error) {
+	for ; ctx.Err() == nil; history.Sleep(ctx, lookupPatience) {
+		switch now, whole := g.uplink.Replies.Now(len(g.uplink.Topology().Lanes) - 1); {
+		case !whole && g.uplink.Uptime() < lanePatience:
+		case len(req.Cursor) == 0:
+			return now, nil
+		default:
+			cursor, err := tail.DecodeCursor(req.Cursor)
+			return cursor, firstInvalid(err)
 		}
 	}
+	return nil, ctx.Err()
+}
+
+// replyStream is one call of Replies.
+type replyStream struct {
+	g       *Gateway
+	send    func(*reprisev1.RepliesResponse) error
+	reader  *tail.Reader
+	hearing *hearing
+	sieves  map[uint64]*sieve
+	// The reader has come to one cursor, and the client has been told the other.
+	taken, told tail.Cursor
+	// logged brings the replies of the gaps, and filled then says whether that was all.
+	logged chan *reprisev1.RepliesResponse
+	filled chan error
+}
+
+func (s *replyStream) run(ctx context.Context, heartbeat time.Duration) (err error) {
+	rest := longestRest
+	if heartbeat > 0 {
+		rest = min(max(heartbeat, leastHeartbeat), longestRest)
+	}
+	ticker := time.NewTicker(rest)
+	defer ticker.Stop()
+	for err == nil {
+		select {
+		case <-s.reader.Ready:
+			var sent bool
+			if sent, err = s.pass(ctx, false); sent {
+				ticker.Reset(rest)
+			}
+		case response := <-s.logged:
+			err = s.send(response)
+		case err = <-s.filled:
+			s.reader.Filled()
+		case <-ticker.C:
+			// A node that has lost the cluster sends its clients to another.
+			if err = s.g.uplink.Jobs.Stalled(); err == nil && heartbeat > 0 {
+				_, err = s.pass(ctx, true)
+			}
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+// pass sends the next replies that are heard, and reports whether there were any. The last response has the cursor.
+func (s *replyStream) pass(ctx context.Context, evenIfEmpty bool) (sent bool, _ error) {
+	address, fresh, err := s.reader.Take(responseBytes, &s.taken)
+	if err != nil {
+		return false, err
+	} else if len(fresh) > 0 && s.sieves[address] == nil {
+		s.sieves[address] = newSieve(ctx, s.hearing, address, exchangeOf(ctx), s.reader.Ready)
+	}
+	last, unheld := new(reprisev1.RepliesResponse), uint64(math.MaxUint64)
+	for session, sieve := range s.sieves {
+		var heard []*reprisev1.Reply
+		if session == address {
+			heard = fresh
+		}
+		if heard, err = sieve.pass(heard); err == nil {
+			err = inBatches(heard, func(some []*reprisev1.Reply, _ bool) (err error) {
+				if sent {
+					err = s.send(last)
+				}
+				last.Replies, last.Address, sent = some, session, true
+				return err
+			})
+		}
+		if unheld = sieve.vouch(unheld); err != nil {
+			return sent, err
+		}
+	}
+	if !sent && !evenIfEmpty {
+		return false, nil
+	}
+	if s.advance(model.Epoch(unheld)) {
+		last.Cursor = s.told.Encode()
+	}
+	last.ThroughEpoch = uint64(slices.Min(s.told))
+	return sent, s.send(last)
+}
+
+// advance moves the client's cursor after the reader's, but not past an epoch. It reports whether the cursor has moved.
+func (s *replyStream) advance(limit model.Epoch) (moved bool) {
+	s.told = append(s.told, make(tail.Cursor, len(s.taken)-len(s.told))...)
+	for lane, epoch := range s.taken {
+		if epoch = min(epoch, limit); epoch > s.told[lane] {
+			s.told[lane], moved = epoch, true
+		}
+	}
+	return moved
 }

@@ -1,20 +1,13 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
-	"strings"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
-	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
-	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
 func TestOnlyJobsThatASessionHasWrittenToCanReplyToIt(t *testing.T) {
@@ -38,30 +31,5 @@ func TestOnlyJobsThatASessionHasWrittenToCanReplyToIt(t *testing.T) {
 	call(t, ada, client.API.Send, request)
 	if !stream.Receive() || stream.Msg().Replies[0].Job != asked {
 		t.Errorf("the session wrote to job %d, and gets %v, %v", asked, stream.Msg(), stream.Err())
-	}
-}
-
-func TestAStreamIsOwedTheEpochsThatALaneHasYetToReach(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
-	g := c.gateways[0]
-	c.lagging.Store(1)
-	var open uint64
-	eventually(t, "the lane to lag", func() bool {
-		status, err := uplink.AskLeader[*reprisev1.LaneStatus](t.Context(), g.uplink, 1, &meshpb.GetLaneStatus{})
-		open = status.GetEpoch()
-		return err == nil && g.uplink.Jobs.Epoch() > open+20
-	})
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	stream := must(c.client(c.token, c.endpoints[0]).API().Replies(ctx, connect.NewRequest(&reprisev1.RepliesRequest{Session: "s"})))
-	defer stream.Close()
-	stream.Receive()
-	// The notice is that of a relay which has told this node nothing else.
-	notice := &meshpb.Outputs{Batch: &meshpb.Batch{Stream: 1, First: 1, Losses: 1, LossEpoch: open + 10}}
-	g.node.Post(actor.Addr{Node: g.node.ID(), Port: actor.PortGateway},
-		&meshpb.Detour{Relay: uint32(model.NodeOf(model.Journal, 9)), Kind: &meshpb.Detour_Outputs{Outputs: notice}})
-	if stream.Receive() || !strings.Contains(fmt.Sprint(stream.Err()), uplink.ErrLost.Error()) {
-		t.Errorf("the stream ends with %v", stream.Err())
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/gateway/tail"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history"
@@ -34,7 +35,7 @@ type sieve struct {
 	ctx     context.Context
 	judge   judge
 	session uint64
-	account uplink.Account
+	account tail.Account
 	// wake gets a value when a verdict is ready for the next pass.
 	wake chan<- struct{}
 
@@ -58,16 +59,16 @@ type heldReplies struct {
 	err    error
 }
 
-func newSieve(ctx context.Context, judge judge, session uint64, account uplink.Account, wake chan<- struct{}) *sieve {
+func newSieve(ctx context.Context, judge judge, session uint64, account tail.Account, wake chan<- struct{}) *sieve {
 	return &sieve{
 		ctx: ctx, judge: judge, session: session, account: account, wake: wake,
 		judging: map[uint64]*heldReplies{}, next: map[uint64]*heldReplies{}, refusedAt: uplink.NewRecent[uint64, time.Time](1 << 10),
 	}
 }
 
-// pass returns the replies that can be sent now, of those that it has held and these new ones.
+// pass returns the replies that can be sent now, of those that it has held and these new ones, whose slice it may use.
 func (s *sieve) pass(replies []*reprisev1.Reply) ([]*reprisev1.Reply, error) {
-	passed := make([]*reprisev1.Reply, 0, len(replies))
+	var passed []*reprisev1.Reply
 	for _, held := range s.judging {
 		if held.judged.Load() {
 			heard, err := s.settle(held)
@@ -76,6 +77,9 @@ func (s *sieve) pass(replies []*reprisev1.Reply) ([]*reprisev1.Reply, error) {
 			}
 			passed = append(passed, heard...)
 		}
+	}
+	if len(passed) == 0 {
+		passed = replies[:0]
 	}
 	for _, reply := range replies {
 		if s.judging[reply.Job] == nil && s.next[reply.Job] == nil && s.judge.knows(s.session, reply.Job, model.Epoch(reply.Epoch)) {
@@ -138,7 +142,7 @@ func (s *sieve) settle(held *heldReplies) ([]*reprisev1.Reply, error) {
 	case len(held.heard) == 0:
 		s.refusedAt.Put(job, time.Now())
 	case held.dropped != nil:
-		return nil, uplink.ErrOverflow
+		return nil, tail.ErrOverflow
 	}
 	s.account.Release(held.bytes)
 	s.bytes -= held.bytes

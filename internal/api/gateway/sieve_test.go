@@ -11,7 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
+	"github.com/reprise-grid/reprise/internal/api/gateway/tail"
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
@@ -52,7 +52,7 @@ func TestAReplyThatAwaitsAVerdictIsNeitherLostNorInTheWay(t *testing.T) {
 			pass := func(job, number uint64) string {
 				payload := &reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: make([]byte, c.bytes)}}
 				passed, err := s.pass([]*reprisev1.Reply{{Job: job, Number: number, Epoch: 59 + number, Payload: payload}})
-				if errors.Is(err, uplink.ErrOverflow) {
+				if errors.Is(err, tail.ErrOverflow) {
 					return "overflow"
 				} else if err != nil {
 					return connect.CodeOf(err).String()

@@ -29,7 +29,7 @@ const (
 	lookUpLease, roomPatience = 250 * time.Millisecond, 2 * stalledAfter
 )
 
-// Hold implements uplink.Account. What is not released is held until the request ends.
+// Hold implements tail.Account. What is not released is held until the request ends.
 func (e *exchange) Hold(n int) error {
 	if e == nil {
 		return nil
@@ -48,7 +48,7 @@ func (e *exchange) Hold(n int) error {
 	return err
 }
 
-// Release implements uplink.Account.
+// Release implements tail.Account.
 func (e *exchange) Release(n int) {
 	if e == nil || n == 0 {
 		return

@@ -44,7 +44,7 @@ type Agent struct {
 	driver   Driver
 	listener Listener // nil unless the driver is one
 	outbox   *outbox
-	relays   replies.Relays
+	cursor   *replies.Cursor
 	started  time.Duration // uptime
 	clock    clock
 
@@ -86,7 +86,7 @@ type Agent struct {
 // New starts a new incarnation of the agent that env belongs to.
 func New(env actor.Env, topology *journalpb.Topology, driver Driver) *Agent {
 	a := &Agent{
-		env: env, driver: driver, started: env.Uptime(), watchedAt: env.Uptime(),
+		env: env, driver: driver, cursor: replies.NewCursor(env), started: env.Uptime(), watchedAt: env.Uptime(),
 		outbox: newOutbox(env, producer.New(env, topology), model.SourceOf(env.Self().Node, env.Rand().Uint32())),
 		byName: map[string]*device{}, windows: map[windowID]*window{}, pool: pool{byJob: map[model.JobID]int{}},
 	}
@@ -144,12 +144,12 @@ func (a *Agent) receiveFromJournal(from actor.Addr, msg any) {
 		a.updateSchedule(m)
 	case *meshpb.Time:
 		a.setTime(m)
-	case *meshpb.Outputs:
-		a.receiveOutputs(from.Node, m)
-	case *meshpb.Listening:
-		a.tellLoss(a.relays.Answered(a.env, from.Node, m))
-	case *meshpb.Detour:
-		a.receiveFromJournal(replies.Unwrap(m))
+	case *meshpb.Commands:
+		for _, command := range m.Commands {
+			a.receiveCommand(command)
+		}
+	case *meshpb.Replies:
+		a.receiveReplies(from, m)
 	case *meshpb.ControlDevice:
 		a.env.Send(from, a.control(m.GetRequest()))
 	}
@@ -197,7 +197,6 @@ func (a *Agent) heartbeat() {
 	a.askTime()
 	a.forgetClosed()
 	a.account()
-	// A journal node that has restarted feeds workers at once, and drops their outputs until it hears this.
 	a.listen()
 	if now := a.env.Uptime(); now >= a.refreshAt {
 		a.refreshAt = now + refreshInterval
@@ -217,8 +216,23 @@ func (a *Agent) watch(after model.Epoch) {
 	}
 }
 
-func (a *Agent) listen() {
-	a.tellLoss(a.relays.Renew(a.env, a.outbox.producer.Topology(), []uint64{model.AgentAddress(a.env.Self().Node)}))
+func (a *Agent) listen() { a.cursor.Listen(a.outbox.producer.Topology(), new(meshpb.Listen)) }
+
+func (a *Agent) receiveReplies(relay actor.Addr, m *meshpb.Replies) {
+	if !a.outbox.hadResults {
+		a.cursor.SkipPast(m) // Those replies are to an earlier incarnation.
+	}
+	step, _ := a.cursor.Take(relay, m)
+	if a.listener == nil {
+		return
+	}
+	if step.Gap != 0 {
+		a.env.Log().Warn("programs' replies to this agent may have been lost; they are in the jobs' logs", "lane", m.Lane, "through_epoch", step.Gap)
+		a.listener.RepliesLost(a.now())
+	}
+	for r := range replies.All(step.Packed) {
+		a.listener.Reply(a.now(), Reply{Cell: r.Cell, Number: r.Number, Tag: r.Tag, Payload: r.Payload()})
+	}
 }
 
 // startedAt is when this incarnation began, by the clock as it is set now.

@@ -34,35 +34,14 @@ func (p *pool) add(c *Command, sign int) {
 	}
 }
 
-func (a *Agent) receiveOutputs(relay model.NodeID, m *meshpb.Outputs) {
-	outputs, lost := a.relays.Take(a.env, relay, m)
-	a.tellLoss(lost)
-	for _, output := range outputs {
-		a.receiveOutput(output)
-	}
-}
-
-func (a *Agent) tellLoss(lost bool) {
-	if lost && a.listener != nil {
-		a.env.Log().Warn("programs' replies to this agent may have been lost; they are in the jobs' logs")
-		a.listener.RepliesLost(a.now())
-	}
-}
-
-func (a *Agent) receiveOutput(output *meshpb.Output) {
-	cell := model.CellID(output.GetCell())
-	if output.GetReservation() == 0 {
-		if a.listener != nil {
-			a.listener.Reply(a.now(), Reply{Cell: cell, Number: output.GetNumber(), Tag: output.GetTag(), Payload: output.GetPayload()})
-		}
-		return
-	}
-	w, number := a.windows[windowID{cell, output.GetReservation()}], output.GetNumber()
+func (a *Agent) receiveCommand(m *meshpb.Command) {
+	cell := model.CellID(m.GetCell())
+	w, number := a.windows[windowID{cell, m.GetReservation()}], m.GetNumber()
 	if w == nil || w.until <= w.Start || number < w.nextCommand || number-w.nextCommand >= maxCommandsAhead || w.queued[number] != nil {
 		return
 	}
 	command := &Command{
-		Window: &w.Window, Number: number, Tag: output.GetTag(), Payload: output.GetPayload(), MayEndEarly: a.lease.inForce, startBy: &a.lease.startBy,
+		Window: &w.Window, Number: number, Tag: m.GetTag(), Payload: m.GetPayload(), MayEndEarly: a.lease.inForce, startBy: &a.lease.startBy,
 	}
 	d := a.devices[w.Device]
 	urgent := number == w.nextCommand && (w == d.acquired || w == d.next())
@@ -72,7 +51,7 @@ func (a *Agent) receiveOutput(output *meshpb.Output) {
 	if w.queued == nil {
 		w.queued = map[uint64]*Command{}
 	}
-	if sent, known := a.lease.timeline.date(model.Epoch(output.GetEpoch())); known && number == w.nextCommand {
+	if sent, known := a.lease.timeline.date(model.Epoch(m.GetEpoch())); known && number == w.nextCommand {
 		a.reportStall(w, sent)
 	}
 	w.queued[number] = command

@@ -38,7 +38,7 @@ type Listener interface {
 	// Saved says that the window's next so many results are in the journal.
 	Saved(now model.Time, window *Window, results int)
 	// Reply hands over a program's reply to a result that had
-	// model.FlagWantReply. A reply may come more than once.
+	// model.FlagWantReply. Each comes once, and a part's come in order.
 	Reply(now model.Time, reply Reply)
 	// RepliesLost says that some may never come, as after a minute cut off. The jobs' logs have them.
 	RepliesLost(now model.Time)

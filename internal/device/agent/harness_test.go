@@ -184,11 +184,11 @@ func (w *world) grant(id uint64, device int, start, end time.Duration) {
 }
 
 func (w *world) command(reservation uint64, numbers ...uint64) {
-	outputs := &meshpb.Outputs{}
+	commands := &meshpb.Commands{}
 	for _, number := range numbers {
-		outputs.Outputs = append(outputs.Outputs, &meshpb.Output{Cell: uint64(holder), Reservation: reservation, Number: number, Tag: int64(number)})
+		commands.Commands = append(commands.Commands, &meshpb.Command{Cell: uint64(holder), Reservation: reservation, Number: number, Tag: int64(number)})
 	}
-	w.post(outputs)
+	w.post(commands)
 }
 
 // tell has the driver report something at once.

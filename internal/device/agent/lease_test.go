@@ -170,10 +170,10 @@ func TestOneJobsCommandsLeaveRoomForAnothers(t *testing.T) {
 	w.runTo(100 * ms)
 	large := &reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: make([]byte, 1<<20-256)}}
 	for number := range uint64(128) {
-		w.post(&meshpb.Outputs{Outputs: []*meshpb.Output{{Cell: uint64(holder), Reservation: 1, Number: number + 1, Payload: large}}})
+		w.post(&meshpb.Commands{Commands: []*meshpb.Command{{Cell: uint64(holder), Reservation: 1, Number: number + 1, Payload: large}}})
 	}
 	for number := range uint64(3) {
-		w.post(&meshpb.Outputs{Outputs: []*meshpb.Output{{Cell: uint64(neighbour), Reservation: 2, Number: number + 1}}})
+		w.post(&meshpb.Commands{Commands: []*meshpb.Command{{Cell: uint64(neighbour), Reservation: 2, Number: number + 1}}})
 	}
 	w.runTo(time.Second)
 	w.checkStarted("2:1", "2:2", "2:3")

@@ -20,6 +20,8 @@ type outbox struct {
 	startEpoch model.Epoch
 	// deferred says that some window waits for an acknowledgement.
 	deferred bool
+	// hadResults says that a program may have something to reply to.
+	hadResults bool
 
 	// lines are in the order of their turns.
 	lines        []*line
@@ -107,6 +109,7 @@ func (o *outbox) results(w *window) {
 		}
 	}
 	if inputs > 0 {
+		o.hadResults = true
 		w.unsaved, w.results = append(w.unsaved, offer{w.results, inputs}), 0
 	}
 }

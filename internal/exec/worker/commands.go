@@ -8,6 +8,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/shard"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -132,7 +133,7 @@ func (c *shardCopy) sendCommands() {
 	c.commands.noteSilence(lag)
 	var due [][]byte
 	for _, command := range c.commands.look(c.cells.Flights(lag), now) {
-		due = append(due, model.Marshal(command))
+		due = append(due, gate.EncodeCommand(command))
 	}
 	if c.outputs.commands = append(c.outputs.commands, due...); c.commands.silent {
 		for _, m := range c.vouches(nil, due) {

@@ -57,10 +57,9 @@ type shardCopy struct {
 	errands  *errands
 	governor governor
 
-	outputs    outputs
-	commands   commandSender
-	questions  questions
-	addressees addressees
+	outputs   outputs
+	commands  commandSender
+	questions questions
 	// running and reviewing say that a runMore or a reviewOutputs is to come.
 	running, reviewing, leaving, hasRun bool
 
@@ -203,7 +202,7 @@ func (c *shardCopy) RestoreStaged(state, outboxed stored.Bytes) (err error) {
 	}
 	c.hasRun = true
 	c.closeCells()
-	c.questions, c.addressees = questions{}, addressees{}
+	c.questions = questions{}
 	news := c.subscriber.News
 	c.outputs.book = vouch.New(c.outbox.purse, c.orders.term, news.Origin)
 	c.outputs.book.Forget(news.Settled, news.Delivered)

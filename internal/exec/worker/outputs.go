@@ -10,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/exec/worker/vouch"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -45,12 +46,11 @@ func (c *shardCopy) Crossing(in *model.Input, last bool) {
 // Output implements shard.Sink.
 func (c *shardCopy) Output(out *meshpb.Output) {
 	if out.Reservation == 0 {
-		c.addressees.note(out)
 		c.questions.mark(out)
 		c.outputs.book.AddReply(out)
 	} else if model.Epoch(out.Epoch) > c.subscriber.News.VerifiedAtStart {
 		c.commands.note(out, c.env.Uptime())
-		c.outputs.commands = append(c.outputs.commands, model.Marshal(out))
+		c.outputs.commands = append(c.outputs.commands, gate.EncodeCommand(out))
 	}
 }
 

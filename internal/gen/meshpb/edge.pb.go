@@ -574,13 +574,15 @@ func (*GetTopology) Descriptor() ([]byte, []int) {
 	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{7}
 }
 
-// To every journal node's relay, each second: forward what cells send to these addresses.
-// A relay sends one without addresses to the control lane's replicas, to show that it lives.
+// From an agent or a gateway to every journal node's relay, at least twice a second: send me Replies.
 type Listen struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Addresses []uint64               `protobuf:"fixed64,1,rep,packed,name=addresses,proto3" json:"addresses,omitempty"`
-	// The sender's uptime in nanoseconds, or for only some of its addresses, 1. The answer repeats it.
-	Stamp         int64 `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From a gateway: the addresses whose replies it wants at once. It gets those to all other sessions ten times a second.
+	Addresses []uint64 `protobuf:"fixed64,1,rep,packed,name=addresses,proto3" json:"addresses,omitempty"`
+	// Random, and new each time that the sender starts.
+	Run uint64 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
+	// The addresses are to be added to the earlier ones, and do not replace them.
+	More          bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,44 +624,60 @@ func (x *Listen) GetAddresses() []uint64 {
 	return nil
 }
 
-func (x *Listen) GetStamp() int64 {
+func (x *Listen) GetRun() uint64 {
 	if x != nil {
-		return x.Stamp
+		return x.Run
 	}
 	return 0
 }
 
-// From the relay, once it forwards to a listener.
-type Listening struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Addresses []uint64               `protobuf:"fixed64,1,rep,packed,name=addresses,proto3" json:"addresses,omitempty"`
-	// Asks how far its replies have come.
-	Probe *Outputs `protobuf:"bytes,2,opt,name=probe,proto3" json:"probe,omitempty"`
-	// Those of the addresses whose replies it has dropped within the last minute, for want of a listener.
-	Missed []uint64 `protobuf:"fixed64,3,rep,packed,name=missed,proto3" json:"missed,omitempty"`
-	Stamp  int64    `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// From a replica of the control lane: the journal nodes whose relays it has not heard for 3 s.
-	Silent []uint32 `protobuf:"varint,5,rep,packed,name=silent,proto3" json:"silent,omitempty"`
-	// The relay in between, if it answers a Detour.
-	Via           uint32 `protobuf:"varint,6,opt,name=via,proto3" json:"via,omitempty"`
+func (x *Listen) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+// From the relay beside a lane's leader: a stretch of the replies that have passed in its term.
+type Replies struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Lane  uint32                 `protobuf:"varint,1,opt,name=lane,proto3" json:"lane,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The stretch's ends. Each term begins at 0. A listener that has not come to the first has met a hole, and takes nothing.
+	From uint64 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	To   uint64 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
+	// Each reply is seven varints and a payload: address, cell, epoch, number, tag, flags (1 raw, 2 JSON) and the payload's length.
+	// A cell's come in order. A new term repeats the latest.
+	Packed []byte `protobuf:"bytes,5,opt,name=packed,proto3" json:"packed,omitempty"`
+	// Replies through this epoch may be missing. That is a loss to a listener which does not have them yet.
+	Lacks uint64 `protobuf:"varint,6,opt,name=lacks,proto3" json:"lacks,omitempty"`
+	// Unless 0, all others through this epoch have now been sent.
+	Through uint64 `protobuf:"varint,7,opt,name=through,proto3" json:"through,omitempty"`
+	// The lane puts no more inputs in this epoch, and so many data lanes take part in the next.
+	Ended uint64 `protobuf:"varint,8,opt,name=ended,proto3" json:"ended,omitempty"`
+	Lanes uint32 `protobuf:"varint,9,opt,name=lanes,proto3" json:"lanes,omitempty"`
+	// How often the relay has gone back to a hole.
+	Round uint64 `protobuf:"varint,10,opt,name=round,proto3" json:"round,omitempty"`
+	// Asks for a RepliesTaken.
+	Probe         bool `protobuf:"varint,11,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Listening) Reset() {
-	*x = Listening{}
+func (x *Replies) Reset() {
+	*x = Replies{}
 	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Listening) String() string {
+func (x *Replies) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Listening) ProtoMessage() {}
+func (*Replies) ProtoMessage() {}
 
-func (x *Listening) ProtoReflect() protoreflect.Message {
+func (x *Replies) ProtoReflect() protoreflect.Message {
 	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -671,85 +689,118 @@ func (x *Listening) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Listening.ProtoReflect.Descriptor instead.
-func (*Listening) Descriptor() ([]byte, []int) {
+// Deprecated: Use Replies.ProtoReflect.Descriptor instead.
+func (*Replies) Descriptor() ([]byte, []int) {
 	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Listening) GetAddresses() []uint64 {
+func (x *Replies) GetLane() uint32 {
 	if x != nil {
-		return x.Addresses
+		return x.Lane
+	}
+	return 0
+}
+
+func (x *Replies) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Replies) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Replies) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Replies) GetPacked() []byte {
+	if x != nil {
+		return x.Packed
 	}
 	return nil
 }
 
-func (x *Listening) GetProbe() *Outputs {
+func (x *Replies) GetLacks() uint64 {
+	if x != nil {
+		return x.Lacks
+	}
+	return 0
+}
+
+func (x *Replies) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Replies) GetEnded() uint64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
+func (x *Replies) GetLanes() uint32 {
+	if x != nil {
+		return x.Lanes
+	}
+	return 0
+}
+
+func (x *Replies) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Replies) GetProbe() bool {
 	if x != nil {
 		return x.Probe
 	}
-	return nil
+	return false
 }
 
-func (x *Listening) GetMissed() []uint64 {
-	if x != nil {
-		return x.Missed
-	}
-	return nil
-}
-
-func (x *Listening) GetStamp() int64 {
-	if x != nil {
-		return x.Stamp
-	}
-	return 0
-}
-
-func (x *Listening) GetSilent() []uint32 {
-	if x != nil {
-		return x.Silent
-	}
-	return nil
-}
-
-func (x *Listening) GetVia() uint32 {
-	if x != nil {
-		return x.Via
-	}
-	return 0
-}
-
-// Between a listener and a relay that it does not reach, by way of another relay.
-type Detour struct {
+// Answers a probe, or tells of a hole.
+type RepliesTaken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Relay uint32                 `protobuf:"varint,1,opt,name=relay,proto3" json:"relay,omitempty"`
-	// The listener. The relay in between fills this in.
-	Node uint32 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
-	Port uint32 `protobuf:"varint,3,opt,name=port,proto3" json:"port,omitempty"`
-	// Types that are valid to be assigned to Kind:
-	//
-	//	*Detour_Listen
-	//	*Detour_Taken
-	//	*Detour_Listening
-	//	*Detour_Outputs
-	Kind          isDetour_Kind `protobuf_oneof:"kind"`
+	Lane  uint32                 `protobuf:"varint,1,opt,name=lane,proto3" json:"lane,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The end of the last stretch that the listener has taken, and the latest through.
+	Taken   uint64 `protobuf:"varint,3,opt,name=taken,proto3" json:"taken,omitempty"`
+	Through uint64 `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
+	// The rest must be sent again.
+	Hole bool `protobuf:"varint,5,opt,name=hole,proto3" json:"hole,omitempty"`
+	// As in the message that it answers.
+	Round         uint64 `protobuf:"varint,6,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Detour) Reset() {
-	*x = Detour{}
+func (x *RepliesTaken) Reset() {
+	*x = RepliesTaken{}
 	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Detour) String() string {
+func (x *RepliesTaken) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Detour) ProtoMessage() {}
+func (*RepliesTaken) ProtoMessage() {}
 
-func (x *Detour) ProtoReflect() protoreflect.Message {
+func (x *RepliesTaken) ProtoReflect() protoreflect.Message {
 	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -761,119 +812,202 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Detour.ProtoReflect.Descriptor instead.
-func (*Detour) Descriptor() ([]byte, []int) {
+// Deprecated: Use RepliesTaken.ProtoReflect.Descriptor instead.
+func (*RepliesTaken) Descriptor() ([]byte, []int) {
 	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *Detour) GetRelay() uint32 {
+func (x *RepliesTaken) GetLane() uint32 {
 	if x != nil {
-		return x.Relay
+		return x.Lane
 	}
 	return 0
 }
 
-func (x *Detour) GetNode() uint32 {
+func (x *RepliesTaken) GetTerm() uint64 {
 	if x != nil {
-		return x.Node
+		return x.Term
 	}
 	return 0
 }
 
-func (x *Detour) GetPort() uint32 {
+func (x *RepliesTaken) GetTaken() uint64 {
 	if x != nil {
-		return x.Port
+		return x.Taken
 	}
 	return 0
 }
 
-func (x *Detour) GetKind() isDetour_Kind {
+func (x *RepliesTaken) GetThrough() uint64 {
 	if x != nil {
-		return x.Kind
+		return x.Through
 	}
-	return nil
+	return 0
 }
 
-func (x *Detour) GetListen() *Listen {
+func (x *RepliesTaken) GetHole() bool {
 	if x != nil {
-		if x, ok := x.Kind.(*Detour_Listen); ok {
-			return x.Listen
+		return x.Hole
+	}
+	return false
+}
+
+func (x *RepliesTaken) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+// From a journal node to an agent. A command is repeated until its outcome is saved.
+type Commands struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Commands      []*Command             `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Commands) Reset() {
+	*x = Commands{}
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Commands) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Commands) ProtoMessage() {}
+
+func (x *Commands) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
 		}
+		return ms
 	}
-	return nil
+	return mi.MessageOf(x)
 }
 
-func (x *Detour) GetTaken() *OutputsTaken {
+// Deprecated: Use Commands.ProtoReflect.Descriptor instead.
+func (*Commands) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Commands) GetCommands() []*Command {
 	if x != nil {
-		if x, ok := x.Kind.(*Detour_Taken); ok {
-			return x.Taken
-		}
+		return x.Commands
 	}
 	return nil
 }
 
-func (x *Detour) GetListening() *Listening {
+type Command struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The agent's node id.
+	Address     uint64 `protobuf:"fixed64,1,opt,name=address,proto3" json:"address,omitempty"`
+	Cell        uint64 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	Epoch       uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Reservation uint64 `protobuf:"varint,4,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	// Counts from 1 in its reservation.
+	Number        uint64             `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	Tag           int64              `protobuf:"varint,6,opt,name=tag,proto3" json:"tag,omitempty"`
+	Payload       *reprisev1.Payload `protobuf:"bytes,7,opt,name=payload,proto3" json:"payload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Command) Reset() {
+	*x = Command{}
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Command) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Command) ProtoMessage() {}
+
+func (x *Command) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
 	if x != nil {
-		if x, ok := x.Kind.(*Detour_Listening); ok {
-			return x.Listening
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
 		}
+		return ms
 	}
-	return nil
+	return mi.MessageOf(x)
 }
 
-func (x *Detour) GetOutputs() *Outputs {
+// Deprecated: Use Command.ProtoReflect.Descriptor instead.
+func (*Command) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Command) GetAddress() uint64 {
 	if x != nil {
-		if x, ok := x.Kind.(*Detour_Outputs); ok {
-			return x.Outputs
-		}
+		return x.Address
+	}
+	return 0
+}
+
+func (x *Command) GetCell() uint64 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *Command) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Command) GetReservation() uint64 {
+	if x != nil {
+		return x.Reservation
+	}
+	return 0
+}
+
+func (x *Command) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Command) GetTag() int64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *Command) GetPayload() *reprisev1.Payload {
+	if x != nil {
+		return x.Payload
 	}
 	return nil
 }
 
-type isDetour_Kind interface {
-	isDetour_Kind()
-}
-
-type Detour_Listen struct {
-	// To the relay.
-	Listen *Listen `protobuf:"bytes,4,opt,name=listen,proto3,oneof"`
-}
-
-type Detour_Taken struct {
-	Taken *OutputsTaken `protobuf:"bytes,5,opt,name=taken,proto3,oneof"`
-}
-
-type Detour_Listening struct {
-	// To the listener.
-	Listening *Listening `protobuf:"bytes,6,opt,name=listening,proto3,oneof"`
-}
-
-type Detour_Outputs struct {
-	Outputs *Outputs `protobuf:"bytes,7,opt,name=outputs,proto3,oneof"`
-}
-
-func (*Detour_Listen) isDetour_Kind() {}
-
-func (*Detour_Taken) isDetour_Kind() {}
-
-func (*Detour_Listening) isDetour_Kind() {}
-
-func (*Detour_Outputs) isDetour_Kind() {}
-
-// From a relay to a listener.
-// Those with replies are numbered, and kept until they are confirmed. One with a number and no outputs
-// is a probe: it names the latest, and is answered with OutputsTaken.
 type Outputs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outputs       []*Output              `protobuf:"bytes,1,rep,name=outputs,proto3" json:"outputs,omitempty"`
-	Batch         *Batch                 `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outputs) Reset() {
 	*x = Outputs{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1019,7 @@ func (x *Outputs) String() string {
 func (*Outputs) ProtoMessage() {}
 
 func (x *Outputs) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[11]
+	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1032,7 @@ func (x *Outputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outputs.ProtoReflect.Descriptor instead.
 func (*Outputs) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{11}
+	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Outputs) GetOutputs() []*Output {
@@ -908,223 +1042,7 @@ func (x *Outputs) GetOutputs() []*Output {
 	return nil
 }
 
-func (x *Outputs) GetBatch() *Batch {
-	if x != nil {
-		return x.Batch
-	}
-	return nil
-}
-
-type Batch struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Stream uint64                 `protobuf:"fixed64,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	Number uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	// The oldest that the sender keeps.
-	First uint64 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
-	// The latest that it had no room to keep until it was confirmed, or 0.
-	Dropped uint64 `protobuf:"varint,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
-	// The relay may have dropped replies before it began this stream.
-	Late bool `protobuf:"varint,5,opt,name=late,proto3" json:"late,omitempty"`
-	// Where the sender is, since another relay may pass this on.
-	Node uint32 `protobuf:"varint,6,opt,name=node,proto3" json:"node,omitempty"`
-	Port uint32 `protobuf:"varint,7,opt,name=port,proto3" json:"port,omitempty"`
-	// How often it has sent its batches again.
-	Round uint64 `protobuf:"varint,8,opt,name=round,proto3" json:"round,omitempty"`
-	// How often it has heard of a loss before it, or 0 once that is confirmed.
-	Losses uint64 `protobuf:"varint,9,opt,name=losses,proto3" json:"losses,omitempty"`
-	// Those losses were of replies that were sent at least so many nanoseconds ago.
-	LossAge int64 `protobuf:"varint,10,opt,name=loss_age,json=lossAge,proto3" json:"loss_age,omitempty"`
-	// Unless 0, they were of no later epoch than this.
-	LossEpoch     uint64 `protobuf:"varint,11,opt,name=loss_epoch,json=lossEpoch,proto3" json:"loss_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Batch) Reset() {
-	*x = Batch{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Batch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Batch) ProtoMessage() {}
-
-func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Batch.ProtoReflect.Descriptor instead.
-func (*Batch) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *Batch) GetStream() uint64 {
-	if x != nil {
-		return x.Stream
-	}
-	return 0
-}
-
-func (x *Batch) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *Batch) GetFirst() uint64 {
-	if x != nil {
-		return x.First
-	}
-	return 0
-}
-
-func (x *Batch) GetDropped() uint64 {
-	if x != nil {
-		return x.Dropped
-	}
-	return 0
-}
-
-func (x *Batch) GetLate() bool {
-	if x != nil {
-		return x.Late
-	}
-	return false
-}
-
-func (x *Batch) GetNode() uint32 {
-	if x != nil {
-		return x.Node
-	}
-	return 0
-}
-
-func (x *Batch) GetPort() uint32 {
-	if x != nil {
-		return x.Port
-	}
-	return 0
-}
-
-func (x *Batch) GetRound() uint64 {
-	if x != nil {
-		return x.Round
-	}
-	return 0
-}
-
-func (x *Batch) GetLosses() uint64 {
-	if x != nil {
-		return x.Losses
-	}
-	return 0
-}
-
-func (x *Batch) GetLossAge() int64 {
-	if x != nil {
-		return x.LossAge
-	}
-	return 0
-}
-
-func (x *Batch) GetLossEpoch() uint64 {
-	if x != nil {
-		return x.LossEpoch
-	}
-	return 0
-}
-
-// The stream's batches through taken have come. If that is less than the number probed, the rest must be sent again.
-type OutputsTaken struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Stream uint64                 `protobuf:"fixed64,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	Taken  uint64                 `protobuf:"varint,2,opt,name=taken,proto3" json:"taken,omitempty"`
-	Probed uint64                 `protobuf:"varint,3,opt,name=probed,proto3" json:"probed,omitempty"`
-	// As in the probe.
-	Round         uint64 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
-	Losses        uint64 `protobuf:"varint,5,opt,name=losses,proto3" json:"losses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *OutputsTaken) Reset() {
-	*x = OutputsTaken{}
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OutputsTaken) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OutputsTaken) ProtoMessage() {}
-
-func (x *OutputsTaken) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_edge_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OutputsTaken.ProtoReflect.Descriptor instead.
-func (*OutputsTaken) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_edge_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *OutputsTaken) GetStream() uint64 {
-	if x != nil {
-		return x.Stream
-	}
-	return 0
-}
-
-func (x *OutputsTaken) GetTaken() uint64 {
-	if x != nil {
-		return x.Taken
-	}
-	return 0
-}
-
-func (x *OutputsTaken) GetProbed() uint64 {
-	if x != nil {
-		return x.Probed
-	}
-	return 0
-}
-
-func (x *OutputsTaken) GetRound() uint64 {
-	if x != nil {
-		return x.Round
-	}
-	return 0
-}
-
-func (x *OutputsTaken) GetLosses() uint64 {
-	if x != nil {
-		return x.Losses
-	}
-	return 0
-}
-
+// What a cell sends out of the cluster.
 type Output struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address uint64                 `protobuf:"fixed64,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -1139,9 +1057,7 @@ type Output struct {
 	// A reply to a message's own address may not be the first. The log says which is.
 	Doubtful bool `protobuf:"varint,8,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// The job of a reply has other parts, which may reply too.
-	Siblings bool `protobuf:"varint,20,opt,name=siblings,proto3" json:"siblings,omitempty"`
-	// As in reprise.v1.Reply.
-	OthersBefore  uint64 `protobuf:"varint,21,opt,name=others_before,json=othersBefore,proto3" json:"others_before,omitempty"`
+	Siblings      bool `protobuf:"varint,20,opt,name=siblings,proto3" json:"siblings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1237,13 +1153,6 @@ func (x *Output) GetSiblings() bool {
 		return x.Siblings
 	}
 	return false
-}
-
-func (x *Output) GetOthersBefore() uint64 {
-	if x != nil {
-		return x.OthersBefore
-	}
-	return 0
 }
 
 // To the grid host of every control replica, four times a second. It is the agent's heartbeat too.
@@ -2187,49 +2096,43 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x06Leader\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\r\n" +
-	"\vGetTopology\"<\n" +
+	"\vGetTopology\"R\n" +
 	"\x06Listen\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\x06R\taddresses\x12\x14\n" +
-	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\"\xb1\x01\n" +
-	"\tListening\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\x06R\taddresses\x12.\n" +
-	"\x05probe\x18\x02 \x01(\v2\x18.reprise.mesh.v1.OutputsR\x05probe\x12\x16\n" +
-	"\x06missed\x18\x03 \x03(\x06R\x06missed\x12\x14\n" +
-	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12\x16\n" +
-	"\x06silent\x18\x05 \x03(\rR\x06silent\x12\x10\n" +
-	"\x03via\x18\x06 \x01(\rR\x03via\"\xaa\x02\n" +
-	"\x06Detour\x12\x14\n" +
-	"\x05relay\x18\x01 \x01(\rR\x05relay\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\rR\x04node\x12\x12\n" +
-	"\x04port\x18\x03 \x01(\rR\x04port\x121\n" +
-	"\x06listen\x18\x04 \x01(\v2\x17.reprise.mesh.v1.ListenH\x00R\x06listen\x125\n" +
-	"\x05taken\x18\x05 \x01(\v2\x1d.reprise.mesh.v1.OutputsTakenH\x00R\x05taken\x12:\n" +
-	"\tlistening\x18\x06 \x01(\v2\x1a.reprise.mesh.v1.ListeningH\x00R\tlistening\x124\n" +
-	"\aoutputs\x18\a \x01(\v2\x18.reprise.mesh.v1.OutputsH\x00R\aoutputsB\x06\n" +
-	"\x04kind\"p\n" +
+	"\taddresses\x18\x01 \x03(\x06R\taddresses\x12\x10\n" +
+	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x12\n" +
+	"\x04more\x18\x04 \x01(\bR\x04moreJ\x04\b\x02\x10\x03\"\xf5\x01\n" +
+	"\aReplies\x12\x12\n" +
+	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x04 \x01(\x04R\x02to\x12\x16\n" +
+	"\x06packed\x18\x05 \x01(\fR\x06packed\x12\x14\n" +
+	"\x05lacks\x18\x06 \x01(\x04R\x05lacks\x12\x18\n" +
+	"\athrough\x18\a \x01(\x04R\athrough\x12\x14\n" +
+	"\x05ended\x18\b \x01(\x04R\x05ended\x12\x14\n" +
+	"\x05lanes\x18\t \x01(\rR\x05lanes\x12\x14\n" +
+	"\x05round\x18\n" +
+	" \x01(\x04R\x05round\x12\x14\n" +
+	"\x05probe\x18\v \x01(\bR\x05probe\"\x90\x01\n" +
+	"\fRepliesTaken\x12\x12\n" +
+	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05taken\x18\x03 \x01(\x04R\x05taken\x12\x18\n" +
+	"\athrough\x18\x04 \x01(\x04R\athrough\x12\x12\n" +
+	"\x04hole\x18\x05 \x01(\bR\x04hole\x12\x14\n" +
+	"\x05round\x18\x06 \x01(\x04R\x05round\"@\n" +
+	"\bCommands\x124\n" +
+	"\bcommands\x18\x01 \x03(\v2\x18.reprise.mesh.v1.CommandR\bcommands\"\xc8\x01\n" +
+	"\aCommand\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x12\n" +
+	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12 \n" +
+	"\vreservation\x18\x04 \x01(\x04R\vreservation\x12\x16\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x10\n" +
+	"\x03tag\x18\x06 \x01(\x03R\x03tag\x12-\n" +
+	"\apayload\x18\a \x01(\v2\x13.reprise.v1.PayloadR\apayload\"H\n" +
 	"\aOutputs\x121\n" +
-	"\aoutputs\x18\x01 \x03(\v2\x17.reprise.mesh.v1.OutputR\aoutputs\x12,\n" +
-	"\x05batch\x18\x03 \x01(\v2\x16.reprise.mesh.v1.BatchR\x05batchJ\x04\b\x02\x10\x03\"\x8b\x02\n" +
-	"\x05Batch\x12\x16\n" +
-	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x18\n" +
-	"\adropped\x18\x04 \x01(\x04R\adropped\x12\x12\n" +
-	"\x04late\x18\x05 \x01(\bR\x04late\x12\x12\n" +
-	"\x04node\x18\x06 \x01(\rR\x04node\x12\x12\n" +
-	"\x04port\x18\a \x01(\rR\x04port\x12\x14\n" +
-	"\x05round\x18\b \x01(\x04R\x05round\x12\x16\n" +
-	"\x06losses\x18\t \x01(\x04R\x06losses\x12\x19\n" +
-	"\bloss_age\x18\n" +
-	" \x01(\x03R\alossAge\x12\x1d\n" +
-	"\n" +
-	"loss_epoch\x18\v \x01(\x04R\tlossEpoch\"\x82\x01\n" +
-	"\fOutputsTaken\x12\x16\n" +
-	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x14\n" +
-	"\x05taken\x18\x02 \x01(\x04R\x05taken\x12\x16\n" +
-	"\x06probed\x18\x03 \x01(\x04R\x06probed\x12\x14\n" +
-	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06losses\x18\x05 \x01(\x04R\x06losses\"\xa4\x02\n" +
+	"\aoutputs\x18\x01 \x03(\v2\x17.reprise.mesh.v1.OutputR\aoutputsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x85\x02\n" +
 	"\x06Output\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +
@@ -2239,8 +2142,7 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x03tag\x18\x06 \x01(\x03R\x03tag\x12-\n" +
 	"\apayload\x18\a \x01(\v2\x13.reprise.v1.PayloadR\apayload\x12\x1a\n" +
 	"\bdoubtful\x18\b \x01(\bR\bdoubtful\x12\x1a\n" +
-	"\bsiblings\x18\x14 \x01(\bR\bsiblings\x12#\n" +
-	"\rothers_before\x18\x15 \x01(\x04R\fothersBefore\"%\n" +
+	"\bsiblings\x18\x14 \x01(\bR\bsiblingsJ\x04\b\x15\x10\x16\"%\n" +
 	"\rWatchSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xba\x01\n" +
 	"\x0eScheduleUpdate\x12\x14\n" +
@@ -2326,11 +2228,11 @@ var file_reprise_mesh_v1_edge_proto_goTypes = []any{
 	(*Leader)(nil),                         // 7: reprise.mesh.v1.Leader
 	(*GetTopology)(nil),                    // 8: reprise.mesh.v1.GetTopology
 	(*Listen)(nil),                         // 9: reprise.mesh.v1.Listen
-	(*Listening)(nil),                      // 10: reprise.mesh.v1.Listening
-	(*Detour)(nil),                         // 11: reprise.mesh.v1.Detour
-	(*Outputs)(nil),                        // 12: reprise.mesh.v1.Outputs
-	(*Batch)(nil),                          // 13: reprise.mesh.v1.Batch
-	(*OutputsTaken)(nil),                   // 14: reprise.mesh.v1.OutputsTaken
+	(*Replies)(nil),                        // 10: reprise.mesh.v1.Replies
+	(*RepliesTaken)(nil),                   // 11: reprise.mesh.v1.RepliesTaken
+	(*Commands)(nil),                       // 12: reprise.mesh.v1.Commands
+	(*Command)(nil),                        // 13: reprise.mesh.v1.Command
+	(*Outputs)(nil),                        // 14: reprise.mesh.v1.Outputs
 	(*Output)(nil),                         // 15: reprise.mesh.v1.Output
 	(*WatchSchedule)(nil),                  // 16: reprise.mesh.v1.WatchSchedule
 	(*ScheduleUpdate)(nil),                 // 17: reprise.mesh.v1.ScheduleUpdate
@@ -2362,44 +2264,34 @@ var file_reprise_mesh_v1_edge_proto_goTypes = []any{
 }
 var file_reprise_mesh_v1_edge_proto_depIdxs = []int32{
 	0,  // 0: reprise.mesh.v1.OfferReply.status:type_name -> reprise.mesh.v1.OfferReply.Status
-	12, // 1: reprise.mesh.v1.Listening.probe:type_name -> reprise.mesh.v1.Outputs
-	9,  // 2: reprise.mesh.v1.Detour.listen:type_name -> reprise.mesh.v1.Listen
-	14, // 3: reprise.mesh.v1.Detour.taken:type_name -> reprise.mesh.v1.OutputsTaken
-	10, // 4: reprise.mesh.v1.Detour.listening:type_name -> reprise.mesh.v1.Listening
-	12, // 5: reprise.mesh.v1.Detour.outputs:type_name -> reprise.mesh.v1.Outputs
-	15, // 6: reprise.mesh.v1.Outputs.outputs:type_name -> reprise.mesh.v1.Output
-	13, // 7: reprise.mesh.v1.Outputs.batch:type_name -> reprise.mesh.v1.Batch
-	33, // 8: reprise.mesh.v1.Output.payload:type_name -> reprise.v1.Payload
-	34, // 9: reprise.mesh.v1.ScheduleUpdate.schedule:type_name -> reprise.journal.v1.Schedule
-	35, // 10: reprise.mesh.v1.GridQuery.query:type_name -> reprise.journal.v1.Query
-	36, // 11: reprise.mesh.v1.GridAnswer.answer:type_name -> reprise.journal.v1.Answer
-	37, // 12: reprise.mesh.v1.GridUpdate.jobs:type_name -> reprise.v1.Job
-	38, // 13: reprise.mesh.v1.Sealed.topology:type_name -> reprise.journal.v1.Topology
-	26, // 14: reprise.mesh.v1.Sealed.wrong_clocks:type_name -> reprise.mesh.v1.WrongClock
-	32, // 15: reprise.mesh.v1.Sealed.silent_lanes:type_name -> reprise.mesh.v1.Sealed.SilentLanesEntry
-	27, // 16: reprise.mesh.v1.Time.question:type_name -> reprise.mesh.v1.GetTime
-	38, // 17: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
-	39, // 18: reprise.mesh.v1.SetTopology.author:type_name -> reprise.v1.Author
-	40, // 19: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
-	41, // 20: reprise.mesh.v1.DeviceControlled.target:type_name -> reprise.v1.DeviceTarget
-	42, // 21: reprise.mesh.v1.DeviceControlled.standing:type_name -> reprise.journal.v1.Standing
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	13, // 1: reprise.mesh.v1.Commands.commands:type_name -> reprise.mesh.v1.Command
+	33, // 2: reprise.mesh.v1.Command.payload:type_name -> reprise.v1.Payload
+	15, // 3: reprise.mesh.v1.Outputs.outputs:type_name -> reprise.mesh.v1.Output
+	33, // 4: reprise.mesh.v1.Output.payload:type_name -> reprise.v1.Payload
+	34, // 5: reprise.mesh.v1.ScheduleUpdate.schedule:type_name -> reprise.journal.v1.Schedule
+	35, // 6: reprise.mesh.v1.GridQuery.query:type_name -> reprise.journal.v1.Query
+	36, // 7: reprise.mesh.v1.GridAnswer.answer:type_name -> reprise.journal.v1.Answer
+	37, // 8: reprise.mesh.v1.GridUpdate.jobs:type_name -> reprise.v1.Job
+	38, // 9: reprise.mesh.v1.Sealed.topology:type_name -> reprise.journal.v1.Topology
+	26, // 10: reprise.mesh.v1.Sealed.wrong_clocks:type_name -> reprise.mesh.v1.WrongClock
+	32, // 11: reprise.mesh.v1.Sealed.silent_lanes:type_name -> reprise.mesh.v1.Sealed.SilentLanesEntry
+	27, // 12: reprise.mesh.v1.Time.question:type_name -> reprise.mesh.v1.GetTime
+	38, // 13: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
+	39, // 14: reprise.mesh.v1.SetTopology.author:type_name -> reprise.v1.Author
+	40, // 15: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
+	41, // 16: reprise.mesh.v1.DeviceControlled.target:type_name -> reprise.v1.DeviceTarget
+	42, // 17: reprise.mesh.v1.DeviceControlled.standing:type_name -> reprise.journal.v1.Standing
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_edge_proto_init() }
 func file_reprise_mesh_v1_edge_proto_init() {
 	if File_reprise_mesh_v1_edge_proto != nil {
 		return
-	}
-	file_reprise_mesh_v1_edge_proto_msgTypes[10].OneofWrappers = []any{
-		(*Detour_Listen)(nil),
-		(*Detour_Taken)(nil),
-		(*Detour_Listening)(nil),
-		(*Detour_Outputs)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -28,7 +28,7 @@ type Vouch struct {
 	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Coverage *Coverage              `protobuf:"bytes,2,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	Runs     []*Run                 `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
-	// Each is an encoded Output.
+	// Each is an encoded Command.
 	Commands      [][]byte `protobuf:"bytes,4,rep,name=commands,proto3" json:"commands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -270,8 +270,6 @@ type Passed struct {
 	Streams []*Passed_Stream       `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
 	// The shard's replies through this epoch need no more vouching in this term.
 	Covered uint64 `protobuf:"varint,3,opt,name=covered,proto3" json:"covered,omitempty"`
-	// Those through this epoch have reached their listeners, or their loss is told.
-	Delivered uint64 `protobuf:"varint,4,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	// To one copy: why no lane would take a crossing that it has sent.
 	Refusal       string `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -325,13 +323,6 @@ func (x *Passed) GetStreams() []*Passed_Stream {
 func (x *Passed) GetCovered() uint64 {
 	if x != nil {
 		return x.Covered
-	}
-	return 0
-}
-
-func (x *Passed) GetDelivered() uint64 {
-	if x != nil {
-		return x.Delivered
 	}
 	return 0
 }
@@ -451,97 +442,6 @@ func (*Bypass_Offer) isBypass_Kind() {}
 
 func (*Bypass_Reply) isBypass_Kind() {}
 
-// From a gateway to any replica of the control lane, which answers with a Delivered.
-type GetDelivered struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetDelivered) Reset() {
-	*x = GetDelivered{}
-	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetDelivered) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetDelivered) ProtoMessage() {}
-
-func (x *GetDelivered) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetDelivered.ProtoReflect.Descriptor instead.
-func (*GetDelivered) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_gate_proto_rawDescGZIP(), []int{5}
-}
-
-// The relays have let go of every lane's replies through this epoch.
-type Delivered struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// A gateway with an older topology may not know all of those relays.
-	TopologyVersion uint64 `protobuf:"varint,2,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *Delivered) Reset() {
-	*x = Delivered{}
-	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Delivered) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Delivered) ProtoMessage() {}
-
-func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
-func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_gate_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Delivered) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Delivered) GetTopologyVersion() uint64 {
-	if x != nil {
-		return x.TopologyVersion
-	}
-	return 0
-}
-
 type Passed_Stream struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cell    uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -560,7 +460,7 @@ type Passed_Stream struct {
 
 func (x *Passed_Stream) Reset() {
 	*x = Passed_Stream{}
-	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[7]
+	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +472,7 @@ func (x *Passed_Stream) String() string {
 func (*Passed_Stream) ProtoMessage() {}
 
 func (x *Passed_Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[7]
+	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,12 +554,11 @@ const file_reprise_mesh_v1_gate_proto_rawDesc = "" +
 	"\x06bodies\x18\a \x03(\fR\x06bodies\x12\x1e\n" +
 	"\n" +
 	"assurances\x18\b \x03(\x04R\n" +
-	"assurances\"\xce\x02\n" +
+	"assurances\"\xb6\x02\n" +
 	"\x06Passed\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x128\n" +
 	"\astreams\x18\x02 \x03(\v2\x1e.reprise.mesh.v1.Passed.StreamR\astreams\x12\x18\n" +
-	"\acovered\x18\x03 \x01(\x04R\acovered\x12\x1c\n" +
-	"\tdelivered\x18\x04 \x01(\x04R\tdelivered\x12\x18\n" +
+	"\acovered\x18\x03 \x01(\x04R\acovered\x12\x18\n" +
 	"\arefusal\x18\x05 \x01(\tR\arefusal\x1a\xa3\x01\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x18\n" +
@@ -668,18 +567,14 @@ const file_reprise_mesh_v1_gate_proto_rawDesc = "" +
 	"\astamped\x18\x04 \x01(\x04R\astamped\x12\x1d\n" +
 	"\n" +
 	"lacks_body\x18\x05 \x01(\bR\tlacksBody\x12\x1a\n" +
-	"\bdisputed\x18\x06 \x01(\bR\bdisputed\"\xbd\x01\n" +
+	"\bdisputed\x18\x06 \x01(\bR\bdisputedJ\x04\b\x04\x10\x05\"\xbd\x01\n" +
 	"\x06Bypass\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\rR\x06sender\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x1a\n" +
 	"\breceiver\x18\x03 \x01(\rR\breceiver\x12.\n" +
 	"\x05offer\x18\x04 \x01(\v2\x16.reprise.mesh.v1.OfferH\x00R\x05offer\x123\n" +
 	"\x05reply\x18\x05 \x01(\v2\x1b.reprise.mesh.v1.OfferReplyH\x00R\x05replyB\x06\n" +
-	"\x04kind\"\x0e\n" +
-	"\fGetDelivered\"L\n" +
-	"\tDelivered\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
-	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersionB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
+	"\x04kindB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 
 var (
 	file_reprise_mesh_v1_gate_proto_rawDescOnce sync.Once
@@ -693,25 +588,23 @@ func file_reprise_mesh_v1_gate_proto_rawDescGZIP() []byte {
 	return file_reprise_mesh_v1_gate_proto_rawDescData
 }
 
-var file_reprise_mesh_v1_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_reprise_mesh_v1_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_reprise_mesh_v1_gate_proto_goTypes = []any{
 	(*Vouch)(nil),         // 0: reprise.mesh.v1.Vouch
 	(*Coverage)(nil),      // 1: reprise.mesh.v1.Coverage
 	(*Run)(nil),           // 2: reprise.mesh.v1.Run
 	(*Passed)(nil),        // 3: reprise.mesh.v1.Passed
 	(*Bypass)(nil),        // 4: reprise.mesh.v1.Bypass
-	(*GetDelivered)(nil),  // 5: reprise.mesh.v1.GetDelivered
-	(*Delivered)(nil),     // 6: reprise.mesh.v1.Delivered
-	(*Passed_Stream)(nil), // 7: reprise.mesh.v1.Passed.Stream
-	(*Offer)(nil),         // 8: reprise.mesh.v1.Offer
-	(*OfferReply)(nil),    // 9: reprise.mesh.v1.OfferReply
+	(*Passed_Stream)(nil), // 5: reprise.mesh.v1.Passed.Stream
+	(*Offer)(nil),         // 6: reprise.mesh.v1.Offer
+	(*OfferReply)(nil),    // 7: reprise.mesh.v1.OfferReply
 }
 var file_reprise_mesh_v1_gate_proto_depIdxs = []int32{
 	1, // 0: reprise.mesh.v1.Vouch.coverage:type_name -> reprise.mesh.v1.Coverage
 	2, // 1: reprise.mesh.v1.Vouch.runs:type_name -> reprise.mesh.v1.Run
-	7, // 2: reprise.mesh.v1.Passed.streams:type_name -> reprise.mesh.v1.Passed.Stream
-	8, // 3: reprise.mesh.v1.Bypass.offer:type_name -> reprise.mesh.v1.Offer
-	9, // 4: reprise.mesh.v1.Bypass.reply:type_name -> reprise.mesh.v1.OfferReply
+	5, // 2: reprise.mesh.v1.Passed.streams:type_name -> reprise.mesh.v1.Passed.Stream
+	6, // 3: reprise.mesh.v1.Bypass.offer:type_name -> reprise.mesh.v1.Offer
+	7, // 4: reprise.mesh.v1.Bypass.reply:type_name -> reprise.mesh.v1.OfferReply
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name
@@ -735,7 +628,7 @@ func file_reprise_mesh_v1_gate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_gate_proto_rawDesc), len(file_reprise_mesh_v1_gate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

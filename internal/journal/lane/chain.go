@@ -41,15 +41,6 @@ func (l *Lane) report(lane int) *meshpb.LaneReport {
 	return l.reports[lane].LaneReport
 }
 
-// delivered returns a chained epoch through which every lane's replies are delivered.
-func (l *Lane) delivered() model.Epoch {
-	delivered := uint64(l.ledger.Chained)
-	for lane := 1; lane < len(l.ledger.Topology.GetLanes()); lane++ {
-		delivered = min(delivered, max(l.report(lane).GetDeliveredEpoch(), l.ledger.Topology.Lanes[lane].AfterEpoch))
-	}
-	return model.Epoch(delivered)
-}
-
 // chain is the end of the hash chain.
 type chain struct {
 	epoch       model.Epoch

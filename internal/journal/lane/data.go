@@ -173,7 +173,7 @@ func (d *dataDuties) report() {
 	first := d.ledger.FirstUnchained()
 	report := &meshpb.LaneReport{
 		Lane: uint32(d.ID), First: uint64(first), Settled: uint64(d.reported.settled), Busy: d.reported.busy, Divergences: d.ledger.Divergences,
-		CellBytes: uint64(d.placement.Bytes()), InputsSinceCheckpoint: d.inputsSinceCheckpoint(), DeliveredEpoch: uint64(d.ledger.Delivered),
+		CellBytes: uint64(d.placement.Bytes()), InputsSinceCheckpoint: d.inputsSinceCheckpoint(),
 		Epoch: uint64(d.ledger.Seal.Epoch),
 		Bytes: d.ledger.Bytes, Millicores: uint32(d.millicores), Cells: uint32(d.placement.Cells()), Crew: d.crew(),
 	}

@@ -266,8 +266,6 @@ func (l *Lane) receiveFromNode(from actor.Addr, msg any) bool {
 	switch m := msg.(type) {
 	case *meshpb.Subscribe:
 		l.subscribe(from, m)
-	case *meshpb.GetDelivered:
-		l.env.Send(from, &meshpb.Delivered{Epoch: uint64(l.delivered()), TopologyVersion: l.ledger.Topology.GetVersion()})
 	case *meshpb.Bypass:
 		l.takeBypass(from, m)
 	case *meshpb.FindCheckpoint:

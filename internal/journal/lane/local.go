@@ -2,7 +2,6 @@ package lane
 
 import (
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
 // These messages pass between a lane and other actors of its own node.
@@ -43,9 +42,3 @@ type Compact struct {
 	Index uint64
 	State []byte
 }
-
-// Outputs are replies and commands that have passed a leader's gate, for the relay to send on. A replies.Loss goes the same way.
-type Outputs []*meshpb.Output
-
-// Round follows some Outputs or losses. The relay sends it back once it has let go of all that came before.
-type Round struct{ term, number uint64 }

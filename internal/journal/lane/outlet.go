@@ -22,7 +22,7 @@ const (
 	sweepTicks = int(time.Second / leaderTickEvery)
 )
 
-// outlet does the I/O of a leader's gate: it offers crossings to their lanes, its own included, and gives replies and commands to the node's relay.
+// outlet does the I/O of a leader's gate: it offers crossings to their lanes, its own included, sends commands to their agents, and gives replies to the node's relay.
 type outlet struct {
 	env       actor.Env
 	lane      model.LaneID
@@ -30,9 +30,11 @@ type outlet struct {
 	gate      *gate.Gate
 	bypasses  *bypasses
 	crossings *producer.Producer
-	// The term began at that uptime, in that epoch.
-	beganAt time.Duration
-	beganIn model.Epoch
+	// books are the lane's, whose first epoch is the one after founded.
+	books   *ledger.Ledger
+	founded model.Epoch
+	// Replies through the epoch lacks may not pass in this term. The relay has said that the copies need keep none through delivered.
+	lacks, delivered model.Epoch
 
 	answerAt time.Duration
 	ticks    int
@@ -46,7 +48,8 @@ func newOutlet(env actor.Env, lane model.LaneID, term uint64, topology *journalp
 	if !rules.Of(books.Seal).AnswersForReplies() {
 		delivered = books.Verified // The release that wrote this log kept no count, and owed nothing for verified epochs.
 	}
-	o := &outlet{env: env, lane: lane, term: term, gate: gate.New(term, delivered), beganAt: env.Uptime(), beganIn: books.Seal.Epoch}
+	o := &outlet{env: env, lane: lane, term: term, gate: gate.New(term, delivered), books: books, lacks: delivered}
+	o.founded = model.Epoch(topology.Lanes[lane].AfterEpoch)
 	o.bypasses = &bypasses{Env: env, lane: lane, silentSince: map[actor.Addr]time.Duration{}}
 	o.crossings = producer.New(o.bypasses, topology)
 	o.bypasses.router = o.crossings.Router
@@ -63,9 +66,9 @@ func (o *outlet) receive(from actor.Addr, msg any) {
 		if from.Node.Role() == model.Worker {
 			o.take(from, m)
 		}
-	case Round:
-		if m.term == o.term {
-			o.gate.Cleared(m.number)
+	case replies.Delivered:
+		if m.Term == o.term {
+			o.delivered = m.Epoch
 		}
 	case *meshpb.Leader:
 		delete(o.bypasses.silentSince, from)
@@ -112,8 +115,8 @@ func (o *outlet) flush(workers *placed) (wakeAt time.Duration) {
 		}
 	}
 	o.crossings.Flush()
-	if len(passed.Outputs) > 0 {
-		o.relay(Outputs(passed.Outputs))
+	if replies.SendCommands(o.env, passed.Commands); len(passed.Replies) > 0 {
+		o.relay(replies.Passed{Replies: passed.Replies})
 	}
 	if !o.gate.HasAnswers() {
 		return 0
@@ -131,8 +134,13 @@ func (o *outlet) flush(workers *placed) (wakeAt time.Duration) {
 	return 0
 }
 
-func (o *outlet) relay(msg any) {
-	o.env.Send(actor.Addr{Node: o.env.Self().Node, Port: actor.PortMain}, msg)
+func (o *outlet) relay(m replies.Passed) {
+	seal := o.books.Seal
+	m.Progress = replies.Progress{Lane: o.lane, Term: o.term, Through: o.gate.Covered(), Ended: max(seal.Epoch, 1) - 1, Lanes: seal.Lanes}
+	if o.lacks > o.founded {
+		m.Lacks = o.lacks
+	}
+	o.env.Send(actor.Addr{Node: o.env.Self().Node, Port: actor.PortMain}, m)
 }
 
 func (o *outlet) tick(workers *placed, books *ledger.Ledger) {
@@ -141,15 +149,7 @@ func (o *outlet) tick(workers *placed, books *ledger.Ledger) {
 		o.gate.Sweep(books.Seal.Settled, books.Delivered)
 	}
 	for shard := 0; o.ticks > adoptTicks && shard < len(workers); shard++ {
-		switch through := o.gate.Abandon(shard, len(workers[shard]), books.Verified); {
-		case through == 0:
-		case through < o.beganIn:
-			o.relay(replies.Loss{Before: o.beganAt, Through: through})
-		default:
-			o.relay(replies.Loss{Before: o.env.Uptime(), Through: through})
-		}
+		o.lacks = max(o.lacks, o.gate.Abandon(shard, len(workers[shard]), books.Verified))
 	}
-	if number, handed := o.gate.EndRound(); handed {
-		o.relay(Round{o.term, number})
-	}
+	o.relay(replies.Passed{Tick: true})
 }

@@ -95,7 +95,7 @@ func (l *leader) journalDigests() {
 	}
 	if digests := v.take(); digests != nil {
 		if data, isData := l.duties.(*dataDuties); isData {
-			digests.DeliveredEpoch = uint64(data.outlet.gate.Delivered())
+			digests.DeliveredEpoch = uint64(data.outlet.delivered)
 		}
 		l.record(model.KindDigests, digests)
 		v.nextAt = l.env.Uptime() + digestsGap

@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/history/cache"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
+	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
@@ -30,47 +31,37 @@ const (
 type supervisor struct {
 	*Node
 	env   actor.Env
-	relay relay
+	relay *replies.Relay
+	// stranded matches the commands of lanes that are silent.
+	stranded gate.Commands
 
 	hosting     bool
 	gridRecords *cache.Store
 	departures  map[model.LaneID]departure
 }
 
-type (
-	tick  struct{}
-	greet struct{}
-)
+type tick struct{}
 
 // Start is the start function of the node's actor at PortMain.
 func (n *Node) Start(env actor.Env) actor.Actor {
-	s := &supervisor{Node: n, env: env, relay: newRelay(env.Uptime()), departures: map[model.LaneID]departure{}}
+	s := &supervisor{Node: n, env: env, relay: replies.NewRelay(env), departures: map[model.LaneID]departure{}}
 	n.run.Store(env.Rand().Uint64() ^ uint64(env.Now()) | 1)
 	wal.Start(env, n.log)
 	env.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor { return witness.New(env, n.cfg.Disk, n.Topology).Beside(n.log) })
 	s.adopt(n.Topology())
 	n.cfg.Lanes.Recovered = nil // A lane that starts here later has run since.
 	env.Send(env.Self(), tick{})
-	env.Send(env.Self(), greet{})
 	return s
 }
 
 func (s *supervisor) Receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
-	case lane.Outputs, lane.Round, replies.Loss, *meshpb.Vouch:
-		s.relay.take(s.env, from, m)
-	case *meshpb.OutputsTaken:
-		s.relay.confirm(s.env, from, m)
-	case *meshpb.Listen:
-		s.relay.listen(s.env, from, m)
-	case *meshpb.Listening:
-		s.relay.presence.Answered(from.Node, m, s.env.Uptime())
-	case *meshpb.Detour:
-		s.relay.detour(s.env, from, m, s.Topology())
-	case greet:
-		s.relay.presence.Greet(s.env, s.Topology())
-		s.relay.returnRounds(s.env)
-		s.env.After(replies.GreetEvery, greet{})
+	case replies.Passed, *meshpb.Listen, *meshpb.RepliesTaken:
+		s.relay.Receive(from, m)
+	case *meshpb.Vouch:
+		if from.Node.Role() == model.Worker {
+			replies.SendCommands(s.env, s.stranded.Take(from.Node, m.Commands))
+		}
 	case *meshpb.GetTopology:
 		s.env.Send(from, s.Topology())
 	case *journalpb.Topology:
@@ -97,7 +88,8 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 		s.adopt(s.Topology())
 	case tick:
 		s.askAboutLeaving()
-		s.relay.expire(s.env.Uptime())
+		s.relay.Expire()
+		s.stranded.Sweep()
 		nodes := s.Topology().Nodes
 		peer := model.NodeID(nodes[s.env.Rand().IntN(len(nodes))].Id)
 		s.env.Send(actor.Addr{Node: peer, Port: actor.PortMain}, &meshpb.GetTopology{})
@@ -105,7 +97,10 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 	}
 }
 
-func (s *supervisor) Flush() { s.relay.flush(s.env) }
+func (s *supervisor) Flush() { s.relay.Flush() }
+
+// Brief implements actor.Brief. Only a change of topology touches the disk.
+func (*supervisor) Brief() bool { return true }
 
 // adopt starts the lanes that are new to this node. One that is moving away
 // keeps running, since it may be needed until its successor has caught up.

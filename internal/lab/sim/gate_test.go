@@ -127,13 +127,9 @@ func TestALossOfRepliesThatNoTwoCopiesHaveIsToldPromptly(t *testing.T) {
 	holdUntil := func(until time.Duration) *world {
 		w := loseHoldersInTurn()
 		w.drop(func(_, _ actor.Addr, msg any) bool {
-			m, _ := msg.(*meshpb.Outputs)
-			if listening, ok := msg.(*meshpb.Listening); ok {
-				m = listening.Probe
-			}
-			if b := m.GetBatch(); b != nil && w.net.Now() < until {
-				b.Losses = 0
-				proto.Size(msg.(proto.Message))
+			if m, ok := msg.(*meshpb.Replies); ok && w.net.Now() < until {
+				m.Lacks, m.Through = 0, 0
+				proto.Size(m)
 			}
 			return false
 		})

@@ -20,7 +20,7 @@ def main(args):
         sleep(0.05)
 `))
 
-// newReplying runs a job that keeps replying to nobody, so that relays hold each reply for as long as they may.
+// newReplying runs a job that keeps replying to nobody.
 func newReplying(checkpointEvery time.Duration) *world {
 	w := cast(0, nil)
 	w.tune = func(s *lane.Settings) { s.Epoch, s.CheckpointEvery = 10*time.Millisecond, checkpointEvery }
@@ -41,11 +41,21 @@ func TestNoLossIsToldOfEpochsAfterAPowerCut(t *testing.T) {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {
 			t.Parallel()
 			w := newReplying(300 * time.Millisecond)
+			deaf := true // so that the copies still owe replies from before their checkpoints
+			w.drop(func(_, _ actor.Addr, msg any) bool { return deaf && bringsReplies(msg) })
 			w.net.Run(4 * time.Second)
+			deaf = false
 			var told uint64
+			lacks := map[[2]uint64]uint64{}
 			w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
-				if m, ok := msg.(*meshpb.Listening); ok {
-					told = max(told, m.Probe.GetBatch().GetLossEpoch())
+				// What a term lacks from its start was delivered before it. Whatever it comes to lack later has been given up.
+				if m, ok := msg.(*meshpb.Replies); ok {
+					term := [2]uint64{uint64(m.Lane), m.Term}
+					if first, met := lacks[term]; !met {
+						lacks[term] = m.Lacks
+					} else if m.Lacks > first {
+						told = max(told, m.Lacks)
+					}
 				}
 				return true
 			})

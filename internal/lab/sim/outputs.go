@@ -10,7 +10,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/journal/lane"
+	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -28,19 +28,25 @@ type outputID struct{ cell, reservation, number uint64 }
 func idOf(out *meshpb.Output) outputID { return outputID{out.Cell, out.Reservation, out.Number} }
 
 // noteOutputs keeps the commands and replies that leave the cluster.
-func (w *world) noteOutputs(to actor.Addr, msg any) {
-	if detour, ok := msg.(*meshpb.Detour); ok {
-		msg = detour.GetOutputs()
-	}
-	if m, ok := msg.(*meshpb.Outputs); ok && to.Node.Role() == model.Agent {
-		w.outputs = append(w.outputs, m.GetOutputs()...)
+func (w *world) noteOutputs(msg any) {
+	switch m := msg.(type) {
+	case *meshpb.Commands:
+		for _, c := range m.Commands {
+			w.outputs = append(w.outputs, &meshpb.Output{
+				Address: c.Address, Cell: c.Cell, Epoch: c.Epoch, Reservation: c.Reservation, Number: c.Number, Tag: c.Tag, Payload: proto.CloneOf(c.Payload),
+			})
+		}
+	case *meshpb.Replies:
+		for r := range replies.All(m.Packed) {
+			w.outputs = append(w.outputs, &meshpb.Output{Address: r.Address, Cell: uint64(r.Cell), Epoch: uint64(r.Epoch), Number: r.Number, Tag: r.Tag, Payload: r.Payload()})
+		}
 	}
 }
 
 // notePassed keeps what a gate gives its relay, which includes the replies that nobody listens for.
 func (w *world) notePassed(msg any) {
-	passed, _ := msg.(lane.Outputs)
-	for _, out := range passed {
+	passed, _ := msg.(replies.Passed)
+	for _, out := range passed.Replies {
 		w.outputs = append(w.outputs, proto.CloneOf(out))
 	}
 }
@@ -50,22 +56,12 @@ func (w *world) checkOutputs(p *past) {
 	for _, out := range w.outputs {
 		derived := p.outputs[idOf(out)]
 		plain := proto.CloneOf(out)
-		plain.OthersBefore, plain.Doubtful = 0, false
-		if derived == nil || !bytes.Equal(model.Marshal(derived), model.Marshal(plain)) || !p.followsOthers(out) {
+		plain.Siblings, plain.Doubtful = derived.GetSiblings(), false // No listener is told of siblings.
+		if derived == nil || !bytes.Equal(model.Marshal(derived), model.Marshal(plain)) {
 			w.violated(Saved, "%s sent out %v, but the journal gives %v", model.CellID(out.Cell), out, derived)
 		}
 	}
 	w.result.Coverage.Outputs = len(w.outputs)
-}
-
-// followsOthers checks what a copy has added to a reply.
-func (p *past) followsOthers(out *meshpb.Output) bool {
-	for back := range out.OthersBefore {
-		if before := p.outputs[outputID{cell: out.Cell, number: out.Number - 1 - back}]; before == nil || before.Address == out.Address {
-			return false
-		}
-	}
-	return true
 }
 
 // heardReplies are those that a provider's driver was given. It is excused if it has restarted, or been told of a loss.

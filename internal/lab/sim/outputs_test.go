@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -15,14 +16,14 @@ import (
 func TestRepliesThatLinksDropAreSentAgain(t *testing.T) {
 	t.Parallel()
 	const spell = 600 * time.Millisecond
-	missed := func(seed uint64, calm bool, plant func(*meshpb.OutputsTaken)) bool {
+	missed := func(seed uint64, calm bool, plant func(*meshpb.RepliesTaken)) bool {
 		w := newWorld(seed, nil)
 		w.calm = calm
 		w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
-			if taken, ok := msg.(*meshpb.OutputsTaken); ok {
+			if taken, ok := msg.(*meshpb.RepliesTaken); ok {
 				plant(taken)
 			}
-			_, outputs := msg.(*meshpb.Outputs)
+			outputs := bringsReplies(msg)
 			_, vouch := msg.(*meshpb.Vouch)
 			phase := w.net.Now() % spell
 			return w.healed || (!outputs || phase > spell/3) && (!vouch || phase < 2*spell/3)
@@ -36,14 +37,14 @@ func TestRepliesThatLinksDropAreSentAgain(t *testing.T) {
 	// A seed's other faults may restart the agents, which excuses every loss. Without those, each planted bug must show in each seed.
 	for seed := uint64(1); seed <= 3; seed++ {
 		for _, calm := range []bool{false, true} {
-			if missed(seed, calm, func(*meshpb.OutputsTaken) {}) {
+			if missed(seed, calm, func(*meshpb.RepliesTaken) {}) {
 				t.Errorf("seed %d: replies were missed; calm: %v", seed, calm)
 			}
 		}
-		if !missed(seed, true, func(taken *meshpb.OutputsTaken) { taken.Probed = 0 }) {
+		if !missed(seed, true, func(taken *meshpb.RepliesTaken) { taken.Hole = false }) {
 			t.Errorf("seed %d: a receiver that never asks again went unnoticed", seed)
 		}
-		if !missed(seed, true, func(taken *meshpb.OutputsTaken) { taken.Taken = taken.Probed }) {
+		if !missed(seed, true, func(taken *meshpb.RepliesTaken) { taken.Taken = math.MaxUint64 }) {
 			t.Errorf("seed %d: a receiver that claims to have everything went unnoticed", seed)
 		}
 	}
@@ -77,11 +78,11 @@ func (w *world) deafen(from, until time.Duration) {
 	})
 }
 
+// bringsReplies includes commands, which a deaf agent misses too.
 func bringsReplies(msg any) bool {
-	_, outputs := msg.(*meshpb.Outputs)
-	_, probe := msg.(*meshpb.Listening)
-	_, detour := msg.(*meshpb.Detour)
-	return outputs || probe || detour
+	_, replies := msg.(*meshpb.Replies)
+	_, commands := msg.(*meshpb.Commands)
+	return replies || commands
 }
 
 // The agents are deaf for longer than the copies keep their replies, and the relays that have them restart.

@@ -120,7 +120,7 @@ func newWorld(seed uint64, log *slog.Logger) *world {
 			}
 		}
 		w.journal.noteOffer(to, msg)
-		w.noteOutputs(to, msg)
+		w.noteOutputs(msg)
 		w.noteHandover(from, to, msg)
 		return true
 	}

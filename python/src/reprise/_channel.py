@@ -3,13 +3,12 @@
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import chain, takewhile
+from collections.abc import Callable, Iterable, Sequence
+from itertools import chain
 from typing import TypeVar
 
 from ._fork import PerProcess
-from ._listener import Listener, Pushes
-from ._others import OtherReplies
+from ._listener import Inbox, Listener
 from ._sender import Place, Sender
 from ._transport import Transport
 from ._wire import Deadline, Json, enum_name
@@ -18,16 +17,17 @@ from .records import LogReader
 from .views import Status
 
 T = TypeVar("T")
-Source = tuple[int, int]
-"""The job and part that gave a reply. Each numbers its own."""
-Log = LogReader | OtherReplies
+Source = tuple[str, int, int]
+"""The address that a reply went to, and the job and part that gave it. Those of one source come in order."""
 Keep = Callable[[Json, int], None]
 """Stores a reply of an epoch. After KeyboardInterrupt it may be given the last one again."""
 
-# A lost push looks like a slow job, so a receiver that hears nothing looks in the log, ever more rarely.
+# A receiver that hears nothing looks for the job's end, and in its log, ever more rarely.
 _FIRST_LOOK_S, _LAST_LOOK_S = 0.25, 2.0
 # Threads take turns of this length to read. One that waits for its turn sees this often if it still needs one.
 _TURN_S, _RECHECK_S = 0.05, 0.005
+# A stream may take this long to say that an ended job has no more replies.
+_END_S = 1.5
 # A stream costs a thread and a socket, and a process may have thousands of sessions whose results it has yet to read.
 _MAX_IDLE_LISTENERS, _IDLE_S = 16, 0.2
 _dispensable: weakref.WeakValueDictionary[int, Listener] = weakref.WeakValueDictionary()
@@ -101,13 +101,9 @@ _ON_ARRIVAL: dict[str | None, tuple[str, str]] = {
 
 
 class Channel(PerProcess):
-    """Sends to one part, and hands over all of that part's replies in order, whoever they are for.
+    """Sends to one part, and hands over each reply that its messages get, once and in its source's order.
 
-    Replies are pushed, which is quick but can lose some. A part numbers all its replies, so a pushed
-    one is taken only if it is the next. Gaps and silences are filled from the job's log.
-    While ``only_own`` says so, a gap is passed over if the push says that it was all for others.
-
-    The part may pass an address on, so the same goes for each other part, service or job that is heard.
+    Unless ``only_own`` says so, it also hands over what the part has replied to others. Only the job's log has that.
 
     KeyboardInterrupt can come at any line, so a reply is first stored, and only then counted as taken.
     """
@@ -124,18 +120,14 @@ class Channel(PerProcess):
         hear: Sequence[int] = (),
         only_own: Callable[[], bool],
         may_rest: bool = False,
-        peek: Callable[[Json], None] | None = None,
     ) -> None:
-        """One that ``may_rest`` can lose its stream while it is not in use. ``peek`` sees pushes out of order."""
+        """One that ``may_rest`` can lose its stream while it is not in use."""
         self._transport, self._job, self._part = transport, job, part
-        self._status, self._may_rest, self._peek = status, may_rest, peek
+        self._status, self._may_rest = status, may_rest
         self._only_own, self._hear = only_own, hear
         self._sender = Sender(transport, job, since_epoch)
-        # A push says nothing of what other parts have sent, so their place in the log is kept apart.
         self._log = LogReader(transport, job, ["sent"])
         self._log.through_epoch = max(since_epoch - 1, 0)
-        self._others = OtherReplies(transport, [job, *hear], self._log.through_epoch)
-        self._others_are_slow = False
         self._last_numbers: dict[Source, int] = {}
         self.recovery = recovery
         self.last_epoch = 0
@@ -146,38 +138,43 @@ class Channel(PerProcess):
     def _enter_process(self) -> None:
         self._reading = threading.RLock()
         self._opening = threading.Lock()
-        self._pushes = Pushes(self._peek)
+        self._inbox = Inbox()
         self._listener: Listener | None = None
-        self._addresses: set[str] = set()
-        self._others.sessions = set()
+        self._sessions: set[str] = set()
+        self._after_epoch = 0
 
     def close(self) -> None:
-        """Stops listening, until the next message is sent."""
-        listener, self._listener = self._listener, None
-        if listener:
+        """Stops listening, until the next message is sent or a reply is awaited."""
+        if listener := self._listener:
             listener.close()
 
     __del__ = close
 
     def listen(self) -> str:
-        """Makes sure that replies are pushed, and returns their address."""
-        listener = self._open_listener()
+        """Makes sure that the replies to the next message will come, and returns their address."""
+        if self._listener is None:
+            self._sender.seen_epoch = self._sender.earliest_epoch()
+            self._after_epoch = max(self._sender.seen_epoch - 1, 0)
         try:
-            address = listener.address()
+            return self._open_listener().address()
         finally:
             self.check_history()  # After a recovery, that is why the job is not found.
-        self._others.sessions.add(listener.session)
-        self._addresses.add(address)
-        return address
 
     def _open_listener(self) -> Listener:
         with self._opening:
-            listener = self._listener
-            if listener is None or listener.stopped or listener.session != self._sender.session:
+            listener, session = self._listener, self._sender.session
+            if listener is None or listener.stopped or listener.session != session:
                 self.close()
-                self._listener = listener = Listener(
-                    self._transport, self._sender.session, self._hear, self._pushes.add
-                )
+                self._sessions.add(session)
+                request = {
+                    "session": session,
+                    "otherSessions": list(self._sessions - {session}),
+                    "jobs": self._hear,
+                    "written": [self._job],
+                    "afterEpoch": self._after_epoch,
+                }
+                cursor = listener.cursor if listener else ""
+                self._listener = listener = Listener(self._transport, request, cursor, self._inbox)
                 if self._may_rest:
                     _rest_others(listener)
             listener.used_at = time.monotonic()
@@ -200,24 +197,6 @@ class Channel(PerProcess):
     def change_address(self) -> None:
         """Has the replies to later messages sent to a new address."""
         self._sender = self._sender.successor()
-
-    @property
-    def read_through(self) -> int:
-        """No reply of this epoch or an earlier one is still to be handed over."""
-        return self._log.through_epoch
-
-    def is_own(self, reply: Json) -> bool:
-        return reply["address"] in self._addresses
-
-    def ahead(self, address: str) -> Iterator[Json]:
-        """Yields the next replies to an address that wait behind a gap, as far as none of them can be missing."""
-        self.check_history()
-        last = self._last_numbers.copy()
-        for reply in self._pushes.untaken.copy():
-            source, number = source_of(reply), int(reply["number"])
-            if reply["address"] == address and _previous(reply) <= last.get(source, 0) < number:
-                last[source] = number
-                yield reply
 
     def wait(self, find: Callable[[], T | None], keep: Keep, deadline: Deadline, posted: Posted | None) -> T | None:
         """Gives replies to ``keep`` until ``find`` returns something, or the deadline has passed.
@@ -249,46 +228,30 @@ class Channel(PerProcess):
     def _advance(self, keep: Keep, deadline: Deadline) -> Status | None:
         """Reads for one turn. Returns the job's status if it has ended, and every reply has been handed over."""
         self.check_history()
-        if self._listener and self._may_rest:
+        if (listener := self._listener) and not self._inbox.untaken:
             self._open_listener()
-        if self._pushes.untaken:
-            self._take_pushed(keep, deadline, fill_gaps=True)
-        else:
-            self._pushes.bell.wait(deadline.remaining(min(self._looks.due_at - time.monotonic(), _TURN_S)))
-            self._take_pushed(keep, deadline, fill_gaps=False)
+            if listener.failure:
+                raise listener.failure
+        if not self._inbox.untaken:
+            self._inbox.bell.wait(deadline.remaining(min(self._looks.due_at - time.monotonic(), _TURN_S)))
+        self._take(keep)
         return self._look(keep, deadline) if self._looks.due else None
 
-    def _take_pushed(self, keep: Keep, deadline: Deadline, fill_gaps: bool) -> None:
-        untaken = self._pushes.untaken
-        pushed = len(untaken)
-        # To a push, an earlier address of this channel is another's too.
-        skips = pushed and len(self._addresses) == 1 and self._only_own()
-        for _ in range(pushed):
-            reply = untaken[0]
-            source = source_of(reply)
-            previous = _previous(reply) if skips else int(reply["number"]) - 1
-            if previous > self._last_numbers.get(source, 0):
-                log = self._log if source == (self._job, self._part) else self._others
-                through = max(int(reply["epoch"]), int(untaken[-1]["epoch"]))
-                if not fill_gaps or not self._await_log(keep, log, through, deadline):
-                    return
-            self._accept(keep, reply, int(reply["epoch"]))
+    def _take(self, keep: Keep) -> None:
+        untaken = self._inbox.untaken
+        for _ in range(len(untaken)):
+            self._accept(keep, untaken[0], int(untaken[0]["epoch"]))
             untaken.popleft()
             self._looks.soon()
 
     def _look(self, keep: Keep, deadline: Deadline) -> Status | None:
         status = self._status(deadline)
         self.check_history()
-        found_own = self._read_log(keep, self._log, self._log.blocks(deadline=deadline))
-        logs: list[Log] = [self._log]
-        if status.parts > 1 or status.links or self._hear:
-            found_own |= self._look_at_others(keep, deadline)
-            logs.append(self._others)
+        if not self._only_own():
+            self._read_log(keep, self._log.blocks(deadline=deadline))
         end_epoch = self._last_end(status, deadline)
-        if end_epoch is not None and all(self._await_log(keep, log, end_epoch, deadline) for log in logs):
+        if end_epoch is not None and self._await_stream(keep, end_epoch) and self._await_log(keep, end_epoch):
             return status
-        if found_own and (listener := self._listener):
-            listener.reconnect()
         self._looks.later()
         return None
 
@@ -300,61 +263,47 @@ class Channel(PerProcess):
             if not status.state.final:
                 return None
             end_epoch = max(end_epoch, status.end_epoch)
+        if own.links or self._hear:  # A service outlives its callers.
+            cluster = self._transport.call("GetCluster", {}, deadline=deadline)
+            return max(end_epoch, int(cluster.get("verifiedEpoch", 0)))
         return end_epoch
 
-    def _look_at_others(self, keep: Keep, deadline: Deadline) -> bool:
-        """Their logs may have to be derived, and no push is taken meanwhile. So they get only the silence so far."""
-        if self._others_are_slow and self._looks.silent_s < _LAST_LOOK_S:
-            return False
-        log = self._others
-        blocks = log.blocks(deadline=Deadline(deadline.remaining(self._looks.silent_s)), takes_s=0)
-        self._others_are_slow = False
-        try:
-            return self._read_log(
-                keep, log, self._in_time(log, blocks, lambda: deadline.passed or self._pushes.untaken)
-            )
-        except TimeoutError:
-            self._others_are_slow = True
-            return False
+    def _await_stream(self, keep: Keep, through_epoch: int) -> bool:
+        patience = Deadline(_END_S)
+        while self._listener and not patience.passed:
+            reached = self._open_listener().through_epoch >= through_epoch
+            self._take(keep)
+            if reached:
+                return True
+            self._inbox.bell.wait(_TURN_S)
+        return not self._listener
 
-    def _await_log(self, keep: Keep, log: Log, through_epoch: int, deadline: Deadline) -> bool:
+    def _await_log(self, keep: Keep, through_epoch: int) -> bool:
         """Reads through an epoch, unless it takes long to be verified. The caller has a deadline to watch."""
-        blocks = log.blocks(through_epoch, deadline=Deadline(0), takes_s=0)
         try:
-            self._read_log(keep, log, self._in_time(log, blocks, lambda: deadline.passed))
+            if not self._only_own():
+                self._read_log(keep, self._log.blocks(through_epoch, deadline=Deadline(0), takes_s=0))
         except (TimeoutError, Unavailable):  # The next look finds out whether the cluster is down.
             return False
-        return log is self._log or log.through_epoch >= through_epoch or not deadline.passed
+        return True
 
-    def _in_time(self, log: Log, blocks: Iterator[Json], hurry: Callable[[], object]) -> Iterator[Json]:
-        """Another's log may be unread for hours back, so in a hurry only some of it is read."""
-        start = log.through_epoch
-        return blocks if log is self._log else takewhile(lambda _: log.through_epoch == start or not hurry(), blocks)
-
-    def _read_log(self, keep: Keep, log: Log, blocks: Iterable[Json]) -> bool:
-        """Says whether it found a new reply that should have been pushed."""
-        found_own = False
+    def _read_log(self, keep: Keep, blocks: Iterable[Json]) -> None:
         for block in blocks:
-            source = {"job": block["job"], "part": block.get("part", 0)}
-            if (source_of(source) == (self._job, self._part)) == (log is self._log):
-                for reply in (record["sent"] for record in block["records"]):
-                    if reply.get("address") and self._accept(keep, reply | source, int(block["epoch"])):
-                        found_own = found_own or self.is_own(reply)
-        return found_own
+            for reply in (record["sent"] for record in block["records"]):
+                if reply.get("address") and block.get("part", 0) == self._part:
+                    self._accept(keep, reply | {"job": self._job, "part": self._part}, int(block["epoch"]))
 
-    def _accept(self, keep: Keep, reply: Json, epoch: int) -> bool:
+    def _accept(self, keep: Keep, reply: Json, epoch: int) -> None:
         self.check_history()
         source, number = source_of(reply), int(reply["number"])
         if number <= self._last_numbers.get(source, 0):
-            return False
+            return
         self._sender.seen_epoch = max(self._sender.seen_epoch, epoch)
-        self.last_epoch = epoch
+        self.last_epoch = max(self.last_epoch, epoch)
         keep(reply, epoch)
         self._last_numbers[source] = number
-        if source == (self._job, self._part):
-            # Replies are numbered in order, so no earlier epoch has one that is still unread.
-            self._log.through_epoch = max(self._log.through_epoch, epoch - 1)
-        return True
+        if epoch - 1 > self._log.through_epoch and self._only_own():
+            self._log.through_epoch = epoch - 1  # A forked child goes on from there.
 
     def check_history(self) -> None:
         """After a recovery, the job may give the numbers of replies that were lost to new ones."""
@@ -362,16 +311,11 @@ class Channel(PerProcess):
 
 
 def source_of(reply: Json) -> Source:
-    return int(reply["job"]), reply.get("part", 0)
-
-
-def _previous(push: Json) -> int:
-    """No reply to its address lies between this number and its own."""
-    return int(push["number"]) - int(push.get("othersBefore", 0)) - 1
+    return reply["address"], int(reply["job"]), reply.get("part", 0)
 
 
 def _rest_others(newest: Listener) -> None:
-    """Closes the streams that have been idle for longest, if there are too many. The log has their replies."""
+    """Closes the streams that have been idle for longest, if there are too many. They keep their cursors."""
     listeners = [each for reference in _dispensable.valuerefs() if (each := reference()) and not each.stopped]
     for listener in sorted(listeners, key=lambda each: each.used_at)[:-_MAX_IDLE_LISTENERS]:
         if time.monotonic() - listener.used_at > _IDLE_S:

@@ -8,7 +8,6 @@ import socket
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
 from contextlib import suppress
 from queue import Empty, SimpleQueue
 
@@ -19,9 +18,11 @@ from ._transport import RETRYABLE, Attempts, Transport, read_frames
 from ._wire import Json
 from .errors import RepriseError, Unavailable
 
-# A stream is silent until a job replies. After this long it is opened afresh, in case its node is gone.
-_SILENCE_S = 60.0
+# A stream that misses its heartbeats for this long moves to the next node.
+_HEARTBEAT_MS, _SILENCE_S = 200, 2.0
 _RECHECK_S = 0.05
+# Behind so many replies that nobody has taken, the rest stay in the cluster.
+_MAX_UNTAKEN = 100_000
 
 
 class Bell:
@@ -39,22 +40,30 @@ class Bell:
             self._rings.get(timeout=seconds)
 
 
-class Listener:
-    """Passes on the replies pushed to one session, each with its ``address``. It may miss some, and repeat some."""
+class Inbox:
+    """The replies that have yet to be taken, each with its ``address``. None is missing, but some may be repeated."""
 
-    def __init__(
-        self, transport: Transport, session: str, jobs: Sequence[int], take: Callable[[list[Json]], None]
-    ) -> None:
-        self._request: Json = {"session": session, "jobs": jobs}
-        self._transport = transport
-        self._take = take
+    def __init__(self) -> None:
+        self.untaken: deque[Json] = deque()
+        self.bell = Bell()
+
+
+class Listener:
+    """Fills an inbox from a cursor on, whichever nodes fail."""
+
+    def __init__(self, transport: Transport, request: Json, cursor: str, inbox: Inbox) -> None:
+        self._request = request | {"heartbeatMs": _HEARTBEAT_MS}
+        self._transport, self._inbox = transport, inbox
         self._pid = os.getpid()
         self._opened = Bell()
         self._socket: socket.socket | None = None
-        self._failure: Exception | None = None
         self._closed = False
         self._address: str | None = None
-        self.session = session
+        self.session: str = request["session"]
+        self.cursor = cursor
+        self.through_epoch = 0
+        """Every reply up to and including this epoch has been put in the inbox."""
+        self.failure: Exception | None = None
         self.used_at = time.monotonic()
         threading.Thread(target=self._run, name="reprise-replies", daemon=True).start()
 
@@ -62,81 +71,65 @@ class Listener:
         """Waits until the stream is open, and returns how the job's log names this session."""
         while not self._address:
             self.used_at = time.monotonic()
-            if self._failure:
-                raise self._failure
+            if self.stopped:
+                raise self.failure or RepriseError("the connection is closed")
             self._opened.wait(_RECHECK_S)
         return self._address
 
-    def reconnect(self) -> None:
-        """Breaks the stream, so that it moves to the next node."""
+    def close(self) -> None:
+        self._closed = True
         # In a forked child, the socket is still the parent's.
         if (stream := self._socket) and os.getpid() == self._pid:
             break_off(stream)
 
-    def close(self) -> None:
-        self._closed = True
-        self.reconnect()
-
     @property
     def stopped(self) -> bool:
-        return self._closed or self._transport.closed or self._failure is not None
+        """One that is closed while it opens still fetches the cursor that its first message needs."""
+        return (self._closed and bool(self._address)) or self._transport.closed or self.failure is not None
 
     def _run(self) -> None:
-        failure: Exception = RepriseError("the connection is closed")
         while not self.stopped:
             try:
                 self._listen()
             except Exception as error:
+                # Once listening has begun, a receiver learns of an outage by itself, when it asks for the job's state.
                 if not (isinstance(error, Unavailable) and self._address):
-                    # Once listening has begun, the receiver meets the same failure when it reads the log.
-                    failure = error
-                    break
-        self._failure = failure
+                    self.failure = error
         self._opened.ring()
 
     def _listen(self) -> None:
         attempts = Attempts(self._transport, 0)
         while not self.stopped:
             try:
-                with self._transport.open_stream("Replies", self._request, attempts) as response:
+                request = self._request | {"cursor": self.cursor}
+                with self._transport.open_stream("Replies", request, attempts) as response:
                     self._read(response, attempts)
             except RETRYABLE as error:
                 if not self.stopped:
                     attempts.failed(error)
 
     def _read(self, response: httpx.Response, attempts: Attempts) -> None:
-        # The node has answered, so the short patience that applied until now can end.
         response.request.extensions["timeout"]["read"] = _SILENCE_S
         try:
-            for message in read_frames(response):
+            for count, message in enumerate(read_frames(response)):
+                self._take(message)
                 self._socket = response.extensions["socket"]
-                self._address = message.get("address", self._address)
-                self._opened.ring()
+                if count:  # A stream that fails as soon as it has opened must not be retried without a pause.
+                    attempts.progressed()
+                while len(self._inbox.untaken) > _MAX_UNTAKEN and not self.stopped:
+                    time.sleep(_RECHECK_S)
                 if self._closed:
                     return
-                if replies := message.get("replies"):
-                    self._take([reply | {"address": self._address} for reply in replies])
         finally:
-            if self._socket:
-                attempts.progressed()
             self._socket = None
 
-
-class Pushes:
-    """The pushed replies that have yet to be taken. ``peek`` sees each at once, on the listener's thread."""
-
-    # Pushes beyond this are dropped until the receiver takes some. It then finds them in the log.
-    _MAX_UNTAKEN = 100_000
-
-    def __init__(self, peek: Callable[[Json], None] | None) -> None:
-        self._peek = peek
-        self.untaken: deque[Json] = deque()
-        self.bell = Bell()
-
-    def add(self, replies: list[Json]) -> None:
-        if self._peek:
-            for reply in replies:
-                self._peek(reply)
-        if len(self.untaken) < self._MAX_UNTAKEN:
-            self.untaken.extend(replies)
-        self.bell.ring()
+    def _take(self, message: Json) -> None:
+        for reply in (replies := message.get("replies", ())):
+            reply["address"] = message["address"]
+        self._inbox.untaken.extend(replies)
+        self.cursor = message.get("cursor", self.cursor)
+        self.through_epoch = max(self.through_epoch, int(message.get("throughEpoch", 0)))
+        self._inbox.bell.ring()
+        if not self._address:
+            self._address = message["address"]
+            self._opened.ring()

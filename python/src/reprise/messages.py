@@ -48,7 +48,7 @@ class Connection(PerProcess, Portable):
 
     def _recipe(self) -> Recipe:
         channel = self._channel
-        return Connection, (self._transport, *self._place, channel.read_through, channel.recovery, self._hear)
+        return Connection, (self._transport, *self._place, channel.last_epoch, channel.recovery, self._hear)
 
     def _enter_process(self) -> None:
         self._asking = threading.RLock()
@@ -56,8 +56,7 @@ class Connection(PerProcess, Portable):
         self._series = 1
         self._sorting = threading.Lock()
         self._last_kept: defaultdict[Source, int] = defaultdict(int)
-        self._taken_ahead: set[tuple[Source, int]] = set()
-        self._ready: OrderedDict[tuple[Source, int], tuple[str, Reply]] = OrderedDict()
+        self._ready: OrderedDict[tuple[Source, int], Reply] = OrderedDict()
 
     def __enter__(self) -> Self:
         return self
@@ -66,7 +65,7 @@ class Connection(PerProcess, Portable):
         self.close()
 
     def close(self) -> None:
-        """Stops listening for pushes. The job is not told."""
+        """Stops listening. The job is not told."""
         self._channel.close()
 
     def send(self, value: object, *, key: int = 0, tag: int = 0) -> None:
@@ -113,17 +112,12 @@ class Connection(PerProcess, Portable):
     def _next(self, deadline: Deadline, question: Posted | None) -> Reply:
         def take() -> Reply | None:
             with self._sorting:
-                for (source, number), (address, reply) in self._ready.items():
-                    if question is None or address == question.address:
+                for (source, number), reply in self._ready.items():
+                    if question is None or source[0] == question.address:
                         # An interrupted _keep may not have.
                         self._last_kept[source] = max(self._last_kept[source], number)
                         del self._ready[source, number]
                         return reply
-                for pushed in self._channel.ahead(question.address) if question else ():
-                    source, number = source_of(pushed), int(pushed["number"])
-                    if number > self._last_kept[source] and (source, number) not in self._taken_ahead:
-                        self._taken_ahead.add((source, number))
-                        return _reply_of(pushed, int(pushed["epoch"]))
             return None
 
         if reply := self._channel.wait(take, self._keep, deadline, question):
@@ -133,12 +127,7 @@ class Connection(PerProcess, Portable):
     def _keep(self, reply: Json, epoch: int) -> None:
         source, number = source_of(reply), int(reply["number"])
         with self._sorting:
-            if self._channel.is_own(reply) and number > self._last_kept[source]:
-                if (source, number) not in self._taken_ahead:
-                    self._ready[source, number] = reply["address"], _reply_of(reply, epoch)
+            if number > self._last_kept[source]:
+                value, tag = decode_payload(reply.get("payload")), int(reply.get("tag", 0))
+                self._ready[source, number] = Reply(value, tag, epoch)
                 self._last_kept[source] = number
-                self._taken_ahead.discard((source, number))
-
-
-def _reply_of(sent: Json, epoch: int) -> Reply:
-    return Reply(decode_payload(sent.get("payload")), int(sent.get("tag", 0)), epoch)

@@ -162,7 +162,6 @@ _Receipts = dict[int, dict[int, Json]]
 
 
 def _note_receipt(receipts: _Receipts, reply: Json) -> None:
-    """Receipts need no order, so a pushed one counts at once, even while the log is behind."""
     if (of_batch := receipts.get(-int(reply.get("tag", 0)))) is not None:
         receipt = decode_payload(reply["payload"])
         of_batch[receipt["first"]] = receipt
@@ -292,11 +291,9 @@ class Session(Portable):
         self._receipts: _Receipts = {}
         self._partial: set[int] = set()
         """The tags of batches whose submission failed midway, and that are still to be cancelled."""
-        peek, only_own = partial(_note_receipt, self._receipts), partial(_only_own, self._open, reattached)
+        only_own = partial(_only_own, self._open, reattached)
         recovery = job._line.recovery if recovery is None else recovery
-        self._channel = Channel(
-            transport, job.id, 0, job._status_by, recovery, only_own=only_own, may_rest=True, peek=peek
-        )
+        self._channel = Channel(transport, job.id, 0, job._status_by, recovery, only_own=only_own, may_rest=True)
         self._closed = False
         self._entered_in = os.getpid()
         self.job = job

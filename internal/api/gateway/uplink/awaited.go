@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/gateway/tail"
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
@@ -30,7 +31,7 @@ type Awaited struct {
 	replies   []*reprisev1.Reply
 	missing   int
 	origin    Origin
-	account   Account
+	account   tail.Account
 	// bytes of replies have come, of which held are charged. err says why no more are kept.
 	bytes, held int
 	err         error
@@ -46,7 +47,7 @@ const (
 )
 
 // ErrTooMuch is the error of a call whose replies are too large together.
-var ErrTooMuch = fmt.Errorf("the messages are saved, but their replies pass %d MiB; repeat them in smaller requests, or read the job's log", listenerBytes>>20)
+var ErrTooMuch = fmt.Errorf("the messages are saved, but their replies pass %d MiB; repeat them in smaller requests, or read the job's log", tail.ReaderBytes>>20)
 
 type awaitedAt struct {
 	*Awaited
@@ -62,11 +63,8 @@ type awaiting struct {
 
 type mailbox struct{ open, idleRenewals int }
 
-// newMailbox has the actor tell the relays of one.
-type newMailbox uint64
-
 // Await starts to listen, and comes before the Offer. A reply can still be missed. Close must follow.
-func (u *Uplink) Await(questions []Question, account Account, origin Origin) *Awaited {
+func (u *Uplink) Await(questions []Question, account tail.Account, origin Origin) *Awaited {
 	all, address := &u.awaiting, model.Mailbox(questions[0].Address)
 	a := &Awaited{
 		Done: make(chan struct{}), all: all, questions: questions, replies: make([]*reprisev1.Reply, len(questions)), missing: len(questions),
@@ -87,7 +85,7 @@ func (u *Uplink) Await(questions []Question, account Account, origin Origin) *Aw
 	box.open, box.idleRenewals = box.open+1, 0
 	all.mu.Unlock()
 	if !known {
-		u.node.Post(u.self, newMailbox(address))
+		u.Hasten(address)
 	}
 	return a
 }
@@ -127,6 +125,12 @@ func (all *awaiting) replied(q Question, reply *reprisev1.Reply, origin Origin) 
 	}
 }
 
+func (all *awaiting) has(q Question) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.questions[q] != nil
+}
+
 // doubt sends those who wait for a reply to the log.
 func (all *awaiting) doubt(q Question) {
 	all.mu.Lock()
@@ -140,9 +144,9 @@ func (all *awaiting) doubt(q Question) {
 }
 
 func (a *Awaited) put(index int, reply *reprisev1.Reply) {
-	if a.bytes += sizeOf(reply); a.bytes > listenerBytes {
+	if a.bytes += tail.Size(reply); a.bytes > tail.ReaderBytes {
 		a.err = ErrTooMuch
-	} else if a.bytes > a.held+chargeStep {
+	} else if a.bytes > a.held+tail.ChargeStep {
 		if a.err = a.account.Hold(a.bytes - a.held); a.err == nil {
 			a.held = a.bytes
 		}

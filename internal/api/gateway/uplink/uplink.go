@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/reprise-grid/reprise/internal/api/gateway/tail"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
-	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
 )
@@ -23,6 +23,8 @@ const renewEvery = 500 * time.Millisecond
 type Uplink struct {
 	// Jobs follows the grid.
 	Jobs *Feed
+	// Replies has the latest replies to all sessions.
+	Replies tail.Tail
 
 	node     *live.Node
 	self     actor.Addr
@@ -32,7 +34,6 @@ type Uplink struct {
 	answered atomic.Int64
 	began    time.Time
 	awaiting awaiting
-	lanes    laneEpochs
 
 	departures departures
 }
@@ -46,13 +47,16 @@ func Start(node *live.Node, topology *journalpb.Topology, tokensChanged func()) 
 	node.Spawn(actor.PortGateway, func(env actor.Env) actor.Actor {
 		offers := producer.New(env, topology)
 		env.After(0, renew{})
-		return &carrier{uplink: u, env: env, router: offers.Router, offers: offers, replies: newListening(env, offers.Router, &u.awaiting)}
+		return &carrier{uplink: u, env: env, router: offers.Router, offers: offers, replies: newListening(env, offers.Router, &u.Replies, &u.awaiting)}
 	})
 	return u
 }
 
 // Topology returns the newest topology seen.
 func (u *Uplink) Topology() *journalpb.Topology { return u.topology.Load() }
+
+// Uptime returns how long the uplink has run.
+func (u *Uplink) Uptime() time.Duration { return time.Since(u.began) }
 
 // Learn takes a topology, if it is newer.
 func (u *Uplink) Learn(topology *journalpb.Topology) {
@@ -94,6 +98,9 @@ func (c *carrier) Receive(from actor.Addr, msg any) {
 	if from.Node.Role() != model.Journal {
 		return
 	}
+	if leader, ok := msg.(*meshpb.Leader); ok {
+		c.replies.noteLeader(from, leader)
+	}
 	if c.offers.Receive(from, msg) {
 		c.uplink.raise(c.router.Topology())
 		return
@@ -107,18 +114,10 @@ func (c *carrier) Receive(from actor.Addr, msg any) {
 		c.takeUpdate(from, m)
 	case *meshpb.WatchGrid:
 		c.adoptChild(from, m)
-	case *Listener:
-		c.replies.add(m)
-	case newMailbox:
-		c.replies.unannounced = append(c.replies.unannounced, uint64(m))
-	case *meshpb.Listening:
-		c.replies.confirm(from.Node, m)
-	case *meshpb.Outputs:
-		c.replies.pass(from.Node, m)
-	case *meshpb.Delivered:
-		c.replies.reach(m)
-	case *meshpb.Detour:
-		c.Receive(replies.Unwrap(m))
+	case announce:
+		c.replies.unannounced = append(c.replies.unannounced, m...)
+	case *meshpb.Replies:
+		c.replies.take(from, m)
 	}
 }
 

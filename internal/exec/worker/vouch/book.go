@@ -1,7 +1,7 @@
 // Package vouch is a copy's side of its leader's gate. It keeps the replies and crossings that the cells have sent, and says
 // which marks and bodies to send when. It reads no clock and sends nothing itself.
 //
-// An output keeps its body until it is done: stamped in its lane, or delivered to its listeners. It keeps its mark until the journal
+// A reply is kept until the journal calls its epoch delivered. A crossing keeps its body until it is stamped, and its mark until the journal
 // says so of its whole epoch, since another copy may have missed that news, and then needs a second voice before the next leader.
 package vouch
 
@@ -33,8 +33,8 @@ type Book struct {
 	byID  map[gate.StreamID]*stream
 	// streams are in the order of their first outputs, and due are those with something to send.
 	streams, due []*stream
-	// The book has no crossing through settled, and no reply through after. The present leader needs no reply through covered, and has said that those through delivered are.
-	settled, after, covered, delivered model.Epoch
+	// The book has no crossing through settled, and no reply through after. The present leader needs no reply through covered.
+	settled, after, covered model.Epoch
 
 	load load
 	// These are the bytes in memory.
@@ -106,7 +106,7 @@ func (b *Book) SetTerm(term uint64) {
 	if term == b.term {
 		return
 	}
-	b.term, b.covered, b.delivered = term, 0, 0
+	b.term, b.covered = term, 0
 	for _, s := range b.streams {
 		for i := s.done; s.Channel == gate.Replies && i < s.passed; i++ {
 			b.load.add(s.StreamID, s.outputs[i].weight)
@@ -121,7 +121,7 @@ func (b *Book) Hear(m *meshpb.Passed, now time.Duration) {
 	if m.Term != b.term {
 		return
 	}
-	b.covered, b.delivered = max(b.covered, model.Epoch(m.Covered)), max(b.delivered, model.Epoch(m.Delivered))
+	b.covered = max(b.covered, model.Epoch(m.Covered))
 	for _, news := range m.Streams {
 		s := b.byID[gate.StreamID{Cell: model.CellID(news.Cell), Channel: news.Channel}]
 		if s == nil {
@@ -196,7 +196,6 @@ func (b *Book) Forget(settled, delivered model.Epoch) {
 		n := s.countThrough(b.settled)
 		if s.Channel == gate.Replies {
 			b.pass(s, s.countThrough(b.covered))
-			b.finish(s, s.countThrough(b.delivered))
 			n = s.countThrough(b.after)
 			b.replyBytes -= n * markBytes
 		}

@@ -48,6 +48,8 @@ type trial struct {
 	offered [][]byte
 	saved   uint64
 	relayed []model.Epoch
+	// confirmed is the gate's word of how far it had come, when the listener last had all.
+	confirmed model.Epoch
 
 	// The journal has these, and the listener has had these replies, or word of their loss.
 	stamped, settled, delivered model.Epoch
@@ -119,8 +121,8 @@ func (t *trial) turnOfLeader() {
 	}
 	passed := t.gate.Drain()
 	t.offered = append(t.offered, passed.Crossings...)
-	for _, reply := range passed.Outputs {
-		if reply.OthersBefore = 0; reply.Epoch > epochs || !proto.Equal(reply, replyOf(model.Epoch(reply.Epoch))) {
+	for _, reply := range passed.Replies {
+		if reply.Epoch > epochs || !proto.Equal(reply, replyOf(model.Epoch(reply.Epoch))) {
 			t.wrong = fmt.Errorf("a wrong reply has passed: %v", reply)
 			return
 		}
@@ -134,11 +136,11 @@ func (t *trial) turnOfLeader() {
 		t.stamped, t.saved = max(t.stamped, in.Epoch), t.saved+1
 		t.gate.Stamped(cell.Lane(), t.saved)
 	}
-	if round, _ := t.gate.EndRound(); t.IntN(4) == 0 {
+	if t.IntN(4) == 0 {
 		for _, epoch := range t.relayed {
 			t.heard[epoch] = true
 		}
-		t.gate.Cleared(round)
+		t.confirmed = t.gate.Covered()
 	}
 	answer := t.gate.Answer(cell.Shard())
 	var said []model.Epoch
@@ -158,7 +160,7 @@ func (t *trial) journal(settled model.Epoch) {
 			t.gate.Cover(worker, shard, &meshpb.Coverage{Term: t.term, Through: epochs})
 		}
 	}
-	t.settled, t.delivered = max(t.settled, settled), min(t.gate.Delivered(), epochs)
+	t.settled, t.delivered = max(t.settled, settled), max(t.delivered, min(t.confirmed, epochs))
 	if t.settled > t.stamped || slices.Contains(t.heard[1:t.delivered+1], false) {
 		t.wrong = fmt.Errorf("settled %d and delivered %d, but stamped %d and heard %v", t.settled, t.delivered, t.stamped, t.heard)
 	}
@@ -210,7 +212,7 @@ func TestEveryOutputTakesEffectUnchangedThroughLossesElectionsRestartsAndFlipped
 func TestPlantedBugsAreNoticed(t *testing.T) {
 	for name, plant := range map[string]func(*trial, *meshpb.Vouch){
 		"one worker counts twice":                    func(t *trial, m *meshpb.Vouch) { t.gate.Take(9, m) },
-		"replies count as delivered once they pass":  func(t *trial, _ *meshpb.Vouch) { t.gate.Cleared(1 << 60) },
+		"replies count as delivered once they pass":  func(t *trial, _ *meshpb.Vouch) { t.confirmed = t.gate.Covered() },
 		"a copy forgets its marks with their stamps": func(t *trial, _ *meshpb.Vouch) { t.copies[0].Forget(t.copies[0].stamped, 0) },
 	} {
 		seed := uint64(0)

@@ -20,8 +20,15 @@ type Commands struct {
 	sweeps        int
 }
 
+// EncodeCommand returns the body for which a copy vouches.
+func EncodeCommand(out *meshpb.Output) []byte {
+	return model.Marshal(&meshpb.Command{
+		Address: out.Address, Cell: out.Cell, Epoch: out.Epoch, Reservation: out.Reservation, Number: out.Number, Tag: out.Tag, Payload: out.Payload,
+	})
+}
+
 // Take counts a worker's word for some encoded commands, and returns those that another worker has sent too.
-func (c *Commands) Take(worker model.NodeID, bodies [][]byte) (passed []*meshpb.Output) {
+func (c *Commands) Take(worker model.NodeID, bodies [][]byte) (passed []*meshpb.Command) {
 	for _, body := range bodies {
 		mark := Mark(body)
 		if cmp.Or(c.recent[mark], c.older[mark], worker) == worker {
@@ -33,7 +40,7 @@ func (c *Commands) Take(worker model.NodeID, bodies [][]byte) (passed []*meshpb.
 		}
 		delete(c.recent, mark)
 		delete(c.older, mark)
-		if command := new(meshpb.Output); proto.Unmarshal(body, command) == nil && command.Reservation != 0 {
+		if command := new(meshpb.Command); proto.Unmarshal(body, command) == nil {
 			passed = append(passed, command)
 		}
 	}

@@ -5,8 +5,8 @@
 //
 //  1. Give it only vouches whose causes are committed. That holds because copies are fed only committed entries.
 //  2. Offer the crossings that Drain returns to their lanes, in order, and call Stamped as those save them.
-//  3. Give the replies and commands to its relay, with any loss that Abandon reports, and call Cleared as the relay lets go.
-//  4. Send each Answer to the shard's copies, and journal Delivered.
+//  3. Send the commands to their agents, and give the replies to its relay, with Covered and what Abandon has given up.
+//  4. Send each Answer to the shard's copies, and journal the epoch that the relay calls delivered.
 //
 // A Gate holds nothing that must last. Copies keep each output's mark until the journal says that its epoch is settled or
 // delivered, and vouch again to each new leader. So an output may pass once in each term, and receivers drop repeats by their numbers.

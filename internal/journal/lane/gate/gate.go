@@ -47,10 +47,7 @@ type Gate struct {
 	ways     map[model.LaneID]*way
 	// waitingBytes are those of the bodies in streams.
 	waitingBytes int
-	// round counts the calls of EndRound, and handed says that this one has had a reply or a loss.
-	round  uint64
-	handed bool
-	out    Effects
+	out          Effects
 }
 
 type shard struct {
@@ -78,8 +75,8 @@ type sentCrossing struct {
 type Effects struct {
 	// Crossings are packed inputs.
 	Crossings [][]byte
-	// Outputs are replies and commands.
-	Outputs []*meshpb.Output
+	Replies   []*meshpb.Output
+	Commands  []*meshpb.Command
 }
 
 // New returns the gate of a term that begins with the lane's replies delivered through an epoch.
@@ -93,7 +90,7 @@ func New(term uint64, delivered model.Epoch) *Gate {
 
 // Take counts a worker's word. What it meant for another term counts only for commands.
 func (g *Gate) Take(worker model.NodeID, m *meshpb.Vouch) {
-	g.out.Outputs = append(g.out.Outputs, g.commands.Take(worker, m.Commands)...)
+	g.out.Commands = append(g.out.Commands, g.commands.Take(worker, m.Commands)...)
 	if !g.Cover(worker, m.Shard, m.Coverage) {
 		return
 	}
@@ -152,7 +149,7 @@ func (g *Gate) advance(s *stream) {
 			return
 		}
 		if g.waitingBytes -= s.skipTo(s.passed + 1); s.Channel == Replies {
-			g.passReply(s.Cell.Shard(), body, assurance)
+			g.passReply(body, assurance)
 		} else {
 			g.passCrossing(s, body)
 		}
@@ -212,7 +209,7 @@ func (g *Gate) Answer(shard int) *meshpb.Passed {
 	if len(of.news) == 0 {
 		return nil
 	}
-	m := &meshpb.Passed{Term: g.term, Covered: uint64(of.delivery.covered), Delivered: uint64(of.delivery.delivered())}
+	m := &meshpb.Passed{Term: g.term, Covered: uint64(of.delivery.covered)}
 	for _, s := range of.news {
 		s.announced, m.Streams = false, append(m.Streams, s.describe())
 	}

@@ -78,21 +78,17 @@ func TestAReplyPromisesNoMoreThanBothVotersDo(t *testing.T) {
 		assurance := Assurance(out)
 		return with(runOf(1, string(model.Marshal(out))), func(r *meshpb.Run) { r.Channel, r.Assurances = Replies, []uint64{assurance} })
 	}
-	out := tell(New(term, 0), word{1, reply(&meshpb.Output{Address: session, OthersBefore: 9})}, word{2, reply(&meshpb.Output{Address: session, OthersBefore: 2})})
-	if len(out.Outputs) != 1 || out.Outputs[0].OthersBefore != 2 {
-		t.Errorf("got %v", out.Outputs)
-	}
 	own := model.OwnAddress(session, 0, 1)
 	for _, doubtful := range []bool{false, true} {
-		out = tell(New(term, 0), word{1, reply(&meshpb.Output{Address: own})}, word{2, reply(&meshpb.Output{Address: own, Doubtful: doubtful})})
-		if len(out.Outputs) != 1 || out.Outputs[0].Doubtful != doubtful {
-			t.Errorf("with one copy in doubt (%t), got %v", doubtful, out.Outputs)
+		out := tell(New(term, 0), word{1, reply(&meshpb.Output{Address: own})}, word{2, reply(&meshpb.Output{Address: own, Doubtful: doubtful})})
+		if len(out.Replies) != 1 || out.Replies[0].Doubtful != doubtful {
+			t.Errorf("with one copy in doubt (%t), got %v", doubtful, out.Replies)
 		}
 	}
 }
 
 func TestACommandNeedsTwoWorkersEachTimeThatItPasses(t *testing.T) {
-	right, wrong := model.Marshal(&meshpb.Output{Reservation: 1, Number: 1}), model.Marshal(&meshpb.Output{Reservation: 1, Number: 1, Address: 1})
+	right, wrong := EncodeCommand(&meshpb.Output{Reservation: 1, Number: 1}), EncodeCommand(&meshpb.Output{Reservation: 1, Number: 1, Address: 1})
 	var c Commands
 	for i, step := range []struct {
 		worker model.NodeID
@@ -129,7 +125,7 @@ func TestALaneThatIsDownFillsNoMoreThanItsBounds(t *testing.T) {
 	}
 }
 
-func TestRepliesCountAsDeliveredOnTwoWorkersWordAndTheRelays(t *testing.T) {
+func TestRepliesCountAsCoveredOnTwoWorkersWord(t *testing.T) {
 	g := New(term, 10)
 	cover := func(worker model.NodeID, term, after, through uint64) {
 		for shard := range uint32(model.ShardsPerLane) {
@@ -144,22 +140,19 @@ func TestRepliesCountAsDeliveredOnTwoWorkersWordAndTheRelays(t *testing.T) {
 	}
 	cover(1, term, 10, 90)
 	cover(2, term-1, 10, 90)
-	want("on one worker's word", g.Delivered(), 10)
+	want("on one worker's word", g.Covered(), 10)
 	cover(2, term, 10, 20)
-	want("on two workers'", g.Delivered(), 20)
+	want("on two workers'", g.Covered(), 20)
 
 	cover(2, term, 30, 40)
-	want("once the second has started again", g.Delivered(), 20)
+	want("once the second has started again", g.Covered(), 20)
 	want("given up while a third may speak", g.Abandon(0, 3, 100), 0)
 	want("given up beyond the lane's epoch", g.Abandon(0, 2, 25), 0)
 	for shard := range model.ShardsPerLane {
 		want("given up", g.Abandon(shard, 2, 100), 30)
 	}
 	cover(2, term, 30, 40)
-	want("before the loss is told", g.Delivered(), 20)
-	round, _ := g.EndRound()
-	g.Cleared(round)
-	want("afterwards", g.Delivered(), 40)
+	want("afterwards", g.Covered(), 40)
 }
 
 // The first copy has a reply of epoch 5. The second has lost it, and says that all have passed. The third began after epoch 8.

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
@@ -54,4 +56,47 @@ func (s *Session) delivery(ctx context.Context, job, latest uint64) (delivered u
 		})
 	}
 	return delivered, err
+}
+
+// readEarlier gives a resumed session what some jobs replied before its stream began.
+func (s *Session) readEarlier(ids ...uint64) {
+	if !s.resumed || len(ids) == 0 {
+		return
+	}
+	var jobs []*reprisev1.ReadRepliesRequest_Job
+	for _, id := range ids {
+		jobs = append(jobs, &reprisev1.ReadRepliesRequest_Job{Id: id})
+	}
+	s.tasks.Go(func() {
+		s.readingEarlier.Lock()
+		defer s.readingEarlier.Unlock()
+		if err := s.readReplies(s.ctx, jobs, 0, func(reply *reprisev1.Reply) { s.pass([]*reprisev1.Reply{reply}) }); err != nil {
+			s.close(fmt.Errorf("earlier replies cannot be read from the jobs' logs: %w", err))
+		}
+	})
+}
+
+// readReplies yields from the logs what the session hears of some jobs and their services, through an epoch,
+// or with 0, through the one that is open. It may repeat some.
+func (s *Session) readReplies(ctx context.Context, jobs []*reprisev1.ReadRepliesRequest_Job, through uint64, yield func(*reprisev1.Reply)) error {
+	const jobsPerRead = 1024
+	for some := range slices.Chunk(jobs, jobsPerRead) {
+		var read uint64
+		rest := func() *reprisev1.ReadRepliesRequest {
+			for _, job := range some {
+				job.AfterEpoch = max(job.AfterEpoch, read)
+			}
+			return &reprisev1.ReadRepliesRequest{Sessions: []string{s.name}, Jobs: some, ThroughEpoch: through, ThroughNow: through == 0}
+		}
+		if err := streamFrom(ctx, s.client, API.ReadReplies, rest, (*reprisev1.RepliesResponse).GetThroughEpoch, func(response *reprisev1.RepliesResponse) error {
+			for _, reply := range response.Replies {
+				yield(reply)
+			}
+			read = max(read, response.ThroughEpoch)
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,0 +1,90 @@
+package uplink
+
+import (
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/api/gateway/tail"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
+	"github.com/reprise-grid/reprise/internal/journal/replies"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+// A lane whose relay has been silent for silentAfter is asked who leads it. If it then has a leader for cutAfter, this node is cut off from that one.
+const silentAfter, cutAfter = time.Second, 1500 * time.Millisecond
+
+// listening fills the tail, and gives calls the replies that they wait for.
+type listening struct {
+	env      actor.Env
+	router   *producer.Router
+	cursor   *replies.Cursor
+	tail     *tail.Tail
+	awaiting *awaiting
+	// unannounced holds the addresses to send to the relays at the next flush.
+	unannounced []uint64
+	silences    map[model.LaneID]silence
+}
+
+// silence began with a relay's last message. From ledFrom to ledAt, the lane's replicas have kept naming a leader all the same.
+type silence struct{ since, ledFrom, ledAt time.Duration }
+
+// announce has the actor tell the relays of some addresses.
+type announce []uint64
+
+// Hasten has the replies to some addresses sent here at once, for as long as they have a reader or a call.
+func (u *Uplink) Hasten(addresses ...uint64) { u.node.Post(u.self, announce(addresses)) }
+
+func newListening(env actor.Env, router *producer.Router, tail *tail.Tail, awaiting *awaiting) *listening {
+	return &listening{env: env, router: router, cursor: replies.NewCursor(env), tail: tail, awaiting: awaiting, silences: map[model.LaneID]silence{}}
+}
+
+func (l *listening) renew() {
+	l.cursor.Listen(l.router.Topology(), &meshpb.Listen{Addresses: l.awaiting.renew(l.tail.Addresses())})
+	for lane := model.LaneID(1); int(lane) < len(l.router.Topology().Lanes); lane++ {
+		if l.env.Uptime()-l.silences[lane].since > silentAfter {
+			l.router.Suspect(lane)
+		}
+	}
+}
+
+func (l *listening) flush() {
+	if len(l.unannounced) > 0 {
+		l.cursor.Listen(l.router.Topology(), &meshpb.Listen{Addresses: l.unannounced, More: true})
+		l.unannounced = nil
+	}
+}
+
+// noteLeader tells a cut link, which clients escape at another node, from a lane that is down, which must end no stream.
+func (l *listening) noteLeader(from actor.Addr, m *meshpb.Leader) {
+	lane, _ := from.Port.Lane()
+	now, s := l.env.Uptime(), l.silences[lane]
+	if lane == model.ControlLane || m.Node == 0 || model.NodeID(m.Node) == from.Node || now-s.since <= silentAfter {
+		return
+	}
+	if now-s.ledAt > silentAfter {
+		s.ledFrom = now
+	}
+	if s.ledAt = now; now-s.ledFrom >= cutAfter {
+		l.tail.Interrupt()
+	}
+	l.silences[lane] = s
+}
+
+func (l *listening) take(from actor.Addr, m *meshpb.Replies) {
+	step, inTurn := l.cursor.Take(from, m)
+	if !inTurn {
+		return
+	}
+	l.silences[model.LaneID(m.Lane)] = silence{since: l.env.Uptime()}
+	l.tail.Add(m, step)
+	for r := range replies.All(step.Packed) {
+		switch q := (Question{uint64(r.Cell.Job()), r.Address}); {
+		case !model.IsOwnAddress(r.Address):
+		case r.Flags&(replies.Doubtful|replies.Omitted) != 0:
+			l.awaiting.doubt(q)
+		case l.awaiting.has(q):
+			l.awaiting.replied(q, tail.Public(&r), PushedOrLogged)
+		}
+	}
+}

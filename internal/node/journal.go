@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/exec/gridhost"
 	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -50,12 +51,12 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	settings.Recovered, settings.ClockID = recovery.Resumed(), o.clockID()
 	settings.Objection = o.objection(ctx, len(members.Topology().Lanes))
 	journal, err := server.Open(server.Config{
-		ID: o.ID, Topology: members.Topology(), Configured: o.seeds(), Disk: fs, Lanes: settings, TelemetryBytes: o.Cluster.TelemetryMiB << 20,
+		ID: o.ID, Topology: members.Topology(), Configured: o.seeds(), Disk: fs, Lanes: settings,
 		OnTopology: func(topology *journalpb.Topology) {
 			members.Adopt(topology)
 			o.identity.NoteTopology(topology)
 		},
-		ContainsPanics: true,
+		HostGrid: (&gridhost.Spawner{TelemetryBytes: o.Cluster.TelemetryMiB << 20, ContainsPanics: true}).Spawn,
 	})
 	if err != nil {
 		return err

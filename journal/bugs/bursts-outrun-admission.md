@@ -7,7 +7,7 @@ names. 1,500 jobs of 256 parts killed the workers, and so did 811 different prog
 
 **Cause.** Admission knew only what workers had weighed, a second or so late. That left out programs, a part's fixed cost, and all that journal nodes hold.
 
-**Fix.** The control lane's leader charges each submission as it admits it (`lane/intake.go`), and refuses with "no room" before saving, so no rule changes.
+**Fix.** The control lane's leader charges each submission as it admits it (`lane/control/intake.go`), and refuses with "no room" before saving, so no rule changes.
 
 | Charged | Against | Until |
 |---|---|---|

@@ -20,6 +20,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/device/simulated"
+	"github.com/reprise-grid/reprise/internal/exec/gridhost"
 	"github.com/reprise-grid/reprise/internal/exec/worker"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -126,7 +127,7 @@ func (c *testCluster) startNode(id pki.Identity, listener net.Listener) (*live.N
 
 func (c *testCluster) startJournal(id model.NodeID, meshPort, apiPort net.Listener) {
 	fs := disk.NewMem(1)
-	journal := must(server.Open(server.Config{ID: id, Topology: c.topology, Disk: fs}))
+	journal := must(server.Open(server.Config{ID: id, Topology: c.topology, Disk: fs, HostGrid: new(gridhost.Spawner).Spawn}))
 	mesh, credentials := c.startNode(pki.Identity{Node: id}, meshPort)
 	mesh.Spawn(actor.PortMain, journal.Start)
 	history := must(keeper.Start(keeper.Config{

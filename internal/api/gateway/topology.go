@@ -17,7 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/journal/lane"
+	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
 )
@@ -41,7 +41,7 @@ func (g *Gateway) ChangeTopology(ctx context.Context, req *connect.Request[repri
 	}
 	wanted, pending, err := reshape.Step(current, status, req.Msg)
 	if err == nil && wanted != nil {
-		_, err = lane.NextTopology(current, wanted, 0)
+		_, err = logbook.NextTopology(current, wanted, 0)
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)

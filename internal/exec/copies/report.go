@@ -2,24 +2,13 @@ package copies
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/agreement"
 )
-
-// These stand in a report where a cell would, so that copies agree on more than their records.
-const (
-	// SentCell's digest begins with the sum of the marks of the epoch's crossings.
-	SentCell model.CellID = math.MaxUint64 - iota
-	// StateCell's digest is that of the shard's checkpoint.
-	StateCell
-)
-
-// IsCell reports whether a digest is that of a real cell's records, or the grid's.
-func IsCell(id model.CellID) bool { return id < StateCell }
 
 const (
 	// reportGap batches epochs into reports. It adds to the lag of hashes and
@@ -117,7 +106,7 @@ func (r *reporter) close(through model.Epoch) {
 	closed := min(int(through-r.through), len(r.marks))
 	for i, marks := range r.marks[:closed] {
 		if marks != 0 {
-			sent := model.CellDigest{Epoch: r.through + 1 + model.Epoch(i), Cell: SentCell}
+			sent := model.CellDigest{Epoch: r.through + 1 + model.Epoch(i), Cell: agreement.SentCell}
 			binary.LittleEndian.PutUint64(sent.Digest[:], marks)
 			r.open = append(r.open, sent)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/agreement"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/packs"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -105,7 +106,7 @@ type Outbox interface {
 func (f *Subscriber) AddHashedCheckpoint(state stored.Bytes, stateHash uint64, outbox Outbox) {
 	u := &f.uploads
 	c := u.cuts[0]
-	digest, sums := model.CellDigest{Epoch: c.epoch, Cell: StateCell}, packs.Sums{State: stateHash}
+	digest, sums := model.CellDigest{Epoch: c.epoch, Cell: agreement.StateCell}, packs.Sums{State: stateHash}
 	var crossings stored.Bytes = stored.Memory(nil)
 	if outbox != nil {
 		sums.Outbox, crossings = outbox.Save(state != nil)
@@ -120,11 +121,6 @@ func (f *Subscriber) AddHashedCheckpoint(state stored.Bytes, stateHash uint64, o
 	if len(u.saved) > ledger.HeldCheckpoints {
 		u.saved = slices.Delete(u.saved, 0, 1)
 	}
-}
-
-// StateOf returns what a report's digest of StateCell says about a shard.
-func StateOf(shard int, d model.CellDigest) *journalpb.StateDigest {
-	return &journalpb.StateDigest{Shard: uint32(shard), Epoch: uint64(d.Epoch), Digest: binary.BigEndian.Uint64(d.Digest[:]), Whole: true}
 }
 
 func (u *uploads) isAgreed(c checkpoint) bool {

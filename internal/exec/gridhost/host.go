@@ -16,6 +16,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/cache"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
+	"github.com/reprise-grid/reprise/internal/journal/lane/clock"
+	"github.com/reprise-grid/reprise/internal/journal/lane/control"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -95,7 +97,7 @@ func (h *Host) receive(from actor.Addr, msg any) {
 	case lane.Leadership:
 		h.leader, h.unvouched = m.Leader, m.Unvouched
 		h.watchJobs()
-	case lane.AskFirstWindow:
+	case clock.AskFirstWindow:
 		h.tellFirstWindow()
 	case lane.BarrierPassed:
 		h.queries.passed(m)
@@ -160,10 +162,10 @@ func (h *Host) tick() {
 	if h.subscriber.Restored() {
 		h.upload()
 		h.reportSilentAgents()
-		h.toOwnLane(lane.Congested(h.markers.congested()))
-		h.toOwnLane(lane.GridAt(h.seal.Epoch))
+		h.toOwnLane(control.Congested(h.markers.congested()))
+		h.toOwnLane(control.GridAt(h.seal.Epoch))
 		if h.leading() {
-			h.toOwnLane(lane.LiveJobs(h.live.owners.Clone()))
+			h.toOwnLane(control.LiveJobs(h.live.owners.Clone()))
 		}
 	}
 }
@@ -195,7 +197,7 @@ func (h *Host) Advance(seal model.Seal, _ *model.Input) error {
 	h.markers.add(seal, h.grid.Decide(seal))
 	h.pushMarkers()
 	if hadInputs {
-		h.toOwnLane(lane.GridAt(seal.Epoch))
+		h.toOwnLane(control.GridAt(seal.Epoch))
 	}
 	outcome := h.grid.Report()
 	h.pushSchedules(outcome.Schedules)

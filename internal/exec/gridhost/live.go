@@ -4,7 +4,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/journal/lane"
+	"github.com/reprise-grid/reprise/internal/journal/lane/control"
 	"github.com/reprise-grid/reprise/internal/platform/fair"
 )
 
@@ -38,7 +38,7 @@ func (l *liveJobs) note(g *grid.Grid, jobs []*reprisev1.Job) {
 		if g.Rules().DropsLargeArguments() {
 			kept = grid.Abridge(job)
 		}
-		l.bytes[job.Id] = lane.JobBytes(job.Spec) + 2*int64(grid.Bulk(kept))
+		l.bytes[job.Id] = control.JobBytes(job.Spec) + 2*int64(grid.Bulk(kept))
 		l.owners.Add(job.Owner, l.bytes[job.Id])
 	}
 }

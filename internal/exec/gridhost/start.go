@@ -1,9 +1,9 @@
 package gridhost
 
-import "github.com/reprise-grid/reprise/internal/journal/lane"
+import "github.com/reprise-grid/reprise/internal/journal/lane/clock"
 
 func (h *Host) tellFirstWindow() {
 	if h.subscriber.Restored() {
-		h.toOwnLane(lane.FirstWindow{Epoch: h.seal.Epoch, Start: h.grid.FirstWindow()})
+		h.toOwnLane(clock.FirstWindow{Epoch: h.seal.Epoch, Start: h.grid.FirstWindow()})
 	}
 }

@@ -16,10 +16,10 @@ type askers map[actor.Addr]bool
 // announceLead tells producers of a new leader, even those with nothing to send. Otherwise
 // each step of a route would try the old leader, and wait for its silence in turn.
 func (l *Lane) announceLead() {
-	for _, node := range l.Topology.Nodes {
+	for _, node := range l.log.Topology.Nodes {
 		l.askers[actor.Addr{Node: model.NodeID(node.Id), Port: actor.PortGateway}] = true
 	}
-	news := &meshpb.Leader{Node: uint32(l.env.Self().Node), Term: l.raft.Term()}
+	news := &meshpb.Leader{Node: uint32(l.env.Self().Node), Term: l.log.Raft.Term()}
 	inOrder := func(a, b actor.Addr) int { return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Port, b.Port)) }
 	for _, asker := range slices.SortedFunc(maps.Keys(l.askers), inOrder) {
 		l.env.Send(asker, news)

@@ -78,17 +78,24 @@ func (l *Lane) takeBypass(from actor.Addr, m *meshpb.Bypass) {
 	case receiver != l.env.Self().Node:
 		l.env.Send(actor.Addr{Node: receiver, Port: l.env.Self().Port}, m)
 	case l.leader != nil:
-		l.leader.via[sender] = from
-		l.leader.offered(sender, m.GetOffer())
+		l.leader.answers.via[sender] = from
+		l.leader.duties.Desk().Receive(sender, m.GetOffer())
 	}
 }
 
-// reply answers an offer by the way that its sender's latest came.
-func (l *leader) reply(to actor.Addr, msg any) {
+// returnWays is the Env through which a leader answers offers: each by the way that its sender's latest came.
+type returnWays struct {
+	actor.Env
+	// via holds the replica through which another lane's leader reaches this one, if it needs a bypass.
+	via map[actor.Addr]actor.Addr
+}
+
+// Send implements actor.Env.
+func (r returnWays) Send(to actor.Addr, msg any) {
 	reply, isReply := msg.(*meshpb.OfferReply)
-	if via, bypassed := l.via[to]; bypassed && isReply {
+	if via, bypassed := r.via[to]; bypassed && isReply {
 		lane, _ := to.Port.Lane()
-		to, msg = via, &meshpb.Bypass{Sender: uint32(to.Node), Lane: uint32(lane), Receiver: uint32(l.env.Self().Node), Kind: &meshpb.Bypass_Reply{Reply: reply}}
+		to, msg = via, &meshpb.Bypass{Sender: uint32(to.Node), Lane: uint32(lane), Receiver: uint32(r.Self().Node), Kind: &meshpb.Bypass_Reply{Reply: reply}}
 	}
-	l.env.Send(to, msg)
+	r.Env.Send(to, msg)
 }

@@ -5,6 +5,16 @@
 // copies agree on, and places copies on workers. All that a data lane's cells send leaves through its leader's [gate.Gate].
 // The leader offers the crossings that pass to their lanes, and gives replies and commands to its node's relay.
 //
+// The actor passes each message to one of its parts, which have a package each:
+//
+//   - logbook: the replica's log, and the entries that its leader proposes
+//   - admission: which offered inputs enter, and when
+//   - verify and agreement: the comparison of the copies' digests
+//   - control, with clock and balance: seals, hashes, room for jobs, and which workers serve which lane
+//   - crew and placement: which workers run which shards, and how well
+//   - gate: which outputs take effect
+//   - reach: which replica the workers and agents can reach
+//
 // What must be durable before what:
 //
 //   - An offer is confirmed, and an entry is fed to a copy, only once it is committed. So no output rests on an entry that may be lost.

@@ -14,8 +14,8 @@ func (d *dataDuties) askEnded() {
 	if d.ticks%askEndedTicks != 0 {
 		return
 	}
-	if jobs := d.streams.IdleJobs(); len(jobs) > 0 {
-		hosts := d.Topology.Lanes[model.ControlLane].Replicas
+	if jobs := d.writer.Streams.IdleJobs(); len(jobs) > 0 {
+		hosts := d.log.Topology.Lanes[model.ControlLane].Replicas
 		host := model.NodeID(hosts[d.ticks/askEndedTicks%len(hosts)])
 		query := &journalpb.Query{Kind: &journalpb.Query_EndedAmong{EndedAmong: &journalpb.JobList{Jobs: jobs}}}
 		d.env.Send(actor.Addr{Node: host, Port: actor.PortGrid}, &meshpb.GridQuery{Query: query})
@@ -25,7 +25,7 @@ func (d *dataDuties) askEnded() {
 // forgetEnded journals the answer, so that every replica forgets the same streams at the same entry.
 func (d *dataDuties) forgetEnded(from actor.Addr, ended *journalpb.JobList) {
 	if from.Node.Role() == model.Journal && len(ended.GetJobs()) > 0 {
-		d.streams.ForgetEnded(ended.Jobs)
-		d.record(model.KindEnded, ended)
+		d.writer.Streams.ForgetEnded(ended.Jobs)
+		d.writer.Record(model.KindEnded, ended)
 	}
 }

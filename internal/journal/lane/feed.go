@@ -114,16 +114,16 @@ func (l *Lane) expireFeeds() {
 func (l *Lane) mayFeed(to actor.Addr) bool { return !l.unvouched || to.Node == l.env.Self().Node }
 
 func (l *Lane) findCheckpoint(from actor.Addr, m *meshpb.FindCheckpoint) {
-	if int(m.Shard) < l.ID.Shards() && l.mayFeed(from) {
+	if int(m.Shard) < l.log.Lane.Shards() && l.mayFeed(from) {
 		l.env.Send(from, &meshpb.FoundCheckpoint{
-			Session: m.Session, Checkpoint: l.ledger.Checkpoints[m.Shard], VerifiedEpoch: uint64(l.ledger.Verified), DeliveredEpoch: uint64(l.ledger.Delivered),
+			Session: m.Session, Checkpoint: l.log.Ledger.Checkpoints[m.Shard], VerifiedEpoch: uint64(l.log.Ledger.Verified), DeliveredEpoch: uint64(l.log.Ledger.Delivered),
 		})
 	}
 }
 
 func (l *Lane) subscribe(from actor.Addr, m *meshpb.Subscribe) {
 	f := &l.feeds
-	if int(m.Shard) >= l.ID.Shards() || m.Next == 0 {
+	if int(m.Shard) >= l.log.Lane.Shards() || m.Next == 0 {
 		return
 	}
 	f.remove(func(s *subscriber) bool { return s.addr == from && (s.session != m.Session || s.attempt < m.Attempt) })
@@ -146,7 +146,7 @@ func (l *Lane) feedEntry(index uint64, entry []byte) {
 	if !slices.ContainsFunc(l.feeds.subscribers, func(s *subscriber) bool { return s.live }) {
 		return
 	}
-	l.feeds.live.add(l.ID, index, entry)
+	l.feeds.live.add(l.log.Lane, index, entry)
 	for _, s := range l.feeds.subscribers {
 		if !s.live {
 			continue
@@ -171,21 +171,21 @@ func (l *Lane) sendFeeds() {
 			l.catchUp(s)
 		}
 		// The grid host must see every index, to know when a read barrier is behind it.
-		if s.owed || len(s.out.Inputs) > 0 || l.ID == model.ControlLane && s.out.Next > s.out.From {
+		if s.owed || len(s.out.Inputs) > 0 || l.log.Lane == model.ControlLane && s.out.Next > s.out.From {
 			l.sendFeed(s)
 		}
 	}
 }
 
 func (l *Lane) catchUp(s *subscriber) {
-	end := l.ledger.Index + 1
+	end := l.log.Ledger.Index + 1
 	if s.out.Next < end && end-s.out.Next <= nearEntries {
-		s.fill(l.ID, l.Log.Cached(l.ID, s.out.Next, end, 4*feedBytes))
+		s.fill(l.log.Lane, l.log.Store.Cached(l.log.Lane, s.out.Next, end, 4*feedBytes))
 	}
 	switch {
 	case s.out.Next < end:
 		s.reading = true
-		l.env.Send(l.local(actor.ReaderPort(l.ID)), &feedRead{of: s, shard: s.shard, from: s.out.Next, end: end})
+		l.env.Send(l.log.Local(actor.ReaderPort(l.log.Lane)), &feedRead{of: s, shard: s.shard, from: s.out.Next, end: end})
 	case s.out.Next == end:
 		l.feeds.setLive(s, true)
 	}
@@ -209,10 +209,10 @@ func (l *Lane) feedFromDisk(read *feedRead) {
 func (l *Lane) sendFeed(s *subscriber) {
 	out := s.out
 	out.Session, out.Attempt = s.session, s.attempt
-	out.VerifiedEpoch, out.SettledEpoch = uint64(l.ledger.Verified), uint64(l.ledger.Seal.Settled)
-	out.DeliveredEpoch = uint64(l.ledger.Delivered)
-	out.CheckpointEpoch = l.ledger.Checkpoints[s.shard].GetEpoch()
-	if states := l.ledger.States[s.shard]; len(states) > 0 && (s.owed || states[len(states)-1].Epoch != s.stateEpoch) {
+	out.VerifiedEpoch, out.SettledEpoch = uint64(l.log.Ledger.Verified), uint64(l.log.Ledger.Seal.Settled)
+	out.DeliveredEpoch = uint64(l.log.Ledger.Delivered)
+	out.CheckpointEpoch = l.log.Ledger.Checkpoints[s.shard].GetEpoch()
+	if states := l.log.Ledger.States[s.shard]; len(states) > 0 && (s.owed || states[len(states)-1].Epoch != s.stateEpoch) {
 		out.States, s.stateEpoch = states, states[len(states)-1].Epoch
 	}
 	s.usual = (s.usual + min(2*len(out.Inputs), feedBytes/16)) / 2

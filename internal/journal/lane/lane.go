@@ -8,7 +8,11 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/balance"
+	"github.com/reprise-grid/reprise/internal/journal/lane/control"
+	"github.com/reprise-grid/reprise/internal/journal/lane/crew"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
+	"github.com/reprise-grid/reprise/internal/journal/lane/reach"
 	"github.com/reprise-grid/reprise/internal/journal/replica"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/journal/witness"
@@ -39,13 +43,8 @@ type Settings struct {
 	Earlier uint32
 }
 
-// The defaults of Settings.
-const (
-	DefaultEpoch           = 10 * time.Millisecond
-	DefaultCheckpointEvery = 30 * time.Second
-	// At this load, a leader of five replicas would send more than a gigabit a second.
-	defaultCourierBytesPerS = 26 << 20
-)
+// At this load, a leader of five replicas would send more than a gigabit a second.
+const defaultCourierBytesPerS = 26 << 20
 
 // Config describes one replica.
 type Config struct {
@@ -63,21 +62,22 @@ type Config struct {
 
 // Lane is the actor at a LanePort.
 type Lane struct {
-	Config
-	env    actor.Env
-	raft   *replica.Group
-	ledger *ledger.Ledger
-	feeds  feeds
-	reach  reach
-	askers askers
-	vitals vitals
+	// config's topology is only the first. The log has the latest.
+	config  Config
+	env     actor.Env
+	log     *logbook.Log
+	feeds   feeds
+	links   *reach.Links
+	askers  askers
+	vitals  vitals
+	workers crew.Record
+	// standby is set in the control lane.
+	standby *control.Standby
 	// told are the checkpoints that the store of packs last heard of.
 	told []*journalpb.CheckpointRef
-	// ration is for the chunks that it admits on full disks. It outlasts a term.
-	ration wal.Ration
+
 	// leader is set while this replica leads.
-	leader      *leader
-	knownLeader model.NodeID
+	leader *leader
 	// unvouched keeps the replica's entries within the node; see [replica.Group.Vouched].
 	unvouched bool
 	// refusal is why it last gave up the lead over an entry that it could not save.
@@ -88,19 +88,6 @@ type Lane struct {
 	publishAt time.Duration
 	// wakeAt is the earliest wakeUp that is set, or 0.
 	wakeAt time.Duration
-
-	// What the control lane's replicas hear from others, so that any can take over at once.
-	clocks     wallClocks
-	roundTrips roundTrips
-	logical    logicalClock
-	sleep      sleep
-	reports    []*laneReport
-	meter      balance.Meter
-	// chainNews says that a report has come since the leader last tried to extend the hash chain.
-	chainNews bool
-	// congested is what the grid host last said; see Congested.
-	congested bool
-	gridAt    model.Epoch
 }
 
 type (
@@ -116,11 +103,15 @@ const (
 
 // New starts a replica from what the node's disk holds.
 func New(env actor.Env, cfg Config) *Lane {
-	l := &Lane{Config: cfg, env: env, reach: reach{}, askers: askers{}, clocks: wallClocks{}, roundTrips: roundTrips{}, unvouched: true}
-	l.ledger = l.loadLedger()
-	l.raft = replica.New(env, replica.Config{
-		Lane: cfg.ID, Log: cfg.Log, Founders: nodeIDs(cfg.Topology.Lanes[cfg.ID].Founders),
-		Applied: l.ledger.Index, Begun: cfg.Topology.Lanes[cfg.ID].Moved, Elder: cfg.Elder, Objection: cfg.Objection,
+	l := &Lane{config: cfg, env: env, askers: askers{}, unvouched: true}
+	l.log = &logbook.Log{Env: env, Lane: cfg.ID, Store: cfg.Log}
+	if l.links = reach.New(l.log); cfg.ID == model.ControlLane {
+		l.standby = control.NewStandby(l.log, cfg.ClockID)
+	}
+	l.log.Ledger = l.loadLedger()
+	l.log.Raft = replica.New(env, replica.Config{
+		Lane: cfg.ID, Log: cfg.Log, Founders: logbook.NodeIDs(cfg.Topology.Lanes[cfg.ID].Founders),
+		Applied: l.log.Ledger.Index, Begun: cfg.Topology.Lanes[cfg.ID].Moved, Elder: cfg.Elder, Objection: cfg.Objection,
 		Recovered: cfg.Recovered[cfg.ID],
 	}, l)
 	l.adopt(cfg.Topology)
@@ -133,32 +124,13 @@ func New(env actor.Env, cfg Config) *Lane {
 	return l
 }
 
-func nodeIDs(ids []uint32) []model.NodeID {
-	nodes := make([]model.NodeID, len(ids))
-	for i, id := range ids {
-		nodes[i] = model.NodeID(id)
-	}
-	return nodes
-}
-
-func (l *Lane) local(port actor.Port) actor.Addr {
-	return actor.Addr{Node: l.env.Self().Node, Port: port}
-}
-
-// toControlReplicas sends msg to that port on every replica of the control lane.
-func (l *Lane) toControlReplicas(port actor.Port, msg any) {
-	for _, node := range l.Topology.Lanes[model.ControlLane].Replicas {
-		l.env.Send(actor.Addr{Node: model.NodeID(node), Port: port}, msg)
-	}
-}
-
 func (l *Lane) adopt(topology *journalpb.Topology) {
-	l.Topology = topology
-	replicas := nodeIDs(topology.Lanes[l.ID].Replicas)
-	l.raft.SetMembers(replicas)
-	l.raft.SetPreferred(replicas[0])
-	l.raft.SetWitnesses(witness.Of(topology, l.Configured), topology.Version)
-	l.raft.UseCouriers(cmp.Or(l.CourierBytesPerS, defaultCourierBytesPerS))
+	l.log.Topology = topology
+	replicas := logbook.NodeIDs(topology.Lanes[l.log.Lane].Replicas)
+	l.log.Raft.SetMembers(replicas)
+	l.log.Raft.SetPreferred(replicas[0])
+	l.log.Raft.SetWitnesses(witness.Of(topology, l.config.Configured), topology.Version)
+	l.log.Raft.UseCouriers(cmp.Or(l.config.CourierBytesPerS, defaultCourierBytesPerS))
 	if l.told != nil { // The store has started.
 		l.tellRoles()
 	}
@@ -166,31 +138,30 @@ func (l *Lane) adopt(topology *journalpb.Topology) {
 
 // announceTopology tells the relay, which tells every lane of the node.
 func (l *Lane) announceTopology() {
-	if l.ledger.Topology != nil {
-		l.env.Send(l.local(actor.PortMain), l.ledger.Topology)
+	if l.log.Ledger.Topology != nil {
+		l.env.Send(l.log.Local(actor.PortMain), l.log.Ledger.Topology)
 	}
 }
 
 // Receive implements actor.Actor.
 func (l *Lane) Receive(from actor.Addr, msg any) {
-	if l.raft.Receive(from, msg) {
+	if l.log.Raft.Receive(from, msg) {
 		l.syncRole()
 		return
 	}
 	if from.Node == l.env.Self().Node && l.receiveLocal(from, msg) {
 		return
 	}
-	if m, ok := msg.(*meshpb.ClockSample); ok {
-		l.noteClock(from.Node, m)
+	if l.standby != nil && l.standby.Receive(from, msg) {
 		return
 	}
 	if from.Node.Role() != model.Agent && l.receiveFromNode(from, msg) {
 		return
 	}
 	if m, asks := msg.(*meshpb.WhoLeads); asks {
-		l.noteReach(from.Node, m.Unreached)
+		l.links.Note(from.Node, m.Unreached)
 	} else if l.leader != nil {
-		l.leader.receive(from, msg)
+		l.receiveAsLeader(from, msg)
 		return
 	}
 	switch m := msg.(type) {
@@ -200,13 +171,13 @@ func (l *Lane) Receive(from actor.Addr, msg any) {
 	case *meshpb.WhoLeads, *meshpb.Hello, *meshpb.Enlist, *meshpb.GetLaneStatus,
 		*meshpb.TakeCheckpoint, *meshpb.GetSealed, *meshpb.GetTime, *meshpb.SetTopology:
 		l.askers[from] = true
-		l.env.Send(from, &meshpb.Leader{Node: uint32(l.knownLeader), Term: l.raft.Term()})
+		l.env.Send(from, &meshpb.Leader{Node: uint32(l.log.Leader), Term: l.log.Raft.Term()})
 	}
 }
 
 func (l *Lane) notLeader(id uint64) *meshpb.OfferReply {
 	return &meshpb.OfferReply{
-		Id: id, Status: meshpb.OfferReply_STATUS_NOT_LEADER, Leader: uint32(l.knownLeader), Detail: l.waiting(),
+		Id: id, Status: meshpb.OfferReply_STATUS_NOT_LEADER, Leader: uint32(l.log.Leader), Detail: l.waiting(),
 	}
 }
 
@@ -215,12 +186,11 @@ func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 	case slowTick:
 		l.expireFeeds()
 		l.tellRoles()
-		l.View.setStuck(l.raft.Stuck())
-		l.reach.expire(l.env.Uptime())
-		l.vitals.tick(l)
-		if l.ID == model.ControlLane {
-			l.clocks.expire(l.env.Uptime())
-			l.tellClocks()
+		l.config.View.setStuck(l.log.Raft.Stuck())
+		l.links.Expire()
+		l.vitals.tick(l.env.Uptime(), l.marks(), l.leader != nil)
+		if l.workers.Tick(l.log.Ledger.Seal.Time); l.standby != nil {
+			l.standby.Tick()
 		}
 		actor.OnBeat(l.env, slowTickEvery, slowTick{})
 	case wakeUp:
@@ -229,31 +199,27 @@ func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 		}
 	case *journalpb.Topology:
 		if l.adopt(m); l.leader != nil {
-			l.leader.receive(from, m)
+			l.receiveAsLeader(from, m)
 		}
 	case *meshpb.NodesLost:
-		l.raft.DeclareLost(nodeIDs(m.Nodes))
+		l.log.Raft.DeclareLost(logbook.NodeIDs(m.Nodes))
 	case *feedRead:
 		l.feedFromDisk(m)
 	case TellLeadership:
 		l.tellLeadership()
 	case *meshpb.WhoHearsAgent:
-		l.toControlReplicas(actor.PortGrid, m)
-	case Congested:
-		l.congested = bool(m)
-	case GridAt:
-		l.gridAt = model.Epoch(m)
+		l.log.ToControlReplicas(actor.PortGrid, m)
 	case Describe:
 		described := l.describeReplica()
 		described.Waiting = l.waiting()
 		l.env.Send(from, described)
 	case ReadBarrier:
-		l.raft.ReadIndex(m.Token)
+		l.log.Raft.ReadIndex(m.Token)
 	case Spoiled:
-		l.vitals.spoiler = m.By
+		l.workers.Spoiler = m.By
 	case Compact:
-		if m.Index <= l.ledger.Index {
-			l.raft.Compact(m.Index, m.State)
+		if m.Index <= l.log.Ledger.Index {
+			l.log.Raft.Compact(m.Index, m.State)
 		}
 	default:
 		return false
@@ -272,19 +238,18 @@ func (l *Lane) receiveFromNode(from actor.Addr, msg any) bool {
 		l.findCheckpoint(from, m)
 	case *journalpb.Topology:
 		if from.Node.Role() == model.Journal {
-			l.env.Send(l.local(actor.PortMain), m)
+			l.env.Send(l.log.Local(actor.PortMain), m)
 		}
-	case *meshpb.Stranded:
+	case *meshpb.SlowWorkers:
 		if from.Node.Role() == model.Journal {
-			l.setReach(model.NodeID(m.Node), m.Unreached)
+			l.workers.Hear(m, l.env.Uptime())
 		}
-	case *meshpb.LaneReport:
-		if from.Node.Role() == model.Journal {
-			l.noteReport(m)
-			l.noteLoad(from.Node, m)
+	case *meshpb.Trouble:
+		if int(m.Shard) < l.log.Lane.Shards() {
+			l.vitals.noteTrouble(from.Node, m, l.env.Uptime())
 		}
 	default:
-		return l.vitals.receive(l, from, msg) || l.receiveAboutPacks(from, msg)
+		return from.Node.Role() == model.Journal && l.links.Receive(msg) || l.receiveAboutPacks(from, msg)
 	}
 	return true
 }
@@ -292,12 +257,12 @@ func (l *Lane) receiveFromNode(from actor.Addr, msg any) bool {
 // Flush implements actor.Actor.
 func (l *Lane) Flush() {
 	l.lead()
-	l.raft.Flush()
+	l.log.Raft.Flush()
 	l.syncRole()
 	l.sendFeeds()
 	// Commits make room for the inputs that waited behind them.
 	if l.lead() {
-		l.raft.Flush()
+		l.log.Raft.Flush()
 		l.syncRole()
 		l.sendFeeds()
 	}
@@ -310,93 +275,80 @@ func (*Lane) Brief() bool { return true }
 // publish shows committed entries to the node's history, a batch at a time, since no route waits for that.
 func (l *Lane) publish() {
 	switch now := l.env.Uptime(); {
-	case l.published == l.ledger.Index:
+	case l.published == l.log.Ledger.Index:
 	case now >= l.publishAt:
-		l.published, l.publishAt = l.ledger.Index, now+publishGap
-		l.View.setApplied(l.published)
+		l.published, l.publishAt = l.log.Ledger.Index, now+publishGap
+		l.config.View.setApplied(l.published)
 	default:
 		l.wakeBy(l.publishAt)
 	}
 }
 
-// wakeBy makes sure of a Flush by that uptime. Whatever still waits at an earlier one must ask again.
+// wakeBy makes sure of a Flush by that uptime, unless it is 0. Whatever still waits at an earlier one must ask again.
 func (l *Lane) wakeBy(at time.Duration) {
-	if l.wakeAt == 0 || at < l.wakeAt {
+	if at != 0 && (l.wakeAt == 0 || at < l.wakeAt) {
 		l.wakeAt = at
 		l.env.After(at-l.env.Uptime(), wakeUp{at})
 	}
 }
 
-// lead lets the leader act, and reports whether it proposed anything.
-func (l *Lane) lead() bool {
-	if l.leader == nil {
-		return false
-	}
-	before := l.leader.proposed
-	l.leader.flush()
-	return l.leader.proposed != before
-}
-
 func (l *Lane) syncRole() {
-	known := l.raft.Leader()
-	if known == l.env.Self().Node && !l.raft.Leading() {
+	known := l.log.Raft.Leader()
+	if known == l.env.Self().Node && !l.log.Raft.Leading() {
 		known = 0
 	}
-	unvouched := !l.raft.Vouched()
-	changed := known != l.knownLeader || unvouched != l.unvouched
-	l.knownLeader, l.unvouched, l.feeds.unsent = known, unvouched, l.feeds.unsent || changed
-	if l.leader != nil && (!l.raft.Leading() || l.leader.term != l.raft.Term()) {
-		l.leader.resign()
-		l.leader = nil
+	unvouched := !l.log.Raft.Vouched()
+	changed := known != l.log.Leader || unvouched != l.unvouched
+	l.log.Leader, l.unvouched, l.feeds.unsent = known, unvouched, l.feeds.unsent || changed
+	if l.leader != nil && (!l.log.Raft.Leading() || l.leader.writer.Term != l.log.Raft.Term()) {
+		l.endTerm()
 	}
-	if l.leader == nil && l.raft.Leading() {
-		l.leader = newLeader(l)
-		l.announceLead()
-		l.env.Log().Info("leading", "lane", l.ID, "term", l.raft.Term())
+	if l.leader == nil && l.log.Raft.Leading() {
+		l.beginTerm()
 	}
-	if changed && l.ID == model.ControlLane {
+	if changed && l.log.Lane == model.ControlLane {
 		l.tellLeadership()
 	}
 }
 
 func (l *Lane) tellLeadership() {
-	l.env.Send(l.local(actor.PortGrid), Leadership{Leader: l.knownLeader, Unvouched: l.unvouched})
+	l.env.Send(l.log.Local(actor.PortGrid), Leadership{Leader: l.log.Leader, Unvouched: l.unvouched})
 }
 
 // Apply implements replica.Machine.
 func (l *Lane) Apply(index uint64, entry []byte) {
-	topology, epoch := l.ledger.Topology, l.ledger.Seal.Epoch
-	if err := l.ledger.Apply(index, entry); err != nil {
+	topology, epoch := l.log.Ledger.Topology, l.log.Ledger.Seal.Epoch
+	if err := l.log.Ledger.Apply(index, entry); err != nil {
 		l.env.Fail(err)
 		return
 	}
 	l.feedEntry(index, entry)
 	l.tellCheckpoints()
-	if l.ledger.Topology != topology {
+	if l.log.Ledger.Topology != topology {
 		l.announceTopology()
 	}
-	if l.ledger.Seal.Epoch != epoch && l.ledger.Seal.Checkpoint {
-		l.env.Send(l.local(actor.ReaderPort(l.ID)), saveLedger(l.ledger.Save()))
+	if l.log.Ledger.Seal.Epoch != epoch && l.log.Ledger.Seal.Checkpoint {
+		l.env.Send(l.log.Local(actor.ReaderPort(l.log.Lane)), saveLedger(l.log.Ledger.Save()))
 	}
 	// An entry of a later term may sit at an index that this leader proposed.
-	if l.leader != nil && l.leader.term == l.raft.Term() {
-		l.leader.committed(index)
+	if l.leader != nil && l.leader.writer.Term == l.log.Raft.Term() {
+		l.leader.writer.Committed(index)
 	}
 }
 
 // Restore implements replica.Machine.
 func (l *Lane) Restore(_ uint64, saved []byte) {
-	restored, err := ledger.Load(l.ID, saved)
+	restored, err := ledger.Load(l.log.Lane, saved)
 	if err != nil {
 		l.env.Fail(err)
 		return
 	}
-	l.ledger, l.feeds = restored, feeds{}
+	l.log.Ledger, l.feeds = restored, feeds{}
 	l.tellLedger()
 	l.announceTopology()
 }
 
 // Readable implements replica.Machine.
 func (l *Lane) Readable(token, index uint64) {
-	l.env.Send(l.local(actor.PortGrid), BarrierPassed{Token: token, Index: index})
+	l.env.Send(l.log.Local(actor.PortGrid), BarrierPassed{Token: token, Index: index})
 }

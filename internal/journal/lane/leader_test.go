@@ -56,8 +56,8 @@ func TestALeaderSavesNothingThatItsLedgerWouldRefuse(t *testing.T) {
 	})
 	node.Start()
 	sim.Run(5 * time.Second)
-	if err := node.Err(); err != nil || lane.ledger.Seal.Epoch != 2 {
-		t.Fatalf("the lane is at epoch %d, and its node's error is: %v", lane.ledger.Seal.Epoch, err)
+	if err := node.Err(); err != nil || lane.log.Ledger.Seal.Epoch != 2 {
+		t.Fatalf("the lane is at epoch %d, and its node's error is: %v", lane.log.Ledger.Seal.Epoch, err)
 	}
 	if problem := lane.waiting(); !strings.Contains(problem, "hashes reach epoch 0, after they reached 1") {
 		t.Fatalf("its problem is %q", problem)

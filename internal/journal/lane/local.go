@@ -13,14 +13,6 @@ type ReadBarrier struct{ Token uint64 }
 // BarrierPassed answers a ReadBarrier.
 type BarrierPassed struct{ Token, Index uint64 }
 
-// Congested tells the control lane whether its node's grid host holds so many decisions for
-// unsettled epochs that no more jobs should start. It comes several times a second.
-type Congested bool
-
-// GridAt tells the control lane which epoch its node's grid has executed. It comes after each
-// epoch that had inputs, and several times a second.
-type GridAt model.Epoch
-
 // Leadership tells the grid host who leads the control lane; 0 if nobody does.
 type Leadership struct {
 	Leader model.NodeID

@@ -8,6 +8,8 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/admission"
+	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -23,10 +25,13 @@ const (
 // marker. A marker is appended once two hosts agree on it, so one slow host
 // delays nothing and one with bad memory misleads nobody.
 type markerSources struct {
+	env    actor.Env
+	log    *logbook.Log
+	writer *logbook.Writer
+	desk   *admission.Desk
+
 	taken model.Epoch
-	// undecided is set while only some pieces of the epoch after taken are proposed. It is the cell with which the next begins.
-	undecided model.CellID
-	hosts     []*markerSource
+	hosts []*markerSource
 	// awaited is the epoch that had no second host at the last renewal, if one had none.
 	awaited model.Epoch
 	// better is what betterPlaced said then.
@@ -42,27 +47,20 @@ type markerSource struct {
 }
 
 // newMarkerSources carries on where the last leader stopped, which may be between two pieces.
-func newMarkerSources(l *leader) markerSources {
-	s := markerSources{taken: max(l.epoch, l.afterEpoch()), undecided: l.ledger.Undecided}
-	if s.undecided != 0 {
+func newMarkerSources(log *logbook.Log, writer *logbook.Writer, desk *admission.Desk) *markerSources {
+	s := &markerSources{env: log.Env, log: log, writer: writer, desk: desk, taken: max(writer.Epoch, log.AfterEpoch())}
+	if writer.Undecided != 0 {
 		s.taken--
 	}
 	return s
 }
 
-// deciding reports whether inputs must wait for the rest of the epoch's decisions.
-func (l *leader) deciding() bool {
-	d, isData := l.duties.(*dataDuties)
-	return isData && d.markers.undecided != 0
-}
-
-func (d *dataDuties) watchMarkers() {
-	d.takeMarkers()
-	if d.ticks%watchTicks != 0 {
+func (s *markerSources) tick(ticks int) {
+	s.takeMarkers()
+	if ticks%watchTicks != 0 {
 		return
 	}
-	replicas := gridHosts(d.Topology)
-	s := &d.markers
+	replicas := s.log.GridHosts()
 	s.hosts = slices.DeleteFunc(s.hosts, func(h *markerSource) bool { return !slices.Contains(replicas, h.node) })
 	for _, node := range replicas {
 		if s.host(node) == nil {
@@ -70,10 +68,10 @@ func (d *dataDuties) watchMarkers() {
 		}
 	}
 	for _, h := range s.hosts {
-		d.watch(h, h.silent > 0)
+		s.watch(h, h.silent > 0)
 		h.silent++
 	}
-	s.better = s.betterPlaced(d.env.Self().Node)
+	s.better = s.betterPlaced(s.env.Self().Node)
 }
 
 // betterPlaced returns the only node that still gets seals through to this one, if that has lasted.
@@ -90,10 +88,14 @@ func (s *markerSources) betterPlaced(self model.NodeID) model.NodeID {
 	return 0
 }
 
-// cutOff reports whether a node's host has fallen silent, so that the lead is not handed to it.
-func (s *markerSources) cutOff(node model.NodeID) bool {
-	h := s.host(node)
-	return h != nil && h.silent > silentWatches
+// cutOff returns the nodes whose hosts have fallen silent, so that the lead is not handed to them.
+func (s *markerSources) cutOff() (nodes []model.NodeID) {
+	for _, h := range s.hosts {
+		if h.silent > silentWatches {
+			nodes = append(nodes, h.node)
+		}
+	}
+	return nodes
 }
 
 func (s *markerSources) host(node model.NodeID) *markerSource {
@@ -105,21 +107,20 @@ func (s *markerSources) host(node model.NodeID) *markerSource {
 	return nil
 }
 
-func (d *dataDuties) watch(h *markerSource, rewind bool) {
-	d.env.Send(actor.Addr{Node: h.node, Port: actor.PortGrid}, &meshpb.WatchMarkers{
-		Lane: uint32(d.ID), After: uint64(d.markers.taken), Rewind: rewind, FromCell: uint64(d.markers.undecided),
+func (s *markerSources) watch(h *markerSource, rewind bool) {
+	s.env.Send(actor.Addr{Node: h.node, Port: actor.PortGrid}, &meshpb.WatchMarkers{
+		Lane: uint32(s.log.Lane), After: uint64(s.taken), Rewind: rewind, FromCell: uint64(s.writer.Undecided),
 	})
 }
 
-func (d *dataDuties) gotMarkers(from actor.Addr, m *meshpb.Markers) {
-	s := &d.markers
+func (s *markerSources) receive(from actor.Addr, m *meshpb.Markers) {
 	h := s.host(from.Node)
 	if h == nil {
 		return
 	}
 	first := model.Epoch(m.First)
 	if first > s.taken+model.Epoch(len(h.entries))+1 {
-		d.watch(h, true)
+		s.watch(h, true)
 		return
 	}
 	h.silent = 0
@@ -131,92 +132,73 @@ func (d *dataDuties) gotMarkers(from actor.Addr, m *meshpb.Markers) {
 		}
 		// A host that has started again replaces what it said before.
 		switch at := int(first) + i - int(s.taken) - 1; {
-		case at > len(h.entries), at == 0 && model.CellID(m.FromCell) != s.undecided:
+		case at > len(h.entries), at == 0 && model.CellID(m.FromCell) != s.writer.Undecided:
 		case at == len(h.entries):
 			h.entries = append(h.entries, entry)
 		case at >= 0:
 			h.entries[at] = entry
 		}
 	}
-	d.takeMarkers()
+	s.takeMarkers()
 }
 
-func (d *dataDuties) takeMarkers() {
-	s := &d.markers
+func (s *markerSources) takeMarkers() {
 	// Pieces come no faster than they commit, since an epoch may have any number.
-	for s.undecided == 0 || d.raft.PendingBytes() <= maxPendingBytes {
-		entry := s.agreed(d.quorum(model.ControlLane))
+	for s.writer.Undecided == 0 || !s.writer.Swamped() {
+		entry := s.agreed(s.log.Quorum(model.ControlLane))
 		if entry == nil {
 			return
 		}
-		if err := d.takeEntry(entry); err != nil {
-			d.env.Fail(err)
+		if err := s.takeEntry(entry); err != nil {
+			s.env.Fail(err)
 			return
 		}
 	}
 }
 
 // takeEntry proposes a marker with its decisions, or the next piece of them.
-func (d *dataDuties) takeEntry(entry []byte) error {
-	s := &d.markers
+func (s *markerSources) takeEntry(entry []byte) error {
 	var first model.Input
 	firstBytes, err := first.Read(entry)
 	var marker model.Seal
-	begins := s.undecided == 0
+	begins := s.writer.Undecided == 0
 	if err == nil && begins {
 		marker, err = first.Seal()
 	}
 	if err != nil {
 		return err
 	}
-	s.pass(entry)
 	if decisions := len(entry) > firstBytes; decisions {
-		d.busyUntil = d.env.Uptime() + busyFor
+		s.writer.KeepBusy()
 	}
 	if begins {
-		d.beginEpoch(marker, entry)
+		s.desk.BeginEpoch(marker, entry, 0)
 	} else {
-		d.continueEpoch(entry)
+		s.desk.ContinueEpoch(entry)
 	}
+	s.pass()
 	// A host sends nothing beyond a piece until it is asked.
-	if !begins || s.undecided != 0 {
+	if !begins || s.writer.Undecided != 0 {
 		for _, h := range s.hosts {
-			d.watch(h, false)
+			s.watch(h, false)
 		}
 	}
 	return nil
 }
 
 // pass moves on from the entry that the hosts have agreed on.
-func (s *markerSources) pass(entry []byte) {
-	s.undecided = 0
-	for in := range model.Inputs(entry) {
-		if in.Kind == model.KindPiece {
-			s.undecided = in.Cell
-		}
-	}
+func (s *markerSources) pass() {
 	for _, h := range s.hosts {
-		if s.undecided != 0 {
+		if s.writer.Undecided != 0 {
 			h.entries = nil
 		} else if len(h.entries) > 0 {
 			h.entries[0] = nil
 			h.entries = h.entries[1:]
 		}
 	}
-	if s.undecided == 0 {
+	if s.writer.Undecided == 0 {
 		s.taken++
 	}
-}
-
-// continueEpoch proposes a piece after the first.
-func (l *leader) continueEpoch(piece []byte) {
-	l.propose()
-	l.entry = append(l.entry, piece...)
-	for decision := range model.Inputs(piece) {
-		l.streams.Note(decision)
-	}
-	l.propose()
-	l.retryHeld()
 }
 
 func (s *markerSources) agreed(quorum int) []byte {

@@ -9,8 +9,11 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/admission"
+	"github.com/reprise-grid/reprise/internal/journal/lane/crew"
 	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -19,7 +22,7 @@ import (
 const (
 	// answersGap batches the gate's answers. Only a cell's end, and a cell with too much on its way, wait for them.
 	answersGap = 10 * time.Millisecond
-	sweepTicks = int(time.Second / leaderTickEvery)
+	sweepTicks = int(time.Second / logbook.TickEvery)
 )
 
 // outlet does the I/O of a leader's gate: it offers crossings to their lanes, its own included, sends commands to their agents, and gives replies to the node's relay.
@@ -103,7 +106,7 @@ func (o *outlet) check(run *meshpb.Run, i int) error {
 		model.CellID(in.Source).Lane() != o.lane || in.Seq != run.First+uint64(i) {
 		return errors.New("a crossing is not the one that its copy names")
 	}
-	return wellFormed(model.LaneID(run.Channel), &in)
+	return admission.WellFormed(model.LaneID(run.Channel), &in)
 }
 
 // flush sends on what has passed. It returns the uptime at which it must be called again, or 0.
@@ -148,7 +151,7 @@ func (o *outlet) tick(workers *placed, books *ledger.Ledger) {
 	if o.ticks++; o.ticks%sweepTicks == 0 {
 		o.gate.Sweep(books.Seal.Settled, books.Delivered)
 	}
-	for shard := 0; o.ticks > adoptTicks && shard < len(workers); shard++ {
+	for shard := 0; o.ticks > crew.AdoptTicks && shard < len(workers); shard++ {
 		o.lacks = max(o.lacks, o.gate.Abandon(shard, len(workers[shard]), books.Verified))
 	}
 	o.relay(replies.Passed{Tick: true})

@@ -97,19 +97,19 @@ func ledgerFile(lane model.LaneID) string { return fmt.Sprintf("%s/lane-%d", Led
 // loadLedger returns the newest ledger that the log can carry on from. The
 // saved file is only a shortcut, so one that is damaged is passed over, and one that does not fit is deleted.
 func (l *Lane) loadLedger() *ledger.Ledger {
-	snapshot := l.Log.Snapshot(l.ID)
-	if file, err := disk.ReadChecked(l.Disk, ledgerFile(l.ID)); err == nil {
-		saved, err := ledger.Load(l.ID, file)
-		if err == nil && saved.Index >= snapshot.Index && saved.Index <= min(l.Log.State(l.ID).Commit, l.Log.Last(l.ID)) {
+	snapshot := l.log.Store.Snapshot(l.log.Lane)
+	if file, err := disk.ReadChecked(l.config.Disk, ledgerFile(l.log.Lane)); err == nil {
+		saved, err := ledger.Load(l.log.Lane, file)
+		if err == nil && saved.Index >= snapshot.Index && saved.Index <= min(l.log.Store.State(l.log.Lane).Commit, l.log.Store.Last(l.log.Lane)) {
 			return saved
 		}
 		// After a recovery the log may reach that index again, with other entries.
-		ForgetLedger(l.Disk, l.ID)
+		ForgetLedger(l.config.Disk, l.log.Lane)
 	}
-	restored, err := ledger.Load(l.ID, snapshot.Data)
+	restored, err := ledger.Load(l.log.Lane, snapshot.Data)
 	if err != nil {
 		l.env.Fail(err)
-		return ledger.New(l.ID)
+		return ledger.New(l.log.Lane)
 	}
 	return restored
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/actortest"
@@ -24,7 +25,7 @@ func TestALedgerAheadOfTheLogIsNotKeptForTheNextStart(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l := &Lane{Config: Config{ID: 1, Log: log, Disk: fs}, env: actortest.NewEnv(actor.Addr{})}
+	l := &Lane{config: Config{Disk: fs}, log: &logbook.Log{Lane: 1, Store: log}, env: actortest.NewEnv(actor.Addr{})}
 	if index := l.loadLedger().Index; index != 0 {
 		t.Fatalf("an empty log starts from entry %d", index)
 	}
@@ -41,7 +42,7 @@ func TestALedgerWithAnyFlippedBitIsPassedOver(t *testing.T) {
 		t.Fatal(err)
 	}
 	load := func(fs disk.FS) *ledger.Ledger {
-		return (&Lane{Config: Config{ID: 1, Log: log, Disk: fs}, env: actortest.NewEnv(actor.Addr{})}).loadLedger()
+		return (&Lane{config: Config{Disk: fs}, log: &logbook.Log{Lane: 1, Store: log}, env: actortest.NewEnv(actor.Addr{})}).loadLedger()
 	}
 	if load(fs).Inputs != 7 {
 		t.Fatal("a sound ledger is not used")

@@ -48,11 +48,11 @@ func fullLane(t *testing.T) (sim *simnet.Sim, grid actor.Env, lane *Lane) {
 func offerCheckpoint(sim *simnet.Sim, grid actor.Env, lane *Lane, epoch uint32, stateBytes int) bool {
 	self := model.NodeOf(model.Journal, 1)
 	chunk := &journalpb.Chunk{Epoch: uint64(epoch), Total: 1, Data: make([]byte, stateBytes), Digest: 7}
-	lane.ledger.States[0] = []*journalpb.StateDigest{{Epoch: chunk.Epoch, Digest: chunk.Digest, Whole: true}}
+	lane.log.Ledger.States[0] = []*journalpb.StateDigest{{Epoch: chunk.Epoch, Digest: chunk.Digest, Whole: true}}
 	in := model.Input{Kind: model.KindChunk, Cell: model.Grid, Source: model.SourceOf(self, epoch), Seq: 1, Body: model.Marshal(chunk)}
 	grid.Send(actor.Addr{Node: self, Port: actor.LanePort(0)}, &meshpb.Offer{Id: uint64(epoch), Inputs: in.Append(nil)})
 	sim.Run(time.Second)
-	return lane.ledger.CheckpointEpoch() == model.Epoch(epoch)
+	return lane.log.Ledger.CheckpointEpoch() == model.Epoch(epoch)
 }
 
 func TestAFullLaneTakesACancellationWithTheLongestAuthor(t *testing.T) {
@@ -66,8 +66,8 @@ func TestAFullLaneTakesACancellationWithTheLongestAuthor(t *testing.T) {
 		in := model.Input{Kind: model.KindControl, Source: model.SourceOf(self, 0), Body: model.Marshal(control)}
 		grid.Send(actor.Addr{Node: self, Port: actor.LanePort(0)}, &meshpb.Offer{Id: 1, Inputs: in.Append(nil)})
 		sim.Run(time.Second)
-		if draining := lane.leader.reserve.bytes > 0; draining != (control.GetCancel() != 0) || lane.raft.Writable() {
-			t.Errorf("after %T, the reserve is open: %v; the disk has room: %v", control.Kind, draining, lane.raft.Writable())
+		if draining := lane.leader.duties.Desk().Draining(); draining != (control.GetCancel() != 0) || lane.log.Raft.Writable() {
+			t.Errorf("after %T, the reserve is open: %v; the disk has room: %v", control.Kind, draining, lane.log.Raft.Writable())
 		}
 	}
 }
@@ -79,11 +79,11 @@ func TestAFullLaneTakesARationOfCheckpointsForEachCompaction(t *testing.T) {
 	for round := range 2 {
 		for i := range 6 {
 			epoch++
-			if taken := offerCheckpoint(sim, grid, lane, epoch, stateBytes); taken != (i < 3) || lane.raft.Writable() {
-				t.Fatalf("after %d compactions, checkpoint %d is taken: %v; the disk has room: %v", round, i, taken, lane.raft.Writable())
+			if taken := offerCheckpoint(sim, grid, lane, epoch, stateBytes); taken != (i < 3) || lane.log.Raft.Writable() {
+				t.Fatalf("after %d compactions, checkpoint %d is taken: %v; the disk has room: %v", round, i, taken, lane.log.Raft.Writable())
 			}
 		}
-		grid.Send(to, Compact{Index: lane.ledger.Index, State: lane.ledger.Save()})
+		grid.Send(to, Compact{Index: lane.log.Ledger.Index, State: lane.log.Ledger.Save()})
 		sim.Run(time.Second)
 	}
 }

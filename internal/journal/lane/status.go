@@ -2,64 +2,66 @@ package lane
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/platform/stall"
 )
 
 func (l *Lane) describeReplica() *reprisev1.LocalReplica {
 	replica := &reprisev1.LocalReplica{
-		Lane: uint32(l.ID), Term: l.raft.Term(), FirstIndex: l.Log.First(l.ID), AppliedIndex: l.ledger.Index, Waiting: l.raft.Waiting(),
-		Epoch: uint64(l.ledger.Seal.Epoch), GridEpoch: uint64(l.gridAt),
+		Lane: uint32(l.log.Lane), Term: l.log.Raft.Term(), FirstIndex: l.log.Store.First(l.log.Lane), AppliedIndex: l.log.Ledger.Index, Waiting: l.log.Raft.Waiting(),
+		Epoch: uint64(l.log.Ledger.Seal.Epoch),
 	}
-	if l.knownLeader != 0 {
-		replica.Leader = l.knownLeader.String()
+	if l.standby != nil {
+		replica.GridEpoch = uint64(l.standby.GridAt())
+	}
+	if l.log.Leader != 0 {
+		replica.Leader = l.log.Leader.String()
 	}
 	return replica
 }
 
-func (l *leader) status() *reprisev1.LaneStatus {
+func (l *Lane) status() *reprisev1.LaneStatus {
 	status := &reprisev1.LaneStatus{
-		Lane: uint32(l.ID), Leader: l.env.Self().Node.String(), Epoch: uint64(l.ledger.Seal.Epoch),
-		VerifiedEpoch: uint64(l.ledger.Verified), CheckpointEpoch: uint64(l.ledger.CheckpointEpoch()),
-		Inputs: l.ledger.Inputs, Crossings: l.ledger.Crossings, Bytes: l.ledger.Bytes, CarriedBytes: l.ledger.CarriedBytes,
-		TopologyVersion: l.Topology.Version, Problems: l.laneProblems(),
+		Lane: uint32(l.log.Lane), Leader: l.env.Self().Node.String(), Epoch: uint64(l.log.Ledger.Seal.Epoch),
+		VerifiedEpoch: uint64(l.log.Ledger.Verified), CheckpointEpoch: uint64(l.log.Ledger.CheckpointEpoch()),
+		Inputs: l.log.Ledger.Inputs, Crossings: l.log.Ledger.Crossings, Bytes: l.log.Ledger.Bytes, CarriedBytes: l.log.Ledger.CarriedBytes,
+		TopologyVersion: l.log.Topology.Version, Problems: l.vitals.problems(l.log, l.explainedMarks()),
 	}
-	for _, peer := range l.raft.Peers() {
+	for _, peer := range l.log.Raft.Peers() {
 		status.Replicas = append(status.Replicas, &reprisev1.ReplicaStatus{
 			Node: peer.Node.String(), Healthy: peer.Healthy, Lag: peer.Lag, Learner: !peer.Voter,
 		})
 	}
-	data, isData := l.duties.(*dataDuties)
-	if !isData {
-		return status
-	}
-	_, slow := data.placement.Crew()
-	for _, node := range slow {
-		status.SlowWorkers = append(status.SlowWorkers, node.String())
-	}
-	for i, agreed := range l.verifier.shards {
-		shard := &reprisev1.ShardStatus{
-			Shard: uint32(i), VerifiedEpoch: uint64(agreed.Agreed), Quarantined: agreed.Disputed != nil,
-			Millicores: uint32(data.describe(i).Millicores),
-		}
-		for _, node := range data.placement.Workers[i] {
-			shard.Workers = append(shard.Workers, node.String())
-		}
-		status.Shards = append(status.Shards, shard)
-	}
+	l.leader.duties.Describe(status)
+	status.Problems = append(status.Problems, l.vitals.copyTroubles(l.log)...)
 	return status
 }
 
-func (c *controlDuties) problems() (problems []string) {
-	if n := c.roster.Len(); n < 2 {
-		problems = append(problems, fmt.Sprintf("%d workers are running; hashes and telemetry need 2 to compare", n))
+// marks are of what always advances, since even an idle cluster seals epochs. Only a leader knows the causes.
+func (l *Lane) marks() []stall.Mark {
+	books := l.log.Ledger
+	marks := []stall.Mark{
+		{What: fmt.Sprintf("lane %d", l.log.Lane), At: uint64(books.Seal.Epoch)},
+		{What: fmt.Sprintf("the verification of lane %d", l.log.Lane), At: uint64(books.Verified), Idle: books.Verified >= books.Seal.Epoch},
 	}
-	if !c.raft.Writable() {
-		problems = append(problems, "the control lane's disks are full or failing, so new inputs are refused")
+	if l.log.Lane == model.ControlLane {
+		marks = append(marks, stall.Mark{What: "the chain of hashes", At: uint64(books.Chained), Idle: books.Chained >= books.Verified})
 	}
-	if c.verifier.shards[0].Disputed != nil {
-		problems = append(problems, "two copies of the grid disagree, and no third has decided yet")
+	return marks
+}
+
+// explainedMarks are the marks with their causes.
+func (l *Lane) explainedMarks() []stall.Mark {
+	marks := l.marks()
+	for i, cause := range l.leader.duties.Causes() {
+		marks[i].Cause = cause
 	}
-	return slices.Concat(problems, c.unheardWorkers(), c.clockProblems())
+	if waiting := l.waiting(); waiting != "" {
+		marks[0].Cause = waiting
+	} else if l.leader.writer.CommitWait() >= slowCommit {
+		marks[0].Cause = "a majority of its replicas do not save its entries; check their disks, and the links between them"
+	}
+	return marks
 }

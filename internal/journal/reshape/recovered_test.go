@@ -8,7 +8,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/journal/lane"
+	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 )
 
 func TestOnlyTheLastNoticeOfEachOtherLineageIsRepeatedAndOnlyOnce(t *testing.T) {
@@ -53,7 +53,7 @@ func TestAnUnwantedNodeIsDismissedWithoutStoppingALane(t *testing.T) {
 		for range 20 {
 			if wanted := Dismiss(g.topology, g.status()); wanted != nil {
 				var err error
-				if g.topology, err = lane.NextTopology(g.topology, wanted, 1); err != nil {
+				if g.topology, err = logbook.NextTopology(g.topology, wanted, 1); err != nil {
 					t.Fatal(err)
 				}
 				g.settle()

@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
+	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 )
 
 func journal(number int) uint32 { return uint32(model.NodeOf(model.Journal, number)) }
@@ -74,7 +75,7 @@ func (g *grid) step(request *reprisev1.ChangeTopologyRequest) (saved bool, why s
 	} else if wanted == nil {
 		return false, pending
 	}
-	if g.topology, err = lane.NextTopology(g.topology, wanted, 1); err != nil {
+	if g.topology, err = logbook.NextTopology(g.topology, wanted, 1); err != nil {
 		g.Fatal(err)
 	}
 	for i, voters := range g.voters {

@@ -28,12 +28,8 @@ type Config struct {
 	Disk       disk.FS
 	Lanes      lane.Settings
 	Log        wal.Options
-	// TelemetryBytes bounds the cache of the grid's records; 0 means the default.
-	TelemetryBytes int64
-	// ContainsPanics keeps a panic in the grid from ending the node. A simulator wants it to show.
-	// So it is off there, and every real node sets it, to keep its lanes going. Gain not measured
-	// (journal/bugs/checkpoint-takes-every-worker-down.md).
-	ContainsPanics bool
+	// HostGrid spawns the actor at PortGrid, whenever the node comes to hold the control lane.
+	HostGrid func(env actor.Env, fs disk.FS, changes *history.Changes)
 	// OnTopology, if set, is told of each topology that the node adopts. It must not block.
 	OnTopology func(*journalpb.Topology)
 }

@@ -8,13 +8,12 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/exec/gridhost"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/history/cache"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/journal/witness"
@@ -35,9 +34,8 @@ type supervisor struct {
 	// stranded matches the commands of lanes that are silent.
 	stranded gate.Commands
 
-	hosting     bool
-	gridRecords *cache.Store
-	departures  map[model.LaneID]departure
+	hosting    bool
+	departures map[model.LaneID]departure
 }
 
 type tick struct{}
@@ -150,7 +148,7 @@ func (s *supervisor) mayBeMember(id model.LaneID, config *journalpb.LaneConfig) 
 	case s.wanted(config):
 		return true
 	default:
-		return !d.dropped && (s.log.Last(id) > 0 || slices.Contains(lane.Leavers(config), uint32(s.cfg.ID)))
+		return !d.dropped && (s.log.Last(id) > 0 || slices.Contains(logbook.Leavers(config), uint32(s.cfg.ID)))
 	}
 }
 
@@ -163,11 +161,7 @@ func (s *supervisor) hostGrid(host bool) {
 		s.env.Spawn(actor.PortGrid, vacate)
 		return
 	}
-	if s.gridRecords == nil {
-		s.gridRecords = cache.Start(s.env, s.cfg.Disk, s.cfg.TelemetryBytes)
-	}
-	store := s.gridRecords
-	s.env.Spawn(actor.PortGrid, func(env actor.Env) actor.Actor { return gridhost.New(env, store, s.Changes(), s.cfg.ContainsPanics) })
+	s.cfg.HostGrid(s.env, s.cfg.Disk, s.Changes())
 	s.env.Send(actor.Addr{Node: s.cfg.ID, Port: actor.LanePort(model.ControlLane)}, lane.TellLeadership{})
 }
 

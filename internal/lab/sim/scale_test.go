@@ -10,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/exec/gridhost"
 	"github.com/reprise-grid/reprise/internal/exec/worker"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
@@ -58,7 +59,7 @@ func measureWork(t *testing.T, lanes int) (w work) {
 	topology := lane.FirstTopology(nodes, lanes, controlNodes, rules.Latest())
 	for _, node := range nodes {
 		net.Add(model.NodeID(node.Id), func(n *simnet.Node) {
-			running, err := server.Open(server.Config{ID: n.ID(), Topology: topology, Disk: n.Disk()})
+			running, err := server.Open(server.Config{ID: n.ID(), Topology: topology, Disk: n.Disk(), HostGrid: new(gridhost.Spawner).Spawn})
 			if err != nil {
 				t.Fatal(err)
 			}

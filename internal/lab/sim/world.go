@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/device/agent"
+	"github.com/reprise-grid/reprise/internal/exec/gridhost"
 	"github.com/reprise-grid/reprise/internal/exec/worker"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -211,6 +212,7 @@ func (w *world) addJournal(cfg server.Config) {
 			w.clocks.restarted = append(w.clocks.restarted, cfg.ID)
 		}
 		cfg.Configured, cfg.Lanes.Earlier = w.growth.configuredNodes(), w.rules.Version()
+		cfg.HostGrid = new(gridhost.Spawner).Spawn
 		running, err := server.Open(cfg)
 		if err != nil {
 			w.violated(Progress, "%s cannot start: %v", cfg.ID, err)

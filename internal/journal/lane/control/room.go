@@ -1,0 +1,125 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+)
+
+// Live jobs may take one part in liveJobsOf of a journal node's memory. Starts get one in startsOf, since
+// a node may hold each about eight times on its way: from three grid hosts, in the log, and for two copies.
+const liveJobsOf, startsOf = 5, 32
+
+// shortage says why some new jobs must wait for long, or is empty. Nothing of this is journaled: a submission that waits has not reached the lane.
+func (in *intake) shortage() string { return cmp.Or(in.workersShortage(), in.journalShortage(0)) }
+
+func (in *intake) workersShortage() string {
+	held := in.standby.cellBytes()
+	if held <= in.room || in.room == 0 {
+		return ""
+	}
+	return fmt.Sprintf("jobs hold %d MiB, and the workers have room for %d MiB if one is lost; "+
+		"owners who hold a fair share start more when others end, or with more workers or a higher node_memory_mib", held>>20, in.room>>20)
+}
+
+func (in *intake) journalShortage(coming int64) string {
+	held, room := in.live.Total+coming, in.memoryBytes/liveJobsOf
+	if held <= room || room == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the specs and parts of live jobs take %d MiB in each journal node, which has room for %d MiB; "+
+		"owners who hold much of that start more when others end, or with a higher node_memory_mib", held>>20, room>>20)
+}
+
+func (in *intake) tick(drained []uint32) {
+	in.room, in.crowding = in.roster.Room(drained), in.roster.Crowding()
+	in.rushes.tick(in.roster.Cores(), in.log.Env.Uptime())
+}
+
+// Screen implements admission.Policy.
+func (in *intake) Screen(from model.NodeID, inputs []byte) *meshpb.OfferReply {
+	submit := submissionIn(inputs)
+	if submit == nil {
+		return nil
+	}
+	if in.standby.congested {
+		return &meshpb.OfferReply{
+			Status: meshpb.OfferReply_STATUS_BUSY,
+			Detail: "no job can start until every lane has a majority and two workers again; `reprise cluster` names what is missing",
+		}
+	}
+	if reason := in.noRoomToStart(submit); reason != "" {
+		return noRoom(reason)
+	}
+	in.noteRushes(from, inputs)
+	return nil
+}
+
+// Charge implements admission.Policy. The room may have gone while the offer was held.
+func (in *intake) Charge(inputs []byte) *meshpb.OfferReply {
+	for submit := range submissions(inputs) {
+		if reason := in.noRoomToStart(submit); reason != "" {
+			return noRoom(reason)
+		}
+		in.charge(submit)
+	}
+	return nil
+}
+
+func noRoom(reason string) *meshpb.OfferReply {
+	return &meshpb.OfferReply{Status: meshpb.OfferReply_STATUS_BUSY, NoRoom: true, Detail: reason}
+}
+
+func submissions(inputs []byte) iter.Seq[*journalpb.Submit] {
+	return func(yield func(*journalpb.Submit) bool) {
+		for in := range model.Inputs(inputs) {
+			var control journalpb.Control
+			if in.Kind == model.KindControl && proto.Unmarshal(in.Body, &control) == nil && control.GetSubmit() != nil && !yield(control.GetSubmit()) {
+				return
+			}
+		}
+	}
+}
+
+func submissionIn(inputs []byte) *journalpb.Submit {
+	for first := range submissions(inputs) {
+		return first
+	}
+	return nil
+}
+
+func (in *intake) noRoomToStart(s *journalpb.Submit) string {
+	cost, owner := in.price(s), s.Owner
+	in.release(in.log.Ledger.Seal.Chained, in.log.Env.Uptime())
+	if slices.Contains(in.crowding, owner) {
+		return fmt.Sprintf("the busy jobs of %s already get under a hundredth of a core each; more start when some of them end, or with more workers", owner)
+	}
+	if shortage := in.workersShortage(); shortage != "" && !in.roster.UnderShare(owner, in.standby.cellBytes(), in.room) {
+		return shortage
+	}
+	if shortage := in.journalShortage(in.jobs.Total); shortage != "" && !in.live.Little(owner, in.jobs.Of(owner)+cost.job, in.memoryBytes/liveJobsOf) {
+		return shortage
+	}
+	// Only an owner's first start may pass the bound. One that asks often would otherwise keep it passed, and all others out.
+	starting := in.starts.Total
+	if in.starts.Of(owner) > 0 {
+		starting += cost.starts
+	}
+	if room := in.memoryBytes / startsOf; room > 0 && starting > room && !in.starts.Little(owner, cost.starts, room) {
+		return fmt.Sprintf("%d MiB of programs and arguments, counted for each part, would be on their way to the workers, and a journal node has room for %d MiB; "+
+			"more follow once those have started. If that lasts, `reprise cluster` names what is missing", starting>>20, room>>20)
+	}
+	// An owner's first job of a burst goes by the workers' reports alone, however large it is.
+	if in.room > 0 && in.standby.cellBytes()+in.cells.Total > in.room && in.cells.Of(owner) > 0 && !in.cells.Little(owner, cost.cells, in.room) {
+		return fmt.Sprintf("jobs that are just starting may take %d MiB, beside the %d MiB of the others, and the workers have room for %d MiB if one is lost; "+
+			"more start once those have been weighed", in.cells.Total>>20, in.standby.cellBytes()>>20, in.room>>20)
+	}
+	return ""
+}

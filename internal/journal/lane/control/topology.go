@@ -1,0 +1,37 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+// tellRemovedAgents names them all, so that those removed under earlier rules are freed when the rules change.
+func (c *Leader) tellRemovedAgents() {
+	agents := slices.DeleteFunc(slices.Clone(c.topology.Removed), func(id uint32) bool { return model.NodeID(id).Role() != model.Agent })
+	if len(agents) > 0 {
+		c.control(&journalpb.Control{Kind: &journalpb.Control_RemovedAgents{RemovedAgents: &journalpb.RemovedAgents{Nodes: agents}}})
+	}
+}
+
+func (c *Leader) setTopology(next *journalpb.Topology) {
+	c.topology, c.intake.lanes = next, len(next.Lanes)-1
+	c.writer.Record(model.KindTopology, next)
+}
+
+// changeTopology answers an operator with the topology that then holds.
+func (c *Leader) changeTopology(from actor.Addr, m *meshpb.SetTopology) {
+	if next, err := logbook.NextTopology(c.topology, m.Topology, c.writer.Epoch); err == nil && c.writer.Admitting() {
+		if m.Author != nil { // It goes first, so that no topology is committed without it.
+			c.control(&journalpb.Control{Kind: &journalpb.Control_ChangeTopology{ChangeTopology: m.Request}, Author: m.Author})
+		}
+		c.staff.unbalanced = true
+		c.setTopology(next)
+		c.tellRemovedAgents()
+	}
+	c.writer.AnswerOnCommit(from, c.topology)
+}

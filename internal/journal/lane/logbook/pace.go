@@ -1,0 +1,81 @@
+package logbook
+
+import (
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+// A lane's cost follows its packets, so one rule spaces them all. The lane has a beat, which lengthens when its
+// commits queue. In each beat the leader proposes one entry, and its producers share offersPerBeat offers.
+// Feeds, replies and acknowledgements follow the entries, and so need no timer of their own.
+const (
+	shortestBeat = time.Millisecond
+	longestBeat  = 5 * time.Millisecond
+	// A control input does nothing before its seal.
+	controlBeat   = DefaultEpoch
+	offersPerBeat = 10
+	// The beat is this share of the time for which commits queue.
+	beatsPerQueue = 2
+	// floorTicks of the leader is how long the fastest commit is remembered, at least.
+	floorTicks = 50
+	// The most entries that distance adds to those that may be uncommitted.
+	distantEntries = 112
+	// A producer has at most 32 offers unanswered, each for two commits' time, so it may make only so many in one.
+	offersPerCommit = 12
+)
+
+// pace is a leader's measure of its lane's load.
+type pace struct {
+	least time.Duration
+	// usual is a running mean of how long a commit takes, and floors are the fastest of this span and the last.
+	usual  time.Duration
+	floors [2]time.Duration
+	ticks  int
+	// heard holds the workers and agents that have made offers since the last tick, and producers counts those before it.
+	heard     map[model.NodeID]struct{}
+	producers int
+}
+
+func newPace(lane model.LaneID) pace {
+	p := pace{least: shortestBeat, floors: [2]time.Duration{time.Hour, time.Hour}, heard: map[model.NodeID]struct{}{}}
+	if lane == model.ControlLane {
+		p.least = controlBeat
+	}
+	return p
+}
+
+func (p *pace) committed(took time.Duration) {
+	p.usual += (took - p.usual) / 16
+	p.floors[0] = min(p.floors[0], took)
+}
+
+func (p *pace) offered(by model.NodeID) {
+	if by.Role() != model.Journal {
+		p.heard[by] = struct{}{}
+	}
+}
+
+func (p *pace) tick() {
+	p.producers = len(p.heard)
+	clear(p.heard)
+	if p.ticks++; p.ticks%floorTicks == 0 {
+		p.floors = [2]time.Duration{time.Hour, p.floors[0]}
+	}
+}
+
+func (p *pace) floor() time.Duration { return min(p.floors[0], p.floors[1]) }
+
+// beat is the least time between two entries. The distance between the replicas is in the floor, so it lengthens nothing.
+func (p *pace) beat() time.Duration {
+	return max(p.least, min((p.usual-p.floor())/beatsPerQueue, longestBeat))
+}
+
+// window is how many entries may be uncommitted. Those that are merely on their way to distant replicas are no queue.
+func (p *pace) window() int { return pacedEntries + int(min(p.floor()/p.least, distantEntries)) }
+
+// offerGap is the least time between two offers of one producer.
+func (p *pace) offerGap() time.Duration {
+	share := p.beat() * time.Duration(max(p.producers, len(p.heard))) / offersPerBeat
+	return min(max(share, p.floor()/offersPerCommit), longestBeat)
+}

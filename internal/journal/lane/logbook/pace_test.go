@@ -1,0 +1,52 @@
+package logbook
+
+import (
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+func TestTheBeatFollowsQueuesAndNotDistance(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		name         string
+		floor, usual time.Duration
+		producers    int
+		beat, gap    time.Duration
+	}{
+		{"calm", 2 * ms, 3 * ms, 5, ms, ms / 2},
+		{"between sites", 24 * ms, 25 * ms, 5, ms, 2 * ms},
+		{"many producers", 2 * ms, 3 * ms, 30, ms, 3 * ms},
+		{"loaded", 2 * ms, 8 * ms, 10, 3 * ms, 3 * ms},
+		{"overloaded, at the limit of producers", 2 * ms, time.Second, 1000, longestBeat, longestBeat},
+	} {
+		p := newPace(1)
+		p.committed(c.floor)
+		for i := range 1000 {
+			p.committed(c.usual)
+			p.offered(model.NodeOf(model.Worker, 1+i%c.producers))
+		}
+		p.tick()
+		if beat, gap := p.beat().Round(ms/100), p.offerGap().Round(ms/100); beat != c.beat || gap != c.gap {
+			t.Errorf("%s: a beat of %v and a gap of %v, want %v and %v", c.name, beat, gap, c.beat, c.gap)
+		}
+	}
+}
+
+func TestDistanceAloneFillsNoWindow(t *testing.T) {
+	for _, commit := range []time.Duration{time.Millisecond, 22 * time.Millisecond, 60 * time.Millisecond} {
+		p := newPace(1)
+		for range 1000 {
+			p.committed(commit)
+			p.offered(model.NodeOf(model.Worker, 1))
+		}
+		if entries := int(commit / p.beat()); entries >= p.window() {
+			t.Errorf("commits of %v: %d entries are on their way, and the window is %d", commit, entries, p.window())
+		}
+		// An offer is answered after its own round trip and a commit.
+		if offers := int(2 * commit / p.offerGap()); offers >= 32 {
+			t.Errorf("commits of %v: %d offers are on their way, which fills a producer's window", commit, offers)
+		}
+	}
+}

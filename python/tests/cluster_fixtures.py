@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from cluster import ROOT, Cluster, LossyProxy
+from script_runs import Scripts
 
 import reprise
 
@@ -36,6 +37,12 @@ def client(cluster, user):
         for status in list(client.jobs(live_only=True)):
             client.job(status.id).cancel()
             client.job(status.id).wait(60)
+
+
+@pytest.fixture
+def scripts(cluster, user, client, tmp_path):
+    """Runs the scripts of the same researcher as `client`."""
+    return Scripts(cluster, user, tmp_path)
 
 
 @pytest.fixture

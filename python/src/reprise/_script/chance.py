@@ -1,7 +1,9 @@
 """Seeds the generators that a script leaves unseeded, from its job's seed."""
 
+import inspect
 import os
 import random
+import re
 import sys
 from collections.abc import Callable
 from types import FrameType
@@ -10,6 +12,14 @@ from typing import Any
 from . import host
 from .hooks import when_imported, wrap
 from .strands import MAIN, here
+
+# Without a seed, the functions of these modules that match draw from the system, in compiled code.
+_COMPILED = {
+    "qiskit.circuit.library.quantum_volume": "^quantum_volume$",
+    "qiskit.circuit.library.iqp": "^random_iqp$",
+    "qiskit.circuit.twirling": "^pauli_twirl_2q_gates$",
+    "rustworkx": "random.*_graph$|barabasi_albert_graph$",
+}
 
 _globals_name = MAIN
 
@@ -55,8 +65,33 @@ def _seed_if_unseeded(seed: Callable[..., None], generator: random.Random, a: ob
     seed(generator, fresh_seed() if a is None else a, version)
 
 
+def small_seed() -> int:
+    return fresh_seed() % (1 << 31)
+
+
+def _with_seed(function: Callable[..., Any], *args: Any, **keywords: Any) -> Any:
+    call = inspect.signature(function).bind(*args, **keywords)
+    if "seed" in call.signature.parameters and call.arguments.get("seed") is None:
+        call.arguments["seed"] = small_seed()
+    return function(*call.args, **call.kwargs)
+
+
+def _change_compiled(module: Any) -> None:
+    for name in filter(re.compile(_COMPILED[module.__name__]).search, dir(module)):
+        wrap(module, name, _with_seed)
+
+
+def _simulate(run: Callable[..., Any], simulator: Any, *args: Any, **options: Any) -> Any:
+    if options.get("seed_simulator") is None and simulator.options.get("seed_simulator") is None:
+        options["seed_simulator"] = small_seed()
+    return run(simulator, *args, **options)
+
+
 def install() -> None:
     wrap(random.Random, "seed", _seed_if_unseeded)
     random.seed = vars(random)["_inst"].seed
     seed_random(MAIN)
     when_imported("numpy.random", _change_numpy)
+    when_imported("qiskit_aer.backends.aerbackend", lambda module: wrap(module.AerBackend, "run", _simulate))
+    for name in _COMPILED:
+        when_imported(name, _change_compiled)

@@ -4,7 +4,7 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from .chance import fresh_seed
+from .chance import small_seed
 from .hooks import when_imported, wrap
 
 # In the order in which they are preferred for synthesis.
@@ -38,7 +38,7 @@ def _narrow(make: Callable[..., None], synthesis: Any, *args: Any, **keywords: A
 def _seed(make: Callable[..., None], config: Any, *args: Any, **keywords: Any) -> None:
     make(config, *args, **keywords)
     if config.seed_transpiler is None:
-        config.seed_transpiler = fresh_seed() % (1 << 31)
+        config.seed_transpiler = small_seed()
 
 
 def _change(qiskit: Any) -> None:

@@ -1,0 +1,159 @@
+"""A script that starts again asks the same, and is told the same."""
+
+import pytest
+from cluster import ROOT
+from programs import BELL
+from script_runs import angles, logged, printed
+
+CHANCE = """
+    import random, numpy as np
+    print(random.random(), random.Random().random(), np.random.random(), np.random.default_rng().random())
+    print(np.random.RandomState().rand(), np.random.default_rng().random(), random.seed() or random.random())
+    print(list({"a", "b", "c", "d", "e", "f"}), os.environ["OMP_NUM_THREADS"])
+"""
+
+
+def repeated(scripts, source):
+    """Runs a script whose last line is a crash, and checks that its resume prints the same."""
+    first, last = scripts.to_the_end(source)
+    assert first.lines == last.lines != []
+    return last
+
+
+def test_chance_repeats_within_a_job_and_differs_between_jobs(scripts):
+    one = repeated(scripts, CHANCE + "    crash()")
+    other, seeded = scripts.run(CHANCE), scripts.run(CHANCE, "--seed", one.job)
+    assert len({number for run in (one, other) for line in run.lines[:2] for number in line.split()}) == 14
+    assert seeded.lines == one.lines
+
+
+def test_equal_runs_have_equal_entries(scripts, client):
+    source = """
+        from concurrent.futures import ThreadPoolExecutor
+        with client.session() as session, ThreadPoolExecutor() as pool:
+            print(pool.submit(session.submit, [RABI]).result().id.partition("-")[2])
+    """
+    jobs = [scripts.run(source).job for _ in range(2)]
+    one, other = ((printed(client, job), logged(client, job, "script.entry")) for job in jobs)
+    assert one == other and len(one[1]) == 3
+
+
+def test_qiskit_repeats(scripts, client):
+    run = repeated(
+        scripts,
+        """
+        from qiskit import QuantumCircuit, transpile
+        from qiskit.circuit.library import PauliEvolutionGate, quantum_volume
+        from qiskit.primitives import BackendSamplerV2
+        from qiskit.quantum_info import SparsePauliOp
+        from qiskit.transpiler import CouplingMap
+        from reprise.qiskit import Estimator, get_backend
+
+        circuit, backend = quantum_volume(5), get_backend()
+        for _ in range(4):
+            circuit.append(PauliEvolutionGate(SparsePauliOp(["XXXY", "ZZII"]), 0.4), range(4))
+        measured = circuit.measure_all(inplace=False)
+        routed = transpile(measured, coupling_map=CouplingMap.from_line(5), basis_gates=["u", "cx"])
+        job = backend.run([transpile(measured, backend), routed])
+        job.wait_for_final_state(wait=0.01)
+        print(job.job_id(), job.result().get_counts(), backend.retrieve_job(job.job_id()).result().get_counts(1))
+        with backend.session() as held:
+            print(Estimator(held).run([(transpile(circuit, held), "ZZIII")]).result()[0].data.evs)
+            print(BackendSamplerV2(backend=held).run([routed]).result()[0].data.meas.get_counts())
+        crash()
+        """,
+    )
+    printed(client, run.job)
+    assert sum(not each.error for each in client.job(run.job).commands()) == 4
+
+
+@pytest.mark.parametrize(
+    "pool",
+    [
+        "concurrent.futures.ThreadPoolExecutor(3)",
+        "concurrent.futures.ProcessPoolExecutor(2, multiprocessing.get_context('spawn'))",
+        "multiprocessing.get_context('fork').Pool(3)",
+    ],
+)
+def test_each_task_of_a_pool_gets_its_own_outcomes(scripts, client, pool):
+    runs = scripts.to_the_end(f"""
+        import concurrent.futures, functools, multiprocessing, random, time
+
+        def measure(session, n):
+            time.sleep(os.urandom(1)[0] / 10000)
+            seen = [session.run(RABI, dict(theta=theta)).counts for theta in (1.5, random.Random().random())]
+            print(n, seen)
+            if n == 5:
+                crash()
+            return seen
+
+        client.devices()
+        if __name__ == "__main__":
+            with client.session() as session, {pool} as pool:
+                print(list(pool.map(functools.partial(measure, session), range(8))))
+    """)
+    assert set(runs[0].lines) < set(runs[1].lines)
+    assert sorted(printed(client, runs[0].job)) == sorted(runs[1].lines)
+    assert len(found := angles(client, runs[0].job)) == 16 and len(set(found)) == 9
+
+
+def test_threads_are_matched_apart(scripts, client):
+    first, last = scripts.to_the_end("""
+        import threading, time
+
+        def measure(n):
+            for _ in range(5):
+                time.sleep(os.urandom(1)[0] / 30000)
+                print(n, session.run(RABI, {"theta": 1.5}).counts)
+            crash()
+
+        session = client.session()
+        for n in range(3):
+            threading.Thread(target=measure, args=[n]).start()
+    """)[-2:]
+    assert set(first.lines) <= set(last.lines)
+    assert sorted(printed(client, last.job)) == sorted(last.lines)
+    assert len(angles(client, last.job)) == 15
+
+
+def test_polls_timeouts_and_the_clock_repeat(scripts):
+    run = repeated(
+        scripts,
+        """
+        booking, began = client.book("beta/q0", 600), reprise.now()
+        batch = client.session("beta/q0").submit([reprise.Command(RABI, {"theta": 1})] * 3)
+        try:
+            batch.result(timeout=0.05)
+        except TimeoutError as error:
+            print(error, batch.done(), batch.so_far())
+        batch.cancel()
+        print([each.error for each in batch.result()], booking.hold())
+        with client.book_together(["alpha/q0", "analog"], 5) as (quantum, analog):
+            print(quantum.hold().start == analog.hold().start, quantum.run(RABI, {"theta": 1}, stream=True).shots)
+        reprise.sleep(600 if (notes / "once").exists() else 0.01)
+        print(reprise.now() - began, client.reservations())
+        crash()
+        """,
+    )
+    assert "still busy after 0 of 3" in run.lines[0] and run.lines[0].endswith("False {}")
+    assert run.lines[1].startswith(str(["cancelled"] * 3)) and run.lines[2].startswith("True")
+
+
+def test_other_jobs_are_submitted_and_messaged_once(scripts, client):
+    with client.session() as session:
+        batch = session.submit([BELL])
+    runs = scripts.to_the_end(f"""
+        print(client.batch("{batch.id}").result()[0].counts)
+        counter = client.submit({str(ROOT / "examples/counter.star")!r})
+        with counter.connect() as connection:
+            print(connection.ask(5))
+            connection.send_all([1, 2])
+            print(connection.receive().value)
+            crash()
+            print(connection.receive().value, connection.ask(1))
+        counter.send(2)
+        counter.finish()
+        print(counter.result())
+    """)
+    assert runs[-1].lines == [str(batch.result()[0].counts), "5", "6", "8 9", "{'total': 11}"]
+    assert len(list(client.jobs())) == 3

@@ -4119,6 +4119,7 @@ type GetVersionRequest struct {
 	//	*GetVersionRequest_Quota
 	//	*GetVersionRequest_Maintenance
 	//	*GetVersionRequest_Device
+	//	*GetVersionRequest_Share
 	Change        isGetVersionRequest_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4188,6 +4189,15 @@ func (x *GetVersionRequest) GetDevice() *ControlDeviceRequest {
 	return nil
 }
 
+func (x *GetVersionRequest) GetShare() *SetShareRequest {
+	if x != nil {
+		if x, ok := x.Change.(*GetVersionRequest_Share); ok {
+			return x.Share
+		}
+	}
+	return nil
+}
+
 type isGetVersionRequest_Change interface {
 	isGetVersionRequest_Change()
 }
@@ -4204,11 +4214,17 @@ type GetVersionRequest_Device struct {
 	Device *ControlDeviceRequest `protobuf:"bytes,3,opt,name=device,proto3,oneof"`
 }
 
+type GetVersionRequest_Share struct {
+	Share *SetShareRequest `protobuf:"bytes,4,opt,name=share,proto3,oneof"`
+}
+
 func (*GetVersionRequest_Quota) isGetVersionRequest_Change() {}
 
 func (*GetVersionRequest_Maintenance) isGetVersionRequest_Change() {}
 
 func (*GetVersionRequest_Device) isGetVersionRequest_Change() {}
+
+func (*GetVersionRequest_Share) isGetVersionRequest_Change() {}
 
 type GetVersionResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4312,7 +4328,7 @@ var File_reprise_v1_api_proto protoreflect.FileDescriptor
 const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14reprise/v1/api.proto\x12\n" +
-	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18reprise/v1/cluster.proto\x1a\x16reprise/v1/debug.proto\x1a\x17reprise/v1/device.proto\x1a\x17reprise/v1/record.proto\x1a\x16reprise/v1/rerun.proto\x1a\x17reprise/v1/script.proto\x1a\x16reprise/v1/types.proto\"\x8b\x01\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18reprise/v1/cluster.proto\x1a\x16reprise/v1/debug.proto\x1a\x17reprise/v1/device.proto\x1a\x17reprise/v1/record.proto\x1a\x16reprise/v1/rerun.proto\x1a\x17reprise/v1/script.proto\x1a\x17reprise/v1/shares.proto\x1a\x16reprise/v1/types.proto\"\x8b\x01\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
@@ -4613,14 +4629,15 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"overlapped\x18\x01 \x03(\v2\x17.reprise.v1.ReservationR\n" +
 	"overlapped\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xd5\x01\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\x8a\x02\n" +
 	"\x11GetVersionRequest\x123\n" +
 	"\x05quota\x18\x01 \x01(\v2\x1b.reprise.v1.SetQuotaRequestH\x00R\x05quota\x12E\n" +
 	"\vmaintenance\x18\x02 \x01(\v2!.reprise.v1.SetMaintenanceRequestH\x00R\vmaintenance\x12:\n" +
-	"\x06device\x18\x03 \x01(\v2 .reprise.v1.ControlDeviceRequestH\x00R\x06deviceB\b\n" +
+	"\x06device\x18\x03 \x01(\v2 .reprise.v1.ControlDeviceRequestH\x00R\x06device\x123\n" +
+	"\x05share\x18\x04 \x01(\v2\x1b.reprise.v1.SetShareRequestH\x00R\x05shareB\b\n" +
 	"\x06change\".\n" +
 	"\x12GetVersionResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\tR\aversion2\xba\x17\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion2\x9a\x19\n" +
 	"\x0eRepriseService\x12?\n" +
 	"\x06Submit\x12\x19.reprise.v1.SubmitRequest\x1a\x1a.reprise.v1.SubmitResponse\x12?\n" +
 	"\x06GetJob\x12\x19.reprise.v1.GetJobRequest\x1a\x1a.reprise.v1.GetJobResponse\x12E\n" +
@@ -4663,7 +4680,11 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"ListTokens\x12\x1d.reprise.v1.ListTokensRequest\x1a\x1e.reprise.v1.ListTokensResponse\x12N\n" +
 	"\vRevokeToken\x12\x1e.reprise.v1.RevokeTokenRequest\x1a\x1f.reprise.v1.RevokeTokenResponse\x12E\n" +
 	"\bSetQuota\x12\x1b.reprise.v1.SetQuotaRequest\x1a\x1c.reprise.v1.SetQuotaResponse\x12H\n" +
-	"\tListUsage\x12\x1c.reprise.v1.ListUsageRequest\x1a\x1d.reprise.v1.ListUsageResponse\x12W\n" +
+	"\tListUsage\x12\x1c.reprise.v1.ListUsageRequest\x1a\x1d.reprise.v1.ListUsageResponse\x12E\n" +
+	"\bSetShare\x12\x1b.reprise.v1.SetShareRequest\x1a\x1c.reprise.v1.SetShareResponse\x12K\n" +
+	"\n" +
+	"ListShares\x12\x1d.reprise.v1.ListSharesRequest\x1a\x1e.reprise.v1.ListSharesResponse\x12J\n" +
+	"\tTryShares\x12\x1c.reprise.v1.TrySharesRequest\x1a\x1d.reprise.v1.TrySharesResponse0\x01\x12W\n" +
 	"\x0eSetMaintenance\x12!.reprise.v1.SetMaintenanceRequest\x1a\".reprise.v1.SetMaintenanceResponse\x12K\n" +
 	"\n" +
 	"GetVersion\x12\x1d.reprise.v1.GetVersionRequest\x1a\x1e.reprise.v1.GetVersionResponseB/Z-github.com/reprise-grid/reprise/api/reprisev1b\x06proto3"
@@ -4764,28 +4785,34 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*NodeStatus)(nil),               // 79: reprise.v1.NodeStatus
 	(*NodeNames)(nil),                // 80: reprise.v1.NodeNames
 	(*durationpb.Duration)(nil),      // 81: google.protobuf.Duration
-	(*DescribeDeviceRequest)(nil),    // 82: reprise.v1.DescribeDeviceRequest
-	(*InspectRequest)(nil),           // 83: reprise.v1.InspectRequest
-	(*WhyRequest)(nil),               // 84: reprise.v1.WhyRequest
-	(*DiffRequest)(nil),              // 85: reprise.v1.DiffRequest
-	(*GetScriptRequest)(nil),         // 86: reprise.v1.GetScriptRequest
-	(*WhatIfRequest)(nil),            // 87: reprise.v1.WhatIfRequest
-	(*ListCommandsRequest)(nil),      // 88: reprise.v1.ListCommandsRequest
-	(*RerunRequest)(nil),             // 89: reprise.v1.RerunRequest
-	(*ContinueRequest)(nil),          // 90: reprise.v1.ContinueRequest
-	(*ChangeTopologyRequest)(nil),    // 91: reprise.v1.ChangeTopologyRequest
-	(*DeclareLostRequest)(nil),       // 92: reprise.v1.DeclareLostRequest
-	(*DescribeDeviceResponse)(nil),   // 93: reprise.v1.DescribeDeviceResponse
-	(*InspectResponse)(nil),          // 94: reprise.v1.InspectResponse
-	(*WhyResponse)(nil),              // 95: reprise.v1.WhyResponse
-	(*DiffResponse)(nil),             // 96: reprise.v1.DiffResponse
-	(*GetScriptResponse)(nil),        // 97: reprise.v1.GetScriptResponse
-	(*WhatIfResponse)(nil),           // 98: reprise.v1.WhatIfResponse
-	(*ListCommandsResponse)(nil),     // 99: reprise.v1.ListCommandsResponse
-	(*RerunResponse)(nil),            // 100: reprise.v1.RerunResponse
-	(*ContinueResponse)(nil),         // 101: reprise.v1.ContinueResponse
-	(*ChangeTopologyResponse)(nil),   // 102: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostResponse)(nil),      // 103: reprise.v1.DeclareLostResponse
+	(*SetShareRequest)(nil),          // 82: reprise.v1.SetShareRequest
+	(*DescribeDeviceRequest)(nil),    // 83: reprise.v1.DescribeDeviceRequest
+	(*InspectRequest)(nil),           // 84: reprise.v1.InspectRequest
+	(*WhyRequest)(nil),               // 85: reprise.v1.WhyRequest
+	(*DiffRequest)(nil),              // 86: reprise.v1.DiffRequest
+	(*GetScriptRequest)(nil),         // 87: reprise.v1.GetScriptRequest
+	(*WhatIfRequest)(nil),            // 88: reprise.v1.WhatIfRequest
+	(*ListCommandsRequest)(nil),      // 89: reprise.v1.ListCommandsRequest
+	(*RerunRequest)(nil),             // 90: reprise.v1.RerunRequest
+	(*ContinueRequest)(nil),          // 91: reprise.v1.ContinueRequest
+	(*ChangeTopologyRequest)(nil),    // 92: reprise.v1.ChangeTopologyRequest
+	(*DeclareLostRequest)(nil),       // 93: reprise.v1.DeclareLostRequest
+	(*ListSharesRequest)(nil),        // 94: reprise.v1.ListSharesRequest
+	(*TrySharesRequest)(nil),         // 95: reprise.v1.TrySharesRequest
+	(*DescribeDeviceResponse)(nil),   // 96: reprise.v1.DescribeDeviceResponse
+	(*InspectResponse)(nil),          // 97: reprise.v1.InspectResponse
+	(*WhyResponse)(nil),              // 98: reprise.v1.WhyResponse
+	(*DiffResponse)(nil),             // 99: reprise.v1.DiffResponse
+	(*GetScriptResponse)(nil),        // 100: reprise.v1.GetScriptResponse
+	(*WhatIfResponse)(nil),           // 101: reprise.v1.WhatIfResponse
+	(*ListCommandsResponse)(nil),     // 102: reprise.v1.ListCommandsResponse
+	(*RerunResponse)(nil),            // 103: reprise.v1.RerunResponse
+	(*ContinueResponse)(nil),         // 104: reprise.v1.ContinueResponse
+	(*ChangeTopologyResponse)(nil),   // 105: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostResponse)(nil),      // 106: reprise.v1.DeclareLostResponse
+	(*SetShareResponse)(nil),         // 107: reprise.v1.SetShareResponse
+	(*ListSharesResponse)(nil),       // 108: reprise.v1.ListSharesResponse
+	(*TrySharesResponse)(nil),        // 109: reprise.v1.TrySharesResponse
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
 	70,  // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
@@ -4836,91 +4863,98 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	59,  // 45: reprise.v1.GetVersionRequest.quota:type_name -> reprise.v1.SetQuotaRequest
 	64,  // 46: reprise.v1.GetVersionRequest.maintenance:type_name -> reprise.v1.SetMaintenanceRequest
 	26,  // 47: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
-	0,   // 48: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	2,   // 49: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
-	4,   // 50: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
-	6,   // 51: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
-	8,   // 52: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	10,  // 53: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
-	12,  // 54: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
-	15,  // 55: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
-	18,  // 56: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
-	19,  // 57: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
-	21,  // 58: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
-	24,  // 59: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
-	82,  // 60: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
-	26,  // 61: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
-	28,  // 62: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	30,  // 63: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
-	32,  // 64: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	35,  // 65: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
-	37,  // 66: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
-	83,  // 67: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
-	84,  // 68: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
-	85,  // 69: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
-	86,  // 70: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
-	87,  // 71: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
-	88,  // 72: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
-	89,  // 73: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
-	90,  // 74: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
-	39,  // 75: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	41,  // 76: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	91,  // 77: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	92,  // 78: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
-	44,  // 79: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	49,  // 80: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	52,  // 81: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	54,  // 82: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	56,  // 83: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	59,  // 84: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	62,  // 85: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	64,  // 86: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	66,  // 87: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
-	1,   // 88: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	3,   // 89: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	5,   // 90: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	7,   // 91: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	9,   // 92: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	11,  // 93: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	13,  // 94: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	16,  // 95: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	20,  // 96: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	20,  // 97: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
-	23,  // 98: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	25,  // 99: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	93,  // 100: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
-	27,  // 101: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	29,  // 102: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	31,  // 103: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	34,  // 104: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	36,  // 105: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	38,  // 106: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
-	94,  // 107: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	95,  // 108: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	96,  // 109: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	97,  // 110: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
-	98,  // 111: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	99,  // 112: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
-	100, // 113: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
-	101, // 114: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
-	40,  // 115: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	42,  // 116: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	102, // 117: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	103, // 118: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
-	45,  // 119: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	50,  // 120: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	53,  // 121: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	55,  // 122: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	57,  // 123: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	60,  // 124: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	63,  // 125: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	65,  // 126: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	67,  // 127: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
-	88,  // [88:128] is the sub-list for method output_type
-	48,  // [48:88] is the sub-list for method input_type
-	48,  // [48:48] is the sub-list for extension type_name
-	48,  // [48:48] is the sub-list for extension extendee
-	0,   // [0:48] is the sub-list for field type_name
+	82,  // 48: reprise.v1.GetVersionRequest.share:type_name -> reprise.v1.SetShareRequest
+	0,   // 49: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	2,   // 50: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
+	4,   // 51: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
+	6,   // 52: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
+	8,   // 53: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	10,  // 54: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
+	12,  // 55: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
+	15,  // 56: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
+	18,  // 57: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
+	19,  // 58: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
+	21,  // 59: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
+	24,  // 60: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
+	83,  // 61: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
+	26,  // 62: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
+	28,  // 63: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	30,  // 64: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
+	32,  // 65: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
+	35,  // 66: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
+	37,  // 67: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
+	84,  // 68: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
+	85,  // 69: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
+	86,  // 70: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
+	87,  // 71: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
+	88,  // 72: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	89,  // 73: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
+	90,  // 74: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
+	91,  // 75: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
+	39,  // 76: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	41,  // 77: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	92,  // 78: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	93,  // 79: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
+	44,  // 80: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	49,  // 81: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	52,  // 82: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	54,  // 83: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	56,  // 84: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	59,  // 85: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	62,  // 86: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	82,  // 87: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
+	94,  // 88: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
+	95,  // 89: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
+	64,  // 90: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	66,  // 91: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
+	1,   // 92: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	3,   // 93: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	5,   // 94: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	7,   // 95: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	9,   // 96: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	11,  // 97: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	13,  // 98: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	16,  // 99: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	20,  // 100: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	20,  // 101: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
+	23,  // 102: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	25,  // 103: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	96,  // 104: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
+	27,  // 105: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	29,  // 106: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	31,  // 107: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	34,  // 108: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	36,  // 109: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	38,  // 110: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	97,  // 111: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	98,  // 112: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	99,  // 113: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	100, // 114: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
+	101, // 115: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	102, // 116: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
+	103, // 117: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
+	104, // 118: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
+	40,  // 119: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	42,  // 120: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	105, // 121: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	106, // 122: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
+	45,  // 123: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	50,  // 124: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	53,  // 125: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	55,  // 126: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	57,  // 127: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	60,  // 128: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	63,  // 129: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	107, // 130: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
+	108, // 131: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
+	109, // 132: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
+	65,  // 133: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	67,  // 134: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
+	92,  // [92:135] is the sub-list for method output_type
+	49,  // [49:92] is the sub-list for method input_type
+	49,  // [49:49] is the sub-list for extension type_name
+	49,  // [49:49] is the sub-list for extension extendee
+	0,   // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }
@@ -4934,11 +4968,13 @@ func file_reprise_v1_api_proto_init() {
 	file_reprise_v1_record_proto_init()
 	file_reprise_v1_rerun_proto_init()
 	file_reprise_v1_script_proto_init()
+	file_reprise_v1_shares_proto_init()
 	file_reprise_v1_types_proto_init()
 	file_reprise_v1_api_proto_msgTypes[66].OneofWrappers = []any{
 		(*GetVersionRequest_Quota)(nil),
 		(*GetVersionRequest_Maintenance)(nil),
 		(*GetVersionRequest_Device)(nil),
+		(*GetVersionRequest_Share)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -206,6 +206,7 @@ type Event struct {
 	Time  *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
 	// The name of a Record field; or "fault", "timer", "private", "script" or "link_down"; or an input:
 	// "submission", "client", "result", "cancel", "finish" or "devices_up".
+	// A wait has "queue", and for what came first, "ahead_projects", "ahead_colleagues", "ahead_own", "ahead_earmarked" or "ahead_fitted".
 	Kind string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	// One sentence for people, which a traceback may follow on further lines. Its wording can change.
 	Text string `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
@@ -1069,7 +1070,8 @@ type WhyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	// "end", "message", "rejection", "revocation", "termination", "restart", "telemetry", "reply"
-	// or "any". Empty means "end" for a job that has ended and no other field, and otherwise "any".
+	// or "any"; or "wait", for the job's latest request in the queue.
+	// Empty means "end" for a job that has ended and no other field, and otherwise "any".
 	What string `protobuf:"bytes,2,opt,name=what,proto3" json:"what,omitempty"`
 	// At or before this epoch.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`

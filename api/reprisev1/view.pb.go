@@ -280,7 +280,7 @@ type DeviceCalendar struct {
 	Ends   []float64 `protobuf:"fixed64,3,rep,packed,name=ends,proto3" json:"ends,omitempty"`
 	// 0 for a span that no job holds, and for a job that the caller may not see.
 	Jobs []uint64 `protobuf:"varint,4,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
-	// A letter for each: granted, borrowed, waiting, revoked, maintenance, down or freed.
+	// A letter for each: granted, borrowed, waiting, revoked, maintenance, down, freed or earmarked.
 	States        string `protobuf:"bytes,5,opt,name=states,proto3" json:"states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -130,6 +130,14 @@ const (
 	// RepriseServiceListUsageProcedure is the fully-qualified name of the RepriseService's ListUsage
 	// RPC.
 	RepriseServiceListUsageProcedure = "/reprise.v1.RepriseService/ListUsage"
+	// RepriseServiceSetShareProcedure is the fully-qualified name of the RepriseService's SetShare RPC.
+	RepriseServiceSetShareProcedure = "/reprise.v1.RepriseService/SetShare"
+	// RepriseServiceListSharesProcedure is the fully-qualified name of the RepriseService's ListShares
+	// RPC.
+	RepriseServiceListSharesProcedure = "/reprise.v1.RepriseService/ListShares"
+	// RepriseServiceTrySharesProcedure is the fully-qualified name of the RepriseService's TryShares
+	// RPC.
+	RepriseServiceTrySharesProcedure = "/reprise.v1.RepriseService/TryShares"
 	// RepriseServiceSetMaintenanceProcedure is the fully-qualified name of the RepriseService's
 	// SetMaintenance RPC.
 	RepriseServiceSetMaintenanceProcedure = "/reprise.v1.RepriseService/SetMaintenance"
@@ -208,6 +216,12 @@ type RepriseServiceClient interface {
 	SetQuota(context.Context, *connect.Request[reprisev1.SetQuotaRequest]) (*connect.Response[reprisev1.SetQuotaResponse], error)
 	// Lists the quotas of the caller's projects, and how much of each is used.
 	ListUsage(context.Context, *connect.Request[reprisev1.ListUsageRequest]) (*connect.Response[reprisev1.ListUsageResponse], error)
+	// Sets a share of the queue, or a researcher's bound on stated times. Operators only.
+	SetShare(context.Context, *connect.Request[reprisev1.SetShareRequest]) (*connect.Response[reprisev1.SetShareResponse], error)
+	// Lists recent use against share, for the caller's projects and their researchers.
+	ListShares(context.Context, *connect.Request[reprisev1.ListSharesRequest]) (*connect.Response[reprisev1.ListSharesResponse], error)
+	// Runs the queue again on recorded requests under other shares, and says whose waits would change. Operators only.
+	TryShares(context.Context, *connect.Request[reprisev1.TrySharesRequest]) (*connect.ServerStreamForClient[reprisev1.TrySharesResponse], error)
 	// Keeps new bookings off a device for a time, or ends that. Operators only.
 	SetMaintenance(context.Context, *connect.Request[reprisev1.SetMaintenanceRequest]) (*connect.Response[reprisev1.SetMaintenanceResponse], error)
 	// Returns the version that a change would replace now. The change must name it, and fails if another change comes first. Operators only.
@@ -453,6 +467,24 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(repriseServiceMethods.ByName("ListUsage")),
 			connect.WithClientOptions(opts...),
 		),
+		setShare: connect.NewClient[reprisev1.SetShareRequest, reprisev1.SetShareResponse](
+			httpClient,
+			baseURL+RepriseServiceSetShareProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("SetShare")),
+			connect.WithClientOptions(opts...),
+		),
+		listShares: connect.NewClient[reprisev1.ListSharesRequest, reprisev1.ListSharesResponse](
+			httpClient,
+			baseURL+RepriseServiceListSharesProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("ListShares")),
+			connect.WithClientOptions(opts...),
+		),
+		tryShares: connect.NewClient[reprisev1.TrySharesRequest, reprisev1.TrySharesResponse](
+			httpClient,
+			baseURL+RepriseServiceTrySharesProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("TryShares")),
+			connect.WithClientOptions(opts...),
+		),
 		setMaintenance: connect.NewClient[reprisev1.SetMaintenanceRequest, reprisev1.SetMaintenanceResponse](
 			httpClient,
 			baseURL+RepriseServiceSetMaintenanceProcedure,
@@ -508,6 +540,9 @@ type repriseServiceClient struct {
 	revokeToken      *connect.Client[reprisev1.RevokeTokenRequest, reprisev1.RevokeTokenResponse]
 	setQuota         *connect.Client[reprisev1.SetQuotaRequest, reprisev1.SetQuotaResponse]
 	listUsage        *connect.Client[reprisev1.ListUsageRequest, reprisev1.ListUsageResponse]
+	setShare         *connect.Client[reprisev1.SetShareRequest, reprisev1.SetShareResponse]
+	listShares       *connect.Client[reprisev1.ListSharesRequest, reprisev1.ListSharesResponse]
+	tryShares        *connect.Client[reprisev1.TrySharesRequest, reprisev1.TrySharesResponse]
 	setMaintenance   *connect.Client[reprisev1.SetMaintenanceRequest, reprisev1.SetMaintenanceResponse]
 	getVersion       *connect.Client[reprisev1.GetVersionRequest, reprisev1.GetVersionResponse]
 }
@@ -702,6 +737,21 @@ func (c *repriseServiceClient) ListUsage(ctx context.Context, req *connect.Reque
 	return c.listUsage.CallUnary(ctx, req)
 }
 
+// SetShare calls reprise.v1.RepriseService.SetShare.
+func (c *repriseServiceClient) SetShare(ctx context.Context, req *connect.Request[reprisev1.SetShareRequest]) (*connect.Response[reprisev1.SetShareResponse], error) {
+	return c.setShare.CallUnary(ctx, req)
+}
+
+// ListShares calls reprise.v1.RepriseService.ListShares.
+func (c *repriseServiceClient) ListShares(ctx context.Context, req *connect.Request[reprisev1.ListSharesRequest]) (*connect.Response[reprisev1.ListSharesResponse], error) {
+	return c.listShares.CallUnary(ctx, req)
+}
+
+// TryShares calls reprise.v1.RepriseService.TryShares.
+func (c *repriseServiceClient) TryShares(ctx context.Context, req *connect.Request[reprisev1.TrySharesRequest]) (*connect.ServerStreamForClient[reprisev1.TrySharesResponse], error) {
+	return c.tryShares.CallServerStream(ctx, req)
+}
+
 // SetMaintenance calls reprise.v1.RepriseService.SetMaintenance.
 func (c *repriseServiceClient) SetMaintenance(ctx context.Context, req *connect.Request[reprisev1.SetMaintenanceRequest]) (*connect.Response[reprisev1.SetMaintenanceResponse], error) {
 	return c.setMaintenance.CallUnary(ctx, req)
@@ -782,6 +832,12 @@ type RepriseServiceHandler interface {
 	SetQuota(context.Context, *connect.Request[reprisev1.SetQuotaRequest]) (*connect.Response[reprisev1.SetQuotaResponse], error)
 	// Lists the quotas of the caller's projects, and how much of each is used.
 	ListUsage(context.Context, *connect.Request[reprisev1.ListUsageRequest]) (*connect.Response[reprisev1.ListUsageResponse], error)
+	// Sets a share of the queue, or a researcher's bound on stated times. Operators only.
+	SetShare(context.Context, *connect.Request[reprisev1.SetShareRequest]) (*connect.Response[reprisev1.SetShareResponse], error)
+	// Lists recent use against share, for the caller's projects and their researchers.
+	ListShares(context.Context, *connect.Request[reprisev1.ListSharesRequest]) (*connect.Response[reprisev1.ListSharesResponse], error)
+	// Runs the queue again on recorded requests under other shares, and says whose waits would change. Operators only.
+	TryShares(context.Context, *connect.Request[reprisev1.TrySharesRequest], *connect.ServerStream[reprisev1.TrySharesResponse]) error
 	// Keeps new bookings off a device for a time, or ends that. Operators only.
 	SetMaintenance(context.Context, *connect.Request[reprisev1.SetMaintenanceRequest]) (*connect.Response[reprisev1.SetMaintenanceResponse], error)
 	// Returns the version that a change would replace now. The change must name it, and fails if another change comes first. Operators only.
@@ -1023,6 +1079,24 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		connect.WithSchema(repriseServiceMethods.ByName("ListUsage")),
 		connect.WithHandlerOptions(opts...),
 	)
+	repriseServiceSetShareHandler := connect.NewUnaryHandler(
+		RepriseServiceSetShareProcedure,
+		svc.SetShare,
+		connect.WithSchema(repriseServiceMethods.ByName("SetShare")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceListSharesHandler := connect.NewUnaryHandler(
+		RepriseServiceListSharesProcedure,
+		svc.ListShares,
+		connect.WithSchema(repriseServiceMethods.ByName("ListShares")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceTrySharesHandler := connect.NewServerStreamHandler(
+		RepriseServiceTrySharesProcedure,
+		svc.TryShares,
+		connect.WithSchema(repriseServiceMethods.ByName("TryShares")),
+		connect.WithHandlerOptions(opts...),
+	)
 	repriseServiceSetMaintenanceHandler := connect.NewUnaryHandler(
 		RepriseServiceSetMaintenanceProcedure,
 		svc.SetMaintenance,
@@ -1113,6 +1187,12 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 			repriseServiceSetQuotaHandler.ServeHTTP(w, r)
 		case RepriseServiceListUsageProcedure:
 			repriseServiceListUsageHandler.ServeHTTP(w, r)
+		case RepriseServiceSetShareProcedure:
+			repriseServiceSetShareHandler.ServeHTTP(w, r)
+		case RepriseServiceListSharesProcedure:
+			repriseServiceListSharesHandler.ServeHTTP(w, r)
+		case RepriseServiceTrySharesProcedure:
+			repriseServiceTrySharesHandler.ServeHTTP(w, r)
 		case RepriseServiceSetMaintenanceProcedure:
 			repriseServiceSetMaintenanceHandler.ServeHTTP(w, r)
 		case RepriseServiceGetVersionProcedure:
@@ -1276,6 +1356,18 @@ func (UnimplementedRepriseServiceHandler) SetQuota(context.Context, *connect.Req
 
 func (UnimplementedRepriseServiceHandler) ListUsage(context.Context, *connect.Request[reprisev1.ListUsageRequest]) (*connect.Response[reprisev1.ListUsageResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.ListUsage is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) SetShare(context.Context, *connect.Request[reprisev1.SetShareRequest]) (*connect.Response[reprisev1.SetShareResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.SetShare is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) ListShares(context.Context, *connect.Request[reprisev1.ListSharesRequest]) (*connect.Response[reprisev1.ListSharesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.ListShares is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) TryShares(context.Context, *connect.Request[reprisev1.TrySharesRequest], *connect.ServerStream[reprisev1.TrySharesResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.TryShares is not implemented"))
 }
 
 func (UnimplementedRepriseServiceHandler) SetMaintenance(context.Context, *connect.Request[reprisev1.SetMaintenanceRequest]) (*connect.Response[reprisev1.SetMaintenanceResponse], error) {

@@ -17,14 +17,16 @@ import (
 
 // GetVersion returns the version that a change would replace now.
 func (g *Gateway) GetVersion(ctx context.Context, r *connect.Request[reprisev1.GetVersionRequest]) (*connect.Response[reprisev1.GetVersionResponse], error) {
-	if err := operatorOnly(ctx, "change quotas, maintenance or devices"); err != nil {
+	if err := operatorOnly(ctx, "change quotas, shares, maintenance or devices"); err != nil {
 		return nil, err
 	}
 	var standing *journalpb.Standing
-	err := invalid("the request is empty; set one of quota, maintenance and device")
+	err := invalid("the request is empty; set one of quota, share, maintenance and device")
 	switch change := r.Msg.Change.(type) {
 	case *reprisev1.GetVersionRequest_Quota:
 		standing, err = g.standing(ctx, "", change.Quota.GetQuota().GetProject())
+	case *reprisev1.GetVersionRequest_Share:
+		standing, err = g.standing(ctx, "", allotmentName(change.Share.GetName()))
 	case *reprisev1.GetVersionRequest_Maintenance:
 		standing, err = g.standing(ctx, change.Maintenance.GetDevice(), change.Maintenance.GetRequestId())
 	case *reprisev1.GetVersionRequest_Device:

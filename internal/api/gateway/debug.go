@@ -41,7 +41,12 @@ func (g *Gateway) Why(ctx context.Context, r *connect.Request[reprisev1.WhyReque
 	if err != nil {
 		return err
 	}
+	devices, err := g.ListDevices(ctx, connect.NewRequest(new(reprisev1.ListDevicesRequest)))
+	if err != nil {
+		return err
+	}
 	session := g.debugger()
+	session.Devices = devices.Msg.Devices
 	progress := func() *reprisev1.WhyResponse { return &reprisev1.WhyResponse{Progress: session.Progress()} }
 	return runReplay(ctx, g, g.records.replays, stream, progress, func(ctx context.Context) (*reprisev1.WhyResponse, error) {
 		explanation, err := session.Why(ctx, g.showState(ctx, job), r.Msg)

@@ -69,7 +69,7 @@ func (g *Gateway) addWaits(ctx context.Context, jobs []*reprisev1.Job) error {
 			return err
 		}
 		for _, waiting := range answer.Jobs {
-			running[waiting.Id].WaitingFor = waiting.WaitingFor
+			running[waiting.Id].WaitingFor, running[waiting.Id].Queue = waiting.WaitingFor, waiting.Queue
 		}
 	}
 	return nil

@@ -39,6 +39,7 @@ var forwarded = []string{
 	reprisev1connect.RepriseServiceListDevicesProcedure,
 	reprisev1connect.RepriseServiceListFaultsProcedure,
 	reprisev1connect.RepriseServiceListUsageProcedure,
+	reprisev1connect.RepriseServiceListSharesProcedure,
 	reprisev1connect.RepriseServiceReplayJobProcedure,
 	reprisev1connect.RepriseServiceInspectProcedure,
 	reprisev1connect.RepriseServiceWhyProcedure,

@@ -3,6 +3,7 @@ package commands
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,6 +13,16 @@ import (
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/cli/format"
 )
+
+// unlimited is the allowance of a project that has members and a share, but no limit.
+const unlimited = time.Duration(math.MaxInt64)
+
+func allowanceText(allowance time.Duration) string {
+	if allowance == unlimited {
+		return "unlimited"
+	}
+	return allowance.String()
+}
 
 func newQuotaCommand() *cobra.Command {
 	var (
@@ -23,18 +34,20 @@ func newQuotaCommand() *cobra.Command {
 		Short: "Set the device time that a project may book in each period",
 		Long: "Set the device time that a project's members may book in each period.\n\n" +
 			"A job without --project is charged to the project that has its owner's name, if that has a quota.",
-		Example: "  reprise quota set chemistry 90m --period 24h --members ada,grace",
+		Example: "  reprise quota set chemistry 90m --period 24h --members ada,grace\n  reprise quota set optics unlimited --members emmy",
 		Args:    cobra.ExactArgs(2),
 	}, func(ctx context.Context, r remote, args []string) error {
 		allowance, err := time.ParseDuration(args[1])
-		if err != nil {
-			return fmt.Errorf("the allowance %q is not a length of time, such as 90m or 2h", args[1])
+		if args[1] == allowanceText(unlimited) {
+			allowance = unlimited
+		} else if err != nil {
+			return fmt.Errorf("the allowance %q is not a length of time, such as 90m or 2h, nor unlimited", args[1])
 		}
 		quota := &reprisev1.Quota{Project: args[0], Members: members, Allowance: durationpb.New(allowance), Period: durationpb.New(period)}
 		if _, err := client.Call(ctx, r.api, client.API.SetQuota, &reprisev1.SetQuotaRequest{Quota: quota}); err != nil {
 			return err
 		}
-		return r.result(format.Message(quota), fmt.Sprintf("Project %s may book %v.", args[0], allowance))
+		return r.result(format.Message(quota), fmt.Sprintf("The allowance of project %s is %s.", args[0], allowanceText(allowance)))
 	})
 	set.Flags().StringSliceVar(&members, "members", nil, "the `researchers` who may charge jobs to the project")
 	set.Flags().DurationVar(&period, "period", 0, "how often usage is reset (default: never)")
@@ -60,7 +73,7 @@ func newUsageCommand() *cobra.Command {
 			}
 			rows := newTable("PROJECT", "USED", "ALLOWANCE", "RESETS", "MEMBERS")
 			for _, u := range response.Usage {
-				rows.add(u.Quota.GetProject(), u.Used.AsDuration(), u.Quota.GetAllowance().AsDuration(), u.PeriodEnd, u.Quota.GetMembers())
+				rows.add(u.Quota.GetProject(), u.Used.AsDuration(), allowanceText(u.Quota.GetAllowance().AsDuration()), u.PeriodEnd, u.Quota.GetMembers())
 			}
 			return r.result(object("usage", format.List(response.Usage)), rows.String())
 		})

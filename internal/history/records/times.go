@@ -3,6 +3,7 @@ package records
 import (
 	"context"
 	"slices"
+	"sort"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -66,4 +67,16 @@ func (c *clock) read(ctx context.Context, epoch model.Epoch) error {
 	}
 	c.runs = runs
 	return nil
+}
+
+// FirstEpochAt returns the first epoch of a range that is not before a time, or the one after the range.
+func FirstEpochAt(ctx context.Context, src Source, first, last model.Epoch, at time.Time) (_ model.Epoch, err error) {
+	before := sort.Search(int(last+1-first), func(i int) bool {
+		var times []model.Time
+		if epoch := first + model.Epoch(i); err == nil {
+			times, err = src.Times(ctx, epoch, epoch)
+		}
+		return err != nil || !time.Unix(0, int64(times[0])).Before(at)
+	})
+	return first + model.Epoch(before), err
 }

@@ -25,7 +25,9 @@ type books struct {
 	t       *testing.T
 	journal *journaltest.Journal
 	// wake asks for an epoch at some time.
-	wake    func(model.Time)
+	wake func(model.Time)
+	// held, if set, is told of each window that is over or given up, with the part of it that had passed.
+	held    func(*window, spans.Span)
 	random  *rand.Rand
 	devices []*device
 	byName  map[string]*device
@@ -49,6 +51,7 @@ type windowName struct{ job, id uint64 }
 type window struct {
 	spans.Span
 	wish
+	job    uint64
 	device *device
 }
 
@@ -121,6 +124,7 @@ func (b *books) follow(e *reprisev1.ReservationEvent) {
 	}
 	if w != nil {
 		delete(b.windows, name)
+		b.close(w)
 		w.device.granted.Delete(w.Start)
 		w.device.queue = slices.DeleteFunc(w.device.queue, func(other *window) bool { return other == w })
 	}
@@ -134,7 +138,7 @@ func (b *books) follow(e *reprisev1.ReservationEvent) {
 		if before, after := d.around(span.Start); before != nil && before.End > span.Start || after != nil && after.Start < span.End {
 			b.t.Fatalf("%v overlaps %v or %v", e, before, after)
 		}
-		w = &window{Span: span, wish: b.wishes[e.Job], device: d}
+		w = &window{Span: span, wish: b.wishes[e.Job], job: e.Job, device: d}
 		b.windows[name] = w
 		if d.granted.Set(w.Start, w); !w.stated {
 			d.queue = append(d.queue, w)
@@ -142,6 +146,12 @@ func (b *books) follow(e *reprisev1.ReservationEvent) {
 		for _, at := range []model.Time{w.Start - grid.Near + 1, w.Start, w.End - second, w.End} {
 			b.wake(at)
 		}
+	}
+}
+
+func (b *books) close(w *window) {
+	if passed := (spans.Span{Start: w.Start, End: min(w.End, b.journal.Now())}); b.held != nil && passed.Length() > 0 {
+		b.held(w, passed)
 	}
 }
 

@@ -52,6 +52,7 @@ func TestSeason(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newSeason(t, set)
+			s.every(s.intervalFor(*demand, second, longestWindow), s.submit)
 			s.run()
 			t.Log(s.report())
 			met := []bool{s.own.share() < 0.01, s.lostBeyondReach == 0}
@@ -107,8 +108,6 @@ func newSeason(t *testing.T, set rules.Set) *season {
 			}
 		})
 	}
-	meanWindow := float64(longestWindow) / math.Log(float64(longestWindow/second))
-	s.every(model.Time(meanWindow/float64(*devices) / *demand), s.submit)
 	for i := range model.Time(*stretches) {
 		from := s.Now() + (s.end-s.Now()-stretchLength)*(i+1)/model.Time(*stretches+1)
 		s.at(from, s.beginStretch)
@@ -144,6 +143,11 @@ func (s *season) between(low, high model.Time) model.Time {
 	return model.Time(float64(low) * math.Pow(float64(high)/float64(low), s.random.Float64()))
 }
 
+// intervalFor returns how often lengths that are drawn so must be asked for, to make up a share of all device time.
+func (*season) intervalFor(share float64, low, high model.Time) model.Time {
+	return model.Time(float64(high-low+second) / math.Log(float64(high/low)) / float64(*devices) / share)
+}
+
 func (s *season) submit() {
 	d, seconds := s.devices[s.random.IntN(len(s.devices))], time.Duration(s.between(second, longestWindow)).Seconds()
 	args := map[string]any{"device": d.name, "domain": domainNames[d.domain], "seconds": seconds, "bug": "", "work": seconds * (0.6 + 0.39*s.random.Float64())}
@@ -161,16 +165,22 @@ func (s *season) submit() {
 	case 1:
 		args["bug"], args["work"] = "later", seconds*s.random.Float64()
 	}
-	encoded, err := json.Marshal(args)
-	must(s.t, err)
 	owner := s.random.IntN(researchers)
-	spec := &reprisev1.JobSpec{ArgsJson: string(encoded), Project: fmt.Sprint("lab", owner%labs)}
+	spec := &reprisev1.JobSpec{Project: fmt.Sprint("lab", owner%labs)}
 	if s.random.IntN(10) < 3 {
 		spec.OnFault = reprisev1.OnFault_ON_FAULT_ABORT
 	}
-	id, err := s.Submit(fmt.Sprint("user", owner), seasonProgram, spec)
+	s.start(fmt.Sprint("user", owner), seasonProgram, args, spec, w)
+}
+
+func (s *season) start(owner, program string, args map[string]any, spec *reprisev1.JobSpec, w wish) model.JobID {
+	encoded, err := json.Marshal(args)
+	must(s.t, err)
+	spec.ArgsJson = string(encoded)
+	id, err := s.Submit(owner, program, spec)
 	must(s.t, err)
 	s.wishes[uint64(id)] = w
+	return id
 }
 
 // fail takes devices down. A third of the outages are stated, for up to twice as long as they last.

@@ -44,6 +44,9 @@ type Lookup func(ctx context.Context, job uint64) (*reprisev1.Job, error)
 // Session answers one question for one viewer. The caller checks access to the
 // jobs that the question names, and the session looks up any other that it comes upon.
 type Session struct {
+	// Devices, if set, lets Why leave out what was served on devices that a waiting request had no use for.
+	Devices []*reprisev1.Device
+
 	src    records.Source
 	logs   *records.Service
 	lookup Lookup

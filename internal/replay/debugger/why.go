@@ -37,7 +37,11 @@ func (s *Session) Why(ctx context.Context, job *reprisev1.Job, request *reprisev
 		return nil, err
 	}
 	next := w.submission(job)
-	if job.State != reprisev1.JobState_JOB_STATE_REFUSED {
+	if request.What == subjectWait {
+		if next, err = w.wait(job, request); err != nil {
+			return nil, err
+		}
+	} else if job.State != reprisev1.JobState_JOB_STATE_REFUSED {
 		at, err := s.locate(ctx, job, request, last)
 		if err != nil {
 			return nil, err

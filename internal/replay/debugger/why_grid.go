@@ -88,7 +88,7 @@ func (w *walk) decision(in spot, body []byte, index int) (move, error) {
 	case *journalpb.Decision_Waiting:
 		return w.fault(d.Waiting.Fault, in)
 	case *journalpb.Decision_Granted:
-		return w.answer(in, d.Granted.Id, d.Granted.Device)
+		return w.granted(in, d.Granted.Id, d.Granted.Device)
 	case *journalpb.Decision_Moved:
 		return w.end(rootInput, in.Epoch, "moved", "the device would otherwise have been idle before reservation %d", d.Moved.Id)
 	case *journalpb.Decision_Offer:

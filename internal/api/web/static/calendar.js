@@ -1,4 +1,4 @@
-// The device calendar, and the quotas that limit it.
+// The device calendar, the quotas that limit it, and the shares of the queue.
 
 import { call } from "./api.js";
 import {
@@ -25,8 +25,8 @@ const PAGE = 100;
 const LISTED = 500;
 const REFRESH = 3000;
 const LEAST_SPAN = 10_000;
-const letters = { g: "granted", b: "borrowed", w: "waiting", r: "revoked", m: "maintenance", d: "down", f: "freed" };
-const states = new Map(Object.entries(letters));
+const names = ["granted", "borrowed", "waiting", "revoked", "maintenance", "down", "freed", "earmarked"];
+const states = new Map(names.map((name) => [name[0], name]));
 const tones = new Map(
   Object.entries({
     borrowed: "loan",
@@ -35,11 +35,12 @@ const tones = new Map(
     maintenance: "text",
     down: "bad",
     freed: "loan",
+    earmarked: "warn",
   }),
 );
 /** These are spans that no job holds. */
-const unheld = new Set(["maintenance", "down", "freed"]);
-const pale = new Set(["down", "freed"]);
+const unheld = new Set(["maintenance", "down", "freed", "earmarked"]);
+const pale = new Set(["down", "freed", "earmarked"]);
 
 /** @param {api.DeviceCalendar} calendar @param {number} now */
 function windowsOf({ starts = [], ends = [], jobs = [], states: spelt = "" }, now) {
@@ -134,13 +135,34 @@ function deviceRow(calendar, now) {
   };
 }
 
+const ms = (text = "0s") => 1000 * parseFloat(text);
+// The longest allowance, of 292 years, stands for no limit.
+const UNLIMITED_MS = 9.2e12;
+const SHOWN_SHARES = 50;
+
+function shares(/** @type {api.ShareStanding[]} */ standings) {
+  const percent = (part = 0) => `${(100 * part).toFixed(1)}%`;
+  const projects = standings.filter(({ use }) => !use?.researcher).sort((a, b) => number(b.used) - number(a.used));
+  const rows = projects
+    .slice(0, SHOWN_SHARES)
+    .map(({ use = {}, due, used }) => [
+      h("bdi", "clip", use.project),
+      String(use.share),
+      percent(due),
+      percent(used),
+      duration(ms(use.recentUse)),
+      count(use.waiting),
+    ]);
+  const title = projects.length > SHOWN_SHARES ? `Shares of the ${SHOWN_SHARES} busiest projects` : "Shares";
+  return card(title, null, table(["Project", ">Share", ">Due", ">Used", ">Recent use", ">Waiting"], rows));
+}
+
 function quotas(/** @type {api.Usage[]} */ usage) {
-  const ms = (text = "0s") => 1000 * parseFloat(text);
   const rows = usage.map(({ quota = {}, used, periodEnd }) => [
     h("bdi", "clip", quota.project),
     h("progress", { max: ms(quota.allowance) || 1, value: ms(used), ariaLabel: "Share used" }),
     duration(ms(used)),
-    duration(ms(quota.allowance)),
+    ms(quota.allowance) > UNLIMITED_MS ? "unlimited" : duration(ms(quota.allowance)),
     clock(periodEnd, "full") || "never",
   ]);
   return card("Quotas", null, table(["Project", "", ">Used", ">Allowance", "Resets"], rows));
@@ -157,7 +179,7 @@ export async function showCalendar(/** @type {import("./dom.js").Visit} */ { mai
     signal,
     onZoom: (span) => chart.show((zoomed = span) ?? whole),
   });
-  const [problem, status, usage] = [h("div", "reading"), h("span", "tools"), h("div")];
+  const [problem, status, usage] = [h("div", "reading"), h("span", "tools"), h("div", "stack")];
   const start = worker(problem, signal);
 
   function turn(/** @type {number} */ to) {
@@ -227,8 +249,11 @@ export async function showCalendar(/** @type {import("./dom.js").Visit} */ { mai
     usage,
     signal,
   )(async (signal) => {
-    const answer = await call("RepriseService/ListUsage", {}, signal);
-    fill(usage, answer.usage && quotas(answer.usage));
+    const [limits, queue] = await Promise.all([
+      call("RepriseService/ListUsage", {}, signal),
+      call("RepriseService/ListShares", {}, signal),
+    ]);
+    fill(usage, limits.usage && quotas(limits.usage), queue.shares && shares(queue.shares));
     return REFRESH;
   });
 }

@@ -88,6 +88,8 @@ function describe(/** @type {api.Job} */ job) {
       Faults: faultLinks(job.faults, 8),
       Reason: word(job.reason),
       "Waits for": waiting(job.waitingFor),
+      "Place in queue": job.queue && count(job.queue.place),
+      "Likely start": clock(job.queue?.likelyStart, "full"),
       Arguments: spec.argsJson !== "{}" && excerpt(spec.argsJson),
       Result: result.raw ? bytes(atob(result.raw).length) : result.json !== "null" && excerpt(result.json),
     }),

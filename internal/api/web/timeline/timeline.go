@@ -131,31 +131,13 @@ func (r *Reader) between(ctx context.Context, span epochs, from, to *timestamppb
 		return span, fmt.Errorf("%w: from is after to", records.ErrBadQuery)
 	}
 	if from != nil {
-		span.first, err = r.search(ctx, span, from.AsTime())
+		span.first, err = records.FirstEpochAt(ctx, r.src, span.first, span.last, from.AsTime())
 	}
 	if to != nil && err == nil {
-		span.last, err = r.search(ctx, span, to.AsTime().Add(1))
+		span.last, err = records.FirstEpochAt(ctx, r.src, span.first, span.last, to.AsTime().Add(1))
 		span.last--
 	}
 	return span, err
-}
-
-// search returns the first epoch of a range that is not before a time, or the one after the range.
-func (r *Reader) search(ctx context.Context, span epochs, at time.Time) (model.Epoch, error) {
-	low, high := span.first, span.last+1
-	for low < high {
-		middle := low + (high-low)/2
-		sealed, err := r.timeOf(ctx, middle)
-		if err != nil {
-			return 0, err
-		}
-		if sealed.Before(at) {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	return low, nil
 }
 
 func (r *Reader) timeOf(ctx context.Context, epoch model.Epoch) (time.Time, error) {

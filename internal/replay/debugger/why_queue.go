@@ -1,0 +1,217 @@
+package debugger
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
+	"github.com/reprise-grid/reprise/internal/history/records"
+)
+
+const (
+	// subjectWait asks about a job's latest request in the queue. Its records are in the grid's log.
+	subjectWait = "wait"
+	// namedJobs is how many of the jobs that were ahead by one rule are named.
+	namedJobs = 5
+)
+
+type queueEvent struct {
+	*reprisev1.QueueEvent
+	epoch model.Epoch
+}
+
+func (e queueEvent) isOf(request queueEvent) bool {
+	return e.Job == request.Job && e.Part == request.Part && e.Id == request.Id
+}
+
+// queueEventsBack visits the queue's events of some epochs, latest first, until visit returns false.
+func (s *Session) queueEventsBack(ctx context.Context, first, through model.Epoch, visit func(queueEvent) bool) error {
+	const longestSpan = 1 << 15
+	for span := model.Epoch(firstSearchEpochs); through >= first; span = min(span*searchGrowth, longestSpan) {
+		var events []queueEvent
+		from := through + 1 - min(span, through+1-first)
+		request := &reprisev1.LogsRequest{GridOnly: true, FromEpoch: uint64(from), ThroughEpoch: uint64(through)}
+		query := records.Query{Request: request, Blocks: record.OfKinds(record.KindQueue), Raw: func(d model.CellDigest, block []byte) error {
+			for packed := range record.All(block) {
+				if packed.Kind() != record.KindQueue {
+					continue
+				}
+				r, _ := packed.Decode() // It has matched its digest.
+				events = append(events, queueEvent{r.GetQueue(), d.Epoch})
+			}
+			return nil
+		}}
+		if err := s.logs.Stream(ctx, query, func(*reprisev1.LogsResponse) error { return nil }); err != nil {
+			return err
+		}
+		for _, e := range slices.Backward(events) {
+			if !visit(e) {
+				return nil
+			}
+		}
+		s.done.Add(uint64(through + 1 - from))
+		through = from - 1
+	}
+	return nil
+}
+
+// wait explains the job's request that waits now, or else the last one that was served or withdrawn.
+func (w *walk) wait(job *reprisev1.Job, request *reprisev1.WhyRequest) (move, error) {
+	head, err := w.src.Head(w.ctx)
+	if err == nil && job.EndEpoch == 0 { // Its status may show a request that is not verified yet.
+		head, err = w.src.Await(w.ctx, head.Sealed)
+	}
+	through := cmp.Or(model.Epoch(request.Epoch), model.Epoch(job.EndEpoch), head.Chained)
+	if err = cmp.Or(err, checkEpoch(job, through, head.Chained)); err != nil {
+		return nil, err
+	}
+	next, err := w.lastInQueue(job, model.Epoch(job.StartEpoch), through, func(e queueEvent) bool {
+		return e.Kind <= reprisev1.QueueEvent_KIND_LEFT && e.Part == *cmp.Or(request.Part, &e.Part) && e.Id == *cmp.Or(request.Reservation, &e.Id)
+	})
+	if next == nil && err == nil {
+		err = refuse(ErrNotFound, "job %d has not waited in the queue through epoch %d; `reprise reservations --job %d` lists what it has booked", job.Id, through, job.Id)
+	}
+	return next, err
+}
+
+// granted follows a grant through the queue, if that is where it came from.
+func (w *walk) granted(in spot, id uint64, device string) (move, error) {
+	next, err := w.lastInQueue(in.job, in.Epoch, in.Epoch, func(e queueEvent) bool {
+		return e.Kind == reprisev1.QueueEvent_KIND_SERVED && int(e.Part) == in.cell.Part() && id-e.Id < uint64(len(e.Devices))
+	})
+	if next != nil || err != nil {
+		return next, err
+	}
+	return w.answer(in, id, device)
+}
+
+// lastInQueue explains the wait that led to a job's last wanted event. It returns nil if there is none.
+func (w *walk) lastInQueue(job *reprisev1.Job, from, through model.Epoch, wanted func(queueEvent) bool) (next move, _ error) {
+	err := w.queueEventsBack(w.ctx, from, through, func(e queueEvent) bool {
+		if e.Job == job.Id && wanted(e) {
+			next = func() (move, error) { return w.throughQueue(job, e, through) }
+		}
+		return next == nil
+	})
+	return next, err
+}
+
+// throughQueue tells what was served while a request waited, and goes on to the request.
+func (w *walk) throughQueue(job *reprisev1.Job, last queueEvent, now model.Epoch) (move, error) {
+	if last.Kind != reprisev1.QueueEvent_KIND_JOINED {
+		now = last.epoch
+	}
+	var joined queueEvent
+	var served []queueEvent
+	err := w.queueEventsBack(w.ctx, model.Epoch(job.StartEpoch), now, func(e queueEvent) bool {
+		switch {
+		case e.isOf(last) && e.Kind == reprisev1.QueueEvent_KIND_JOINED:
+			joined = e
+		case e.isOf(last) && e.Kind == last.Kind:
+			served = nil
+		case e.Kind == reprisev1.QueueEvent_KIND_SERVED:
+			served = append(served, e)
+		}
+		return joined.QueueEvent == nil
+	})
+	if joined.QueueEvent == nil {
+		return nil, cmp.Or(err, fmt.Errorf("the grid's log does not show request %d of job %d", last.Id, job.Id))
+	}
+	began, err := w.timeOf(w.ctx, joined.epoch)
+	ended, failed := w.timeOf(w.ctx, now)
+	if err = cmp.Or(err, failed); err != nil {
+		return nil, err
+	}
+	w.addText(now, "queue", "%s", describeWait(job, last, ended.AsTime().Sub(began.AsTime()).Round(time.Millisecond)))
+	if err := w.addAhead(joined, last, served); err != nil {
+		return nil, err
+	}
+	ahead := joined.Ahead
+	w.add(&reprisev1.Event{
+		Epoch: uint64(joined.epoch), Kind: "queue", Record: &reprisev1.Record{Kind: &reprisev1.Record_Queue{Queue: joined.QueueEvent}},
+		Text: fmt.Sprintf("it joined the queue for %v, in place %d", time.Duration(joined.Length), 1+ahead.GetOtherProjects()+ahead.GetSameProject()+ahead.GetOwn()),
+	})
+	return w.answer(spot{job: job, cell: cellOf(job, joined.Part)}.at(joined.epoch, 0), joined.Id, "")
+}
+
+func describeWait(job *reprisev1.Job, last queueEvent, waited time.Duration) string {
+	switch {
+	case last.Kind == reprisev1.QueueEvent_KIND_SERVED:
+		return fmt.Sprintf("reservation %d got %s after %v in the queue", last.Id, strings.Join(last.Devices, ", "), waited)
+	case last.Kind == reprisev1.QueueEvent_KIND_LEFT:
+		return fmt.Sprintf("reservation %d left the queue after %v, without a device", last.Id, waited)
+	}
+	return with(fmt.Sprintf("reservation %d has been in the queue for %v", last.Id, waited), "; the job now waits for %s", job.WaitingFor)
+}
+
+// precedence is a rule by which one request is served before another.
+type precedence struct {
+	kind, text string
+	holds      func(first, second queueEvent) bool
+}
+
+// The first that holds is the reason.
+var precedences = []precedence{
+	{"ahead_earmarked", "in time that the queue had kept for them", func(first, _ queueEvent) bool { return first.Earmarked }},
+	{"ahead_own", "of the same researcher, by priority, deadline and age", func(first, second queueEvent) bool {
+		return first.Project == second.Project && first.Researcher == second.Researcher
+	}},
+	{"ahead_colleagues", "of colleagues who had used no more of their shares", func(first, second queueEvent) bool {
+		return first.Project == second.Project && first.ResearcherUse <= second.ResearcherUse
+	}},
+	{"ahead_projects", "of projects that had used no more of their shares", func(first, second queueEvent) bool {
+		return first.Project != second.Project && first.ProjectUse <= second.ProjectUse
+	}},
+	{"ahead_fitted", "in time that this request could not take, for its length, its needs or its quota", func(_, _ queueEvent) bool { return true }},
+}
+
+// addAhead adds a step for each rule by which others were served while a request waited. They are given latest first.
+func (w *walk) addAhead(joined, last queueEvent, served []queueEvent) error {
+	byRule := make([][]queueEvent, len(precedences))
+	// Its owners' use grows while it waits, if they are served meanwhile.
+	waiter := queueEvent{QueueEvent: proto.CloneOf(joined.QueueEvent)}
+	for _, e := range append([]queueEvent{last}, served...) {
+		if e.Project == waiter.Project {
+			if waiter.ProjectUse = max(waiter.ProjectUse, e.ProjectUse); e.Researcher == waiter.Researcher {
+				waiter.ResearcherUse = max(waiter.ResearcherUse, e.ResearcherUse)
+			}
+		}
+	}
+	useless := map[string]bool{}
+	for _, d := range w.Devices {
+		useless[d.Name] = !slices.ContainsFunc(joined.Wants, func(want *reprisev1.QueueEvent_Want) bool {
+			return want.Device == d.Name || want.Device == "" && want.Domain == d.Domain && !slices.Contains(want.Avoid, d.Name)
+		})
+	}
+	for _, e := range served {
+		if slices.ContainsFunc(e.Devices, func(name string) bool { return !useless[name] }) {
+			rule := slices.IndexFunc(precedences, func(p precedence) bool { return p.holds(e, waiter) })
+			byRule[rule] = append(byRule[rule], e)
+		}
+	}
+	for rule, events := range byRule {
+		if len(events) == 0 {
+			continue
+		}
+		var names []string
+		for _, e := range events[:min(len(events), namedJobs)] {
+			job, err := w.visibleJob(w.ctx, model.JobID(e.Job))
+			if err != nil {
+				return err
+			} else if name := fmt.Sprintf("job %d (%s)", e.Job, e.Researcher); job != nil && !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
+		text := with(fmt.Sprintf("%d came first, %s", len(events), precedences[rule].text), "; last of all %s", strings.Join(names, ", "))
+		w.addText(events[0].epoch, precedences[rule].kind, "%s", text)
+	}
+	return nil
+}

@@ -175,8 +175,8 @@ func TestRestartReadsOnlyTheOpenSegment(t *testing.T) {
 	if err := index.Reach(t.Context(), open.End.Index); err != nil {
 		t.Fatal(err)
 	}
-	// One more entry shows that the index belongs to this log.
-	if read := journal.EntriesRead() - before; read != int(open.End.Index-open.Start.Index)+1 {
+	// Two more entries show that the index belongs to this log, and that its last segment ends.
+	if read := journal.EntriesRead() - before; read != int(open.End.Index-open.Start.Index)+2 {
 		t.Fatalf("read %d entries; the open segment is %v", read, open)
 	}
 	checkRandomRanges(t, script, index, 10)

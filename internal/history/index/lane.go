@@ -278,7 +278,26 @@ func (l *Lane) matchLog(ctx context.Context, s *historypb.Summary) error {
 	if err == nil && !bytes.HasPrefix(entries[0], t.Seals[last]) {
 		err = errDamaged
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return l.matchEnd(ctx, s.End.Index+1)
+}
+
+// matchEnd checks the entry after a segment, since only that shows that it ends. A recovery may have replaced it.
+func (l *Lane) matchEnd(ctx context.Context, next uint64) error {
+	if _, err := l.Journal.Await(ctx, l.Lane, next); err != nil {
+		return err
+	}
+	entries, err := l.Journal.Entries(l.Lane, next, next+1, 1)
+	if err != nil {
+		return err
+	}
+	var in model.Input
+	if _, err := in.Read(entries[0]); err != nil || !isSeal(&in) {
+		return errDamaged
+	}
+	return nil
 }
 
 // advance indexes the next run of committed entries, waiting for one if need be.

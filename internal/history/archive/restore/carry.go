@@ -60,12 +60,10 @@ func (r *Recovery) cutLog(plan *historypb.RecoveryPlan, log *wal.Log) (lost bool
 	for i, lane := range plan.Lanes {
 		own, kept := laneLog{log, model.LaneID(i)}, lane.Kept.GetIndex()
 		last, state := log.Last(own.lane), log.State(own.lane)
-		// A log may begin right after the last kept entry only if the lineage inherits that entry's segment.
-		released, cuts := log.First(own.lane)-1, plan.Origin.GetCuts()
-		reaches := released == 0 || released < kept || released == kept && i < len(cuts) && cuts[i].GetIndex() == kept
-		holds := reaches && kept <= last && proto.Equal(own.entryID(kept), lane.Kept)
+		stranded := own.lacksCheckpoint(min(kept, last))
+		holds := !stranded && kept <= last && proto.Equal(own.entryID(kept), lane.Kept)
 		// Raft replaces only what is not committed.
-		drop := !holds && last > 0 && state.Commit >= kept
+		drop := stranded || !holds && last > 0 && state.Commit >= kept
 		if lost = lost || drop || last > kept; drop || last > kept {
 			r.Log.Warn("giving up entries that rest on lost ones", "lane", i, "kept", kept, "had", last)
 		}

@@ -21,6 +21,11 @@ import (
 
 // examine says what the lane would be if its log ended at some entry.
 func (l laneLog) examine(ctx context.Context, files disk.FS, request *historypb.ExamineRequest) (*historypb.ExamineResponse, error) {
+	if request.Last == l.Last(l.lane) {
+		if stranded := l.lacksCheckpoint(request.Last); stranded || len(request.Stamps) == 0 {
+			return &historypb.ExamineResponse{Stranded: stranded}, nil
+		}
+	}
 	var lasting []*journalpb.CheckpointRef
 	books, err := packs.Named(l.Log, l.lane, request.Last, func(books *ledger.Ledger) {
 		for _, ref := range books.Lasting {
@@ -60,6 +65,35 @@ func (l laneLog) examine(ctx context.Context, files disk.FS, request *historypb.
 		}
 	}
 	return answer, ctx.Err()
+}
+
+// lacksCheckpoint reports whether the log has let go of entries that some shard needs, if the lane ends at an entry. That is so if a cut takes the
+// checkpoint that allowed it, or the replica has a leader's snapshot and not yet that checkpoint. It reads no further than it must.
+func (l laneLog) lacksCheckpoint(last uint64) bool {
+	first, starts := l.First(l.lane), map[int]bool{}
+	books, err := ledger.Load(l.lane, l.Snapshot(l.lane).Data)
+	if first <= 1 || err != nil {
+		return false
+	}
+	for entry, err := range l.Range(l.lane, first, max(first, last+1)) {
+		if err != nil {
+			return false // Damage is the replica's to mend.
+		}
+		for in, packed := range model.Inputs(entry.Data) {
+			if in.Kind != model.KindChunk || books.Apply(entry.Index, packed) != nil {
+				continue
+			}
+			for shard, ref := range books.Lasting {
+				if ref.GetResumeIndex() >= first {
+					starts[shard] = true
+				}
+			}
+		}
+		if len(starts) == l.lane.Shards() {
+			return false
+		}
+	}
+	return true
 }
 
 // startsFrom reports whether each shard has a lasting checkpoint from which the log goes on, and which is not known to be spoiled.

@@ -143,9 +143,9 @@ func successor(topology *journalpb.Topology) *journalpb.Topology {
 // released returns the last of a lane's kept entries that some log has left to the archive.
 //
 // Only the entry after a segment shows that it ends. So a segment that ends with the last kept entry
-// is open again, and is not inherited if the best log still has its entries.
+// is open again, and is not inherited. No log that is kept has let it go, as each has a checkpoint.
 func (s survey) released(lane int, kept uint64) *historypb.Position {
-	last := cmp.Or(s.best(lane).GetLanes()[uint32(lane)].GetReleased(), new(historypb.Position))
+	last := new(historypb.Position)
 	for _, a := range s.answers {
 		if at := a.Lanes[uint32(lane)].GetReleased(); at.GetIndex() > last.Index && at.Index < kept {
 			last = at
@@ -173,7 +173,7 @@ func (l surveyed) examine(ctx context.Context, request *historypb.ExamineRequest
 	lane := int(request.Lane)
 	best := l.s.best(lane)
 	uncut := request.Last == best.GetLanes()[request.Lane].GetLast().GetIndex()
-	if best == nil || uncut && len(request.Stamps) == 0 {
+	if best == nil {
 		return new(historypb.ExamineResponse), nil
 	}
 	request.Run = best.Run

@@ -36,11 +36,12 @@ func (s survey) those(test func(*historypb.StandResponse) bool) []uint32 {
 
 func undecided(a *historypb.StandResponse) bool { return a.GetRun() != 0 && a.GetPlan() == nil }
 
-// best returns the answer with the best log of a lane, or nil if none has an entry.
+// best returns the answer with the best log of a lane, or nil if none has an entry. Of two that end alike, the one that has let go of less is better.
 func (s survey) best(lane int) (best *historypb.StandResponse) {
 	for _, node := range s.those(undecided) {
-		if a := s.answers[node]; compareEntries(a.Lanes[uint32(lane)].GetLast(), best.GetLanes()[uint32(lane)].GetLast()) > 0 {
-			best = a
+		log, rival := s.answers[node].Lanes[uint32(lane)], best.GetLanes()[uint32(lane)]
+		if cmp.Or(compareEntries(log.GetLast(), rival.GetLast()), cmp.Compare(rival.GetReleased().GetIndex(), log.GetReleased().GetIndex())) > 0 {
+			best = s.answers[node]
 		}
 	}
 	return best

@@ -1,0 +1,109 @@
+package lineages
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
+)
+
+// archiveAll starts every node, and archives some epochs of which no log lets go. It calls meddle before it stops them.
+func (w *world) archiveAll(meddle func(*shift)) {
+	s := &shift{world: w}
+	for i := range w.journals() {
+		s.members = append(s.members, w.start(i, archiveSetting))
+	}
+	s.author = w.newAuthor(s.members)
+	for _, n := range s.members {
+		s.addArchivers(n)
+		defer n.stop()
+	}
+	for _, a := range s.archivers {
+		a.KeepLocal = 24 * time.Hour
+	}
+	s.settle()
+	s.settle()
+	meddle(s)
+}
+
+// leave has a replica keep only the entries of a lane that are after one and through another. The first ends segment 0, if it is not 0.
+func (s *shift) leave(n *node, lane model.LaneID, after, through uint64) {
+	write := &wal.Write{Lane: lane, State: &wal.State{Term: n.log.State(lane).Term, Commit: through}}
+	if after > 0 {
+		write.Snapshot = &wal.Snapshot{Index: after, Term: n.term(lane, after), Data: got(s.archivers[0].Archive.State(s.ctx, lane, 0))}
+	}
+	for entry, err := range n.log.Range(lane, after+1, through+1) {
+		write.Entries = append(write.Entries, got(entry, err))
+	}
+	must(n.log.Seed(&wal.Write{Lane: lane, Drop: true}))
+	must(n.log.Seed(write))
+}
+
+// recoverFrom accepts a loss, without the archive, of all but what keeps returns of each replica. It is given where the lane's first segment ends, and its log.
+func recoverFrom(t *testing.T, keeps func(lane model.LaneID, replica int, end, last uint64) (after, through uint64)) error {
+	w := newWorld(t.Context(), 1, nil)
+	defer w.release()
+	w.foundSite()
+	w.archiveAll(func(s *shift) {
+		for _, r := range s.author.lanes {
+			end := got(s.archivers[0].Archive.Summary(s.ctx, r.lane, 0)).End.Index
+			for i, n := range r.nodes {
+				after, through := keeps(r.lane, i, end, n.log.Last(r.lane))
+				s.leave(n, r.lane, after, through)
+			}
+		}
+	})
+	lineage, err := w.acceptLoss(unset, nobody, "")
+	if err == nil {
+		w.begin(lineage)
+		w.archiveAll(func(*shift) {})
+		for _, l := range w.survey(w.site) {
+			w.audit(w.site, l)
+		}
+	}
+	return err
+}
+
+// One replica has just been sent a snapshot, and the others' logs end with the same entry, though their indexes have seen the next.
+func TestALogThatIsOnlyASnapshotYieldsToOneWithItsEntries(t *testing.T) {
+	for short := range model.LaneID(2) {
+		for bare := range 3 {
+			err := recoverFrom(t, func(lane model.LaneID, replica int, end, last uint64) (uint64, uint64) {
+				if lane != short {
+					return 0, last
+				} else if replica == bare {
+					return end, end
+				}
+				return 0, end
+			})
+			if err != nil {
+				t.Errorf("lane %d, replica %d: %v", short, bare, err)
+			}
+		}
+	}
+}
+
+// A lane that ended at the start of its best log would inherit a segment without the entry that shows its end.
+func TestALaneThatEndsNearTheStartOfItsBestLogIsArchivedOrRefused(t *testing.T) {
+	outcomes := map[bool]int{}
+	for compacted := range model.LaneID(2) {
+		for _, length := range []uint64{0, 1, 1000} {
+			for others := range uint64(8) {
+				err := recoverFrom(t, func(lane model.LaneID, replica int, end, last uint64) (uint64, uint64) {
+					if lane == compacted && replica == 0 {
+						return end, min(end+length, last)
+					}
+					return 0, min(end+others-2, last)
+				})
+				if outcomes[err == nil]++; err != nil && !strings.Contains(err.Error(), "some have let go") {
+					t.Errorf("lane %d, with %d entries: %v", compacted, length, err)
+				}
+			}
+		}
+	}
+	if len(outcomes) != 2 {
+		t.Errorf("the recoveries that succeed and fail are %v", outcomes)
+	}
+}

@@ -35,7 +35,7 @@ and a folder from an earlier `init` that was never started must be made again.
 
 ## What is left
 
-A copy of `client.json` from before the founding, on another machine, is the same as one that was moved there. It founds a second cluster if all disks and the archive are empty. That one has another lineage, so no node of the first mixes with it.
+A copy of `client.json` from before the founding [gives way to a trace of it](bugs/a-copied-right-founded-again.md). Without one, it is [the same as a file that was moved](limits.md#a-copy-of-the-right-to-found), and founds a second cluster. That one has another lineage, so no journal node of the first mixes with it.
 
 ## Second reading
 

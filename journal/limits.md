@@ -9,6 +9,8 @@ program the same files, clocks and messages, and demand different things of it. 
 |---|---|---|
 | A copy of a whole cluster | [Concepts](../docs/concepts.md#the-five-promises) | `TestAnOldCopyOfAGrownClustersFounderRefusesAClientAsOld` |
 | One copy of a job | [Concepts](../docs/concepts.md#the-five-promises) | `TestNoCommandOfALoneCopyRunsWhileItsLaneIsDown` |
+| A copy of the right to found | [Running a cluster](../docs/operations.md#founding) | `TestACopyOfTheRightFoundsNothingWhereNoTraceIsLeft` |
+| Folders from before a recovery | [When something breaks](../docs/recovery.md#going-back-to-copies-of-the-folders) | `TestReplacedFoldersStopServingForGoodOnceAnythingShowsTheRecovery` |
 | A machine that never returns | [When something breaks](../docs/recovery.md#a-dead-disk-or-machine) | `TestAMajorityGoesOnUnaidedAfterAPowerCutTakesAMachine` |
 | Two clocks | [When something breaks](../docs/recovery.md#wrong-clocks) | `TestOneClockThatIsAheadIdlesNoDeviceOnTwoMachines` |
 | Paused virtual machines | [When something breaks](../docs/recovery.md#wrong-clocks) | `TestNoWindowRunsLateAfterEveryVirtualMachineWasPaused` |
@@ -16,7 +18,7 @@ program the same files, clocks and messages, and demand different things of it. 
 | A frozen agent | [Connecting devices](../docs/providers.md#serve-your-own-devices) | `TestADeviceIsLeftAloneThoughItsAgentIsFrozen` |
 | Python's lock | [Connecting devices](../docs/providers.md#serve-your-own-devices) | `test_a_simulator_of_the_providers_own_holds_up_no_other_device`, `test_a_device_that_keeps_the_providers_lock_is_not_taken_for_paused` |
 
-The second test demands the limit. The others demand its opposite, and are marked as expected to fail.
+The second and fourth tests demand the limit. The others demand its opposite, and are marked as expected to fail.
 
 ## A copy of a whole cluster
 
@@ -32,6 +34,23 @@ In one run, the only copy that speaks is right. In the other, a flipped bit has 
 So a journal node passes both or neither. Three copies make the wait rarer, since it now takes two failures, but extend it from a lane's outage to every output.
 
 Whoever compares the copies, or hands a command to a device, acts last, and nothing checks its memory afterwards. So journal nodes and agents are trusted.
+
+## A copy of the right to found
+
+In one run, an operator copies `client.json` to a new machine, starts empty nodes beside an empty archive, and runs `cluster wait` there. In the other, the original first founds the cluster, and then every node's folder and the archive are lost or unmounted.
+The command and the nodes have the same files and messages in both. The first must found, since that is an ordinary set-up. So the second founds too.
+
+To bind the right to the machine that ran `init` breaks the first run, and so does an expiry, since both runs may take equally long. Nodes have no other place that they can be sure to write.
+
+**The proof does not cover two cases.** An agent's folder is not asked, since a provider must not be able to block a founding. And the client libraries never write `client.json`, so a copy that only they have used keeps its right.
+
+## Folders from before a recovery
+
+In one run, a cluster stops, and starts again while its archive is down. In the other it stops, is copied, recovers and runs on; then the copies start at that same time, with the archive down and every later node off or cut off.
+Nothing that the recovery wrote reaches a running node, so disks, clocks and messages are the same. The first must serve, since an outage of the archive must not stop a restart. So the second confirms inputs in a replaced lineage.
+
+A recovery cannot mark a copy that is offline. To wait for every worker would let a dead one stop a restart, and their folders may be copies too. A lease from the archive runs out in the first run as well.
+The proof ends when the archive, a worker or a journal node that knows of the recovery is reached, and [so does the service](bugs/replaced-folders-went-on-serving.md). The word of an agent or a client is not taken, since neither may be able to stop a cluster.
 
 ## A machine that never returns
 

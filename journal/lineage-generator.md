@@ -28,7 +28,7 @@ The checker derives each lineage's last hash from its archived inputs.
 | 5,000 from 510000000, at 581fc7b7 | 94 | In 92, a worker stayed out of a replaced lineage, a new rule that the generator did not yet know. In 2, a lineage ended with the hash of another. |
 | The same 5,000, at c9b715ce | 0 | |
 | 10,000 from 620000000, at 09094ff7 | 1 | [A recovery cut a lane at a segment's end](bugs/a-lane-was-cut-at-a-segments-end.md) |
-| 10,000 from 730000000, at 3af02a59 | 1 | [A worker went back to a replaced lineage](bugs/a-worker-went-back-to-a-replaced-lineage.md), which is open |
+| 10,000 from 730000000, at 3af02a59 | 1 | [A worker went back to a replaced lineage](bugs/a-worker-went-back-to-a-replaced-lineage.md) |
 
 Its test plants three bugs: a recovery that keeps its parent's prefix, a lineage that inherits what it gave up, and one that forgets its grandparent. Two more were planted in the archive's code by hand, and each showed within 300 seeds.
 

@@ -22,8 +22,8 @@ A recovery and a restore now share a plan, a builder of logs and an installer. T
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
-| Whom does a worker follow? | A lineage with most of its own lane 0, and more journal nodes than the worker's. Only nodes with entries count, and never those of a lineage that the worker's was recovered from. | Any descendant: one stray would take workers from a cluster that serves. Most of the founders: a cluster that has shrunk may never have that many. |
-| What keeps old folders from serving? | The archive and other nodes object in the census, where witnesses already do. | To stop the node would let one stray stop a cluster that runs. A census matters only when a majority starts. |
+| Whom does a worker follow? | A lineage with most of its own lane 0, and more journal nodes than the worker's. Only nodes with entries count, and never those of a lineage that it knows to have ended. | Any descendant: one stray would take workers from a cluster that serves. Most of the founders: a cluster that has shrunk may never have that many. |
+| What keeps old folders from serving? | Each folder keeps the set of lineages that recoveries have ended, and no node works for one of them. The archive objects in the census to logs that are behind it. | To object only in the census [let them go on](bugs/replaced-folders-went-on-serving.md) once they had begun. The price is that one node of a recovery stops its parent, even if the operator meant to abandon that recovery. |
 | How does an operator go back? | `--rewind` | To remove the `archive` setting would also hide its revocations. To let `--lineage` mean it would drop archived inputs in an ordinary recovery. |
 | What does an outnumbered journal node do? | It refuses clients while that lasts. | To stop would let two strays stop the one sound node. |
 | When must the operator choose? | If the folders are of two lineages, or the archive has a history outside their ancestry | To ask only for mixed folders would let one stale disk silently drop all that a later lineage archived. |
@@ -41,7 +41,6 @@ For each of the three releases, a cluster was recovered under that release, upgr
 
 - A journal node that missed a recovery always needs an empty folder, even if its log would have fitted.
 - Two recoveries of one parent have no order, and a restore may be a drill. So a majority of the folders of a sibling, or from before a restore, can serve, and workers follow it if it outnumbers theirs.
-- Once a lineage has reached the archive, its origin names only its nearest ancestor there. The archive speaks for earlier ones.
 - Word of growth holds within a lineage, so after a recovery only journal nodes, and no longer clients or workers, expose an image from before the cluster grew.
 - An earlier release's client follows only a number that rises. After about half of all recoveries it gets `data_loss` until it is opened anew.
 

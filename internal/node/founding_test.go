@@ -23,6 +23,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/founding"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // unfounded returns a cluster that only the test can found. No node runs.
@@ -148,6 +149,60 @@ func TestACopyOfTheRightFoundsNothingOverAHistory(t *testing.T) {
 	_ = wantNoJob(t, c)
 }
 
+// wantNoSecondFounding empties some nodes' folders, and tries a copy of the right.
+func wantNoSecondFounding(t *testing.T, c *nodetest.Cluster, path string, lost []model.NodeID) {
+	c.Stop(c.Nodes()...)
+	for _, id := range lost {
+		must(t, os.RemoveAll(c.DataDir(id)))
+	}
+	c.Start(c.Nodes()...)
+	must(t, c.Found(t.Context(), path))
+	_ = wantNoJob(t, c)
+}
+
+func TestACopyOfTheRightFoundsNothingWhileAWorkerRemembers(t *testing.T) {
+	c := unfounded(t, "")
+	early := elsewhere(t, c)
+	foundAndRun(t, c)
+	wantNoSecondFounding(t, c, early, append(nodes(model.Journal, 1, 2, 3), model.NodeOf(model.Worker, 1)))
+}
+
+func TestACopyOfTheRightThatHasMetTheClusterFoundsNothing(t *testing.T) {
+	c := unfounded(t, "")
+	early := elsewhere(t, c)
+	c.Start(c.Nodes()...)
+	must(t, founding.Lapse(t.Context(), c.Client, c.ClientPath()))
+	must(t, c.Found(t.Context(), c.ClientPath()))
+	c.Wait(c.Submit(returnsOne, nil))
+	must(t, founding.Lapse(t.Context(), c.Client, early))
+	wantNoSecondFounding(t, c, early, c.Nodes())
+}
+
+func TestAnAccountFoundsAClusterOnce(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs a cluster on the real clock")
+	}
+	t.Setenv("HOME", t.TempDir())
+	t.Setenv("XDG_CONFIG_HOME", "")
+	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2})
+	c.Unfounded = true
+	text, err := os.ReadFile(c.ClientPath())
+	must(t, err)
+	fromInit := []byte(strings.Replace(string(text), `"local": true`, `"local": false`, 1))
+	must(t, os.WriteFile(c.ClientPath(), fromInit, 0o600))
+	foundAndRun(t, c)
+	must(t, os.WriteFile(c.ClientPath(), fromInit, 0o600))
+	wantNoSecondFounding(t, c, c.ClientPath(), c.Nodes())
+}
+
+func TestACopyOfTheRightFoundsNothingWhereNoTraceIsLeft(t *testing.T) {
+	c := unfounded(t, "")
+	knownbug.Fails(t, "an empty cluster has taken a job")
+	early := elsewhere(t, c)
+	foundAndRun(t, c)
+	wantNoSecondFounding(t, c, early, c.Nodes())
+}
+
 func TestAFoundingMayBeInterruptedAndRunTwiceAtOnce(t *testing.T) {
 	c := unfounded(t, "archive")
 	for patience := time.Millisecond; ; patience *= 2 {
@@ -225,7 +280,7 @@ func foundAndDie(t *testing.T, c *nodetest.Cluster) {
 	var spent []byte
 	var running sync.WaitGroup
 	running.Go(func() { _ = c.Found(t.Context(), c.ClientPath()) })
-	for !strings.Contains(string(spent), "lineage") {
+	for !strings.Contains(string(spent), `"lineage"`) {
 		var err error
 		if spent, err = os.ReadFile(c.ClientPath()); !strings.Contains(string(spent), `"founding"`) {
 			t.Fatalf("the right went without being seen as spent; error %v", err)

@@ -100,7 +100,7 @@ func Run(ctx context.Context, o Options) error {
 		})
 	}
 	return o.inOwnCluster(ctx, fs, func(ctx context.Context, o Options) error {
-		o.founding = founding.NewNode(o.identity, o.Cluster.ArchiveLocation())
+		o.founding = founding.NewNode(o.identity, o.Cluster.ArchiveLocation(), o.Cluster.Workers)
 		return o.founding.Run(ctx, func(ctx context.Context) error { return runRole(ctx, o, credentials, fs) })
 	})
 }

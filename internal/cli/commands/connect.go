@@ -14,6 +14,7 @@ import (
 
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/internal/node/founding"
 )
 
 // remote is what a command that talks to a cluster works with.
@@ -41,6 +42,11 @@ func connected(command *cobra.Command, run remoteFunc) *cobra.Command {
 		}
 		defer api.Close()
 		defer rememberEndpoints(out, *path, clientConfig, api)
+		if clientConfig.Founding != nil {
+			if err := founding.Lapse(command.Context(), api, clientConfigPath(*path)); err != nil {
+				out.note("%v", err)
+			}
+		}
 		if user != "" {
 			api = api.As(user)
 		}

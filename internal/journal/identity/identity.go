@@ -64,6 +64,8 @@ type Record struct {
 	topology *journalpb.Topology
 	kept     *historypb.KeptOrigin
 	heard    map[model.NodeID]*voice
+	// workers has what each has last said.
+	workers map[model.NodeID]*journalpb.Identity
 	// brought is the word of growth that peers have shown before there was a listener.
 	brought  map[model.NodeID]*journalpb.Growth
 	listener func(model.NodeID, *journalpb.Growth)
@@ -72,7 +74,7 @@ type Record struct {
 // Open reads a node's record, or begins one. It refuses a folder that holds the journal of another cluster, or of one with
 // another shape. What else another cluster has left there is dropped.
 func Open(cfg Config) (*Record, error) {
-	r := &Record{Config: cfg, heard: map[model.NodeID]*voice{}, brought: map[model.NodeID]*journalpb.Growth{}}
+	r := &Record{Config: cfg, heard: map[model.NodeID]*voice{}, workers: map[model.NodeID]*journalpb.Identity{}, brought: map[model.NodeID]*journalpb.Growth{}}
 	journal := holdsJournal(cfg.Disk)
 	if journal && !r.isJournal() {
 		return nil, fmt.Errorf("its data folder holds a journal; give %s a folder of its own", cfg.Self)

@@ -33,6 +33,7 @@ func (r *Record) Meet(from model.NodeID, msg proto.Message) error {
 	if err == nil {
 		r.hearOfGrowth(from, said.Growth)
 	}
+	r.hearWorker(from, said)
 	if r.hearOfEnded(from, said); from.Role() != model.Journal {
 		return err
 	}

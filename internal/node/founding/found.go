@@ -74,6 +74,7 @@ func (f *founder) step(ctx context.Context) (pending string, err error) {
 	if f.Right, err = update(f.keptIn, spentOn(answers)); f.Right == nil {
 		return "", err
 	}
+	f.keepReceipt()
 	if slices.ContainsFunc(answers, func(a answer) bool { return a.ArchiveUnnamed }) {
 		if a := f.call(ctx, answers[0].url, journalpb.FoundRequest_STEP_NAME_ARCHIVE); a.err != nil {
 			return a.failure()
@@ -102,6 +103,9 @@ func (f *founder) step(ctx context.Context) (pending string, err error) {
 func spentOn(answers []answer) func(*Right) *Right {
 	return func(r *Right) *Right {
 		if r.Lineage == "" {
+			if r.hasReceipt() {
+				return nil
+			}
 			r.Lineage = archive.NewLineage(rand.Reader)
 			for _, a := range answers {
 				r.Folders = append(r.Folders, a.Folder)

@@ -28,6 +28,8 @@ const (
 	maxRequestBytes = 64 << 10
 	// answerLeaves is time for an answer to reach the socket. One that is lost costs only a repeat.
 	answerLeaves = 10 * time.Millisecond
+	// rollCallFor is how long workers that are up may take to be heard after a start.
+	rollCallFor = 2 * time.Second
 )
 
 // Node is a journal node's part in a founding. It is safe for concurrent use.
@@ -35,6 +37,9 @@ type Node struct {
 	record *identity.Record
 	// archive is a location, or empty.
 	archive string
+	// workers is how many the configuration names.
+	workers int
+	started time.Time
 
 	mu sync.Mutex
 	// leave is done once the node may begin its lanes.
@@ -43,9 +48,9 @@ type Node struct {
 }
 
 // NewNode returns one that has no leave to begin a lane.
-func NewNode(record *identity.Record, archive string) *Node {
+func NewNode(record *identity.Record, archive string, workers int) *Node {
 	leave, allow := context.WithCancel(context.Background())
-	return &Node{record: record, archive: archive, leave: leave, allow: allow}
+	return &Node{record: record, archive: archive, workers: workers, started: time.Now(), leave: leave, allow: allow}
 }
 
 // Run runs the node, and starts it afresh if it is given leave to begin its lanes.
@@ -103,9 +108,10 @@ func (s service) Found(ctx context.Context, request *connect.Request[journalpb.F
 	if ClusterID(asked.Key) != r.ID {
 		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%s has the id %q in its configuration, which is not of this client.json", r.Self, r.ID))
 	}
+	remembered := n.workerKnowsOtherThan(asked.Lineage)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	said := &journalpb.FoundResponse{Node: uint32(r.Self), Founders: r.Founding.Nodes, Taken: s.holdsOtherThan(asked.Lineage)}
+	said := &journalpb.FoundResponse{Node: uint32(r.Self), Founders: r.Founding.Nodes, Taken: remembered || s.holdsOtherThan(asked.Lineage)}
 	acts := asked.Step != journalpb.FoundRequest_STEP_UNSPECIFIED
 	if said.Taken && !acts {
 		return connect.NewResponse(said), nil
@@ -133,6 +139,15 @@ func (s service) Found(ctx context.Context, request *connect.Request[journalpb.F
 		err = n.begin(ctx, file, asked.Lineage)
 	}
 	return connect.NewResponse(said), err
+}
+
+// workerKnowsOtherThan first gives the workers time to be heard.
+func (n *Node) workerKnowsOtherThan(lineage string) bool {
+	for ; ; time.Sleep(rollCallFor / 200) {
+		if met, other := n.record.Workers(lineage); other || met >= n.workers || time.Since(n.started) >= rollCallFor {
+			return other
+		}
+	}
 }
 
 // holdsOtherThan asks the log too, since a node whose identity is damaged is blank.

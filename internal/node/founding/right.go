@@ -6,7 +6,7 @@
 //  1. Granted. It holds a key, from which the cluster's id is derived, and the names that have been issued.
 //  2. Spent, once every founder has shown an empty folder and an archive without a history. It then names those
 //     folders and a random lineage, and is good for no others. That is durable before any node acts.
-//  3. Gone, once every lane has begun, or a founder has shown another lineage.
+//  3. Gone, once every lane has begun, or a founder, a worker or the user's account has shown another founding.
 package founding
 
 import (
@@ -138,6 +138,7 @@ func GiveUp(path string) error {
 	right, keptIn, err := Held(path)
 	gone := func(*Right) *Right { return nil }
 	if right != nil {
+		right.keepReceipt()
 		_, err = update(keptIn, gone)
 	}
 	if err == nil && keptIn != path {

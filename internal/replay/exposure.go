@@ -45,6 +45,9 @@ type exposure struct {
 	payers map[model.JobID][]string
 	// asked are the present epoch's bookings and claims.
 	asked []contact
+	// queued are the jobs that have requests in the queue, and owners says whose each job is.
+	queued map[model.JobID]*queuedJob
+	owners map[model.JobID]string
 	// passages are the present epoch's, in either run, and specs says which lie along a link.
 	passages map[passage]bool
 	specs    map[model.JobID]*reprisev1.JobSpec
@@ -53,16 +56,28 @@ type exposure struct {
 }
 
 func newExposure(g *grid.Grid, reached map[model.JobID]string) *exposure {
-	return &exposure{
+	e := &exposure{
 		grid: g, reached: reached, tainted: map[channel]bool{}, projects: map[model.JobID]string{}, ended: map[model.JobID]bool{},
 		passages: map[passage]bool{}, specs: map[model.JobID]*reprisev1.JobSpec{}, payers: map[model.JobID][]string{},
+		queued: map[model.JobID]*queuedJob{}, owners: map[model.JobID]string{},
 	}
+	for id, wants := range g.Queued {
+		e.join(id, wants, 2)
+	}
+	return e
 }
 
 func deviceChannel(name string) channel { return channel{kind: "device", name: name} }
 
 func domainChannel(domain reprisev1.Domain) channel {
 	return channel{kind: "domain", name: domain.String()}
+}
+
+func wantedChannel(device string, domain reprisev1.Domain) channel {
+	if device == "" {
+		return domainChannel(domain)
+	}
+	return deviceChannel(device)
 }
 
 func successorChannel(job uint64) channel {
@@ -84,7 +99,7 @@ func (e *exposure) noteJob(job *reprisev1.Job) {
 		e.projects[id] = project
 		return
 	}
-	e.projects[id], e.settled = project, -1
+	e.projects[id], e.owners[id], e.settled = project, job.Owner, -1
 	e.specs[id] = &reprisev1.JobSpec{Links: spec.Links, Serves: spec.Serves}
 	for _, name := range append(slices.Clone(spec.Links), spec.Serves) {
 		if name != "" {
@@ -129,11 +144,7 @@ func (e *exposure) noteRequests(in *model.Input) {
 	}
 	for _, request := range requests.Requests {
 		for _, book := range grid.BooksOf(request) {
-			asked := contact{model.CellID(in.Source).Job(), deviceChannel(book.Device)}
-			if book.Device == "" {
-				asked.channel = domainChannel(book.Domain)
-			}
-			e.asked = append(e.asked, asked)
+			e.asked = append(e.asked, contact{model.CellID(in.Source).Job(), wantedChannel(book.Device, book.Domain)})
 		}
 	}
 }
@@ -177,6 +188,8 @@ func (e *exposure) spread(records []*reprisev1.Record) {
 	e.asked = nil
 	defer e.dropEnded()
 	defer clear(e.passages)
+	e.noteQueue(records)
+	defer e.dropServed()
 	if len(e.reached) == 0 {
 		return
 	}
@@ -213,6 +226,7 @@ func (e *exposure) spread(records []*reprisev1.Record) {
 			}
 		}
 	}
+	reads, writes = e.addQueueContacts(reads, writes, records, domains)
 	for size := -1; size != e.size(); {
 		size = e.size()
 		e.follow(reads, writes)

@@ -297,7 +297,7 @@ func (c *Cell) takeInput() {
 }
 
 func (c *Cell) machineConfig() vm.Config {
-	return vm.Config{Host: host, MemoryLimit: c.memoryMiB << 20, Roots: c.countMemory, Scratch: &c.env.machines, Yield: c.yield, Long: c.long, Owner: c}
+	return vm.Config{Host: hostOf(c.program.compiled.Rules()), MemoryLimit: c.memoryMiB << 20, Roots: c.countMemory, Scratch: &c.env.machines, Yield: c.yield, Long: c.long, Owner: c}
 }
 
 // countMemory reports all that the cell keeps on its program's behalf.

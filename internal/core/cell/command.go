@@ -273,6 +273,7 @@ func (c *Cell) closeCommand(r *reservation, index int) *command {
 	r.commands[0], r.commands = nil, r.commands[1:]
 	if c.openCommands--; len(r.commands) == 0 {
 		r.busySince = 0
+		c.rest(r, c.now)
 	}
 	c.refillFlight(r, flying-1)
 	return cmd

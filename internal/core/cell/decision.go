@@ -52,6 +52,8 @@ func (c *Cell) decide(in *model.Input) {
 			c.accept(d.Offer)
 		case *journalpb.Decision_Returned:
 			c.deviceReturned(d.Returned)
+		case *journalpb.Decision_Back:
+			c.tell(&journalpb.Request{Kind: &journalpb.Request_Reopen{Reopen: d.Back}})
 		case *journalpb.Decision_Survey:
 			c.survey()
 		case *journalpb.Decision_Fault:

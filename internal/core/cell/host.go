@@ -10,38 +10,49 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/vm"
 )
 
-// host is the functions that programs can call.
-var host = vm.NewHost(
-	passive("me", "", func(c *Cell, _ *arguments) (vm.Value, error) { return vm.Int(int64(c.step.process.pid)), nil }),
-	passive("job", "", func(c *Cell, _ *arguments) (vm.Value, error) { return vm.Int(int64(c.id.Job())), nil }),
-	passive("part", "", func(c *Cell, _ *arguments) (vm.Value, error) { return vm.Int(int64(c.id.Part())), nil }),
-	passive("parts", "", func(c *Cell, _ *arguments) (vm.Value, error) { return vm.Int(int64(c.parts)), nil }),
-	passive("now", "", func(c *Cell, _ *arguments) (vm.Value, error) { return timeValue(c.now), nil }),
-	passive("pid", "part, n", hostPID),
-	borrowing(passive("emit", "name, value", hostEmit)),
-	borrowing(passive("emit_each", "name, values", hostEmitEach)),
-	passive("print", "*, **", hostPrint),
+// host is the functions that programs can call. Languages before the queue had fewer parameters, and their errors say so.
+var host, hostBeforeQueue = newHost(", queue?, priority?, deadline?, idle?, needs?", ", wait?"), newHost("", "")
 
-	active("spawn", "fn, *, **", hostSpawn),
-	active("supervisor", "restarts?, within?, strategy?, parent?", hostSupervisor),
-	active("at_exit", "fn", hostAtExit),
-	active("sleep", "seconds", hostSleep),
-	borrowing(active("send", "pid, value, tag?, key?, origin?", hostSend)),
-	active("recv", "timeout?, kind?", hostRecv),
-	active("listen", "pids", hostListen),
-	borrowing(active("reply", "origin, value?, tag?", hostReply)),
-	borrowing(active("call", "link, value, key?, tag?, timeout?", hostCall)),
-	borrowing(active("request", "link, value, key?, tag?, origin?", hostRequest)),
-	// spread sends each result straight to its part, which saves one commit in four on a wide job's route. It is off, as every part must
-	// then listen, and the holder pays for telling each: set it in a job of several parts (journal/spread-results.md).
-	active("book", "device, seconds, at?, avoid?, to?, wait?, at_least?, movable?, spread?", hostBook),
-	active("release", "reservation", hostRelease),
-	active("refresh", "reservation", hostRefresh),
-	// stream keeps the shots that were taken before a window's end, and lifts the limit on a result's size. It is off, as the program
-	// must handle many messages: set it for long or large commands. It gains no speed: a million shots took 24.1 s against 18.8
-	// (journal/long-commands.md).
-	active("run", "reservation, command, shots?, inputs?, stream?, wait?", hostRun),
-)
+func hostOf(language rules.Set) *vm.Host {
+	if language.QueuesFairly() {
+		return host
+	}
+	return hostBeforeQueue
+}
+
+func newHost(moreOfBook, moreOfRefresh string) *vm.Host {
+	return vm.NewHost(
+		passive("me", "", func(c *Cell, _ *arguments) (vm.Value, error) { return vm.Int(int64(c.step.process.pid)), nil }),
+		passive("job", "", func(c *Cell, _ *arguments) (vm.Value, error) { return vm.Int(int64(c.id.Job())), nil }),
+		passive("part", "", func(c *Cell, _ *arguments) (vm.Value, error) { return vm.Int(int64(c.id.Part())), nil }),
+		passive("parts", "", func(c *Cell, _ *arguments) (vm.Value, error) { return vm.Int(int64(c.parts)), nil }),
+		passive("now", "", func(c *Cell, _ *arguments) (vm.Value, error) { return timeValue(c.now), nil }),
+		passive("pid", "part, n", hostPID),
+		borrowing(passive("emit", "name, value", hostEmit)),
+		borrowing(passive("emit_each", "name, values", hostEmitEach)),
+		passive("print", "*, **", hostPrint),
+
+		active("spawn", "fn, *, **", hostSpawn),
+		active("supervisor", "restarts?, within?, strategy?, parent?", hostSupervisor),
+		active("at_exit", "fn", hostAtExit),
+		active("sleep", "seconds", hostSleep),
+		borrowing(active("send", "pid, value, tag?, key?, origin?", hostSend)),
+		active("recv", "timeout?, kind?", hostRecv),
+		active("listen", "pids", hostListen),
+		borrowing(active("reply", "origin, value?, tag?", hostReply)),
+		borrowing(active("call", "link, value, key?, tag?, timeout?", hostCall)),
+		borrowing(active("request", "link, value, key?, tag?, origin?", hostRequest)),
+		// spread sends each result straight to its part, which saves one commit in four on a wide job's route. It is off, as every part must
+		// then listen, and the holder pays for telling each: set it in a job of several parts (journal/spread-results.md).
+		active("book", "device, seconds, at?, avoid?, to?, wait?, at_least?, movable?, spread?"+moreOfBook, hostBook),
+		active("release", "reservation", hostRelease),
+		active("refresh", "reservation"+moreOfRefresh, hostRefresh),
+		// stream keeps the shots that were taken before a window's end, and lifts the limit on a result's size. It is off, as the program
+		// must handle many messages: set it for long or large commands. It gains no speed: a million shots took 24.1 s against 18.8
+		// (journal/long-commands.md).
+		active("run", "reservation, command, shots?, inputs?, stream?, wait?", hostRun),
+	)
+}
 
 // hostNames returns the functions that a program may name under some rules.
 func hostNames(set rules.Set) []string {

@@ -17,7 +17,8 @@ func hostBook(c *Cell, a *arguments) (vm.Value, error) {
 	drafts := make([]*reservation, len(devices))
 	for i, device := range devices {
 		r := &reservation{want: wishOf(a, device), holder: p.pid, supervisor: p.supervisor, blocking: a.flag(5, true)}
-		r.pinned = c.rules.SharesFreedTime() && (together || !a.at(7).IsNone() && !r.want.movable)
+		r.turn, r.want.needs = c.turnOf(a, &r.want, len(devices)), needsOf(a)
+		r.pinned = c.rules.SharesFreedTime() && (together || r.turn != nil || !a.at(7).IsNone() && !r.want.movable)
 		if !a.at(4).IsNone() {
 			r.receivers = c.localPIDs(a, "to", a.at(4))
 			if r.want.spread {
@@ -157,6 +158,12 @@ func hostRefresh(c *Cell, a *arguments) (vm.Value, error) {
 		return c.reservationValue(r, reprisev1.Reason_REASON_RESERVATION_REVOKED), nil
 	case r.state == over:
 		return c.reservationValue(r, reprisev1.Reason_REASON_WINDOW_ENDED), nil
+	case r.state < granted && !r.blocking && r.loss == notLost && a.flag(1, false):
+		if err := c.m.Alloc(8); err != nil {
+			return vm.None, err
+		}
+		r.watchers = append(r.watchers, c.step.process.pid)
+		return c.block(waitBooking, r.handle, 0)
 	default:
 		return c.reservationValue(r, noReason), nil
 	}

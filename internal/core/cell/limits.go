@@ -45,7 +45,8 @@ const (
 	// Instead of such a device, it takes one that is free within soonEnough, or dodgeFactor times as long as it has waited.
 	soonEnough  = model.Time(3 * time.Second)
 	dodgeFactor = 8
-	// worthAwaiting is the least wait for a window that the grid would shorten.
+	// worthMovingUp is the least wait for a window that the grid would shorten, and worthAwaiting the same before semantics 4.
+	worthMovingUp = model.Time(200 * time.Millisecond)
 	worthAwaiting = model.Time(time.Second)
 
 	maxCrossingBytes = 4 << 20 // a longer body is sent at once

@@ -11,7 +11,12 @@ import (
 
 // watchPause follows an outcome from a device. The window's timer does for the pause too, and so is saved with it.
 func (c *Cell) watchPause(r *reservation) {
-	if at := c.now + model.Lease; c.rules.RefundsStalls() && r.state == granted && len(r.commands) == 0 && at < r.window.end {
+	switch at := c.now + model.Lease; {
+	case !c.rules.RefundsStalls() || r.state != granted || len(r.commands) > 0 || at >= r.window.end:
+	case r.turn != nil && r.window.agent != lender:
+		r.turn.pausesAt = at
+		c.watchTurn(r, c.now)
+	default:
 		c.timers.set(r, at)
 	}
 }

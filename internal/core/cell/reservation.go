@@ -45,6 +45,10 @@ type reservation struct {
 	busySince model.Time
 	// paused says that the grid has been told of a pause, and not yet of its end.
 	paused bool
+	// turn is set if it is asked of the queue.
+	turn *turn
+	// watchers are the processes that wait in refresh for its answer.
+	watchers []uint64
 
 	standing
 }
@@ -75,6 +79,7 @@ type wish struct {
 	atLeast  model.Time // or 0 for the whole duration
 	at       model.Time
 	avoid    []string
+	needs    *reprisev1.Needs
 	// movable and spread are as in a journalpb.Book.
 	movable, spread bool
 	// dodged counts the devices at the end of avoid that were found to be down.
@@ -103,9 +108,14 @@ func (r *reservation) pending() bool  { return r.state == claiming || r.state ==
 func (r *reservation) held() bool     { return r.pending() || r.state == granted }
 
 func (r *reservation) bytes() int64 {
-	size := reservationBytes + len(r.want.device) + 8*len(r.receivers)
-	for _, device := range r.want.avoid {
-		size += 16 + len(device)
+	size := reservationBytes + len(r.want.device) + 8*(len(r.receivers)+len(r.watchers))
+	for _, names := range [...][]string{r.want.avoid, r.want.needs.GetGates(), r.want.needs.GetProviders()} {
+		for _, name := range names {
+			size += 16 + len(name)
+		}
+	}
+	if r.turn != nil {
+		size += entryBytes
 	}
 	return int64(size)
 }
@@ -191,16 +201,22 @@ func (c *Cell) request(r *reservation) {
 	}
 }
 
-func (r *reservation) book() *journalpb.Book {
-	return &journalpb.Book{
+func (c *Cell) bookOf(r *reservation) *journalpb.Book {
+	book := &journalpb.Book{
 		Id: r.id, Device: r.want.device, Domain: r.want.domain, Avoid: slices.Clone(r.want.avoid),
 		Duration: int64(r.want.duration), AtLeast: int64(r.want.atLeast), At: int64(r.want.at), Supervised: r.supervisor != 0,
-		Movable: r.want.movable, Spread: r.want.spread, Awaited: r.awaited,
+		Movable: r.want.movable, Spread: r.want.spread, Awaited: r.awaited, Needs: r.want.needs,
+		Timely: r.want.at >= c.now+model.Lead && c.rules.ForgivesStaleClocks(),
 	}
+	if r.queues() {
+		book.Queued = r.turn.queued()
+	}
+	return book
 }
 
 func (c *Cell) ask(r *reservation, claim bool, resume *journalpb.Resume) {
-	book := r.book()
+	book := c.bookOf(r)
+	book.MayAwait = c.mayAdvance(r) && c.rules.MovesUpSooner()
 	if book.Resume = resume; r.restOnly() {
 		book.Device, book.At = r.window.device, 0
 	} else if resume != nil && !r.takesRest {
@@ -270,6 +286,7 @@ func (c *Cell) granted(g *journalpb.Granted) {
 	}
 	c.logReservation(reprisev1.ReservationEvent_KIND_GRANTED, r, noReason, 0)
 	c.timers.set(r, max(r.window.end, c.now))
+	c.rest(r, c.now)
 	c.answerBooking(r, noReason)
 	c.dispatchHeld(r)
 }
@@ -294,6 +311,7 @@ func (c *Cell) answerBooking(r *reservation, reason reprisev1.Reason) {
 		p.answer = c.reservationValue(r, reason)
 		c.makeReady(p)
 	}
+	c.wakeWatchers(r, reason)
 }
 
 func (c *Cell) refused(refusal *journalpb.Refused) {
@@ -343,7 +361,10 @@ func (c *Cell) forfeit(ids ...uint64) {
 	}
 }
 
-func (c *Cell) release(r *reservation) {
+func (c *Cell) release(r *reservation) { c.giveBack(r, noReason, reprisev1.Reason_REASON_CANCELLED) }
+
+// giveBack releases a reservation, with one reason for the log and one for its holder.
+func (c *Cell) giveBack(r *reservation, logged, told reprisev1.Reason) {
 	if r != nil && r.replaceable() {
 		c.leave(r)
 	}
@@ -352,8 +373,8 @@ func (c *Cell) release(r *reservation) {
 	}
 	c.leaveUnanswered(r)
 	c.tell(&journalpb.Request{Kind: &journalpb.Request_Release{Release: &journalpb.ReservationSet{Ids: []uint64{r.id}, At: c.releaseTime()}}})
-	c.logReservation(reprisev1.ReservationEvent_KIND_RELEASED, r, noReason, 0)
-	c.conclude(r, over, reprisev1.Reason_REASON_CANCELLED)
+	c.logReservation(reprisev1.ReservationEvent_KIND_RELEASED, r, logged, 0)
+	c.conclude(r, over, told)
 }
 
 // revoke takes a reservation away because of a fault, and credits the job for it.
@@ -383,7 +404,7 @@ func (c *Cell) conclude(r *reservation, state reservationState, reason reprisev1
 	if reason != noReason {
 		c.failCommands(r, reason)
 	}
-	if r.blocking {
+	if c.wakeWatchers(r, reason); r.blocking {
 		c.answerBooking(r, reason)
 	} else if c.phase == accepting {
 		c.post(r.holder, c.newMessage(message{
@@ -410,6 +431,8 @@ func (r *reservation) expire(c *Cell) {
 	case r.loss == kept || r.loss == leaving:
 		c.forfeit(r.id)
 		c.abandonPlace(r)
+	case r.state == granted && c.now < r.window.end && r.turn != nil && r.window.agent != lender:
+		c.checkTurn(r)
 	case r.state == granted && c.now < r.window.end && c.rules.RefundsStalls():
 		c.reportPause(r)
 	case r.state == granted:

@@ -140,7 +140,10 @@ func (c *Cell) inheritPlace(r *reservation) *journalpb.Resume {
 		return nil
 	}
 	c.abandonPlace(old)
-	if r.want.device == "" && slices.Contains(r.want.avoid, old.window.device) {
+	if r.turn != nil && old.turn != nil {
+		r.turn.since = old.turn.since
+	}
+	if r.turn != nil || r.want.device == "" && slices.Contains(r.want.avoid, old.window.device) {
 		c.forfeit(old.id)
 		return nil
 	}

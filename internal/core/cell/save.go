@@ -233,6 +233,9 @@ func (c *Cell) walkReservation(k *codec, r *reservation) {
 	numbers(k, &r.want.duration, &r.want.atLeast, &r.want.at, &r.window.start, &r.window.end)
 	k.flags(&r.blocking, &r.want.patient, &r.want.movable, &r.want.spread, &r.window.borrowed)
 	k.settings(&r.settings)
+	if c.m.Rules().QueuesFairly() {
+		r.walkQueueing(k)
+	}
 	pointers(k, &r.commands, func(cmd *command) { cmd.walk(k) })
 }
 

@@ -48,7 +48,7 @@ func (c *Cell) askTogether(members []*reservation, earlier []uint64) {
 			c.pinToLent(r, members)
 		}
 		r.state = booking
-		together.Books = append(together.Books, r.book())
+		together.Books = append(together.Books, c.bookOf(r))
 	}
 	for i, id := range earlier {
 		together.Books[i].Resume = &journalpb.Resume{Id: id}

@@ -25,6 +25,10 @@ func (c *Cell) waiting(notice *journalpb.Waiting) {
 	}
 	r.window.device = notice.Device
 	c.logReservation(reprisev1.ReservationEvent_KIND_WAITING, r, noReason, notice.Fault)
+	if r.queues() {
+		c.dodgeTurn(r, notice)
+		return
+	}
 	if !notice.HoldTogether {
 		c.forfeitOthers(r)
 	}
@@ -142,7 +146,11 @@ func (c *Cell) mayAdvance(r *reservation) bool {
 
 // await tells the grid that the program is waiting for a window, unless that is about to open.
 func (c *Cell) await(r *reservation) {
-	if c.mayAdvance(r) && !r.awaited && (r.pending() || r.window.start > c.now+worthAwaiting) {
+	worth := worthAwaiting
+	if c.rules.MovesUpSooner() {
+		worth = worthMovingUp
+	}
+	if c.mayAdvance(r) && !r.awaited && (r.pending() || r.window.start > c.now+worth) {
 		r.awaited = true
 		c.tell(&journalpb.Request{Kind: &journalpb.Request_Await{Await: r.id}})
 	}

@@ -17,8 +17,8 @@ func Visible(job *reprisev1.Job, viewer string) bool {
 }
 
 // RedactFault returns a fault with only the jobs that a viewer may see, or nil
-// if its scope has none of them. Exposed devices would show what others have
-// booked, and the detail of a job's own fault is that job's error, so they go too.
+// if its scope has none of them. Exposed devices and shares would show what others have
+// booked and for whom, and the detail of a job's own fault is that job's error, so they go too.
 func RedactFault(f *reprisev1.Fault, visible func(job uint64) bool) *reprisev1.Fault {
 	keep := func(jobs []uint64) []uint64 {
 		return slices.DeleteFunc(slices.Clone(jobs), func(job uint64) bool { return !visible(job) })
@@ -41,7 +41,7 @@ func RedactFault(f *reprisev1.Fault, visible func(job uint64) bool) *reprisev1.F
 		return nil
 	}
 	if count == len(f.Affected)+len(f.Joined)+len(f.Heirs) {
-		shown.ExposedDevices = f.ExposedDevices
+		shown.ExposedDevices, shown.ExposedShares = f.ExposedDevices, f.ExposedShares
 	}
 	if len(f.Devices) > 0 || len(f.Affected) > 0 && visible(f.Affected[0].Job) {
 		shown.Detail = f.Detail

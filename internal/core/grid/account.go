@@ -50,6 +50,8 @@ type account struct {
 	freed             []*journalpb.GridCharge // their faults are overlay
 	// lookedUntil is the time up to which it has spent its lookups for joint bookings.
 	lookedUntil model.Time
+	// stated is the length of the windows that it holds at stated times.
+	stated model.Time
 }
 
 func (as *accounts) of(owner string) *account {

@@ -18,6 +18,15 @@ import (
 // maxDescribed is the most windows that are looked through to say what a job waits for.
 const maxDescribed = 256
 
+// describeWait adds to a description of a running job what that waits for.
+func (g *Grid) describeWait(j *job, info *reprisev1.Job) {
+	if w := j.firstWaiter(); w != nil {
+		info.Queue, info.WaitingFor = g.forecast(w)
+	} else {
+		info.WaitingFor = g.waitingFor(j)
+	}
+}
+
 // waitingFor says why a job that has asked for device time has none just now.
 func (g *Grid) waitingFor(j *job) string {
 	count := 0
@@ -42,17 +51,25 @@ func (g *Grid) waitingFor(j *job) string {
 	}
 	switch {
 	case stalled != nil:
-		text := fmt.Sprintf("%s to come back from fault %d", stalled.device.name, stalled.fault)
-		if until := stalled.device.downUntil(); until > g.now() {
-			text += ", expected at " + formatTime(until)
-		}
-		return text
+		return g.describeOutage(stalled.device, stalled.fault)
 	case next != nil:
 		return g.describeQueue(next)
 	case j.refusal == reprisev1.Reason_REASON_QUOTA:
-		return fmt.Sprintf("quota: project %q has too little device time left", cmp.Or(j.info.Spec.Project, j.info.Owner))
+		return describeQuota(j)
 	}
 	return ""
+}
+
+func (g *Grid) describeOutage(d *device, fault uint64) string {
+	text := fmt.Sprintf("%s to come back from fault %d", d.name, fault)
+	if until := d.downUntil(); until > g.now() {
+		text += ", expected at " + formatTime(until)
+	}
+	return text
+}
+
+func describeQuota(j *job) string {
+	return fmt.Sprintf("quota: project %q has too little device time left", cmp.Or(j.info.Spec.Project, j.info.Owner))
 }
 
 func formatTime(t model.Time) string { return time.Unix(0, int64(t)).UTC().Format(time.RFC3339Nano) }
@@ -107,7 +124,7 @@ func (g *Grid) listDevices() (devices []*reprisev1.Device) {
 	for _, d := range g.offeredDevices() {
 		provider, _, _ := strings.Cut(d.name, "/")
 		info := &reprisev1.Device{
-			Name: d.name, Provider: provider, Domain: d.domain, Size: d.size,
+			Name: d.name, Provider: provider, Domain: d.domain, Size: d.size, Gates: d.gates,
 			Down: len(d.down) > 0, Reservations: uint32(d.held.Len()), Faults: slices.Clone(d.down),
 		}
 		if until := d.held.End(); until != 0 {
@@ -201,6 +218,9 @@ func (d *device) closures(s spans.Span, most int) (list []*reprisev1.Reservation
 		if spanOf(m).Overlaps(s) {
 			list = append(list, d.entry(spanOf(m), "maintenance"))
 		}
+	}
+	if e := d.earmark; e != nil && e.Overlaps(s) {
+		list = append(list, d.entry(e.Span, "earmarked"))
 	}
 	if down := (spans.Span{Start: s.Start, End: d.downUntil()}); down.Length() > 0 && s.Length() > 0 {
 		list = append(list, d.entry(down, "down"))

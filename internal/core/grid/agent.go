@@ -120,7 +120,7 @@ func (a *agent) schedule(reservations []*reservation, leased bool) *journalpb.Sc
 	for _, r := range reservations {
 		if r.status == granted {
 			w := r.window()
-			w.Movable, s.Added = r.movable && leased, append(s.Added, w)
+			w.Movable, s.Added = (r.movable || r.nimble) && leased, append(s.Added, w)
 		}
 	}
 	return s
@@ -225,9 +225,11 @@ func (g *Grid) startAgent(in *input, start *journalpb.AgentStart) reprisev1.Reas
 			g.addDevice(d)
 		}
 		d.agent, d.domain, d.size, d.retired = a, offered.Domain, offered.Size, false
+		d.gates = slices.Sorted(slices.Values(offered.Gates))
 		a.devices = append(a.devices, d)
 		g.applyClosures(d)
 	}
+	g.followDevices(a)
 	return accepted
 }
 
@@ -235,7 +237,8 @@ func (g *Grid) checkStart(node model.NodeID, start *journalpb.AgentStart) repris
 	if start.Provider == "" || strings.Contains(start.Provider, "/") {
 		return reprisev1.Reason_REASON_MALFORMED
 	}
-	if len(start.Provider) > maxName || len(start.Devices) > maxAgentDevices {
+	if len(start.Provider) > maxName || len(start.Devices) > maxAgentDevices ||
+		slices.ContainsFunc(start.Devices, func(d *reprisev1.Device) bool { return !namesFit(d.Gates) }) {
 		return reprisev1.Reason_REASON_LIMIT
 	}
 	for i, d := range start.Devices {

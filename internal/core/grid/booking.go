@@ -13,7 +13,11 @@ import (
 
 // reserve answers a booking or a claim.
 func (g *Grid) reserve(in *input, p *part, book *journalpb.Book, claim bool) {
-	if _, taken := p.held.Get(book.Id); taken {
+	if book.Queued != nil {
+		g.enqueue(in, p, []*journalpb.Book{book})
+		return
+	}
+	if p.uses(book.Id) {
 		g.reject(in, reprisev1.Reason_REASON_MALFORMED)
 		return
 	}
@@ -43,6 +47,13 @@ func (g *Grid) reserve(in *input, p *part, book *journalpb.Book, claim bool) {
 	}
 }
 
+// uses reports whether the part has a window, or a request in the queue, with some id.
+func (p *part) uses(id uint64) bool {
+	_, held := p.held.Get(id)
+	_, queued := p.waiters.Get(id)
+	return held || queued
+}
+
 // draft returns a reservation that has no device or window yet.
 func (g *Grid) draft(p *part, book *journalpb.Book, claim bool) *reservation {
 	if stale, waiting := p.withheld.Get(book.Id); waiting {
@@ -50,13 +61,14 @@ func (g *Grid) draft(p *part, book *journalpb.Book, claim bool) *reservation {
 	}
 	r := &reservation{
 		part: p, id: book.Id, borrowed: claim, supervised: book.Supervised,
-		movable: book.Movable, spread: book.Spread && len(p.job.parts) > 1,
+		movable: book.Movable, spread: book.Spread && len(p.job.parts) > 1, kind: g.kindOf(book),
 	}
 	if g.Rules().SharesFreedTime() {
 		if book.At != 0 && book.Resume == nil {
 			p.plan()
 		}
 		r.borrowed, r.stated, r.awaited = false, book.At != 0 && book.Device != "", book.Awaited && p.mayAwait()
+		r.nimble = book.MayAwait && r.kind == nextFree && !r.movable && p.mayAwait()
 	}
 	return r
 }
@@ -70,11 +82,24 @@ func (g *Grid) refuse(r *reservation, book *journalpb.Book, reason reprisev1.Rea
 
 // place finds a reservation its device and window, and pays for it.
 func (g *Grid) place(r *reservation, book *journalpb.Book) reprisev1.Reason {
+	g.forgiveDelay(book)
 	reason := g.search(r, book)
+	for reason == accepted && g.givesWay(r) {
+		reason = g.search(r, book)
+	}
 	if reason == accepted && !r.borrowed && !g.charge(r, 0) {
 		return reprisev1.Reason_REASON_QUOTA
 	}
 	return reason
+}
+
+// forgiveDelay cuts off the start of a window that was stated in time, and has come too near since. A cell's clock is that of
+// its last marker, which in an idle cluster is up to half a second old, and no program can tell.
+func (g *Grid) forgiveDelay(book *journalpb.Book) {
+	cut := int64(g.now()+Lead) - book.At
+	if book.Timely && book.At > 0 && cut > 0 && cut <= int64(model.Lease) && book.Duration-cut >= cmp.Or(book.AtLeast, book.Duration-book.Duration/10) {
+		book.At, book.Duration = book.At+cut, book.Duration-cut
+	}
 }
 
 // check says why no calendar could grant a booking.
@@ -83,7 +108,8 @@ func (g *Grid) check(r *reservation, book *journalpb.Book) reprisev1.Reason {
 	switch least := leastOf(book); {
 	case least <= 0 || least > length || at != 0 && r.movable:
 		return reprisev1.Reason_REASON_MALFORMED
-	case length > MaxWindow || at > g.now()+Horizon || r.part.held.Len() >= MaxHeld || !g.findRoom(r.part.job.id, r.part.job.account, windowBytes):
+	case length > MaxWindow || at > g.now()+Horizon || r.part.held.Len()+r.part.waiters.Len() >= MaxHeld || !g.mayHold(r, length) ||
+		!g.findRoom(r.part.job.id, r.part.job.account, windowBytes):
 		return reprisev1.Reason_REASON_LIMIT
 	case at != 0 && at < g.now()+r.lead():
 		return reprisev1.Reason_REASON_LATE
@@ -125,15 +151,14 @@ func (g *Grid) choose(r *reservation, book *journalpb.Book, devices []*device, f
 
 // firstWindow finds the first window that a device has for a booking.
 func (g *Grid) firstWindow(r *reservation, book *journalpb.Book, d *device, from model.Time) (spans.Span, bool) {
+	if g.isFurther(r, d) {
+		return g.furtherWindow(r, book, d, from)
+	}
 	free, least, most := g.source(r, d), leastOf(book), model.Time(book.Duration)
 	if least == most || !g.Rules().FillsGapsBeforeMaintenance() {
 		return d.earliest(r.part.job.id, free, from, least, most)
 	}
-	window, found := d.earliest(r.part.job.id, free, from, least, least)
-	if found {
-		window, _ = free.Earliest(window.Start, least, most)
-	}
-	return d.beforeMaintenance(r.part.job.id, window), found
+	return d.earliestUpTo(r.part.job.id, free, from, least, most)
 }
 
 // occupy takes a reservation's window from the free time.
@@ -142,7 +167,9 @@ func (g *Grid) occupy(r *reservation) {
 	if g.Rules().SharesFreedTime() {
 		r.borrowed = d.isPartlySpare(r.Span)
 	}
-	d.queued(g.now())
+	r.nimble = r.nimble && r.Start >= g.now()+Lead+nimbleGain
+	d.booked(g.now())
+	g.noteRun(r)
 	g.hold(r)
 	g.drawFreed(r.part.job)
 	if r.borrowed {
@@ -170,7 +197,7 @@ func (d *device) mostlyFree(from model.Time, loan spans.Span) bool {
 // candidates returns the devices that a request allows, in order of name. They may be down.
 func (g *Grid) candidates(book *journalpb.Book) []*device {
 	if book.Device != "" {
-		if d := g.device(book.Device); d != nil {
+		if d := g.device(book.Device); d != nil && d.has(book.Needs) {
 			return []*device{d}
 		}
 		return nil
@@ -178,8 +205,16 @@ func (g *Grid) candidates(book *journalpb.Book) []*device {
 	slices.Sort(book.Avoid)
 	return slices.DeleteFunc(slices.Clone(g.allDevices()), func(d *device) bool {
 		_, avoided := slices.BinarySearch(book.Avoid, d.name)
-		return avoided || d.retired || d.domain != book.Domain
+		return avoided || d.retired || d.domain != book.Domain || !d.has(book.Needs)
 	})
+}
+
+// choices returns the candidates of each of some books.
+func (g *Grid) choices(books []*journalpb.Book) (choices [][]*device) {
+	for _, book := range books {
+		choices = append(choices, g.candidates(book))
+	}
+	return choices
 }
 
 // BooksOf returns the bookings in a request.

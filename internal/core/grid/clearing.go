@@ -35,10 +35,10 @@ func (g *Grid) giveUpSet(p *part, set *journalpb.ReservationSet, forfeit bool) b
 		g.giveUp(p, set.Ids, g.disposal(forfeit))
 		return true
 	}
-	count := p.held.Len()
+	count := p.held.Len() + p.waiters.Len()
 	if p.clearing == nil && (count <= fewWindows || g.out.cleared+count <= clearedAtOnce || !g.Rules().SharesFreedTime()) {
 		g.out.cleared += count
-		g.giveUp(p, slices.Concat(p.held.Keys(), p.withheld.Keys()), g.disposal(forfeit))
+		g.giveUp(p, slices.Concat(p.held.Keys(), p.withheld.Keys(), p.waiters.Keys()), g.disposal(forfeit))
 		return true
 	}
 	if p.clearing == nil {
@@ -56,9 +56,10 @@ func (g *Grid) clearParts() {
 		g.preserve(p)
 		c := p.clearing
 		ids := p.held.FirstKeys(room)
+		ids = append(ids, p.firstWaiterIDs(room-len(ids))...)
 		g.giveUp(p, ids, g.disposal(c.forfeit))
 		room -= len(ids)
-		if p.held.Len() > 0 {
+		if p.held.Len()+p.waiters.Len() > 0 {
 			return
 		}
 		g.clearing.Delete(p.cell)

@@ -62,6 +62,9 @@ const withLeases = 1 << 32
 // Lanes from this seed on have operators' changes too, and cells that hand back their receipts.
 const withOperators = 1 << 40
 
+// Lanes from this seed on also have requests that wait in the queue.
+const withQueue = 1 << 48
+
 // onceFailed are lanes that found leaks, before windows could move.
 var onceFailed = []uint64{257, 1290}
 
@@ -92,6 +95,7 @@ func randomLane(seed uint64) []epoch {
 	if seed >= withOperators {
 		g.operators = rand.New(rand.NewPCG(seed, 2))
 	}
+	queueing := &generator{Rand: rand.New(rand.NewPCG(seed, 3))}
 	lane := make([]epoch, 150)
 	for i := range providerCount {
 		lane[0].inputs = append(lane[0].inputs, agentStart(agentSource(i+1, 0), providerName(i), devicesEach))
@@ -115,6 +119,9 @@ func randomLane(seed uint64) []epoch {
 		}
 		if g.operators != nil && i > 0 {
 			lane[i].inputs = g.addOperatorInputs(lane[i].inputs, uint64(i))
+		}
+		if seed >= withQueue && i > 0 {
+			lane[i].inputs = g.addQueueInputs(queueing, lane[i].inputs)
 		}
 		if g.stretch > 1 && i+1 < len(lane) {
 			rulesFor(seed)(d)
@@ -466,6 +473,8 @@ func TestDeletingAFaultChangesNoOutsider(t *testing.T) {
 			tried = append(tried, withLeases+*firstSeed+seed)
 		} else if seed%4 == 1 {
 			tried = append(tried, withOperators+*firstSeed+seed)
+		} else {
+			tried = append(tried, withQueue+*firstSeed+seed)
 		}
 	}
 	for _, seed := range tried {
@@ -548,9 +557,11 @@ func playAware(t *testing.T, lane []epoch, omit uint64, handOver func(*journalpb
 }
 
 func TestSavingAndAskingChangeNothing(t *testing.T) {
-	for i := range uint64(2 * *seeds) {
+	for i := range uint64(2**seeds + *seeds/2) {
 		seed := i
-		if i >= uint64(*seeds+*seeds/2) {
+		if i >= uint64(2**seeds) {
+			seed += withQueue
+		} else if i >= uint64(*seeds+*seeds/2) {
 			seed += withOperators
 		} else if i >= uint64(*seeds) {
 			seed += withLeases
@@ -584,6 +595,7 @@ func askEverything(g *grid.Grid) {
 		g.Query(&journalpb.Query{Viewer: viewer, Kind: &journalpb.Query_Reservations{}})
 		g.Query(&journalpb.Query{Viewer: viewer, Kind: &journalpb.Query_Faults{}})
 		g.Query(&journalpb.Query{Viewer: viewer, Kind: &journalpb.Query_Usage{}})
+		g.Query(&journalpb.Query{Viewer: viewer, Kind: &journalpb.Query_Shares{}})
 	}
 }
 

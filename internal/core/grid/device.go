@@ -17,7 +17,9 @@ type device struct {
 	name   string
 	domain reprisev1.Domain
 	size   uint32
-	agent  *agent
+	// gates are sorted.
+	gates []string
+	agent *agent
 	// retired says that its agent no longer offers it. It keeps its free time, in case it returns.
 	retired bool
 	// index is the device's place in the state being saved.
@@ -29,8 +31,9 @@ type device struct {
 	maintenance []*journalpb.Maintenance
 	// held has its windows, which never overlap. Those that may not pass others are hidden.
 	held spans.Tree[*reservation]
-	// offered is the one whose cell has yet to answer an offer.
-	offered *reservation
+	// offered is the one whose cell has yet to answer an offer. The queue waits for that answer until offerStands.
+	offered     *reservation
+	offerStands model.Time
 	// lookAt is the soonest that a window can be due to move, and left the latest gap that was left idle.
 	lookAt model.Time
 	left   spans.Span
@@ -39,6 +42,13 @@ type device struct {
 	vacatedUntil, closedUntil model.Time
 	// past has the windows that ended last, in order.
 	past []pastWindow
+
+	// lines are those of the queue that want it, in order of key.
+	lines    []*line
+	openings openings
+	earmark  *earmark
+	dodge    dodge
+	spacing  spacing
 
 	// The rest is overlay.
 	// down lists the faults that keep the device down.

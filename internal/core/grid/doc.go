@@ -13,7 +13,7 @@
 //
 //   - Blind state is a function of submissions, requests and time alone: ids,
 //     links, groups, quotas, the calendar and spare time of every device, who holds which
-//     window, and which parts have ended.
+//     window, the queue and the use that orders it, and which parts have ended.
 //   - The overlay is what faults add: devices that are down, windows that are
 //     revoked or withheld, jobs that are being terminated, and scopes.
 //

@@ -15,6 +15,7 @@ func (g *Grid) hold(r *reservation) {
 	r.part.held.Set(r.id, r)
 	d.held.Insert(r.item())
 	r.part.count(d, 1)
+	r.tally(1)
 	if due := &g.expiries[d.slot]; r.End < due.at {
 		due.at = r.End
 		heap.Fix(&g.expiries, d.slot)
@@ -24,6 +25,7 @@ func (g *Grid) hold(r *reservation) {
 func (r *reservation) unhold() {
 	r.part.held.Delete(r.id)
 	r.part.count(r.device, -1)
+	r.tally(-1)
 	r.device.held.Delete(r.Start)
 	r.device.endOffer(r)
 }
@@ -87,6 +89,7 @@ func (g *Grid) expire(d *device) model.Time {
 			return first.End
 		}
 		g.preserve(first.Value.part)
+		g.countUse(first.Value)
 		first.Value.unhold()
 		g.remember(first.Value)
 	}

@@ -83,6 +83,15 @@ func (d *device) earliest(job model.JobID, free *spans.Set, from, least, most mo
 	}
 }
 
+// earliestUpTo finds the first place for a window of the least length, and lengthens it as far as it can, up to the most.
+func (d *device) earliestUpTo(job model.JobID, free *spans.Set, from, least, most model.Time) (spans.Span, bool) {
+	window, found := d.earliest(job, free, from, least, least)
+	if found {
+		window, _ = free.Earliest(window.Start, least, most)
+	}
+	return d.beforeMaintenance(job, window), found
+}
+
 // beforeMaintenance cuts a span short where it first meets maintenance.
 func (d *device) beforeMaintenance(job model.JobID, s spans.Span) spans.Span {
 	for closed := range d.closedTo(job) {

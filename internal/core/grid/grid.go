@@ -7,6 +7,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/queue"
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/core/versions"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -47,6 +48,11 @@ type Grid struct {
 	changes btree.Map[string, *journalpb.GridChange]
 	// closures are the maintenance of whole providers, in the order in which it was set.
 	closures []*journalpb.GridClosure
+
+	// order ranks the requests in the lines, which are by their keys.
+	order      queue.Queue
+	lines      btree.Map[string, *line]
+	allotments btree.Map[string, *journalpb.Allotment]
 
 	tokens btree.Map[string, *journalpb.Token]
 	// tokenChanges serves only queries, and is not saved.
@@ -123,6 +129,7 @@ func (g *Grid) Decide(seal model.Seal) []model.Input {
 	before, rulesBefore := g.now(), g.Rules()
 	seal.Time = max(seal.Time, before)
 	g.seal = seal
+	g.order.Advance(g.now())
 
 	g.noteStop(rulesBefore)
 	g.expireReservations()
@@ -157,6 +164,7 @@ func (g *Grid) Decide(seal model.Seal) []model.Input {
 	g.clearParts()
 	g.restoreWindows()
 	g.closeGaps()
+	g.serveQueue()
 	g.announceDue()
 	g.announceDrained()
 	if sweeps || retires {
@@ -246,6 +254,8 @@ func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 		return replace(g, in.control, "", kind.Quota.Project, kind.Quota, g.setQuota)
 	case *journalpb.Control_Maintenance:
 		return replace(g, in.control, kind.Maintenance.Device, kind.Maintenance.RequestId, kind.Maintenance, g.setMaintenance)
+	case *journalpb.Control_Allotment:
+		return replace(g, in.control, "", AllotmentName(kind.Allotment.Name), kind.Allotment, g.setAllotment)
 	case *journalpb.Control_Room:
 		return g.setRoom(kind.Room)
 	case *journalpb.Control_Loss:
@@ -313,6 +323,10 @@ func (g *Grid) executeCalendarRequest(in *input, p *part, request *journalpb.Req
 		g.await(p, request.GetAwait())
 	case request.GetAdvance() != 0 && set.SharesFreedTime():
 		g.advance(p, request.GetAdvance())
+	case request.GetDodge() != nil:
+		g.dodge(p, request.GetDodge())
+	case request.GetReopen() != "":
+		g.endDodge(p, request.GetReopen())
 	case request.GetTogether() != nil && set.BooksTogether():
 		g.reserveTogether(in, p, request.GetTogether().Books)
 	default:

@@ -101,6 +101,10 @@ func submit(owner, requestID string, p *journalpb.Program, spec *reprisev1.JobSp
 	}}})
 }
 
+func allot(a *journalpb.Allotment) model.Input {
+	return control(journalSource, &journalpb.Control{Kind: &journalpb.Control_Allotment{Allotment: a}})
+}
+
 func deviceNames(provider string, count int) (names []string) {
 	for i := range count {
 		names = append(names, fmt.Sprintf("%s/%d", provider, i))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/queue"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -30,6 +31,8 @@ type job struct {
 	// payers has the project that it asked for, and then each other that has been its payer. It is empty while there is no other.
 	payers  []string
 	account *account
+	// user only spares userOf a lookup.
+	user *queue.Account
 	// apart says that it takes no freed time.
 	apart bool
 	// hit is set while a fault is finding its scope.
@@ -76,6 +79,8 @@ type part struct {
 	held byID
 	// withheld is overlay: the reservations that wait for their device, even past their end.
 	withheld byID
+	// waiters are its requests in the queue, under each of their ids.
+	waiters btree.Map[uint64, *waiter]
 	// bills are those of its paid windows that are over, by id.
 	bills btree.Map[uint64, *bill]
 	// latePauses are the pauses that it told late and has yet to end, each up to when the grid heard of it.

@@ -131,7 +131,7 @@ func (g *Grid) castDoubt(r *reservation) {
 // mayMove reports whether a window's agent is sure not to start a command at its present time unless it
 // stays there. In a movable window, an agent waits for a schedule from when it is too late to move.
 func (g *Grid) mayMove(r *reservation) bool {
-	return r.movable || r.Start >= g.announced || !g.Rules().LeasesWindows()
+	return r.movable || r.nimble || r.Start >= g.announced || !g.Rules().LeasesWindows()
 }
 
 // awaitedEpoch returns the latest epoch that an agent has yet to confirm, or 0.
@@ -173,6 +173,9 @@ func (d *device) closedTo(job model.JobID) iter.Seq[spans.Span] {
 			if !yield(spanOf(m)) {
 				return
 			}
+		}
+		if d.earmark != nil && !yield(d.earmark.Span) {
+			return
 		}
 		if d.closedUntil > 0 && !yield(spans.Span{End: d.closedUntil}) {
 			return

@@ -9,8 +9,7 @@ import (
 // These values are part of the semantics: changing one changes decisions.
 const (
 	// Lead is the least time between a decision and the window that it grants.
-	// It lets the agent hear of the window, and covers the skew of its clock.
-	Lead = model.Time(50 * time.Millisecond)
+	Lead = model.Lead
 	// Handover is the lead of a movable window, and how soon time that is given up is free. It is short
 	// because the device is idle meanwhile, whereas an agent that hears late loses only the window's start.
 	Handover = model.Time(10 * time.Millisecond)

@@ -133,7 +133,7 @@ func TestLoadNamesANewerFormat(t *testing.T) {
 	}
 }
 
-var notInEveryOutcome = []string{"waiting_for", "behind", "shown_state", "args_omitted", "result_omitted"}
+var notInEveryOutcome = []string{"waiting_for", "queue", "behind", "shown_state", "args_omitted", "result_omitted"}
 
 func TestLargeArgumentsAreReportedOnceAndNotKept(t *testing.T) {
 	d, args := newDriver(), strings.Repeat("x", 100_000)

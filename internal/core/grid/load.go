@@ -70,6 +70,9 @@ func (g *Grid) load(state *journalpb.GridState) error {
 	if err := g.loadDevices(state); err != nil {
 		return err
 	}
+	if err := g.loadQueue(state); err != nil {
+		return err
+	}
 	if err := g.loadSpentRequests(state.SpentRequests); err != nil {
 		return err
 	}
@@ -131,6 +134,7 @@ func (g *Grid) loadDevices(state *journalpb.GridState) error {
 			freeTime: freeTime{calendar: unpackSpans(saved.Calendar), spare: unpackSpans(saved.Spare), voided: unpackSpans(saved.Voided)},
 			lookAt:   model.Time(saved.LookAt), left: spanBetween(saved.LeftStart, saved.LeftEnd),
 			vacatedUntil: model.Time(saved.VacatedUntil), closedUntil: model.Time(saved.ClosedUntil),
+			gates: saved.Gates, dodge: dodge{model.CellID(saved.DodgedBy), model.Time(saved.DodgedUntil)}, offerStands: model.Time(saved.OfferStands),
 		}
 		if err := errors.Join(d.spare.Unpack(saved.PackedSpare), d.voided.Unpack(saved.PackedVoided)); err != nil {
 			return err
@@ -228,6 +232,11 @@ func (g *Grid) loadJob(saved *journalpb.GridJob, devices []*device) error {
 		if err := g.loadReservations(p, saved.Parts[i].Reservations, devices); err != nil {
 			return err
 		}
+		for _, w := range saved.Parts[i].Waiters {
+			if err := g.loadWaiter(p, w); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
@@ -275,7 +284,8 @@ func (g *Grid) loadReservations(p *part, packed []byte, devices []*device) error
 		r := &reservation{
 			Span: spans.Span{Start: start, End: start + model.Time(fields[fieldLength])},
 			part: p, id: uint64(fields[fieldID]), device: devices[fields[fieldDevice]],
-			borrowed: flags&flagBorrowed != 0, supervised: flags&flagSupervised != 0, status: status(flags >> statusShift & statusMask),
+			borrowed: flags&flagBorrowed != 0, supervised: flags&flagSupervised != 0, status: status(flags >> statusShift & twoBits),
+			kind: kind(flags >> kindShift & twoBits), nimble: flags&flagNimble != 0,
 			movable: flags&flagMovable != 0, spread: flags&flagSpread != 0,
 			stated: flags&flagStated != 0, awaited: flags&flagAwaited != 0, kept: flags&flagKept != 0, delayed: flags&flagDelayed != 0,
 			epoch: model.Epoch(fields[fieldEpoch]), fault: uint64(fields[fieldFault]),

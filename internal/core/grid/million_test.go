@@ -30,7 +30,7 @@ type fullCalendar struct {
 
 func newFullCalendar(t testing.TB, windows int) *fullCalendar {
 	c := &fullCalendar{driver: newDriver(), t: t, lastID: map[model.CellID]uint64{}}
-	c.apply(agentStart(agentSource(1, 0), "p", 2))
+	c.apply(agentStart(agentSource(1, 0), "p", 2), allot(&journalpb.Allotment{Name: "ada", Stated: int64(grid.Horizon)}))
 	for i := range holders + 1 {
 		c.apply(submit("ada", fmt.Sprint(i), program, &reprisev1.JobSpec{}))
 	}

@@ -19,6 +19,11 @@ const (
 	// One under longestLeft is therefore left idle, if such gaps are then at most 1/leftOneIn of the time.
 	longestLeft = model.Time(100 * time.Millisecond)
 	leftOneIn   = 200
+
+	// nimbleGain is how much sooner a window must start, to move without an offer although it is not movable.
+	nimbleGain = model.Time(200 * time.Millisecond)
+	// hearing is the least time from a move to the window's new end. An agent that hears later than that never opens the window.
+	hearing = model.Time(110 * time.Millisecond)
 )
 
 // borrow lets the part's movable windows move into spare time.
@@ -32,8 +37,8 @@ func (p *part) borrow() {
 	}
 }
 
-// queued notes that a window is about to join the device's queue.
-func (d *device) queued(now model.Time) {
+// booked notes that the device is about to get a further window.
+func (d *device) booked(now model.Time) {
 	if d.lookAt = 0; d.held.Len() == 0 {
 		d.left = spans.Span{Start: now, End: now}
 	}
@@ -60,19 +65,53 @@ func (g *Grid) closeGapsOf(d *device) model.Time {
 		if idle > g.now()+longestNotice {
 			return min(again, idle-longestNotice)
 		}
-		if g.Rules().SharesFreedTime() && (!r.movable || r.kept || r.Start >= g.now()+Near) {
+		gap := g.gapToClose(r, from)
+		if g.Rules().SharesFreedTime() && (!r.movable && gap.Length() == 0 || r.kept || r.Start >= g.now()+Near) {
 			again = min(again, g.offerGap(d, idle, r))
-		} else if gap := g.gapBefore(r, from); r.movable && gap.Length() > 0 {
-			if due := gap.Start - min(max(r.Length(), shortestNotice), longestNotice); due > g.now() {
+		} else if gap.Length() > 0 {
+			if due := gap.Start - min(max(r.Length(), shortestNotice+g.soonestMove(r)-g.now()-Handover), longestNotice); due > g.now() {
 				return min(again, due)
 			}
 			if d.leaves(gap) {
 				return min(again, gap.End-Handover)
 			}
+			if g.queueGoesFirst(r, gap) {
+				return g.now()
+			}
 			g.move(r, gap.Start)
 		}
 		from = r.End
 	}
+}
+
+// gapToClose returns the time, after from, into which a window that is near moves without an offer.
+func (g *Grid) gapToClose(r *reservation, from model.Time) spans.Span {
+	if r.movable || r.nimble && r.awaited {
+		if gap := g.gapBefore(r, max(from, g.soonestMove(r))); r.movable || gap.Length() >= nimbleGain {
+			return gap
+		}
+	}
+	return spans.Span{}
+}
+
+// soonestMove returns the earliest start that a move may give a window.
+func (g *Grid) soonestMove(r *reservation) model.Time {
+	lead := r.lead()
+	if r.nimble {
+		lead = leadOf(r.Length())
+	}
+	if g.Rules().MovesWithNotice() {
+		lead = max(lead, hearing-r.Length())
+	}
+	return g.now() + lead
+}
+
+// leadOf returns the lead of a window that is wanted whole and at once. A long one can spare the start that an agent loses by hearing late.
+func leadOf(length model.Time) model.Time {
+	if length >= model.Time(time.Second) {
+		return Handover
+	}
+	return Lead
 }
 
 // nextIdle returns the first instant, at or after from, that the calendar or the spare time could hand out.

@@ -13,8 +13,13 @@ import (
 // draw its whole queue into the outage. The grid makes an offer instead, which it withholds while the device
 // is down, and the cell's answer is a request like any other.
 
-// leastGain is how much sooner an offer must be.
-const leastGain = model.Time(time.Second)
+// These values are part of the semantics.
+const (
+	// leastGain is how much sooner an offer must be.
+	leastGain = model.Time(time.Second)
+	// offerWait is how long an offer keeps the queue from its device.
+	offerWait = model.Time(time.Second)
+)
 
 // eager reports whether a window may be offered an earlier start.
 func (r *reservation) eager() bool { return (r.movable || r.awaited) && !r.kept }
@@ -76,8 +81,11 @@ func (g *Grid) offerGap(d *device, idle model.Time, next *reservation) model.Tim
 			gap = g.gapBefore(next, hole.Start)
 		}
 		fitting, fits := d.held.FirstWithLength(max(hole.End, hole.Start+leastGain), 0, hole.Length())
-		switch worthwhile := gap.Length() >= leastGain; {
-		case worthwhile && gap.Start <= g.now()+longestNotice:
+		worthwhile := gap.Length() >= leastGain
+		switch due := worthwhile && gap.Start <= g.now()+longestNotice; {
+		case due && g.queueGoesFirst(next, gap), !due && fits && g.queueGoesFirst(fitting.Value, hole):
+			return g.now()
+		case due:
 			g.offer(next, gap.Start)
 		case fits:
 			g.offer(fitting.Value, hole.Start)
@@ -92,10 +100,11 @@ func (g *Grid) offerGap(d *device, idle model.Time, next *reservation) model.Tim
 func (g *Grid) offer(r *reservation, start model.Time) {
 	d, to := r.device, spans.Span{Start: start, End: start + r.Length()}
 	d.offered, d.offerWithheld = r, true
-	g.noteLoan(r, to)
-	for _, id := range d.down {
-		g.widenScope(id, r.part.job, d, false)
+	if g.Rules().QueuesFairly() {
+		d.offerStands = g.now() + offerWait
 	}
+	g.noteLoan(r, to)
+	g.joinFaults(r.part.job, d)
 	event := r.event(reprisev1.ReservationEvent_KIND_OFFERED, accepted)
 	event.Start, event.End = int64(to.Start), int64(to.End)
 	if g.recordReservationEvent(r.part, event); len(d.down) == 0 {
@@ -114,7 +123,7 @@ func (g *Grid) advance(p *part, id uint64) {
 	if !held {
 		return
 	}
-	d, from := r.device, g.now()+r.lead()
+	d, from := r.device, g.soonestMove(r)
 	d.endOffer(r)
 	start := g.gapBefore(r, from).Start
 	if hole, found := d.earliest(anyJob, g.source(r, d), from, r.Length(), r.Length()); found && !p.job.apart {

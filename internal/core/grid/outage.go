@@ -173,6 +173,7 @@ func (g *Grid) bringUp(d *device) {
 	if len(d.down) == 0 {
 		return
 	}
+	g.tellBack(d)
 	faults := d.down
 	d.down = nil
 	for _, id := range faults {

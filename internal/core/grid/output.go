@@ -34,17 +34,18 @@ type Outcome struct {
 type output struct {
 	// windowRecords are the reservation events, which are most of the block. The other records are
 	// encoded only by Report, and each knows its place among them.
-	windowRecords []byte
-	otherRecords  []placedRecord
-	told          []toldPart
-	decisions     []model.Input
-	agents        []*agent
-	jobs          []*job
-	faults        []*fault
-	draining      []*job
-	suspects      []suspect
-	crowded       []model.JobID
-	tokensChanged bool
+	windowRecords  []byte
+	otherRecords   []placedRecord
+	told           []toldPart
+	decisions      []model.Input
+	agents         []*agent
+	jobs           []*job
+	faults         []*fault
+	draining       []*job
+	suspects       []suspect
+	crowded        []model.JobID
+	tokensChanged  bool
+	membersChanged bool
 	// What the epoch has used of its budgets.
 	startBytes, answerBytes, cleared int
 

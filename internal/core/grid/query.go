@@ -60,11 +60,14 @@ func (g *Grid) Query(q *journalpb.Query) *journalpb.Answer {
 		answer.Standing = g.versions.Standing(kind.Standing.GetTarget(), kind.Standing.GetName())
 	case *journalpb.Query_Usage:
 		answer.Usage = g.listUsage(viewer)
+	case *journalpb.Query_Shares:
+		answer.Shares, answer.Allotments = g.listShares(viewer)
 	case *journalpb.Query_WaitingAmong:
 		for _, id := range kind.WaitingAmong.GetJobs() {
 			if j := g.job(model.JobID(id)); j != nil && j.info.State == reprisev1.JobState_JOB_STATE_RUNNING && Visible(j.info, viewer) {
-				if text := g.waitingFor(j); text != "" {
-					answer.Jobs = append(answer.Jobs, &reprisev1.Job{Id: id, WaitingFor: text})
+				info := &reprisev1.Job{Id: id}
+				if g.describeWait(j, info); info.WaitingFor != "" {
+					answer.Jobs = append(answer.Jobs, info)
 				}
 			}
 		}
@@ -113,7 +116,7 @@ func (g *Grid) listJobs(viewer string, q *reprisev1.ListJobsRequest) []*reprisev
 func (g *Grid) describe(j *job) *reprisev1.Job {
 	info := j.snapshot()
 	if info.State == reprisev1.JobState_JOB_STATE_RUNNING {
-		info.WaitingFor = g.waitingFor(j)
+		g.describeWait(j, info)
 	}
 	return info
 }

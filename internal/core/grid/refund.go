@@ -25,10 +25,10 @@ func (g *Grid) refundForFault(r *reservation) {
 // refundInName refunds time that a fault has cost a job, and returns how much.
 func (g *Grid) refundInName(fault uint64, j *job, paid payment, lost model.Time) int64 {
 	amount := g.refund(j, paid, lost)
-	if amount == 0 {
-		return 0
-	}
 	project := g.payerOf(j, paid)
+	if amount == 0 || g.laterPeriod(project, paid.chargedSince) != 0 {
+		return amount
+	}
 	i, listed := refundIndex(project, j.id)
 	if !listed {
 		project.Refunds = slices.Insert(project.Refunds, i, &journalpb.GridRefund{Job: uint64(j.id)})

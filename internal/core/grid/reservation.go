@@ -32,6 +32,9 @@ type reservation struct {
 	movable, spread      bool
 	// stated says that its device and start were both given, and awaited that its program is waiting for it.
 	stated, awaited bool
+	// nimble says that its agent is told that it may move, so that once it is awaited it can do so until its start.
+	nimble bool
+	kind   kind
 	// kept says that its cell holds the place for the device's return.
 	kept bool
 	// listed says that it is among its agent's changes of this epoch.
@@ -136,6 +139,7 @@ func (g *Grid) takeBack(r *reservation) {
 func (g *Grid) giveUp(p *part, ids []uint64, dispose func(*reservation)) {
 	for _, id := range ids {
 		if r, held := p.held.Get(id); held {
+			g.countUse(r)
 			g.rememberGivenUp(r)
 			g.unshare(r, false)
 			g.takeBack(r)
@@ -146,6 +150,9 @@ func (g *Grid) giveUp(p *part, ids []uint64, dispose func(*reservation)) {
 			dispose(r)
 		} else if r, waiting := p.withheld.Get(id); waiting {
 			r.void()
+		}
+		if w, queued := p.waiters.Get(id); queued {
+			g.withdrawWaiter(w)
 		}
 	}
 }

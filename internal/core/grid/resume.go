@@ -19,6 +19,7 @@ const shortestRest = model.Time(time.Second)
 func (g *Grid) keep(p *part, ids []uint64) {
 	for _, id := range ids {
 		if r, held := p.held.Get(id); held && !r.kept {
+			g.countUse(r)
 			r.kept = true
 			r.device.relist(r)
 			g.refundForFault(r)
@@ -81,7 +82,10 @@ func (g *Grid) searchAround(r, old *reservation, book *journalpb.Book) reprisev1
 		return accepted
 	}
 	if book.Resume.RestOnly {
-		if r.stated, r.movable, r.awaited = true, false, false; d.retired || rest.Length() == 0 {
+		if old.kind != turn {
+			r.kind = old.kind
+		}
+		if r.stated, r.movable, r.awaited, r.nimble = true, false, false, false; d.retired || rest.Length() == 0 {
 			return reprisev1.Reason_REASON_LATE
 		}
 		return takeRest()

@@ -36,7 +36,7 @@ func (g *Grid) forgetDevices() {
 func (g *Grid) offerAgain(offered []*reprisev1.Device) {
 	for _, o := range offered {
 		if d, known := g.devices.Get(o.Name); known && d.retired {
-			d.past = nil
+			d.past, d.dodge = nil, dodge{}
 		}
 	}
 }

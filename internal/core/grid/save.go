@@ -72,6 +72,7 @@ func (g *Grid) piecesButJobs() (pieces []func() []byte) {
 	if g.Rules() != (rules.Set{}) {
 		tail.Semantics = g.Rules().Version()
 	}
+	g.saveQueue(tail)
 	now(tail)
 	return pieces
 }
@@ -115,6 +116,7 @@ func (d *device) save(set rules.Set) *journalpb.GridDevice {
 		Maintenance: slices.Clone(d.maintenance),
 		LookAt:      int64(d.lookAt), LeftStart: int64(d.left.Start), LeftEnd: int64(d.left.End), OfferWithheld: d.offerWithheld,
 		VacatedUntil: int64(d.vacatedUntil), ClosedUntil: int64(d.closedUntil),
+		Gates: d.gates, DodgedBy: uint64(d.dodge.by), DodgedUntil: int64(d.dodge.until), OfferStands: int64(d.offerStands),
 	}
 	if !set.SharesFreedTime() {
 		saved.Calendar, saved.Spare, saved.Voided = packSpans(&d.calendar), packSpans(&d.spare), packSpans(&d.voided)
@@ -160,7 +162,7 @@ func (j *job) save() *journalpb.GridJob {
 
 func (p *part) save(packer *reservationPacker) *journalpb.GridPart {
 	saved := &journalpb.GridPart{Ended: p.ended, Idle: p.idle, Deferred: p.deferred, Reservations: packer.pack(p), Borrows: p.borrows, Plans: p.plans}
-	saved.LatePauses = slices.Clone(p.latePauses)
+	saved.LatePauses, saved.Waiters = slices.Clone(p.latePauses), p.saveWaiters()
 	if c := p.clearing; c != nil {
 		saved.Clearing = &journalpb.GridClearing{Forfeit: c.forfeit, Ended: c.ended}
 	}
@@ -227,8 +229,11 @@ const (
 	flagPayer
 	// flagRefunded says that what appendRefunded writes follows, after the varint of flagPayer.
 	flagRefunded
-	flagsEnd
-	statusMask = 3
+	flagNimble
+	kindShift = iota
+	_         // and so does the kind
+	flagsEnd  = 1 << iota
+	twoBits   = 3
 )
 
 func flagIf(set bool, flag int64) int64 {
@@ -256,13 +261,13 @@ func (w *reservationPacker) pack(p *part) []byte {
 		r := &w.copies[i]
 		fields := [fieldCount]int64{
 			fieldID: int64(r.id), fieldDevice: int64(r.device.index), fieldStart: int64(r.Start - w.now), fieldLength: int64(r.Length()),
-			fieldFlags: int64(r.status) << statusShift, fieldEpoch: int64(r.epoch), fieldFault: int64(r.fault),
+			fieldFlags: int64(r.status)<<statusShift | int64(r.kind)<<kindShift, fieldEpoch: int64(r.epoch), fieldFault: int64(r.fault),
 			fieldCharged: r.charged, fieldChargedSince: r.chargedSince,
 		}
 		fields[fieldFlags] |= flagIf(r.borrowed, flagBorrowed) | flagIf(r.supervised, flagSupervised) | flagIf(r.movable, flagMovable) |
 			flagIf(r.spread, flagSpread) | flagIf(r.stated, flagStated) | flagIf(r.awaited, flagAwaited) | flagIf(r.kept, flagKept) |
 			flagIf(r.delayed, flagDelayed) | flagIf(r.asked != 0, flagAsked) | flagIf(r.unanswered, flagUnanswered) | flagIf(r.payer != 0, flagPayer) |
-			flagIf(len(r.refunded) > 0, flagRefunded)
+			flagIf(len(r.refunded) > 0, flagRefunded) | flagIf(r.nimble, flagNimble)
 		for _, v := range fields {
 			buf = binary.AppendVarint(buf, v)
 		}

@@ -125,5 +125,5 @@ func (s *Saving) preserve(p *part) int {
 		return 0
 	}
 	*saved = p.save(&s.packer)
-	return p.held.Len() + p.bills.Len()
+	return p.held.Len() + p.bills.Len() + p.waiters.Len()
 }

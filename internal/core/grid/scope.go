@@ -19,6 +19,7 @@ type fault struct {
 	scope          map[uint64]bool
 	exposedJobs    map[uint64]bool
 	exposedDevices map[string]bool
+	exposedShares  map[string]bool
 }
 
 func setOf[T comparable](values ...T) map[T]bool {
@@ -32,7 +33,7 @@ func setOf[T comparable](values ...T) map[T]bool {
 func (g *Grid) addFault(info *reprisev1.Fault, keepUntil model.Time) *fault {
 	f := &fault{
 		info: info, keepUntil: keepUntil, scope: setOf(slices.Concat(info.Joined, info.Heirs)...),
-		exposedJobs: setOf(info.ExposedJobs...), exposedDevices: setOf(info.ExposedDevices...),
+		exposedJobs: setOf(info.ExposedJobs...), exposedDevices: setOf(info.ExposedDevices...), exposedShares: setOf(info.ExposedShares...),
 	}
 	for _, a := range info.Affected {
 		f.scope[a.Job] = true
@@ -67,12 +68,12 @@ func (f *fault) snapshot() *reprisev1.Fault {
 		Id: i.Id, Epoch: i.Epoch, At: i.At, Reason: i.Reason, Detail: i.Detail, Revoked: i.Revoked, FreedRoom: i.FreedRoom,
 		ExpectedEnd: i.ExpectedEnd, EndedAt: i.EndedAt,
 		Devices: slices.Clip(i.Devices), Affected: slices.Clip(i.Affected), Joined: slices.Clip(i.Joined), Heirs: slices.Clip(i.Heirs),
-		ExposedDevices: slices.Clip(i.ExposedDevices), ExposedJobs: slices.Clip(i.ExposedJobs),
+		ExposedDevices: slices.Clip(i.ExposedDevices), ExposedJobs: slices.Clip(i.ExposedJobs), ExposedShares: slices.Clip(i.ExposedShares),
 	}
 }
 
-// enterScope puts a job in a fault's scope, and adds the devices that it holds
-// and the jobs that it is linked with to the exposure.
+// enterScope puts a job in a fault's scope, and adds its project, the devices that it holds
+// or is queued for, and the jobs that it is linked with to the exposure.
 func (g *Grid) enterScope(f *fault, j *job) {
 	g.preserveJob(j)
 	f.scope[uint64(j.id)] = true
@@ -91,6 +92,7 @@ func (g *Grid) enterScope(f *fault, j *job) {
 			g.exposeDevice(f, r.device)
 		}
 	}
+	g.exposeQueue(f, j)
 	for _, linked := range [...][]model.JobID{j.links, j.callers.Keys()} {
 		for _, id := range linked {
 			if id := uint64(id); !f.exposedJobs[id] {
@@ -98,6 +100,25 @@ func (g *Grid) enterScope(f *fault, j *job) {
 				f.info.ExposedJobs = append(f.info.ExposedJobs, id)
 			}
 		}
+	}
+}
+
+func (g *Grid) exposeQueue(f *fault, j *job) {
+	if j.live() && g.Rules().QueuesFairly() && !f.exposedShares[j.project] {
+		f.exposedShares[j.project] = true
+		f.info.ExposedShares = append(f.info.ExposedShares, j.project)
+	}
+	var last *line
+	for _, p := range j.parts {
+		p.waiters.Scan(func(_ uint64, w *waiter) bool {
+			if w.line != last {
+				last = w.line
+				for d := range last.devices {
+					g.exposeDevice(f, d)
+				}
+			}
+			return true
+		})
 	}
 }
 
@@ -136,6 +157,13 @@ func (g *Grid) widenScope(id uint64, j *job, d *device, heir bool) bool {
 	g.enterScope(f, j)
 	g.record(&reprisev1.Record{Kind: &reprisev1.Record_Scope{Scope: &reprisev1.ScopeChange{Fault: id, Job: j.info.Id, Heir: heir, Device: met}}})
 	return true
+}
+
+// joinFaults puts a job in the scope of each fault that keeps a device down.
+func (g *Grid) joinFaults(j *job, d *device) {
+	for _, id := range d.down {
+		g.widenScope(id, j, d, false)
+	}
 }
 
 // inherit makes a new job an heir of the faults that terminated the job that it replaces.

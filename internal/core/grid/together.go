@@ -38,23 +38,33 @@ func (g *Grid) mayLookFurther(a *account, round, lookups int) bool {
 // reserveTogether books different devices for the same time. A refusal names the first booking, and
 // stands for all. If a fault stops any window, none is granted, and the cell hears only of that one.
 func (g *Grid) reserveTogether(in *input, p *part, books []*journalpb.Book) {
+	if slices.ContainsFunc(books, func(b *journalpb.Book) bool { return b.Queued != nil }) {
+		g.enqueue(in, p, books)
+		return
+	}
 	if !wellFormed(p, books) {
 		g.reject(in, reprisev1.Reason_REASON_MALFORMED)
 		return
+	}
+	if books[0].Resume == nil {
+		g.forgiveDelay(books[0])
 	}
 	// A job that takes no freed time could not have its windows again, once it had forfeited them.
 	holds := books[0].At != 0 && p.job.apart && g.Rules().WeighsDodging()
 	group, earlier := make([]*reservation, len(books)), g.reopenTogether(p, books)
 	for i, book := range books {
-		book.Duration, book.At, book.AtLeast, book.Movable, book.Awaited = books[0].Duration, books[0].At, 0, false, false
+		book.Duration, book.At, book.AtLeast, book.Movable, book.Awaited, book.MayAwait = books[0].Duration, books[0].At, 0, false, false, false
 		group[i] = g.draft(p, book, false)
 		group[i].stated = group[i].stated || holds
 	}
 	reason := g.searchTogether(group, books)
+	for reason == accepted && len(earlier) == 0 && slices.ContainsFunc(group, g.givesWay) {
+		reason = g.searchTogether(group, books)
+	}
 	if noOther := reason == reprisev1.Reason_REASON_TIME_TAKEN || reason == reprisev1.Reason_REASON_NO_SUCH_DEVICE; noOther && g.retake(group, earlier, books[0]) {
 		reason = accepted
 	}
-	if reason == accepted && !g.affords(p.job, group[0].Length()*model.Time(len(group))) {
+	if reason == accepted && !g.affords(group[0], group[0].Length()*model.Time(len(group))) {
 		reason = reprisev1.Reason_REASON_QUOTA
 	}
 	for _, old := range earlier {
@@ -67,6 +77,11 @@ func (g *Grid) reserveTogether(in *input, p *part, books []*journalpb.Book) {
 		g.refuse(group[0], books[0], reason)
 		return
 	}
+	g.grantTogether(group, books, holds)
+}
+
+// grantTogether pays for windows that have been placed, and grants all or none.
+func (g *Grid) grantTogether(group []*reservation, books []*journalpb.Book, holds bool) {
 	stopped := -1
 	for i, r := range group {
 		if g.pay(r, 0); g.meetOutages(r) && stopped < 0 {
@@ -120,8 +135,7 @@ func wellFormed(p *part, books []*journalpb.Book) bool {
 		return false
 	}
 	for i, book := range books {
-		_, taken := p.held.Get(book.Id)
-		if taken || slices.ContainsFunc(books[:i], func(other *journalpb.Book) bool { return other.Id == book.Id }) {
+		if p.uses(book.Id) || slices.ContainsFunc(books[:i], func(other *journalpb.Book) bool { return other.Id == book.Id }) {
 			return false
 		}
 	}
@@ -133,17 +147,28 @@ func (g *Grid) searchTogether(group []*reservation, books []*journalpb.Book) rep
 	if reason := g.check(group[0], books[0]); reason != accepted {
 		return reason
 	}
-	// Named devices choose first, since they have no other choice.
-	var named, unnamed []int
-	candidates := make([][]*device, len(books))
-	for i, book := range books {
-		if candidates[i] = g.candidates(book); book.Device != "" {
-			named = append(named, i)
-		} else {
-			unnamed = append(unnamed, i)
+	if !g.mayHold(group[0], model.Time(books[0].Duration)*model.Time(len(books))) {
+		return reprisev1.Reason_REASON_LIMIT
+	}
+	return g.searchAmong(group, books, g.choices(books))
+}
+
+// namedFirst returns the order in which books choose their devices. Those that name one have no other choice.
+func namedFirst(books []*journalpb.Book) []int {
+	order := make([]int, 0, len(books))
+	for _, named := range [...]bool{true, false} {
+		for i, book := range books {
+			if book.Device != "" == named {
+				order = append(order, i)
+			}
 		}
 	}
-	order := slices.Concat(named, unnamed)
+	return order
+}
+
+// searchAmong is searchTogether with given candidates for each book.
+func (g *Grid) searchAmong(group []*reservation, books []*journalpb.Book, candidates [][]*device) reprisev1.Reason {
+	order := namedFirst(books)
 	from := cmp.Or(model.Time(books[0].At), g.now()+Lead)
 	for lookups, round := 0, 1; ; round++ {
 		var chosen []*device

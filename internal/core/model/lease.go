@@ -8,6 +8,8 @@ const (
 	Lease = Time(time.Second)
 	// RunOn is how long after its lease an agent may leave a device at work, so that a pause of the control lane costs no running command.
 	RunOn = 4 * Lease
+	// Lead lets an agent hear of a new window before its start, and covers the skew of its clock.
+	Lead = Time(50 * time.Millisecond)
 	// leaseStep spares agents a change of schedule in every epoch.
 	leaseStep = Lease / 10
 )

@@ -42,3 +42,6 @@ func (s Set) ShowsMovedWindows() bool { return s.Version() >= 3 }
 
 // RefundsFromTheRelease says that a window is refunded from when its cell gave it up, if word of that was held up. Before, that began when it reached the grid.
 func (s Set) RefundsFromTheRelease() bool { return s.Version() >= 3 }
+
+// ForgivesStaleClocks says that a stated start which was in time by its cell's clock, and is a little late at the grid, gets the rest of its window. Before, it was refused.
+func (s Set) ForgivesStaleClocks() bool { return s.Version() >= 4 }

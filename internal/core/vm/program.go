@@ -159,6 +159,9 @@ func (f *proto) encode(w *writer) {
 	}
 }
 
+// Rules returns those that the program was compiled under.
+func (p *Program) Rules() rules.Set { return p.rules }
+
 // CheckVersion returns an error unless the bytecode was compiled under the rules in force, or earlier ones.
 func CheckVersion(bytecode string, inForce rules.Set) error {
 	_, err := (&reader{data: bytesIn(bytecode)}).preamble(programMagic, "bytecode", inForce)

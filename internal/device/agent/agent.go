@@ -3,7 +3,10 @@ package agent
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -95,6 +98,10 @@ func New(env actor.Env, topology *journalpb.Topology, driver Driver) *Agent {
 	provider, devices := driver.Describe()
 	for i, description := range devices {
 		d := newDevice(i, description.GetName())
+		if describer, describes := driver.(Describer); describes {
+			devices[i] = proto.CloneOf(description)
+			devices[i].Gates = gatesOf(describer.Target(i))
+		}
 		a.devices, a.byName[d.name] = append(a.devices, d), d
 	}
 	a.outbox.control(&journalpb.Control{Kind: &journalpb.Control_AgentStart{
@@ -102,6 +109,14 @@ func New(env actor.Env, topology *journalpb.Topology, driver Driver) *Agent {
 	}})
 	env.After(0, heartbeat{})
 	return a
+}
+
+func gatesOf(target *reprisev1.DeviceTarget) (gates []string) {
+	for _, instruction := range target.GetInstructions() {
+		gates = append(gates, instruction.Name)
+	}
+	slices.Sort(gates)
+	return slices.Compact(gates)
 }
 
 // Receive implements actor.Actor.

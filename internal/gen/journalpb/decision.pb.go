@@ -890,7 +890,9 @@ type Book struct {
 	// Since semantics 4.
 	Needs *reprisev1.Needs `protobuf:"bytes,14,opt,name=needs,proto3" json:"needs,omitempty"`
 	// An await request may follow. Since semantics 4.
-	MayAwait      bool `protobuf:"varint,15,opt,name=may_await,json=mayAwait,proto3" json:"may_await,omitempty"`
+	MayAwait bool `protobuf:"varint,15,opt,name=may_await,json=mayAwait,proto3" json:"may_await,omitempty"`
+	// By the cell's clock, the stated start was far enough away. Since semantics 4.
+	Timely        bool `protobuf:"varint,16,opt,name=timely,proto3" json:"timely,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1026,6 +1028,13 @@ func (x *Book) GetNeeds() *reprisev1.Needs {
 func (x *Book) GetMayAwait() bool {
 	if x != nil {
 		return x.MayAwait
+	}
+	return false
+}
+
+func (x *Book) GetTimely() bool {
+	if x != nil {
+		return x.Timely
 	}
 	return false
 }
@@ -2949,7 +2958,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\":\n" +
 	"\bTogether\x12.\n" +
-	"\x05books\x18\x01 \x03(\v2\x18.reprise.journal.v1.BookR\x05books\"\xd1\x03\n" +
+	"\x05books\x18\x01 \x03(\v2\x18.reprise.journal.v1.BookR\x05books\"\xe9\x03\n" +
 	"\x04Book\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12*\n" +
@@ -2968,7 +2977,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x06resume\x18\f \x01(\v2\x1a.reprise.journal.v1.ResumeR\x06resume\x122\n" +
 	"\x06queued\x18\r \x01(\v2\x1a.reprise.journal.v1.QueuedR\x06queued\x12'\n" +
 	"\x05needs\x18\x0e \x01(\v2\x11.reprise.v1.NeedsR\x05needs\x12\x1b\n" +
-	"\tmay_await\x18\x0f \x01(\bR\bmayAwait\"q\n" +
+	"\tmay_await\x18\x0f \x01(\bR\bmayAwait\x12\x16\n" +
+	"\x06timely\x18\x10 \x01(\bR\x06timely\"q\n" +
 	"\x06Queued\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x11R\bpriority\x12\x1a\n" +
 	"\bdeadline\x18\x02 \x01(\x03R\bdeadline\x12\x14\n" +

@@ -208,7 +208,9 @@ const yearAndABug = "for _ in range(52): book('p/0', 7 * 86400)\nsleep(5)\nretur
 
 func TestAFailedJobsTimeGoesToThoseWhoWaitAndThoseWhoCome(t *testing.T) {
 	tell(t, present, func(s *story) {
-		s.start("ada", yearAndABug, nil)
+		// Only stated times leave no gaps, and a year of those takes an operator's leave.
+		s.Control(&journalpb.Control{Kind: &journalpb.Control_Allotment{Allotment: &journalpb.Allotment{Name: "ada", Stated: int64(365 * day)}}})
+		s.start("ada", "end = None\nfor _ in range(52): end = book('p/0', 7 * 86400, at=end).end\nsleep(5)\nreturn 1 // 0", nil)
 		s.pass(2)
 		waiter := s.start("bob", "w = book('p/0', 10)\nrun(w, 'x')\nreturn T(w.start) // 86400, T(now()), T(refresh(w).end)", nil)
 		s.start("bob", "run(book('p/0', 10, movable=False), 'x')", nil)

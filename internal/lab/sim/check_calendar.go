@@ -31,6 +31,9 @@ func (w *world) checkCalendar(p *past) {
 			if f := r.GetFault(); f != nil {
 				details[f.Id] = f.Detail
 			}
+			if r.GetQueue().GetKind() == reprisev1.QueueEvent_KIND_SERVED {
+				w.result.Coverage.Turns++
+			}
 			switch e := r.GetReservation(); e.GetKind() {
 			case reprisev1.ReservationEvent_KIND_REVOKED:
 				var until model.Time

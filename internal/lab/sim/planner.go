@@ -15,7 +15,7 @@ var plannerProgram = compiled("planner.star", plannerSource)
 // longDevice is each provider's extra device in a run that plans.
 const longDevice = devicesPerProvider
 
-// plans reports whether this run also has jobs with long, far and joint windows, and providers that state their outages.
+// plans reports whether this run also has jobs with long, far, joint and queued windows, and providers that state their outages.
 func (w *world) plans() bool { return w.seed%3 == 2 }
 
 func (w *world) devicesEach() int {
@@ -32,7 +32,7 @@ func (c *client) submitPlanner() {
 		freeRunning = append(freeRunning, deviceName(provider, 0))
 	}
 	args, _ := json.Marshal(map[string]any{
-		"device": deviceName(r.IntN(providers), longDevice), "kind": pick(r, "stated", "together", "patient", "plain"), "avoid": freeRunning,
+		"device": deviceName(r.IntN(providers), longDevice), "kind": pick(r, "stated", "together", "patient", "plain", "queued", "queued anywhere", "queued together"), "avoid": freeRunning,
 	})
 	c.submitProgram(plannerProgram(), &reprisev1.JobSpec{
 		ArgsJson: string(args), OnFault: reprisev1.OnFault(pick[int32](r, 0, 0, 0, 1)), NoFreedTime: r.IntN(5) == 0,

@@ -1,4 +1,4 @@
-# The simulator's job whose windows reach past what is near: at a stated time, several together, or to wait for.
+# The simulator's job whose windows reach past what is near: at a stated time, several together, to wait for, or from the queue.
 
 def plan(args):
     device, kind = args["device"], args["kind"]
@@ -7,6 +7,11 @@ def plan(args):
     while True:
         if kind == "together":
             windows = book([device, "quantum"], 0.1, avoid = args["avoid"])
+        elif kind == "queued together":
+            windows = book([device, "quantum"], 0.3, avoid = args["avoid"], queue = True)
+        elif kind.startswith("queued"):
+            # Every other job rests for long enough to lose its turn.
+            windows = [book(device if kind == "queued" else "quantum", 2, at_least = 0.2, avoid = args["avoid"], queue = True, idle = 0.2 + job() % 2)]
         else:
             windows = [book(device, 0.5 if kind == "stated" else 2)]
         for window in windows:

@@ -68,6 +68,7 @@ type Coverage struct {
 	Moves        int `json:"windows_moved"`
 	Kept         int `json:"windows_kept"`
 	Offers       int `json:"windows_offered"`
+	Turns        int `json:"turns_served"`
 	Gains        int `json:"windows_in_freed_time"`
 	Spread       int `json:"results_spread"`
 	Steered      int `json:"lanes_passed_over"`
@@ -95,6 +96,7 @@ func (c *Coverage) Add(other Coverage) {
 	c.Moves += other.Moves
 	c.Kept += other.Kept
 	c.Offers += other.Offers
+	c.Turns += other.Turns
 	c.Gains += other.Gains
 	c.Spread += other.Spread
 	c.Steered += other.Steered

@@ -25,7 +25,7 @@ func TestSeeds(t *testing.T) {
 		t.Errorf("seed %d breaks %s: %s\nrerun with: reprise sim --first-seed %d --seeds 1 --verbose", v.Seed, v.Promise, v.Detail, v.Seed)
 	}
 	c := summary.Coverage
-	if slices.Contains([]int{c.Faults, c.Jobs, c.Inputs, c.Outputs, c.Epochs, c.DeviceFaults, c.Outsiders, c.Blocks, c.Divergences, c.Flips, c.Packed, c.Spilled, c.Held, c.Waited, c.Moves, c.Kept, c.Offers, c.Gains, c.Spread, c.Steered}, 0) {
+	if slices.Contains([]int{c.Faults, c.Jobs, c.Inputs, c.Outputs, c.Epochs, c.DeviceFaults, c.Outsiders, c.Blocks, c.Divergences, c.Flips, c.Packed, c.Spilled, c.Held, c.Waited, c.Moves, c.Kept, c.Offers, c.Turns, c.Gains, c.Spread, c.Steered}, 0) {
 		t.Errorf("some check had nothing to check: %+v", c)
 	}
 }

@@ -62,11 +62,20 @@ func newCalendar(recorded []*recordedWindow) calendar {
 
 func (p *part) twin(id uint64) bool { return p.windows[id] != nil && p.windows[id].twin }
 
+// timeless returns a booking without its age in the queue. It may be nil.
+func timeless(b *journalpb.Book) *journalpb.Book {
+	if b.GetQueued() != nil {
+		b = proto.CloneOf(b)
+		b.Queued.Since = 0
+	}
+	return b
+}
+
 // book leaves one request to the tape if that will answer it, and otherwise grants it at once.
 func (p *part) book(books []*journalpb.Book) {
 	twin := !slices.ContainsFunc(books, func(b *journalpb.Book) bool {
 		recorded := p.recorded.windows[b.Id]
-		return recorded == nil || p.decided[b.Id] || !proto.Equal(b, recorded.book)
+		return recorded == nil || p.decided[b.Id] || !proto.Equal(timeless(b), timeless(recorded.book))
 	}) && slices.ContainsFunc(books, func(b *journalpb.Book) bool {
 		// One answer may stand for a joint booking, and a job may not have waited for any.
 		return p.recorded.windows[b.Id].answered || p.recorded.windows[b.Id].askedIn == p.taped

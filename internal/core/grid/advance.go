@@ -1,0 +1,64 @@
+package grid
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// A window at a stated time is charged to the quota's period in which it starts. Until that period comes, the charge is an advance.
+
+// laterPeriod returns the start of a project's period in which some time lies, or 0 unless that is still to come.
+func (g *Grid) laterPeriod(project *journalpb.GridProject, at int64) int64 {
+	if period := project.Quota.Period; period > 0 && at-at%period > int64(g.now()) {
+		return at - at%period
+	}
+	return 0
+}
+
+// periodOf is laterPeriod for the one that a window is charged to.
+func (g *Grid) periodOf(project *journalpb.GridProject, r *reservation) int64 {
+	if r.kind != statedTime {
+		return 0
+	}
+	return g.laterPeriod(project, int64(r.Start))
+}
+
+func advanceIndex(project *journalpb.GridProject, at int64) (int, bool) {
+	return slices.BinarySearchFunc(project.Advances, at, func(a *journalpb.GridAdvance, at int64) int { return cmp.Compare(a.At, at) })
+}
+
+// advanced returns what has been charged to a later period. It has several advances if periods have become longer.
+func advanced(project *journalpb.GridProject, period int64) (used int64) {
+	i, _ := advanceIndex(project, period)
+	for _, a := range project.Advances[i:] {
+		if a.At-period >= project.Quota.Period {
+			break
+		}
+		used += a.Used
+	}
+	return used
+}
+
+// addAdvance charges a later period, or with a negative amount refunds it.
+func addAdvance(project *journalpb.GridProject, period, amount int64) {
+	i, listed := advanceIndex(project, period)
+	if !listed {
+		project.Advances = slices.Insert(project.Advances, i, &journalpb.GridAdvance{At: period})
+	}
+	a := project.Advances[i]
+	if a.Used, a.Counted = a.Used+amount, false; a.Used <= 0 {
+		project.Advances = slices.Delete(project.Advances, i, i+1)
+	}
+}
+
+// dueAdvances returns those that lie in the present period, which counts from some time.
+func (g *Grid) dueAdvances(project *journalpb.GridProject, since int64) []*journalpb.GridAdvance {
+	from, _ := advanceIndex(project, since)
+	to := from
+	for to < len(project.Advances) && g.laterPeriod(project, project.Advances[to].At) == 0 {
+		to++
+	}
+	return project.Advances[from:to]
+}

@@ -1,0 +1,172 @@
+package queue
+
+import (
+	"cmp"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+)
+
+const (
+	millisecond = model.Time(time.Millisecond)
+	forever     = model.Time(math.MaxInt64)
+)
+
+// Request asks for one turn. None of its fields may change while it waits.
+type Request struct {
+	// It wants Length, and can do with Least.
+	Length, Least model.Time
+	// A higher Priority comes first, and then an earlier Deadline, of which 0 is none.
+	Priority int32
+	Deadline model.Time
+	// Since is when it was first made. Cell, FirstID and ID break ties, and must tell it from every other.
+	Since       model.Time
+	Cell        model.CellID
+	FirstID, ID uint64
+	// Value is the caller's.
+	Value any
+
+	seat *seat
+	node tree[*Request]
+}
+
+func (r *Request) age() age { return age{r.Since, r.Cell} }
+
+// compare orders one researcher's requests.
+func (r *Request) compare(o *Request) int {
+	switch {
+	case r.Priority != o.Priority:
+		return cmp.Compare(o.Priority, r.Priority)
+	case r.Deadline != o.Deadline:
+		return cmp.Compare(uint64(r.Deadline-1), uint64(o.Deadline-1)) // none wraps around to the last
+	}
+	return cmp.Or(r.age().compare(o.age()), cmp.Compare(r.FirstID, o.FirstID), cmp.Compare(r.ID, o.ID))
+}
+
+// User returns the one for whom the request waits.
+func (r *Request) User() *Account { return r.seat.account }
+
+// Before reports whether a request is served before another, which may be in any line.
+func (r *Request) Before(o *Request) bool {
+	switch a, b := r.seat, o.seat; {
+	case a.project.account != b.project.account:
+		return a.project.compare(b.project) < 0
+	case a.account != b.account:
+		return a.compare(b) < 0
+	}
+	return r.compare(o) < 0
+}
+
+// Elder returns the request that an equal one must not pass: the first of its researcher and line that fits the same time, if that asks for the same. Otherwise it returns r.
+func (r *Request) Elder() (elder *Request) {
+	r.seat.requests.visit(r.Least, func(first *Request) bool {
+		elder = first
+		return false
+	})
+	if elder.Least != r.Least || elder.Length != r.Length {
+		return r
+	}
+	return elder
+}
+
+// Line holds requests that the same devices would serve. The zero value is empty.
+type Line struct {
+	number   uint64
+	projects *tree[*seat]
+}
+
+// Len returns the number of its requests.
+func (l *Line) Len() int { return l.projects.sum().count }
+
+// First returns the first request that can do with some length, and with what is left to its project, and that the caller accepts; or nil.
+func (l *Line) First(length model.Time, left func(project string) model.Time, accepts func(*Request) bool) (first *Request) {
+	l.projects.visit(length, func(project *seat) bool {
+		length := min(length, left(project.account.name))
+		return project.members.visit(length, func(member *seat) bool {
+			return member.requests.visit(length, func(r *Request) bool {
+				if accepts(r) {
+					first = r
+				}
+				return first == nil
+			})
+		})
+	})
+	return first
+}
+
+// seat is an account's place in one line. A project's has members, and a researcher's has a project and requests.
+type seat struct {
+	account  *Account
+	line     *Line
+	project  *seat
+	members  *tree[*seat]
+	requests *tree[*Request]
+	// rank is the account's, as of when the seat was last placed.
+	rank float64
+	node tree[*seat]
+}
+
+func (s *seat) compare(o *seat) int {
+	if s.rank != o.rank {
+		return cmp.Compare(s.rank, o.rank)
+	}
+	return cmp.Or(s.node.own.oldest.compare(o.node.own.oldest), strings.Compare(s.account.name, o.account.name))
+}
+
+// Add puts a researcher's request into a line.
+func (q *Queue) Add(l *Line, user *Account, r *Request) {
+	if l.number == 0 {
+		l.number = q.draw()
+	}
+	s := seatOf(user, l)
+	r.seat, r.node = s, tree[*Request]{item: r, own: summary{1, r.Least, int64(r.Length/millisecond) + 1, r.age()}, height: q.draw()}
+	s.requests = s.requests.with(&r.node)
+	q.place(s)
+	q.place(s.project)
+}
+
+// Remove takes a request out of its line.
+func (q *Queue) Remove(r *Request) {
+	s := r.seat
+	s.requests, r.seat = s.requests.without(r), nil
+	q.place(s)
+	q.place(s.project)
+}
+
+func seatOf(a *Account, l *Line) *seat {
+	s, seated := a.seats.Get(l.number)
+	if !seated {
+		if s = (&seat{account: a, line: l}); a.project != nil {
+			s.project = seatOf(a.project, l)
+		}
+		a.seats.Set(l.number, s)
+	}
+	return s
+}
+
+// place moves a seat to where it now belongs, or removes one that is empty.
+func (q *Queue) place(s *seat) {
+	among, below := &s.line.projects, s.members.sum()
+	if s.project != nil {
+		among, below = &s.project.members, s.account.expected(s.requests.sum())
+	}
+	if s.node.item != nil {
+		*among = (*among).without(s)
+	}
+	if below.count == 0 {
+		s.account.seats.Delete(s.line.number)
+		return
+	}
+	s.rank, s.node = s.account.rank(), tree[*seat]{item: s, own: below, height: q.draw()}
+	*among = (*among).with(&s.node)
+}
+
+// draw returns a new number, scattered so that trees stay shallow. No answer depends on it.
+func (q *Queue) draw() uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	q.drawn++
+	n := q.drawn * odd
+	return (n ^ n>>32) * odd
+}

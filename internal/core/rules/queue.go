@@ -1,0 +1,11 @@
+package rules
+
+// QueuesFairly says that a request may wait in the fair queue, and say what it needs of a device. So that no booking gets round that queue,
+// an owner's further windows leave gaps, stated times are bounded, and each is charged to the period in which it lies.
+func (s Set) QueuesFairly() bool { return s.Version() >= 4 }
+
+// MovesUpSooner says that a window which its program waits for moves into gaps under a second, and in its last second too.
+func (s Set) MovesUpSooner() bool { return s.Version() >= 4 }
+
+// MovesWithNotice says that no window moves so near that it could be over before its agent has heard.
+func (s Set) MovesWithNotice() bool { return s.Version() >= 4 }

@@ -35,6 +35,11 @@ func printMessage(message protoreflect.MessageDescriptor) {
 		fmt.Printf("  %s?: %s;\n", field.JSONName(), fieldType(field))
 	}
 	fmt.Println("}")
+	for i := range message.Messages().Len() {
+		if nested := message.Messages().Get(i); !nested.IsMapEntry() {
+			printMessage(nested)
+		}
+	}
 }
 
 // printService adds to the interface Methods, which TypeScript merges.

@@ -10,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/versions"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -26,7 +27,7 @@ func (g *Gateway) GetVersion(ctx context.Context, r *connect.Request[reprisev1.G
 	case *reprisev1.GetVersionRequest_Quota:
 		standing, err = g.standing(ctx, "", change.Quota.GetQuota().GetProject())
 	case *reprisev1.GetVersionRequest_Share:
-		standing, err = g.standing(ctx, "", allotmentName(change.Share.GetName()))
+		standing, err = g.standing(ctx, "", grid.AllotmentName(change.Share.GetName()))
 	case *reprisev1.GetVersionRequest_Maintenance:
 		standing, err = g.standing(ctx, change.Maintenance.GetDevice(), change.Maintenance.GetRequestId())
 	case *reprisev1.GetVersionRequest_Device:

@@ -12,6 +12,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -55,7 +56,7 @@ func (g *Gateway) SetShare(ctx context.Context, r *connect.Request[reprisev1.Set
 	before := allotmentsByName(answer)[req.Name]
 	after := &journalpb.Allotment{Name: req.Name, Share: cmp.Or(req.GetShare(), before.GetShare()), Stated: cmp.Or(int64(req.Stated.AsDuration()), before.GetStated())}
 	control := &journalpb.Control{Kind: &journalpb.Control_Allotment{Allotment: after}, Replaces: req.Replaces}
-	return respond(&reprisev1.SetShareResponse{}, g.replace(ctx, "", allotmentName(req.Name), after, control))
+	return respond(&reprisev1.SetShareResponse{}, g.replace(ctx, "", grid.AllotmentName(req.Name), after, control))
 }
 
 func allotmentsByName(answer *journalpb.Answer) map[string]*journalpb.Allotment {
@@ -135,5 +136,3 @@ func (g *Gateway) TryShares(ctx context.Context, r *connect.Request[reprisev1.Tr
 		return &reprisev1.TrySharesResponse{Trial: trial}, err
 	})
 }
-
-func allotmentName(name string) string { return "allotment " + name }

@@ -207,6 +207,7 @@ func describeJob(job *reprisev1.Job) *table {
 	t.detail("shared with", job.Spec.GetSharedWith())
 	t.detail("state", format.State(job))
 	t.detail("waiting for", job.WaitingFor)
+	describePlace(t, job.Queue)
 	t.detail("behind", job.Behind)
 	t.detail("submitted", job.SubmittedAt)
 	t.detail("submitted by", format.Author(job.SubmittedBy))

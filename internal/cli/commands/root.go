@@ -80,6 +80,7 @@ func newRootCommand() *cobra.Command {
 		newReservationsCommand(),
 		newFaultsCommand(),
 		newUsageCommand(),
+		newSharesCommand(),
 		newCircuitCommand(),
 	)
 	addGroup(root, "Replay and evidence:",

@@ -23,19 +23,8 @@ const launcher = `import sys
 if sys.version_info < (3, 11):
     sys.exit("reprise: a script needs Python 3.11 or later, and this is %s; name another with --python" % sys.version.split()[0])
 
-import importlib.util
-import types
-
-# A script's client makes no connections of its own, so it works without the libraries for them.
-absent = [name for name in ("httpcore", "httpx") if not importlib.util.find_spec(name)]
-for name in absent:
-    sys.modules[name] = types.ModuleType(name)
-    sys.modules[name].__file__ = __file__
-    sys.modules[name].__getattr__ = lambda attribute: type(attribute, (Exception,), {})
 from reprise._script.main import main
 
-for name in absent:
-    del sys.modules[name]
 main()
 `
 

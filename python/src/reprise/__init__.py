@@ -1,5 +1,6 @@
 """The Python client of Reprise. Start with :func:`connect`, or with :mod:`reprise.qiskit`."""
 
+from ._script import standalone as _standalone  # noqa: F401
 from .admin import Admin
 from .client import Client, connect
 from .config import Config

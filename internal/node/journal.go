@@ -50,13 +50,14 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	settings.MemoryBytes = MemoryBudget(o.Cluster)
 	settings.Recovered, settings.ClockID = recovery.Resumed(), o.clockID()
 	settings.Objection = o.objection(ctx, len(members.Topology().Lanes))
+	grid := &gridhost.Spawner{TelemetryBytes: o.Cluster.TelemetryMiB << 20, ContainsPanics: true}
 	journal, err := server.Open(server.Config{
 		ID: o.ID, Topology: members.Topology(), Configured: o.seeds(), Disk: fs, Lanes: settings,
 		OnTopology: func(topology *journalpb.Topology) {
 			members.Adopt(topology)
 			o.identity.NoteTopology(topology)
 		},
-		HostGrid: (&gridhost.Spawner{TelemetryBytes: o.Cluster.TelemetryMiB << 20, ContainsPanics: true}).Spawn,
+		HostGrid: grid.Spawn,
 	})
 	if err != nil {
 		return err
@@ -83,7 +84,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 		return fmt.Errorf("operator_token_hash: %w", err)
 	}
 	history, err := keeper.Start(keeper.Config{
-		Self: o.ID, Dir: filepath.Join(o.DataDir, keeper.Folder), Journal: journal, Disk: fs, Changes: journal.Changes(), Mesh: mesh, Log: o.Log,
+		Self: o.ID, Dir: filepath.Join(o.DataDir, keeper.Folder), Journal: journal, Disk: fs, Changes: &grid.Changes, Mesh: mesh, Log: o.Log,
 		Archive: o.Cluster.ArchiveLocation(), KeepLocal: o.Cluster.KeepLocal.Duration, Term: journal.Log().Term, Snapshot: journal.Log().Snapshot,
 		Client: &http.Client{Transport: o.identity.Transport(credentials.APITransport())}, Cluster: o.identity, FirstToken: bootstrap[:],
 	})

@@ -18,7 +18,7 @@ var mayImport = map[string][]string{
 	"platform": {"core"},
 	"history":  {"core", "platform", "journal", "replay"},
 	"replay":   {"core", "platform/pki", "history", "script/record", "cli/format", "cli/operator"},
-	"journal":  {"core", "platform", "history"},
+	"journal":  {"core", "platform"},
 	"exec":     {"core", "platform", "history", "journal"},
 	"device":   {"core", "platform", "journal/producer", "journal/replies"},
 	"api":      {"core", "platform", "history", "journal", "replay", "script/record", "cli/format"},

@@ -127,11 +127,12 @@ func (c *testCluster) startNode(id pki.Identity, listener net.Listener) (*live.N
 
 func (c *testCluster) startJournal(id model.NodeID, meshPort, apiPort net.Listener) {
 	fs := disk.NewMem(1)
-	journal := must(server.Open(server.Config{ID: id, Topology: c.topology, Disk: fs, HostGrid: new(gridhost.Spawner).Spawn}))
+	host := new(gridhost.Spawner)
+	journal := must(server.Open(server.Config{ID: id, Topology: c.topology, Disk: fs, HostGrid: host.Spawn}))
 	mesh, credentials := c.startNode(pki.Identity{Node: id}, meshPort)
 	mesh.Spawn(actor.PortMain, journal.Start)
 	history := must(keeper.Start(keeper.Config{
-		Self: id, Dir: c.t.TempDir(), Journal: journal, Disk: fs, Changes: journal.Changes(), Mesh: mesh,
+		Self: id, Dir: c.t.TempDir(), Journal: journal, Disk: fs, Changes: &host.Changes, Mesh: mesh,
 		Client: &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.APIClient(), ForceAttemptHTTP2: true}},
 	}))
 	g := Start(Config{Node: mesh, Topology: c.topology, Bootstrap: pki.HashToken(c.token), History: history.Source()})

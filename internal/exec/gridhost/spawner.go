@@ -15,16 +15,18 @@ type Spawner struct {
 	// So it is off there, and every real node sets it, to keep its lanes going. Gain not measured
 	// (journal/bugs/checkpoint-takes-every-worker-down.md).
 	ContainsPanics bool
+	// Changes is what the grid passes to the catalog.
+	Changes history.Changes
 
 	// records outlasts each host.
 	records *cache.Store
 }
 
 // Spawn starts a host at PortGrid.
-func (s *Spawner) Spawn(env actor.Env, fs disk.FS, changes *history.Changes) {
+func (s *Spawner) Spawn(env actor.Env, fs disk.FS) {
 	if s.records == nil {
 		s.records = cache.Start(env, fs, s.TelemetryBytes)
 	}
 	records := s.records
-	env.Spawn(actor.PortGrid, func(env actor.Env) actor.Actor { return New(env, records, changes, s.ContainsPanics) })
+	env.Spawn(actor.PortGrid, func(env actor.Env) actor.Actor { return New(env, records, &s.Changes, s.ContainsPanics) })
 }

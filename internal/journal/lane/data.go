@@ -2,7 +2,6 @@ package lane
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -139,13 +138,9 @@ func (d *dataDuties) Flush() (wakeAt time.Duration) {
 }
 
 func (d *dataDuties) Advice() reach.Advice {
-	workers := &d.crew.Placement
-	sound, slow := workers.Crew()
-	return reach.Advice{
-		Better: d.markers.better, RuledOut: d.markers.cutOff(), Relieving: workers.Relieving(),
-		Spared: slices.DeleteFunc(slow, func(node model.NodeID) bool { return !workers.Spares(node) }),
-		Judged: slices.DeleteFunc(sound, func(node model.NodeID) bool { return !workers.Judges(node) }),
-	}
+	advice := d.crew.Advice()
+	advice.Better, advice.RuledOut = d.markers.better, d.markers.cutOff()
+	return advice
 }
 
 func (d *dataDuties) Describe(status *reprisev1.LaneStatus) { d.crew.Describe(status) }

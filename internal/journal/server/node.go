@@ -11,7 +11,6 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -29,17 +28,16 @@ type Config struct {
 	Lanes      lane.Settings
 	Log        wal.Options
 	// HostGrid spawns the actor at PortGrid, whenever the node comes to hold the control lane.
-	HostGrid func(env actor.Env, fs disk.FS, changes *history.Changes)
+	HostGrid func(env actor.Env, fs disk.FS)
 	// OnTopology, if set, is told of each topology that the node adopts. It must not block.
 	OnTopology func(*journalpb.Topology)
 }
 
 // Node is a journal node, as the rest of its process sees it. It implements history.Journal.
 type Node struct {
-	cfg     Config
-	log     *wal.Log
-	changes history.Changes
-	run     atomic.Uint64
+	cfg Config
+	log *wal.Log
+	run atomic.Uint64
 
 	mu       sync.Mutex
 	topology *journalpb.Topology
@@ -69,9 +67,6 @@ func (n *Node) Close() error { return n.log.Close() }
 
 // Log returns the node's log, for reading.
 func (n *Node) Log() *wal.Log { return n.log }
-
-// Changes returns what the node's grid passes to the catalog.
-func (n *Node) Changes() *history.Changes { return &n.changes }
 
 // Topology returns the latest topology that the node knows.
 func (n *Node) Topology() *journalpb.Topology {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/packs"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
@@ -38,7 +37,7 @@ func (n *Node) Scrub(ctx context.Context, repair func(to actor.Addr, msg any)) (
 func (n *Node) scrubLane(ctx context.Context, id model.LaneID, repair func(actor.Addr, any)) (repairs int, beyondRepair error) {
 	var seen [model.ShardsPerLane]*journalpb.Layout
 	end, waited := n.View(id).Applied()+1, 0
-	for next := n.log.First(id); next < end && ctx.Err() == nil; history.Sleep(ctx, scrubRest) {
+	for next := n.log.First(id); next < end && ctx.Err() == nil; rest(ctx, scrubRest) {
 		entries, err := n.log.Entries(id, next, end, scrubBytes)
 		switch {
 		case err == nil:
@@ -74,10 +73,16 @@ func (n *Node) scrubPacks(ctx context.Context, id model.LaneID, entries []wal.En
 					repair(actor.Addr{Node: n.cfg.ID, Port: actor.PacksPort(id)}, packs.Repair{Pack: pack})
 					repairs++
 				}
-				history.Sleep(ctx, scrubRest*time.Duration(pack.Size)/scrubBytes)
+				rest(ctx, scrubRest*time.Duration(pack.Size)/scrubBytes)
 			}
 			last[chunk.Shard] = chunk.Layout
 		}
 	}
 	return repairs
+}
+
+func rest(ctx context.Context, d time.Duration) {
+	ctx, stop := context.WithTimeout(ctx, d)
+	defer stop()
+	<-ctx.Done()
 }

@@ -161,7 +161,7 @@ func (s *supervisor) hostGrid(host bool) {
 		s.env.Spawn(actor.PortGrid, vacate)
 		return
 	}
-	s.cfg.HostGrid(s.env, s.cfg.Disk, s.Changes())
+	s.cfg.HostGrid(s.env, s.cfg.Disk)
 	s.env.Send(actor.Addr{Node: s.cfg.ID, Port: actor.LanePort(model.ControlLane)}, lane.TellLeadership{})
 }
 

@@ -92,7 +92,7 @@ func (c *Crew) Settled() model.Epoch { return slices.Min(c.settled[:]) }
 
 // Describe adds the workers and shards to the lane's status.
 func (c *Crew) Describe(status *reprisev1.LaneStatus) {
-	for _, node := range c.Placement.Delayed() {
+	for _, node := range c.Placement.Those(placement.Deaf) {
 		status.Problems = append(status.Problems,
 			fmt.Sprintf("%s hears lane %d late or not at all; check its machine, and its links to the lane's nodes", node, c.log.Lane))
 	}

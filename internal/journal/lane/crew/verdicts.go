@@ -7,6 +7,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/lane/placement"
+	"github.com/reprise-grid/reprise/internal/journal/lane/reach"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -87,4 +88,17 @@ func (c *Crew) Roll() *meshpb.Crew {
 		crew.Slow = append(crew.Slow, uint32(node))
 	}
 	return crew
+}
+
+// Advice says whose word against this leader counts. A worker is doubted only if the lane can do without it.
+func (c *Crew) Advice() reach.Advice {
+	advice := reach.Advice{Relieving: c.Placement.Relieving()}
+	working, slow := c.Placement.Crew()
+	if len(working) >= placement.Quorum {
+		advice.Spared = slow
+	}
+	if len(working) >= placement.Copies {
+		advice.Judged = c.Placement.Those(placement.Sound, placement.Late)
+	}
+	return advice
 }

@@ -214,21 +214,9 @@ func (l *Lane) noteRestart(node model.NodeID) {
 	}
 }
 
-// Judges reports whether a worker is heard and has no verdict, and the lane could do without it.
-func (l *Lane) Judges(node model.NodeID) bool {
-	sound, _ := l.Crew()
-	return slices.Contains(sound, node) && len(sound) >= Copies && l.member(node).silent <= heardTicks
-}
-
-// Spares reports whether a worker is slow, and the lane has two that are not.
-func (l *Lane) Spares(node model.NodeID) bool {
-	sound, _ := l.Crew()
-	return l.slow(node) && len(sound) >= Quorum
-}
-
 // Relieving reports whether a worker that hears late awaits its verdict, or some slow worker's copy is behind.
 func (l *Lane) Relieving() bool {
-	if slices.ContainsFunc(l.members, func(m *member) bool { return m.delayed && !l.slow(m.node) }) {
+	if len(l.Those(Late)) > 0 {
 		return true
 	}
 	for shard := range l.Workers {
@@ -239,30 +227,6 @@ func (l *Lane) Relieving() bool {
 	return false
 }
 
-func (l *Lane) slow(node model.NodeID) bool { return l.now < l.shunned[node].until }
-
-// Crew returns the workers that say hello, and which of them get no copies for now.
-func (l *Lane) Crew() (sound, slow []model.NodeID) {
-	for _, m := range l.members {
-		if l.slow(m.node) {
-			slow = append(slow, m.node)
-		} else {
-			sound = append(sound, m.node)
-		}
-	}
-	return sound, slow
-}
-
-// Delayed returns the workers whose hellos come, but which hear the answers late or never.
-func (l *Lane) Delayed() (nodes []model.NodeID) {
-	for _, m := range l.members {
-		if m.delayedFor >= delayedTicks {
-			nodes = append(nodes, m.node)
-		}
-	}
-	return nodes
-}
-
 // laggards returns the slow workers whose copies of a shard are behind. The last has come least far, or is the newest.
 func (l *Lane) laggards(shard int) (nodes []model.NodeID) {
 	laps := slices.DeleteFunc(slices.Clone(l.laps[shard]), func(p *lap) bool {
@@ -270,7 +234,7 @@ func (l *Lane) laggards(shard int) (nodes []model.NodeID) {
 			return true
 		}
 		// A worker that is known to be slow, and still hears late, is not given a lap to show it again.
-		return !p.behind && !l.member(p.node).delayed
+		return !p.behind && l.Standing(p.node) != Deaf
 	})
 	slices.SortStableFunc(laps, func(a, b *lap) int { return cmp.Compare(b.at, a.at) })
 	for _, p := range laps {
@@ -287,7 +251,7 @@ func (l *Lane) relieve(shard int, s *Shard) {
 		return
 	}
 	to := l.lightest(shard)
-	spare := to != nil && !l.unwanted(shard, to) && !to.delayed
+	spare := to != nil && !l.unwanted(shard, to)
 	if len(laggards) > 1 && len(l.Workers[shard]) > l.wanted[shard] && spare {
 		l.remove(shard, laggards[len(laggards)-1])
 		laggards = laggards[:len(laggards)-1]

@@ -14,17 +14,6 @@ import (
 // absentFor is how long a lane must have done without a worker that goes on enlisting.
 const absentFor = 1500 * time.Millisecond
 
-// Standing is what a lane's leader says of a worker.
-type Standing int
-
-// A worker's standing is Unknown while the lane has no leader, or a new one.
-const (
-	Unknown Standing = iota
-	Sound
-	Slow
-	Unheard
-)
-
 // absence is that of a worker from one of its lanes.
 type absence struct {
 	since time.Duration

@@ -253,7 +253,7 @@ func (l *Lane) replaced(shard int, s *Shard) bool {
 
 // unwanted reports whether a worker gets a copy of a shard only if nobody else can run it.
 func (l *Lane) unwanted(shard int, m *member) bool {
-	return m.leaving || m.node == l.outvoted[shard].node || l.slow(m.node)
+	return m.leaving || m.node == l.outvoted[shard].node || l.Standing(m.node) != Sound
 }
 
 // lightest returns the best worker for another copy of a shard, or nil.
@@ -263,7 +263,7 @@ func (l *Lane) lightest(shard int) *member {
 	bestCost := 0
 	for _, m := range l.members {
 		cost := m.load + m.crowdingCost(l.bytes[shard])
-		if l.unwanted(shard, m) || m.delayed {
+		if l.unwanted(shard, m) {
 			cost += lastResort
 		}
 		if l.excluded(shard, m) {

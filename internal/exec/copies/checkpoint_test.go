@@ -69,7 +69,7 @@ func fetchCheckpoint(t *testing.T, file stored.File) {
 	chunks := slices.Collect(slices.Chunk(saved, chunkBytes))
 
 	env, machine := actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Worker, 1)}), &restoredMachine{file: file, noRoom: errors.New("no room")}
-	f := New(env, 1, 0, replica.Node, machine, nil)
+	f := New(env, 1, 0, nil, replica.Node, machine, nil)
 	f.Receive(replica, &meshpb.FoundCheckpoint{
 		Session: f.session, Checkpoint: &journalpb.CheckpointRef{Epoch: 1, Source: 7, Indexes: make([]uint64, len(chunks))},
 	})
@@ -92,7 +92,7 @@ func TestTheOtherCopyKeepsACheckpointOnlyAfterOneWasMissed(t *testing.T) {
 	f, _ := started()
 	pass := func(epoch model.Epoch) {
 		cut, next := model.Seal{Epoch: epoch, Lanes: 1, Checkpoint: true}.Input(model.KindMarker), model.Seal{Epoch: epoch + 1, Lanes: 1}.Input(model.KindMarker)
-		give(f, &meshpb.Feed{Inputs: next.Append(cut.Append(nil)), SealIndexes: []uint64{1, 2}})
+		give(f, &meshpb.Feed{Entries: [][]byte{cut.Append(nil), next.Append(nil)}})
 	}
 	if pass(1); f.Keep(1, true) != math.MaxInt || f.Keep(1, false) != chunkBytes {
 		t.Error("the first checkpoint is not for the uploader alone")
@@ -100,7 +100,7 @@ func TestTheOtherCopyKeepsACheckpointOnlyAfterOneWasMissed(t *testing.T) {
 	if pass(3); f.Keep(3, false) != math.MaxInt {
 		t.Error("a second checkpoint could be missed")
 	}
-	give(f, &meshpb.Feed{CheckpointEpoch: 3})
+	give(f, &meshpb.Feed{News: &meshpb.LaneNews{CheckpointEpochs: []uint64{3}}})
 	if pass(5); f.Keep(5, false) != chunkBytes || f.Keep(3, true) != 0 {
 		t.Error("checkpoints are kept in vain")
 	}
@@ -108,10 +108,10 @@ func TestTheOtherCopyKeepsACheckpointOnlyAfterOneWasMissed(t *testing.T) {
 
 func TestACopyThatIsTwoCheckpointsBehindStartsFromTheLatest(t *testing.T) {
 	f, _ := started()
-	if give(f, &meshpb.Feed{CheckpointEpoch: 30}); !f.Restored() {
+	if give(f, &meshpb.Feed{News: &meshpb.LaneNews{CheckpointEpochs: []uint64{30}}}); !f.Restored() {
 		t.Fatal("one checkpoint ahead has ended the run")
 	}
-	if give(f, &meshpb.Feed{CheckpointEpoch: 60}); f.Restored() {
+	if give(f, &meshpb.Feed{News: &meshpb.LaneNews{CheckpointEpochs: []uint64{60}}}); f.Restored() {
 		t.Error("the copy goes on from where it is")
 	}
 }

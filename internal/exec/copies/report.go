@@ -118,7 +118,8 @@ func (r *reporter) close(through model.Epoch) {
 	r.open, r.through = slices.Delete(r.open, 0, n), through
 }
 
-func (f *Subscriber) acknowledged(m *meshpb.ReportAck) {
+// Acknowledged takes the leader's answer to a report.
+func (f *Subscriber) Acknowledged(m *meshpb.ReportAck) {
 	if m.Session != f.session {
 		return
 	}

@@ -14,7 +14,7 @@ func TestACopyThatStandsStillReportsUntilItsEpochsHaveSettled(t *testing.T) {
 	f.Report(Status{Complete: complete})
 	actortest.Take[*meshpb.Report](env)
 	f.Receive(replica, &meshpb.ReportAck{Session: f.session, Have: complete})
-	give(f, &meshpb.Feed{VerifiedEpoch: complete, SettledEpoch: complete - 1})
+	give(f, &meshpb.Feed{News: &meshpb.LaneNews{VerifiedEpoch: complete, SettledEpoch: complete - 1}})
 	if f.ReportDue(complete) {
 		t.Error("it repeats its report at once")
 	}
@@ -25,7 +25,7 @@ func TestACopyThatStandsStillReportsUntilItsEpochsHaveSettled(t *testing.T) {
 	if m := actortest.Take[*meshpb.Report](env)[0]; m.Through != complete {
 		t.Errorf("it reports %v", m)
 	}
-	give(f, &meshpb.Feed{VerifiedEpoch: complete, SettledEpoch: complete})
+	give(f, &meshpb.Feed{News: &meshpb.LaneNews{VerifiedEpoch: complete, SettledEpoch: complete}})
 	if env.Clock += resendAfter; f.ReportDue(complete) {
 		t.Error("it still reports once all has settled")
 	}

@@ -244,7 +244,7 @@ func (f *Subscriber) resume(ref *journalpb.CheckpointRef, saved stored.File) {
 	case err != nil:
 		f.Reject(err)
 	default:
-		f.rewind()
+		f.look()
 	}
 }
 

@@ -3,6 +3,7 @@ package copies
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -17,11 +18,6 @@ const (
 	creditBytes = 4 << 20
 	// TickEvery is how often the embedding actor calls Tick.
 	TickEvery = 250 * time.Millisecond
-	// renewEvery keeps a subscription alive. The replica answers each renewal,
-	// so a lost feed message is noticed within this time even on a quiet lane.
-	renewEvery = 450 * time.Millisecond
-	// rewindGap spaces out requests to start the feed again.
-	rewindGap = 20 * time.Millisecond
 )
 
 // Machine is the state machine that a copy runs.
@@ -50,9 +46,13 @@ type Subscriber struct {
 	session uint64
 	restore *restore // until the machine has its checkpoint
 
-	next, attempt    uint64
-	received, limit  uint64
-	renewAt, rewound time.Duration
+	// The entries from next come through the window, or else through a feed of the copy's own.
+	next   uint64
+	window *Window
+	own    subscription
+	// heard is the last news that it took, and input is the one that the machine is being given.
+	heard *meshpb.LaneNews
+	input model.Input
 
 	epoch model.Epoch
 	// lag is how far the copy was behind the lane's latest checkpoint when that came.
@@ -82,18 +82,20 @@ type News struct {
 	Origin model.Epoch
 }
 
-// New starts a copy that is fed by replica.
-func New(env actor.Env, lane model.LaneID, shard int, replica model.NodeID, machine Machine, leader func(msg any)) *Subscriber {
-	f := &Subscriber{env: env, lane: lane, shard: shard, machine: machine, leader: leader, replica: replica}
+// New starts a copy that reads a window. While it is behind that, or if the window is nil, replica feeds it.
+func New(env actor.Env, lane model.LaneID, shard int, window *Window, replica model.NodeID, machine Machine, leader func(msg any)) *Subscriber {
+	f := &Subscriber{env: env, lane: lane, shard: shard, machine: machine, leader: leader, replica: replica, window: window}
+	f.own = subscription{env: env, lane: lane, shards: 1 << shard}
 	f.Begin()
 	return f
 }
 
 // Begin starts a new session from the latest checkpoint.
 func (f *Subscriber) Begin() {
+	f.own.stop()
 	f.session = f.env.Rand().Uint64()
 	f.restore, f.reporter, f.uploads, f.cutPending = &restore{}, reporter{}, uploads{}, false
-	f.deciding = false
+	f.deciding, f.heard, f.own.session = false, nil, f.session
 	f.askRestore()
 }
 
@@ -112,14 +114,13 @@ func (f *Subscriber) Next() uint64 { return f.next }
 // Replica returns the node that feeds the copy.
 func (f *Subscriber) Replica() model.NodeID { return f.replica }
 
-// SetReplica moves the feed to another replica.
+// SetReplica names the replica that the copy loads checkpoints from, and is fed by while it is behind.
 func (f *Subscriber) SetReplica(replica model.NodeID) {
 	if replica == f.replica {
 		return
 	}
-	f.replica = replica
-	if f.Restored() {
-		f.rewind()
+	if f.replica = replica; f.Restored() {
+		f.look()
 	} else {
 		f.askRestore()
 	}
@@ -134,10 +135,9 @@ func (f *Subscriber) Receive(from actor.Addr, msg any) bool {
 	if from.Node.Role() != model.Journal {
 		return false
 	}
-	var err error
 	switch m := msg.(type) {
 	case *meshpb.Feed:
-		err = f.feed(m)
+		f.feed(m)
 	case *meshpb.FoundCheckpoint:
 		f.found(from, m)
 	case *meshpb.GotChunk:
@@ -145,14 +145,11 @@ func (f *Subscriber) Receive(from actor.Addr, msg any) bool {
 	case *meshpb.GotPiece:
 		f.gotPiece(from.Node, m)
 	case *meshpb.ReportAck:
-		f.acknowledged(m)
+		f.Acknowledged(m)
 	case *meshpb.OfferReply:
 		return f.chunkAnswered(m)
 	default:
 		return false
-	}
-	if err != nil {
-		f.env.Fail(fmt.Errorf("lane %d, shard %d: %w", f.lane, f.shard, err))
 	}
 	return true
 }
@@ -163,84 +160,124 @@ func (f *Subscriber) Tick() {
 	f.Troubles.Tell(f)
 	if !f.Restored() {
 		f.retryRestore()
-	} else if f.env.Uptime() >= f.renewAt {
-		f.subscribe()
 	}
 }
 
-// Flush gives the replica more credit once half is used.
+// Flush gives a feed of the copy's own more credit.
 func (f *Subscriber) Flush() {
-	if f.Restored() && f.allowed() >= f.limit+creditBytes/2 {
-		f.subscribe()
+	if f.own.open() {
+		f.own.allow(f.room())
 	}
 }
 
-func (f *Subscriber) allowed() uint64 {
+// room returns how many more bytes the machine may be given.
+func (f *Subscriber) room() uint64 {
 	if f.deciding {
-		return f.received + creditBytes // the backlog cannot shrink meanwhile
+		return creditBytes // the backlog cannot shrink meanwhile
 	}
-	return f.received + uint64(max(0, creditBytes-f.machine.Backlog()))
+	return uint64(max(0, creditBytes-f.machine.Backlog()))
 }
 
-func (f *Subscriber) rewind() {
-	f.attempt++
-	f.received, f.limit, f.rewound = 0, 0, f.env.Uptime()
-	f.subscribe()
-}
-
-func (f *Subscriber) subscribe() {
-	f.limit, f.renewAt = max(f.limit, f.allowed()), f.env.Uptime()+renewEvery
-	f.env.Send(actor.Addr{Node: f.replica, Port: actor.LanePort(f.lane)}, &meshpb.Subscribe{
-		Shard: uint32(f.shard), Session: f.session, Attempt: f.attempt, Next: f.next, Limit: f.limit, Received: f.received,
-	})
-}
-
-func (f *Subscriber) expects(m *meshpb.Feed) bool {
-	return m.Session == f.session && m.Attempt == f.attempt && f.Restored()
-}
-
-func (f *Subscriber) feed(m *meshpb.Feed) error {
-	if !f.expects(m) {
-		return nil
+// look finds the copy's next entry in the window, and sees to it that the copy has a feed of its own only while it is behind.
+func (f *Subscriber) look() reading {
+	r := f.window.read(f.shard, f.next)
+	if !r.behind {
+		f.own.stop()
+	} else if f.own.replica != f.replica {
+		f.own.start(f.replica, f.next, f.room())
 	}
-	lapped := f.lapped(model.Epoch(m.CheckpointEpoch))
+	if r.ahead {
+		f.env.Send(actor.Addr{Node: f.env.Self().Node, Port: actor.TapPort(f.lane)}, Stir{})
+	}
+	return r
+}
+
+// Draw gives the machine what the window has for it. It reports whether some is left for lack of room.
+func (f *Subscriber) Draw() (left bool) {
+	for room := 0; f.Restored(); {
+		r := f.look()
+		if r.news != f.heard && !f.hear(r.news) || r.entry == nil {
+			break
+		}
+		if room <= 0 {
+			if room = int(f.room()); room == 0 {
+				return true
+			}
+		}
+		bytes, err := f.run(r.entry)
+		if room -= bytes; f.failed(err) {
+			break
+		}
+	}
+	return false
+}
+
+// HasRoom reports whether the machine may be given more.
+func (f *Subscriber) HasRoom() bool { return f.Restored() && f.room() > 0 }
+
+// feed takes a message of the copy's own feed, up to the first entry that the window has too.
+func (f *Subscriber) feed(m *meshpb.Feed) {
+	if !f.own.expects(m) || !f.hear(m.News) {
+		return
+	}
+	if m.Gone {
+		f.gone()
+		return
+	}
+	for _, data := range f.own.take(m) {
+		if _, err := f.run(readEntry(f.lane, data, f.own.shards)); f.failed(err) || !f.Restored() || !f.look().behind {
+			return
+		}
+	}
+}
+
+func (f *Subscriber) failed(err error) bool {
+	if err != nil {
+		f.env.Fail(fmt.Errorf("lane %d, shard %d: %w", f.lane, f.shard, err))
+	}
+	return err != nil
+}
+
+// hear takes the lane's news, if there is any, and reports whether this session goes on.
+func (f *Subscriber) hear(m *meshpb.LaneNews) bool {
+	if f.heard = m; m == nil {
+		return true
+	}
+	var checkpoint model.Epoch
+	if f.shard < len(m.CheckpointEpochs) {
+		checkpoint = model.Epoch(m.CheckpointEpochs[f.shard])
+	}
+	lapped := f.lapped(checkpoint)
 	f.News.Verified = max(f.News.Verified, model.Epoch(m.VerifiedEpoch))
-	f.News.Checkpoint = max(f.News.Checkpoint, model.Epoch(m.CheckpointEpoch))
+	f.News.Checkpoint = max(f.News.Checkpoint, checkpoint)
 	f.News.Settled = max(f.News.Settled, model.Epoch(m.SettledEpoch))
 	f.News.Delivered = max(f.News.Delivered, model.Epoch(m.DeliveredEpoch))
-	if len(m.States) > 0 {
+	if slices.ContainsFunc(m.States, func(s *journalpb.StateDigest) bool { return int(s.Shard) == f.shard }) {
 		f.uploads.agreed = m.States
 	}
-	switch {
-	case m.Gone:
-		f.gone()
-		return nil
-	case lapped:
+	if lapped {
 		f.env.Log().Warn("this copy is two checkpoints behind and does not gain; starting again from the latest", "lane", f.lane, "shard", f.shard)
 		f.Begin()
-		return nil
-	case m.From > f.next && f.env.Uptime() >= f.rewound+rewindGap:
-		f.rewind()
-		return nil
-	case m.From != f.next:
-		return nil
 	}
-	f.next = m.Next
-	f.received += uint64(len(m.Inputs))
-	f.uploads.worth.earned += float64(len(m.Inputs))
-	indexes, unread := m.SealIndexes, m.Inputs
-	for in, packed := range model.Inputs(m.Inputs) {
-		unread = unread[len(packed):]
+	return !lapped
+}
+
+// run gives the machine the shard's inputs in its next entry, and returns their size.
+func (f *Subscriber) run(e *entry) (bytes int, err error) {
+	index, in := f.next, &f.input
+	f.next++
+	defer func() { *in = model.Input{} }()
+	for _, p := range e.inputs {
+		if !p.shards.Has(f.shard) {
+			continue
+		}
+		size, _ := in.Read(e.data[p.at:])
+		bytes, f.uploads.worth.earned = bytes+size, f.uploads.worth.earned+float64(size)
 		switch {
 		case in.Kind == model.KindSeal || in.Kind == model.KindMarker:
-			if err := f.advance(in, indexes[0]); err != nil {
-				return err
-			}
-			indexes = indexes[1:]
+			err = f.advance(in, index)
 		case in.Kind.ForMachines():
-			if err := f.machine.Push(in); err != nil {
-				return err
-			}
+			err = f.machine.Push(in)
 		case in.Kind == model.KindPiece:
 			f.deciding = in.Cell != 0
 		case in.Kind == model.KindEviction && in.Source == f.session:
@@ -248,10 +285,13 @@ func (f *Subscriber) feed(m *meshpb.Feed) error {
 			f.env.Log().Error("this copy was outvoted by two others; starting again from a checkpoint",
 				"lane", f.lane, "shard", f.shard)
 			f.Begin()
-			return nil
+			return bytes, nil
+		}
+		if err != nil {
+			return bytes, err
 		}
 	}
-	return model.Validate(unread)
+	return bytes, e.err
 }
 
 // lapped takes the lane's latest checkpoint, and reports whether the copy is two behind and has not gained since the last. Nothing waits

@@ -26,13 +26,13 @@ func (idleMachine) Backlog() int                                          { retu
 // started returns a copy at the start of lane 1.
 func started() (*Subscriber, *actortest.Env) {
 	env := actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Worker, 1)})
-	f := New(env, 1, 0, replica.Node, idleMachine{}, func(msg any) { env.Send(replica, msg) })
+	f := New(env, 1, 0, nil, replica.Node, idleMachine{}, func(msg any) { env.Send(replica, msg) })
 	f.Receive(replica, &meshpb.FoundCheckpoint{Session: f.session})
 	return f, env
 }
 
 func give(f *Subscriber, m *meshpb.Feed) {
-	m.Session, m.Attempt, m.From, m.Next = f.session, f.attempt, f.next, f.next+uint64(len(m.SealIndexes))
+	m.Session, m.Attempt, m.First = f.session, f.own.attempt, f.next
 	f.Receive(replica, m)
 }
 
@@ -40,7 +40,7 @@ func give(f *Subscriber, m *meshpb.Feed) {
 func TestOnlyTheAgreedCheckpointIsUploaded(t *testing.T) {
 	f, env := started()
 	cut, next := model.Seal{Epoch: 1, Lanes: 1, Checkpoint: true}.Input(model.KindMarker), model.Seal{Epoch: 2, Lanes: 1}.Input(model.KindMarker)
-	give(f, &meshpb.Feed{Inputs: next.Append(cut.Append(nil)), SealIndexes: []uint64{1, 2}})
+	give(f, &meshpb.Feed{Entries: [][]byte{cut.Append(nil), next.Append(nil)}})
 	f.AddHashedCheckpoint(stored.Memory("this copy's state"), 1, nil)
 	f.Report(Status{Complete: 1})
 	reported, err := model.ReadDigests(actortest.Take[*meshpb.Report](env)[0].Digests)
@@ -51,7 +51,7 @@ func TestOnlyTheAgreedCheckpointIsUploaded(t *testing.T) {
 	f.Receive(replica, &meshpb.ReportAck{Session: f.session, Have: 1})
 
 	uploads := func(agreed uint64) bool {
-		give(f, &meshpb.Feed{VerifiedEpoch: 1, States: []*journalpb.StateDigest{{Epoch: 1, Digest: agreed}}})
+		give(f, &meshpb.Feed{News: &meshpb.LaneNews{VerifiedEpoch: 1, States: []*journalpb.StateDigest{{Epoch: 1, Digest: agreed}}}})
 		f.Upload(true, 1)
 		return len(actortest.Take[*meshpb.Offer](env)) > 0
 	}
@@ -66,7 +66,7 @@ func TestOnlyTheAgreedCheckpointIsUploaded(t *testing.T) {
 func TestACopyStopsAtAnInputThatItCannotRead(t *testing.T) {
 	f, env := started()
 	later := model.Input{Kind: 99}
-	give(f, &meshpb.Feed{Inputs: later.Append(nil)})
+	give(f, &meshpb.Feed{Entries: [][]byte{later.Append(nil)}})
 	if env.Err == nil || !strings.Contains(env.Err.Error(), "upgrade") {
 		t.Fatalf("the copy went on without the rest of its feed, or says %v", env.Err)
 	}
@@ -101,11 +101,11 @@ func TestACopyWaitsForTheLastPieceOfAnEpochAndIsFedMeanwhile(t *testing.T) {
 	f, _ := started()
 	f.machine = stuckMachine{}
 	marker := model.Seal{Epoch: 1, Lanes: 1}.Input(model.KindMarker)
-	give(f, &meshpb.Feed{Inputs: (&model.Input{Kind: model.KindPiece, Cell: model.CellOf(2, 0, 1)}).Append(marker.Append(nil)), SealIndexes: []uint64{1}})
-	if !f.Deciding() || f.allowed() <= f.received {
-		t.Fatalf("between two pieces it waits: %v, and has credit for %d bytes", f.Deciding(), f.allowed()-f.received)
+	give(f, &meshpb.Feed{Entries: [][]byte{(&model.Input{Kind: model.KindPiece, Cell: model.CellOf(2, 0, 1)}).Append(marker.Append(nil))}})
+	if !f.Deciding() || f.room() == 0 {
+		t.Fatalf("between two pieces it waits: %v, and has credit for %d bytes", f.Deciding(), f.room())
 	}
-	if give(f, &meshpb.Feed{Inputs: (&model.Input{Kind: model.KindPiece}).Append(nil)}); f.Deciding() {
+	if give(f, &meshpb.Feed{Entries: [][]byte{(&model.Input{Kind: model.KindPiece}).Append(nil)}}); f.Deciding() {
 		t.Error("it waits after the last piece")
 	}
 }
@@ -116,10 +116,10 @@ func TestACopyFarBehindStartsAgainOnlyIfItDoesNotGain(t *testing.T) {
 		f, _ := started()
 		session := f.session
 		for lane := uint64(390); lane < 1500 && f.Restored(); lane += 10 {
-			m := &meshpb.Feed{CheckpointEpoch: lane / 100 * 100}
+			m := &meshpb.Feed{News: &meshpb.LaneNews{CheckpointEpochs: []uint64{lane / 100 * 100}}}
 			for epoch := f.epoch + 1; epoch <= min(f.epoch+model.Epoch(speed), model.Epoch(lane)); epoch++ {
 				marker := model.Seal{Epoch: epoch, Lanes: 1}.Input(model.KindMarker)
-				m.Inputs, m.SealIndexes = marker.Append(m.Inputs), append(m.SealIndexes, uint64(epoch))
+				m.Entries = append(m.Entries, marker.Append(nil))
 			}
 			give(f, m)
 		}

@@ -34,7 +34,7 @@ type uploads struct {
 	cuts   []checkpoint
 	saved  []checkpoint
 	active *upload
-	// agreed are the digests that the lane has journaled. This copy's own may be wrong.
+	// agreed are the digests that the lane has journaled, for this shard and others. This copy's own may be wrong.
 	agreed []*journalpb.StateDigest
 	// lastCut is the epoch of the latest checkpoint that the feed has passed.
 	lastCut model.Epoch

@@ -21,12 +21,12 @@ func TestInputsStillCountAfterTheirCheckpointWasMissed(t *testing.T) {
 			epoch++
 			seal := model.Seal{Epoch: epoch, Time: model.Time(epoch) * model.Time(time.Second), Lanes: 1, Semantics: 2, Checkpoint: checkpoint}
 			marker := seal.Input(model.KindMarker)
-			give(f, &meshpb.Feed{Inputs: marker.Append(nil), SealIndexes: []uint64{uint64(epoch)}})
+			give(f, &meshpb.Feed{Entries: [][]byte{marker.Append(nil)}})
 		}
 		return f.uploads.cuts[len(f.uploads.cuts)-1].worth
 	}
 	cut()
-	give(f, &meshpb.Feed{Inputs: (&model.Input{Kind: model.KindPiece, Body: make([]byte, inputBytes)}).Append(nil)})
+	give(f, &meshpb.Feed{Entries: [][]byte{(&model.Input{Kind: model.KindPiece, Body: make([]byte, inputBytes)}).Append(nil)}})
 	if worth := cut(); worth < stateBytes {
 		t.Fatalf("the checkpoint right after the inputs is worth only %d bytes", worth)
 	}

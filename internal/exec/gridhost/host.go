@@ -56,7 +56,7 @@ type tick struct{}
 // If it contains panics, the grid starts again after one, and the node goes on.
 func New(env actor.Env, store *cache.Store, changes *history.Changes, containsPanics bool) *Host {
 	h := &Host{env: env, telemetry: store.Writer(), changes: changes, containsPanics: containsPanics, unvouched: true}
-	h.subscriber = copies.New(env, model.ControlLane, 0, env.Self().Node, h, h.toLeader)
+	h.subscriber = copies.New(env, model.ControlLane, 0, nil, env.Self().Node, h, h.toLeader)
 	actor.OnBeat(env, copies.TickEvery, tick{})
 	return h
 }

@@ -25,7 +25,7 @@ func TestAPanicInTheGridIsNamedAndItsNodeGoesOn(t *testing.T) {
 			h.Flush()
 		}
 		feed := func() {
-			turn(&meshpb.Feed{Session: h.subscriber.Session(), Attempt: last[*meshpb.Subscribe](t, env).Attempt, From: 1, Next: 2, Inputs: seal.Append(nil), SealIndexes: []uint64{1}})
+			turn(&meshpb.Feed{Session: h.subscriber.Session(), Attempt: last[*meshpb.Subscribe](t, env).Attempt, First: 1, Entries: [][]byte{seal.Append(nil)}})
 			turn(&meshpb.WatchMarkers{Lane: 1})
 		}
 		turn(lane.Leadership{Leader: replica.Node})

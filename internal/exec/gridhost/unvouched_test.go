@@ -23,7 +23,7 @@ func TestNothingThatTheGridDecidesLeavesItsHostUntilTheReplicaIsVouchedFor(t *te
 	}
 	turn(replica, &meshpb.FoundCheckpoint{Session: h.subscriber.Session()})
 	seal := model.Seal{Epoch: 1, Time: 1e7, Lanes: 1, Semantics: model.Semantics}.Input(model.KindSeal)
-	turn(replica, &meshpb.Feed{Session: h.subscriber.Session(), Attempt: last[*meshpb.Subscribe](t, env).Attempt, From: 1, Next: 2, Inputs: seal.Append(nil), SealIndexes: []uint64{1}})
+	turn(replica, &meshpb.Feed{Session: h.subscriber.Session(), Attempt: last[*meshpb.Subscribe](t, env).Attempt, First: 1, Entries: [][]byte{seal.Append(nil)}})
 
 	for _, vouched := range []bool{false, true} {
 		check := func(what string, sent int) {

@@ -67,18 +67,24 @@ type shardCopy struct {
 	millicores      int
 }
 
-func newShardCopy(env actor.Env, lane model.LaneID, index int, o orders, placed *placedCopy,
+func newShardCopy(env actor.Env, lane model.LaneID, index int, o orders, placed *placedCopy, window *copies.Window,
 	programs *cell.Programs, writer *cache.Writer, means means,
 ) *shardCopy {
 	c := &shardCopy{env: env, lane: lane, shard: index, orders: o, placed: placed, programs: programs, telemetry: writer, loadSince: env.Uptime()}
-	c.subscriber = copies.New(env, lane, index, o.replica, c, c.toLeader)
+	c.subscriber = copies.New(env, lane, index, window, o.replica, c, c.toLeader)
 	c.startGoverning(means)
 	actor.OnBeat(env, copies.TickEvery, copyTick{})
 	return c
 }
 
+// toLeader sends the frequent messages by way of the tap.
 func (c *shardCopy) toLeader(msg any) {
-	c.env.Send(actor.Addr{Node: c.orders.leader, Port: actor.LanePort(c.lane)}, msg)
+	switch msg.(type) {
+	case *meshpb.Vouch, *meshpb.Report:
+		c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.TapPort(c.lane)}, msg)
+	default:
+		c.env.Send(actor.Addr{Node: c.orders.leader, Port: actor.LanePort(c.lane)}, msg)
+	}
 }
 
 func (c *shardCopy) Receive(from actor.Addr, msg any) {
@@ -105,7 +111,9 @@ func (c *shardCopy) receive(from actor.Addr, msg any) {
 	case *meshpb.GetProgress:
 		c.tellProgress(from, msg)
 	case *meshpb.Passed:
-		c.hearGate(from, msg)
+		c.hearGate(msg)
+	case *meshpb.ReportAck:
+		c.subscriber.Acknowledged(msg)
 	case reviewOutputs:
 		c.reviewOutputs()
 	case copyTick:
@@ -136,6 +144,7 @@ func (c *shardCopy) flush() {
 		c.leave()
 		return
 	}
+	left := c.subscriber.Draw()
 	if !c.subscriber.Restored() {
 		return
 	}
@@ -161,7 +170,9 @@ func (c *shardCopy) flush() {
 		c.subscriber.Report(copies.Status{Complete: complete, Coverage: c.outputs.coverage, Wake: c.cells.Wake(), Millicores: c.millicores})
 		c.subscriber.Upload(c.orders.uploader, complete)
 	}
-	c.subscriber.Flush()
+	if c.subscriber.Flush(); left && c.subscriber.HasRoom() {
+		c.runSoon()
+	}
 }
 
 func (c *shardCopy) runSoon() {

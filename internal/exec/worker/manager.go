@@ -1,6 +1,6 @@
 // Package worker runs cells. Its manager learns from the control lane which
-// lanes to serve and from their leaders which shards, and runs one actor for
-// each copy. A worker keeps nothing that cannot be recomputed, and may be killed at any time.
+// lanes to serve and from their leaders which shards, and runs a tap for each lane and an
+// actor for each copy. A worker keeps nothing that cannot be recomputed, and may be killed at any time.
 package worker
 
 import (
@@ -11,6 +11,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/exec/copies"
 	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
 	"github.com/reprise-grid/reprise/internal/exec/worker/shares"
 	"github.com/reprise-grid/reprise/internal/exec/worker/spill"
@@ -81,6 +82,9 @@ type servedLane struct {
 	// leaderAhead is how far the leader's uptime seemed ahead of this node's at its last answer.
 	leaderAhead time.Duration
 	copies      [model.ShardsPerLane]*placedCopy
+	window      *copies.Window
+	// tapped is what its tap was last told.
+	tapped tapOrders
 }
 
 // placedCopy is the manager's view of a copy.
@@ -271,7 +275,8 @@ func (m *Manager) serve(roster *meshpb.Roster) {
 	}
 	for _, id := range roster.Lanes {
 		if m.lane(model.LaneID(id)) == nil {
-			lane := &servedLane{id: model.LaneID(id), answeredAt: m.env.Uptime()}
+			lane := &servedLane{id: model.LaneID(id), answeredAt: m.env.Uptime(), window: copies.NewWindow(m.means.pool.Share())}
+			m.env.Spawn(actor.TapPort(lane.id), func(env actor.Env) actor.Actor { return newTap(env, lane.id, lane.window) })
 			m.lanes = append(m.lanes, lane)
 			m.producer.Suspect(lane.id)
 			m.hello(lane)
@@ -286,19 +291,28 @@ func (m *Manager) assign(lane *servedLane, leader model.NodeID, msg *meshpb.Assi
 	lane.term, lane.answered, lane.leaderAhead = msg.Term, true, time.Duration(msg.Stamp)-m.env.Uptime()
 	lane.answeredAt = m.env.Uptime()
 	var wanted [model.ShardsPerLane]*meshpb.Assignment
+	tapped := tapOrders{leader: leader, replica: model.NodeID(msg.Replica)}
 	for _, a := range msg.Shards {
 		wanted[a.Shard%model.ShardsPerLane] = a
+		tapped.shards |= 1 << (a.Shard % model.ShardsPerLane)
+	}
+	// The tap hears of a new leader first, since the copies then vouch to that through it.
+	tap := actor.Addr{Node: m.env.Self().Node, Port: actor.TapPort(lane.id)}
+	if tapped != lane.tapped {
+		lane.tapped = tapped
+		m.env.Send(tap, tapped)
 	}
 	for shard, a := range wanted {
-		m.place(lane, shard, leader, a)
+		m.place(lane, shard, a)
 	}
 	if lane.leaving && len(msg.Shards) == 0 {
+		m.env.Send(tap, dismiss{})
 		m.lanes = slices.DeleteFunc(m.lanes, func(l *servedLane) bool { return l == lane })
 	}
 }
 
 // place starts, stops or redirects one copy.
-func (m *Manager) place(lane *servedLane, shard int, leader model.NodeID, a *meshpb.Assignment) {
+func (m *Manager) place(lane *servedLane, shard int, a *meshpb.Assignment) {
 	addr := actor.Addr{Node: m.env.Self().Node, Port: actor.ShardPort(lane.id, shard)}
 	placed := lane.copies[shard]
 	if a == nil {
@@ -308,7 +322,7 @@ func (m *Manager) place(lane *servedLane, shard int, leader model.NodeID, a *mes
 		}
 		return
 	}
-	next := orders{leader: leader, term: lane.term, replica: model.NodeID(a.Replica), uploader: a.Keeper, terse: a.Terse}
+	next := orders{leader: lane.tapped.leader, term: lane.term, replica: lane.tapped.replica, uploader: a.Keeper, terse: a.Terse}
 	switch {
 	case slices.Contains(m.closing, addr.Port):
 		return // the next hello is answered with the same assignment
@@ -317,7 +331,7 @@ func (m *Manager) place(lane *servedLane, shard int, leader model.NodeID, a *mes
 		lane.copies[shard] = placed
 		id, programs, writer := lane.id, m.programs, m.telemetry.Writer()
 		m.env.Spawn(addr.Port, func(env actor.Env) actor.Actor {
-			return newShardCopy(env, id, shard, next, placed, programs, writer, m.means)
+			return newShardCopy(env, id, shard, next, placed, lane.window, programs, writer, m.means)
 		})
 	case placed.orders != next:
 		m.env.Send(addr, next)

@@ -151,7 +151,7 @@ func TestCopiesWhoseCellsWaitShareOneBoundOnTheirInputs(t *testing.T) {
 	const memory, shards, each = 200 << 20, 8, 1 << 20
 	m, backlog := meansOf(t, memory), 0
 	for range shards {
-		c := newShardCopy(actortest.NewEnv(actor.Addr{}), 1, 0, orders{}, nil, new(cell.Programs), nil, m)
+		c := newShardCopy(actortest.NewEnv(actor.Addr{}), 1, 0, orders{}, nil, nil, new(cell.Programs), nil, m)
 		if err := errors.Join(c.Restore(0, new(journalpb.ShardCheckpoint)), c.Push(new(markerOf(1, false)))); err != nil {
 			t.Fatal(err)
 		}

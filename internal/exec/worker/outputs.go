@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/exec/worker/vouch"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -66,9 +64,9 @@ func (c *shardCopy) follow(next orders) {
 	}
 }
 
-func (c *shardCopy) hearGate(from actor.Addr, m *meshpb.Passed) {
+func (c *shardCopy) hearGate(m *meshpb.Passed) {
 	switch {
-	case from.Node != c.orders.leader || !c.subscriber.Restored():
+	case !c.subscriber.Restored():
 	case m.Refusal != "":
 		c.giveUp(errors.New(m.Refusal))
 	default:
@@ -134,10 +132,31 @@ func (c *shardCopy) vouches(runs []*meshpb.Run, commands [][]byte) (messages []*
 		m.Commands = append(m.Commands, command)
 	}
 	for _, run := range runs {
-		m := roomFor(proto.Size(run))
+		m := roomFor(runSize(run))
 		m.Runs = append(m.Runs, run)
 	}
 	return messages
+}
+
+// runSize and vouchSize are about the sizes of those messages, and cheaper to find.
+func runSize(run *meshpb.Run) int {
+	const headBytes, outputBytes = 48, 24
+	return headBytes + outputBytes*len(run.Marks) + totalSize(run.Bodies)
+}
+
+func vouchSize(m *meshpb.Vouch) int {
+	size := totalSize(m.Commands)
+	for _, run := range m.Runs {
+		size += runSize(run)
+	}
+	return size
+}
+
+func totalSize(bodies [][]byte) (size int) {
+	for _, body := range bodies {
+		size += len(body)
+	}
+	return size
 }
 
 // limitOutputs has the cells wait that have too much on its way.

@@ -16,7 +16,7 @@ import (
 
 func restoredCopy(t *testing.T, m means, outbox []byte) *fedCopy {
 	env := actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Worker, 1)})
-	c := newShardCopy(env, 1, 0, orders{}, nil, new(cell.Programs), nil, m)
+	c := newShardCopy(env, 1, 0, orders{}, nil, nil, new(cell.Programs), nil, m)
 	c.Receive(feeder, &meshpb.FoundCheckpoint{Session: c.subscriber.Session()})
 	if err := c.Restore(0, &journalpb.ShardCheckpoint{Outbox: outbox}); err != nil {
 		t.Fatal(err)

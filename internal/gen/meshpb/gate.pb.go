@@ -272,6 +272,7 @@ type Passed struct {
 	Covered uint64 `protobuf:"varint,3,opt,name=covered,proto3" json:"covered,omitempty"`
 	// To one copy: why no lane would take a crossing that it has sent.
 	Refusal       string `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Shard         uint32 `protobuf:"varint,6,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +333,13 @@ func (x *Passed) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *Passed) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
 }
 
 // Between the leaders of two lanes that do not reach each other, by way of a replica of the receiving lane.
@@ -554,12 +562,13 @@ const file_reprise_mesh_v1_gate_proto_rawDesc = "" +
 	"\x06bodies\x18\a \x03(\fR\x06bodies\x12\x1e\n" +
 	"\n" +
 	"assurances\x18\b \x03(\x04R\n" +
-	"assurances\"\xb6\x02\n" +
+	"assurances\"\xcc\x02\n" +
 	"\x06Passed\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x128\n" +
 	"\astreams\x18\x02 \x03(\v2\x1e.reprise.mesh.v1.Passed.StreamR\astreams\x12\x18\n" +
 	"\acovered\x18\x03 \x01(\x04R\acovered\x12\x18\n" +
-	"\arefusal\x18\x05 \x01(\tR\arefusal\x1a\xa3\x01\n" +
+	"\arefusal\x18\x05 \x01(\tR\arefusal\x12\x14\n" +
+	"\x05shard\x18\x06 \x01(\rR\x05shard\x1a\xa3\x01\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\rR\achannel\x12\x16\n" +

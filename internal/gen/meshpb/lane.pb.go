@@ -275,11 +275,13 @@ func (x *GotChunk) GetData() []byte {
 	return nil
 }
 
-// From a copy to a replica: feed me. It is repeated to renew the subscription and its credit.
+// To a replica: feed me. A worker's tap asks for all its copies, and a copy that is behind the others for itself.
+// It is repeated to renew the subscription and its credit.
 type Subscribe struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Session uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A bit for each shard. With none, the subscription ends.
+	Shards  uint32 `protobuf:"varint,1,opt,name=shards,proto3" json:"shards,omitempty"`
+	Session uint64 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
 	// A higher attempt starts the feed again at next.
 	Attempt uint64 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Next    uint64 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
@@ -321,9 +323,9 @@ func (*Subscribe) Descriptor() ([]byte, []int) {
 	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Subscribe) GetShard() uint32 {
+func (x *Subscribe) GetShards() uint32 {
 	if x != nil {
-		return x.Shard
+		return x.Shards
 	}
 	return 0
 }
@@ -363,28 +365,23 @@ func (x *Subscribe) GetReceived() uint64 {
 	return 0
 }
 
-// The inputs of one shard in the entries from..next-1. There may be none.
+// Consecutive entries of a lane. There may be none.
 type Feed struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	From    uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	Next    uint64                 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
-	Inputs  []byte                 `protobuf:"bytes,4,opt,name=inputs,proto3" json:"inputs,omitempty"`
-	// The entry of each seal or marker among the inputs.
-	SealIndexes []uint64 `protobuf:"varint,5,rep,packed,name=seal_indexes,json=sealIndexes,proto3" json:"seal_indexes,omitempty"`
-	// What the replica knows now, which may lie far beyond these entries.
-	VerifiedEpoch   uint64 `protobuf:"varint,6,opt,name=verified_epoch,json=verifiedEpoch,proto3" json:"verified_epoch,omitempty"`
-	CheckpointEpoch uint64 `protobuf:"varint,7,opt,name=checkpoint_epoch,json=checkpointEpoch,proto3" json:"checkpoint_epoch,omitempty"`
-	SettledEpoch    uint64 `protobuf:"varint,8,opt,name=settled_epoch,json=settledEpoch,proto3" json:"settled_epoch,omitempty"`
+	Attempt uint64                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	First   uint64                 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	// They are whole if shards has all of the lane's. Otherwise each holds only the inputs of those.
+	Entries [][]byte `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	Shards  uint32   `protobuf:"varint,5,opt,name=shards,proto3" json:"shards,omitempty"`
+	// The last entry that the replica knows to be committed.
+	Committed uint64 `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"`
 	// The replica no longer has the entry asked for.
-	Gone    bool   `protobuf:"varint,9,opt,name=gone,proto3" json:"gone,omitempty"`
-	Attempt uint64 `protobuf:"varint,10,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// The shard's checkpoints that are agreed and not yet uploaded. They are sent when there is a new one, and on renewals.
-	States []*journalpb.StateDigest `protobuf:"bytes,11,rep,name=states,proto3" json:"states,omitempty"`
-	// The replies through this epoch are delivered, or their loss is told.
-	DeliveredEpoch uint64 `protobuf:"varint,17,opt,name=delivered_epoch,json=deliveredEpoch,proto3" json:"delivered_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Gone bool `protobuf:"varint,7,opt,name=gone,proto3" json:"gone,omitempty"`
+	// It is sent when it has changed, and on renewals.
+	News          *LaneNews `protobuf:"bytes,8,opt,name=news,proto3" json:"news,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Feed) Reset() {
@@ -424,51 +421,37 @@ func (x *Feed) GetSession() uint64 {
 	return 0
 }
 
-func (x *Feed) GetFrom() uint64 {
+func (x *Feed) GetAttempt() uint64 {
 	if x != nil {
-		return x.From
+		return x.Attempt
 	}
 	return 0
 }
 
-func (x *Feed) GetNext() uint64 {
+func (x *Feed) GetFirst() uint64 {
 	if x != nil {
-		return x.Next
+		return x.First
 	}
 	return 0
 }
 
-func (x *Feed) GetInputs() []byte {
+func (x *Feed) GetEntries() [][]byte {
 	if x != nil {
-		return x.Inputs
+		return x.Entries
 	}
 	return nil
 }
 
-func (x *Feed) GetSealIndexes() []uint64 {
+func (x *Feed) GetShards() uint32 {
 	if x != nil {
-		return x.SealIndexes
-	}
-	return nil
-}
-
-func (x *Feed) GetVerifiedEpoch() uint64 {
-	if x != nil {
-		return x.VerifiedEpoch
+		return x.Shards
 	}
 	return 0
 }
 
-func (x *Feed) GetCheckpointEpoch() uint64 {
+func (x *Feed) GetCommitted() uint64 {
 	if x != nil {
-		return x.CheckpointEpoch
-	}
-	return 0
-}
-
-func (x *Feed) GetSettledEpoch() uint64 {
-	if x != nil {
-		return x.SettledEpoch
+		return x.Committed
 	}
 	return 0
 }
@@ -480,25 +463,197 @@ func (x *Feed) GetGone() bool {
 	return false
 }
 
-func (x *Feed) GetAttempt() uint64 {
+func (x *Feed) GetNews() *LaneNews {
 	if x != nil {
-		return x.Attempt
+		return x.News
+	}
+	return nil
+}
+
+// What a replica knows now, which may lie far beyond the entries that it feeds.
+type LaneNews struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VerifiedEpoch uint64                 `protobuf:"varint,1,opt,name=verified_epoch,json=verifiedEpoch,proto3" json:"verified_epoch,omitempty"`
+	SettledEpoch  uint64                 `protobuf:"varint,2,opt,name=settled_epoch,json=settledEpoch,proto3" json:"settled_epoch,omitempty"`
+	// No copy need answer for the replies through this epoch.
+	DeliveredEpoch uint64 `protobuf:"varint,3,opt,name=delivered_epoch,json=deliveredEpoch,proto3" json:"delivered_epoch,omitempty"`
+	// That of each shard's latest checkpoint.
+	CheckpointEpochs []uint64 `protobuf:"varint,4,rep,packed,name=checkpoint_epochs,json=checkpointEpochs,proto3" json:"checkpoint_epochs,omitempty"`
+	// The checkpoints that are agreed and not yet uploaded.
+	States        []*journalpb.StateDigest `protobuf:"bytes,5,rep,name=states,proto3" json:"states,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LaneNews) Reset() {
+	*x = LaneNews{}
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LaneNews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LaneNews) ProtoMessage() {}
+
+func (x *LaneNews) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LaneNews.ProtoReflect.Descriptor instead.
+func (*LaneNews) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LaneNews) GetVerifiedEpoch() uint64 {
+	if x != nil {
+		return x.VerifiedEpoch
 	}
 	return 0
 }
 
-func (x *Feed) GetStates() []*journalpb.StateDigest {
+func (x *LaneNews) GetSettledEpoch() uint64 {
+	if x != nil {
+		return x.SettledEpoch
+	}
+	return 0
+}
+
+func (x *LaneNews) GetDeliveredEpoch() uint64 {
+	if x != nil {
+		return x.DeliveredEpoch
+	}
+	return 0
+}
+
+func (x *LaneNews) GetCheckpointEpochs() []uint64 {
+	if x != nil {
+		return x.CheckpointEpochs
+	}
+	return nil
+}
+
+func (x *LaneNews) GetStates() []*journalpb.StateDigest {
 	if x != nil {
 		return x.States
 	}
 	return nil
 }
 
-func (x *Feed) GetDeliveredEpoch() uint64 {
+// From a worker's tap to the lane's leader: all that its copies have had to say since the last.
+type Account struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Vouches       []*Vouch               `protobuf:"bytes,1,rep,name=vouches,proto3" json:"vouches,omitempty"`
+	Reports       []*Report              `protobuf:"bytes,2,rep,name=reports,proto3" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Account) Reset() {
+	*x = Account{}
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Account) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Account) ProtoMessage() {}
+
+func (x *Account) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[7]
 	if x != nil {
-		return x.DeliveredEpoch
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
 	}
-	return 0
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Account.ProtoReflect.Descriptor instead.
+func (*Account) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Account) GetVouches() []*Vouch {
+	if x != nil {
+		return x.Vouches
+	}
+	return nil
+}
+
+func (x *Account) GetReports() []*Report {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+// From a lane's leader to a worker's tap, for its copies.
+type Answers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Passed        []*Passed              `protobuf:"bytes,1,rep,name=passed,proto3" json:"passed,omitempty"`
+	Acks          []*ReportAck           `protobuf:"bytes,2,rep,name=acks,proto3" json:"acks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Answers) Reset() {
+	*x = Answers{}
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Answers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Answers) ProtoMessage() {}
+
+func (x *Answers) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Answers.ProtoReflect.Descriptor instead.
+func (*Answers) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Answers) GetPassed() []*Passed {
+	if x != nil {
+		return x.Passed
+	}
+	return nil
+}
+
+func (x *Answers) GetAcks() []*ReportAck {
+	if x != nil {
+		return x.Acks
+	}
+	return nil
 }
 
 // From a copy to its lane's leader: its digests for the epochs after..through.
@@ -522,7 +677,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[6]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +689,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[6]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +702,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{6}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Report) GetShard() uint32 {
@@ -621,14 +776,15 @@ type ReportAck struct {
 	// The report did not follow on from have, and was dropped.
 	Gap bool `protobuf:"varint,3,opt,name=gap,proto3" json:"gap,omitempty"`
 	// This run and another disagree, and no third decides, so the copy is to start again from its checkpoint.
-	Again         bool `protobuf:"varint,5,opt,name=again,proto3" json:"again,omitempty"`
+	Again         bool   `protobuf:"varint,5,opt,name=again,proto3" json:"again,omitempty"`
+	Shard         uint32 `protobuf:"varint,6,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportAck) Reset() {
 	*x = ReportAck{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[7]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +796,7 @@ func (x *ReportAck) String() string {
 func (*ReportAck) ProtoMessage() {}
 
 func (x *ReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[7]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +809,7 @@ func (x *ReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportAck.ProtoReflect.Descriptor instead.
 func (*ReportAck) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{7}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportAck) GetSession() uint64 {
@@ -684,6 +840,13 @@ func (x *ReportAck) GetAgain() bool {
 	return false
 }
 
+func (x *ReportAck) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
 // From a worker to the control lane's leader.
 type Enlist struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -702,7 +865,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[8]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +877,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[8]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +890,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{8}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Enlist) GetLanes() []uint32 {
@@ -775,7 +938,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[9]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +950,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[9]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +963,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{9}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Holding) GetOwner() string {
@@ -827,7 +990,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[10]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +1002,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[10]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +1015,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{10}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Roster) GetLanes() []uint32 {
@@ -888,7 +1051,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[11]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +1063,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[11]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +1076,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{11}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Hello) GetRunning() []*Running {
@@ -973,7 +1136,7 @@ type Running struct {
 
 func (x *Running) Reset() {
 	*x = Running{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[12]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1148,7 @@ func (x *Running) String() string {
 func (*Running) ProtoMessage() {}
 
 func (x *Running) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[12]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1161,7 @@ func (x *Running) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Running.ProtoReflect.Descriptor instead.
 func (*Running) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{12}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Running) GetShard() uint32 {
@@ -1035,14 +1198,16 @@ type Assignments struct {
 	Shards []*Assignment          `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
 	Term   uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// The leader's uptime.
-	Stamp         int64 `protobuf:"varint,8,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamp int64 `protobuf:"varint,8,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The replica to load checkpoints from, and to catch up from.
+	Replica       uint32 `protobuf:"varint,3,opt,name=replica,proto3" json:"replica,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignments) Reset() {
 	*x = Assignments{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[13]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1219,7 @@ func (x *Assignments) String() string {
 func (*Assignments) ProtoMessage() {}
 
 func (x *Assignments) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[13]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1232,7 @@ func (x *Assignments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignments.ProtoReflect.Descriptor instead.
 func (*Assignments) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{13}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Assignments) GetShards() []*Assignment {
@@ -1091,11 +1256,16 @@ func (x *Assignments) GetStamp() int64 {
 	return 0
 }
 
+func (x *Assignments) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
 type Assignment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// The replica to be fed by.
-	Replica uint32 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
 	// This copy stores the shard's telemetry and uploads its checkpoints.
 	Keeper bool `protobuf:"varint,3,opt,name=keeper,proto3" json:"keeper,omitempty"`
 	// Two other copies send the gate their bodies, so this one sends only marks.
@@ -1106,7 +1276,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[14]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1288,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[14]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,19 +1301,12 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{14}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Assignment) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
-	}
-	return 0
-}
-
-func (x *Assignment) GetReplica() uint32 {
-	if x != nil {
-		return x.Replica
 	}
 	return 0
 }
@@ -1177,7 +1340,7 @@ type WatchMarkers struct {
 
 func (x *WatchMarkers) Reset() {
 	*x = WatchMarkers{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[15]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1352,7 @@ func (x *WatchMarkers) String() string {
 func (*WatchMarkers) ProtoMessage() {}
 
 func (x *WatchMarkers) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[15]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1365,7 @@ func (x *WatchMarkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMarkers.ProtoReflect.Descriptor instead.
 func (*WatchMarkers) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{15}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchMarkers) GetLane() uint32 {
@@ -1246,7 +1409,7 @@ type Markers struct {
 
 func (x *Markers) Reset() {
 	*x = Markers{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[16]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1421,7 @@ func (x *Markers) String() string {
 func (*Markers) ProtoMessage() {}
 
 func (x *Markers) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[16]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1434,7 @@ func (x *Markers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Markers.ProtoReflect.Descriptor instead.
 func (*Markers) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{16}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Markers) GetFirst() uint64 {
@@ -1327,7 +1490,7 @@ type LaneReport struct {
 
 func (x *LaneReport) Reset() {
 	*x = LaneReport{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[17]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1502,7 @@ func (x *LaneReport) String() string {
 func (*LaneReport) ProtoMessage() {}
 
 func (x *LaneReport) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[17]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1515,7 @@ func (x *LaneReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneReport.ProtoReflect.Descriptor instead.
 func (*LaneReport) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{17}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LaneReport) GetLane() uint32 {
@@ -1480,7 +1643,7 @@ type ClockSample struct {
 
 func (x *ClockSample) Reset() {
 	*x = ClockSample{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[18]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1655,7 @@ func (x *ClockSample) String() string {
 func (*ClockSample) ProtoMessage() {}
 
 func (x *ClockSample) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[18]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1668,7 @@ func (x *ClockSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockSample.ProtoReflect.Descriptor instead.
 func (*ClockSample) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{18}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ClockSample) GetNow() int64 {
@@ -1573,28 +1736,35 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\bGotChunk\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x04R\x06source\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x9b\x01\n" +
-	"\tSubscribe\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x9d\x01\n" +
+	"\tSubscribe\x12\x16\n" +
+	"\x06shards\x18\x01 \x01(\rR\x06shards\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\x04R\x04next\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\x04R\x05limit\x12\x1a\n" +
-	"\breceived\x18\x06 \x01(\x04R\breceived\"\x8a\x03\n" +
+	"\breceived\x18\x06 \x01(\x04R\breceived\"\xe3\x01\n" +
 	"\x04Feed\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\x04R\x04next\x12\x16\n" +
-	"\x06inputs\x18\x04 \x01(\fR\x06inputs\x12!\n" +
-	"\fseal_indexes\x18\x05 \x03(\x04R\vsealIndexes\x12%\n" +
-	"\x0everified_epoch\x18\x06 \x01(\x04R\rverifiedEpoch\x12)\n" +
-	"\x10checkpoint_epoch\x18\a \x01(\x04R\x0fcheckpointEpoch\x12#\n" +
-	"\rsettled_epoch\x18\b \x01(\x04R\fsettledEpoch\x12\x12\n" +
-	"\x04gone\x18\t \x01(\bR\x04gone\x12\x18\n" +
-	"\aattempt\x18\n" +
-	" \x01(\x04R\aattempt\x127\n" +
-	"\x06states\x18\v \x03(\v2\x1f.reprise.journal.v1.StateDigestR\x06states\x12'\n" +
-	"\x0fdelivered_epoch\x18\x11 \x01(\x04R\x0edeliveredEpoch\"\x85\x02\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x18\n" +
+	"\aentries\x18\x04 \x03(\fR\aentries\x12\x16\n" +
+	"\x06shards\x18\x05 \x01(\rR\x06shards\x12\x1c\n" +
+	"\tcommitted\x18\x06 \x01(\x04R\tcommitted\x12\x12\n" +
+	"\x04gone\x18\a \x01(\bR\x04gone\x12-\n" +
+	"\x04news\x18\b \x01(\v2\x19.reprise.mesh.v1.LaneNewsR\x04news\"\xe5\x01\n" +
+	"\bLaneNews\x12%\n" +
+	"\x0everified_epoch\x18\x01 \x01(\x04R\rverifiedEpoch\x12#\n" +
+	"\rsettled_epoch\x18\x02 \x01(\x04R\fsettledEpoch\x12'\n" +
+	"\x0fdelivered_epoch\x18\x03 \x01(\x04R\x0edeliveredEpoch\x12+\n" +
+	"\x11checkpoint_epochs\x18\x04 \x03(\x04R\x10checkpointEpochs\x127\n" +
+	"\x06states\x18\x05 \x03(\v2\x1f.reprise.journal.v1.StateDigestR\x06states\"n\n" +
+	"\aAccount\x120\n" +
+	"\avouches\x18\x01 \x03(\v2\x16.reprise.mesh.v1.VouchR\avouches\x121\n" +
+	"\areports\x18\x02 \x03(\v2\x17.reprise.mesh.v1.ReportR\areports\"j\n" +
+	"\aAnswers\x12/\n" +
+	"\x06passed\x18\x01 \x03(\v2\x17.reprise.mesh.v1.PassedR\x06passed\x12.\n" +
+	"\x04acks\x18\x02 \x03(\v2\x1a.reprise.mesh.v1.ReportAckR\x04acks\"\x85\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
@@ -1606,12 +1776,13 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\n" +
 	"millicores\x18\b \x01(\rR\n" +
 	"millicores\x125\n" +
-	"\bcoverage\x18\x14 \x01(\v2\x19.reprise.mesh.v1.CoverageR\bcoverage\"a\n" +
+	"\bcoverage\x18\x14 \x01(\v2\x19.reprise.mesh.v1.CoverageR\bcoverage\"w\n" +
 	"\tReportAck\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04have\x18\x02 \x01(\x04R\x04have\x12\x10\n" +
 	"\x03gap\x18\x03 \x01(\bR\x03gap\x12\x14\n" +
-	"\x05again\x18\x05 \x01(\bR\x05again\"\xa7\x01\n" +
+	"\x05again\x18\x05 \x01(\bR\x05again\x12\x14\n" +
+	"\x05shard\x18\x06 \x01(\rR\x05shard\"\xa7\x01\n" +
 	"\x06Enlist\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12\x1f\n" +
 	"\vshare_bytes\x18\x02 \x01(\x04R\n" +
@@ -1640,15 +1811,15 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\x04R\asettled\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x14\n" +
-	"\x05cells\x18) \x01(\rR\x05cells\"l\n" +
+	"\x05cells\x18) \x01(\rR\x05cells\"\x86\x01\n" +
 	"\vAssignments\x123\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1b.reprise.mesh.v1.AssignmentR\x06shards\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05stamp\x18\b \x01(\x03R\x05stamp\"j\n" +
+	"\x05stamp\x18\b \x01(\x03R\x05stamp\x12\x18\n" +
+	"\areplica\x18\x03 \x01(\rR\areplica\"P\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\areplica\x18\x02 \x01(\rR\areplica\x12\x16\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06keeper\x18\x03 \x01(\bR\x06keeper\x12\x14\n" +
 	"\x05terse\x18\x06 \x01(\bR\x05terse\"m\n" +
 	"\fWatchMarkers\x12\x12\n" +
@@ -1700,7 +1871,7 @@ func file_reprise_mesh_v1_lane_proto_rawDescGZIP() []byte {
 	return file_reprise_mesh_v1_lane_proto_rawDescData
 }
 
-var file_reprise_mesh_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_reprise_mesh_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_reprise_mesh_v1_lane_proto_goTypes = []any{
 	(*FindCheckpoint)(nil),          // 0: reprise.mesh.v1.FindCheckpoint
 	(*FoundCheckpoint)(nil),         // 1: reprise.mesh.v1.FoundCheckpoint
@@ -1708,39 +1879,49 @@ var file_reprise_mesh_v1_lane_proto_goTypes = []any{
 	(*GotChunk)(nil),                // 3: reprise.mesh.v1.GotChunk
 	(*Subscribe)(nil),               // 4: reprise.mesh.v1.Subscribe
 	(*Feed)(nil),                    // 5: reprise.mesh.v1.Feed
-	(*Report)(nil),                  // 6: reprise.mesh.v1.Report
-	(*ReportAck)(nil),               // 7: reprise.mesh.v1.ReportAck
-	(*Enlist)(nil),                  // 8: reprise.mesh.v1.Enlist
-	(*Holding)(nil),                 // 9: reprise.mesh.v1.Holding
-	(*Roster)(nil),                  // 10: reprise.mesh.v1.Roster
-	(*Hello)(nil),                   // 11: reprise.mesh.v1.Hello
-	(*Running)(nil),                 // 12: reprise.mesh.v1.Running
-	(*Assignments)(nil),             // 13: reprise.mesh.v1.Assignments
-	(*Assignment)(nil),              // 14: reprise.mesh.v1.Assignment
-	(*WatchMarkers)(nil),            // 15: reprise.mesh.v1.WatchMarkers
-	(*Markers)(nil),                 // 16: reprise.mesh.v1.Markers
-	(*LaneReport)(nil),              // 17: reprise.mesh.v1.LaneReport
-	(*ClockSample)(nil),             // 18: reprise.mesh.v1.ClockSample
-	(*journalpb.CheckpointRef)(nil), // 19: reprise.journal.v1.CheckpointRef
-	(*journalpb.StateDigest)(nil),   // 20: reprise.journal.v1.StateDigest
-	(*Coverage)(nil),                // 21: reprise.mesh.v1.Coverage
-	(*journalpb.Divergence)(nil),    // 22: reprise.journal.v1.Divergence
-	(*Crew)(nil),                    // 23: reprise.mesh.v1.Crew
+	(*LaneNews)(nil),                // 6: reprise.mesh.v1.LaneNews
+	(*Account)(nil),                 // 7: reprise.mesh.v1.Account
+	(*Answers)(nil),                 // 8: reprise.mesh.v1.Answers
+	(*Report)(nil),                  // 9: reprise.mesh.v1.Report
+	(*ReportAck)(nil),               // 10: reprise.mesh.v1.ReportAck
+	(*Enlist)(nil),                  // 11: reprise.mesh.v1.Enlist
+	(*Holding)(nil),                 // 12: reprise.mesh.v1.Holding
+	(*Roster)(nil),                  // 13: reprise.mesh.v1.Roster
+	(*Hello)(nil),                   // 14: reprise.mesh.v1.Hello
+	(*Running)(nil),                 // 15: reprise.mesh.v1.Running
+	(*Assignments)(nil),             // 16: reprise.mesh.v1.Assignments
+	(*Assignment)(nil),              // 17: reprise.mesh.v1.Assignment
+	(*WatchMarkers)(nil),            // 18: reprise.mesh.v1.WatchMarkers
+	(*Markers)(nil),                 // 19: reprise.mesh.v1.Markers
+	(*LaneReport)(nil),              // 20: reprise.mesh.v1.LaneReport
+	(*ClockSample)(nil),             // 21: reprise.mesh.v1.ClockSample
+	(*journalpb.CheckpointRef)(nil), // 22: reprise.journal.v1.CheckpointRef
+	(*journalpb.StateDigest)(nil),   // 23: reprise.journal.v1.StateDigest
+	(*Vouch)(nil),                   // 24: reprise.mesh.v1.Vouch
+	(*Passed)(nil),                  // 25: reprise.mesh.v1.Passed
+	(*Coverage)(nil),                // 26: reprise.mesh.v1.Coverage
+	(*journalpb.Divergence)(nil),    // 27: reprise.journal.v1.Divergence
+	(*Crew)(nil),                    // 28: reprise.mesh.v1.Crew
 }
 var file_reprise_mesh_v1_lane_proto_depIdxs = []int32{
-	19, // 0: reprise.mesh.v1.FoundCheckpoint.checkpoint:type_name -> reprise.journal.v1.CheckpointRef
-	20, // 1: reprise.mesh.v1.Feed.states:type_name -> reprise.journal.v1.StateDigest
-	21, // 2: reprise.mesh.v1.Report.coverage:type_name -> reprise.mesh.v1.Coverage
-	9,  // 3: reprise.mesh.v1.Enlist.holdings:type_name -> reprise.mesh.v1.Holding
-	12, // 4: reprise.mesh.v1.Hello.running:type_name -> reprise.mesh.v1.Running
-	14, // 5: reprise.mesh.v1.Assignments.shards:type_name -> reprise.mesh.v1.Assignment
-	22, // 6: reprise.mesh.v1.LaneReport.divergences:type_name -> reprise.journal.v1.Divergence
-	23, // 7: reprise.mesh.v1.LaneReport.crew:type_name -> reprise.mesh.v1.Crew
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	22, // 0: reprise.mesh.v1.FoundCheckpoint.checkpoint:type_name -> reprise.journal.v1.CheckpointRef
+	6,  // 1: reprise.mesh.v1.Feed.news:type_name -> reprise.mesh.v1.LaneNews
+	23, // 2: reprise.mesh.v1.LaneNews.states:type_name -> reprise.journal.v1.StateDigest
+	24, // 3: reprise.mesh.v1.Account.vouches:type_name -> reprise.mesh.v1.Vouch
+	9,  // 4: reprise.mesh.v1.Account.reports:type_name -> reprise.mesh.v1.Report
+	25, // 5: reprise.mesh.v1.Answers.passed:type_name -> reprise.mesh.v1.Passed
+	10, // 6: reprise.mesh.v1.Answers.acks:type_name -> reprise.mesh.v1.ReportAck
+	26, // 7: reprise.mesh.v1.Report.coverage:type_name -> reprise.mesh.v1.Coverage
+	12, // 8: reprise.mesh.v1.Enlist.holdings:type_name -> reprise.mesh.v1.Holding
+	15, // 9: reprise.mesh.v1.Hello.running:type_name -> reprise.mesh.v1.Running
+	17, // 10: reprise.mesh.v1.Assignments.shards:type_name -> reprise.mesh.v1.Assignment
+	27, // 11: reprise.mesh.v1.LaneReport.divergences:type_name -> reprise.journal.v1.Divergence
+	28, // 12: reprise.mesh.v1.LaneReport.crew:type_name -> reprise.mesh.v1.Crew
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_lane_proto_init() }
@@ -1756,7 +1937,7 @@ func file_reprise_mesh_v1_lane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_lane_proto_rawDesc), len(file_reprise_mesh_v1_lane_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,6 +37,7 @@ type dataDuties struct {
 	crew      *crew.Crew
 	inquiries inquiries
 	outlet    *outlet
+	answers   answers
 
 	ticks    int
 	reported progress
@@ -53,10 +54,10 @@ type progress struct {
 	mebibytes int64
 }
 
-func newDataDuties(l *Lane, answers actor.Env, writer *logbook.Writer) *dataDuties {
+func newDataDuties(l *Lane, offers actor.Env, writer *logbook.Writer) *dataDuties {
 	d := &dataDuties{
-		env: l.env, log: l.log, writer: writer, view: l.config.View,
-		desk: admission.New(answers, l.log, writer, admission.Open{}, 0), verifier: verify.New(l.log, writer),
+		env: l.env, log: l.log, writer: writer, view: l.config.View, answers: answers{env: l.env, lane: l.log.Lane},
+		desk: admission.New(offers, l.log, writer, admission.Open{}, 0), verifier: verify.New(l.log, writer),
 	}
 	d.markers = newMarkerSources(l.log, writer, d.desk)
 	d.outlet = newOutlet(l.env, l.log.Lane, writer.Term, l.log.Topology, l.log.Ledger)
@@ -78,10 +79,9 @@ func (d *dataDuties) Receive(from actor.Addr, msg any) {
 		d.inquiries.inquire(from, m)
 	case *meshpb.Progress:
 		d.inquiries.progressed(from, m)
-	case *meshpb.Report:
-		if ack := d.verifier.Take(from.Node, m, d.outvoted); ack != nil {
-			d.env.Send(from, ack)
-			d.outlet.gate.Cover(from.Node, m.Shard, m.Coverage)
+	case *meshpb.Account:
+		if from.Node.Role() == model.Worker {
+			d.takeAccount(from.Node, m)
 		}
 	case *meshpb.Hello:
 		if from.Node.Role() == model.Worker {
@@ -94,6 +94,20 @@ func (d *dataDuties) Receive(from actor.Addr, msg any) {
 		}
 	default:
 		d.outlet.receive(from, msg)
+	}
+}
+
+func (d *dataDuties) takeAccount(worker model.NodeID, m *meshpb.Account) {
+	for _, vouch := range m.Vouches {
+		if refusal := d.outlet.take(worker, vouch); refusal != nil {
+			d.answers.pass(worker, refusal)
+		}
+	}
+	for _, report := range m.Reports {
+		if ack := d.verifier.Take(worker, report, d.outvoted); ack != nil {
+			d.answers.acknowledge(worker, ack)
+			d.outlet.gate.Cover(worker, report.Shard, report.Coverage)
+		}
 	}
 }
 
@@ -130,7 +144,8 @@ func (d *dataDuties) Flush() (wakeAt time.Duration) {
 		digests.DeliveredEpoch = uint64(d.outlet.delivered)
 		d.writer.Record(model.KindDigests, digests)
 	}
-	wakeAt = d.outlet.flush(&d.crew.Placement.Workers)
+	d.outlet.flush()
+	wakeAt = d.answers.flush(d.outlet.gate, &d.crew.Placement.Workers)
 	if now := d.progress(); now.busy != d.reported.busy || now != d.reported && d.env.Uptime() >= d.reportAt {
 		d.report()
 	}

@@ -12,6 +12,7 @@
 //   - verify and agreement: the comparison of the copies' digests
 //   - control, with clock and balance: seals, hashes, room for jobs, and which workers serve which lane
 //   - crew and placement: which workers run which shards, and how well
+//   - feed: the entries on their way to the copies
 //   - gate: which outputs take effect
 //   - reach: which replica the workers and agents can reach
 //

@@ -10,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/lane/balance"
 	"github.com/reprise-grid/reprise/internal/journal/lane/control"
 	"github.com/reprise-grid/reprise/internal/journal/lane/crew"
+	"github.com/reprise-grid/reprise/internal/journal/lane/feed"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/lane/reach"
@@ -66,7 +67,7 @@ type Lane struct {
 	config  Config
 	env     actor.Env
 	log     *logbook.Log
-	feeds   feeds
+	feeder  *feed.Feeder
 	links   *reach.Links
 	askers  askers
 	vitals  vitals
@@ -108,7 +109,7 @@ func New(env actor.Env, cfg Config) *Lane {
 	if l.links = reach.New(l.log); cfg.ID == model.ControlLane {
 		l.standby = control.NewStandby(l.log, cfg.ClockID)
 	}
-	l.log.Ledger = l.loadLedger()
+	l.log.Ledger, l.feeder = l.loadLedger(), feed.New(l.log)
 	l.log.Raft = replica.New(env, replica.Config{
 		Lane: cfg.ID, Log: cfg.Log, Founders: logbook.NodeIDs(cfg.Topology.Lanes[cfg.ID].Founders),
 		Applied: l.log.Ledger.Index, Begun: cfg.Topology.Lanes[cfg.ID].Moved, Elder: cfg.Elder, Objection: cfg.Objection,
@@ -184,7 +185,7 @@ func (l *Lane) notLeader(id uint64) *meshpb.OfferReply {
 func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 	switch m := msg.(type) {
 	case slowTick:
-		l.expireFeeds()
+		l.feeder.Expire()
 		l.tellRoles()
 		l.config.View.setStuck(l.log.Raft.Stuck())
 		l.links.Expire()
@@ -203,8 +204,8 @@ func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 		}
 	case *meshpb.NodesLost:
 		l.log.Raft.DeclareLost(logbook.NodeIDs(m.Nodes))
-	case *feedRead:
-		l.feedFromDisk(m)
+	case *feed.Read:
+		l.feeder.Fetched(m)
 	case TellLeadership:
 		l.tellLeadership()
 	case *meshpb.WhoHearsAgent:
@@ -231,7 +232,7 @@ func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 func (l *Lane) receiveFromNode(from actor.Addr, msg any) bool {
 	switch m := msg.(type) {
 	case *meshpb.Subscribe:
-		l.subscribe(from, m)
+		l.feeder.Subscribe(from, m)
 	case *meshpb.Bypass:
 		l.takeBypass(from, m)
 	case *meshpb.FindCheckpoint:
@@ -269,6 +270,15 @@ func (l *Lane) Flush() {
 	l.publish()
 }
 
+// sendFeeds lets the node's own grid catch up on unvouched entries, since that keeps what it decides to itself.
+func (l *Lane) sendFeeds() {
+	if l.unvouched {
+		l.feeder.Flush(l.env.Self().Node)
+	} else {
+		l.feeder.Flush(0)
+	}
+}
+
 // Brief implements actor.Brief. The lane's reader and the log's writer wait for the disk in its place.
 func (*Lane) Brief() bool { return true }
 
@@ -299,7 +309,7 @@ func (l *Lane) syncRole() {
 	}
 	unvouched := !l.log.Raft.Vouched()
 	changed := known != l.log.Leader || unvouched != l.unvouched
-	l.log.Leader, l.unvouched, l.feeds.unsent = known, unvouched, l.feeds.unsent || changed
+	l.log.Leader, l.unvouched = known, unvouched
 	if l.leader != nil && (!l.log.Raft.Leading() || l.leader.writer.Term != l.log.Raft.Term()) {
 		l.endTerm()
 	}
@@ -322,7 +332,7 @@ func (l *Lane) Apply(index uint64, entry []byte) {
 		l.env.Fail(err)
 		return
 	}
-	l.feedEntry(index, entry)
+	l.feeder.Committed(index, entry)
 	l.tellCheckpoints()
 	if l.log.Ledger.Topology != topology {
 		l.announceTopology()
@@ -343,7 +353,7 @@ func (l *Lane) Restore(_ uint64, saved []byte) {
 		l.env.Fail(err)
 		return
 	}
-	l.log.Ledger, l.feeds = restored, feeds{}
+	l.log.Ledger, l.feeder = restored, feed.New(l.log)
 	l.tellLedger()
 	l.announceTopology()
 }

@@ -19,11 +19,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
-const (
-	// answersGap batches the gate's answers. Only a cell's end, and a cell with too much on its way, wait for them.
-	answersGap = 10 * time.Millisecond
-	sweepTicks = int(time.Second / logbook.TickEvery)
-)
+const sweepTicks = int(time.Second / logbook.TickEvery)
 
 // outlet does the I/O of a leader's gate: it offers crossings to their lanes, its own included, sends commands to their agents, and gives replies to the node's relay.
 type outlet struct {
@@ -39,8 +35,7 @@ type outlet struct {
 	// Replies through the epoch lacks may not pass in this term. The relay has said that the copies need keep none through delivered.
 	lacks, delivered model.Epoch
 
-	answerAt time.Duration
-	ticks    int
+	ticks int
 }
 
 // placed holds the workers that run each shard.
@@ -65,10 +60,6 @@ func newOutlet(env actor.Env, lane model.LaneID, term uint64, topology *journalp
 
 func (o *outlet) receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
-	case *meshpb.Vouch:
-		if from.Node.Role() == model.Worker {
-			o.take(from, m)
-		}
 	case replies.Delivered:
 		if m.Term == o.term {
 			o.delivered = m.Epoch
@@ -86,17 +77,17 @@ func (o *outlet) receive(from actor.Addr, msg any) {
 	}
 }
 
-// take keeps out a crossing that its lane would refuse, since all others to that lane would wait behind it.
-func (o *outlet) take(from actor.Addr, m *meshpb.Vouch) {
+// take keeps out a crossing that its lane would refuse, since all others to that lane would wait behind it. It then returns what to tell the copy.
+func (o *outlet) take(worker model.NodeID, m *meshpb.Vouch) (refusal *meshpb.Passed) {
 	for _, run := range m.Runs {
 		for i := 0; run.Channel != gate.Replies && i < len(run.Bodies); i++ {
 			if err := o.check(run, i); err != nil {
-				o.env.Send(from, &meshpb.Passed{Term: o.term, Refusal: fmt.Sprintf("the journal refused a message of %v: %v", model.CellID(run.Cell), err)})
-				return
+				return &meshpb.Passed{Shard: m.Shard, Term: o.term, Refusal: fmt.Sprintf("the journal refused a message of %v: %v", model.CellID(run.Cell), err)}
 			}
 		}
 	}
-	o.gate.Take(from.Node, m)
+	o.gate.Take(worker, m)
+	return nil
 }
 
 func (o *outlet) check(run *meshpb.Run, i int) error {
@@ -109,8 +100,8 @@ func (o *outlet) check(run *meshpb.Run, i int) error {
 	return admission.WellFormed(model.LaneID(run.Channel), &in)
 }
 
-// flush sends on what has passed. It returns the uptime at which it must be called again, or 0.
-func (o *outlet) flush(workers *placed) (wakeAt time.Duration) {
+// flush sends on what has passed.
+func (o *outlet) flush() {
 	passed := o.gate.Drain()
 	for _, packed := range passed.Crossings {
 		for in := range model.Inputs(packed) {
@@ -121,20 +112,6 @@ func (o *outlet) flush(workers *placed) (wakeAt time.Duration) {
 	if replies.SendCommands(o.env, passed.Commands); len(passed.Replies) > 0 {
 		o.relay(replies.Passed{Replies: passed.Replies})
 	}
-	if !o.gate.HasAnswers() {
-		return 0
-	} else if o.env.Uptime() < o.answerAt {
-		return o.answerAt
-	}
-	o.answerAt = o.env.Uptime() + answersGap
-	for shard, nodes := range workers {
-		if answer := o.gate.Answer(shard); answer != nil {
-			for _, node := range nodes {
-				o.env.Send(actor.Addr{Node: node, Port: actor.ShardPort(o.lane, shard)}, answer)
-			}
-		}
-	}
-	return 0
 }
 
 func (o *outlet) relay(m replies.Passed) {

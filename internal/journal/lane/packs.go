@@ -102,3 +102,11 @@ func (l *Lane) receiveAboutPacks(from actor.Addr, msg any) bool {
 	}
 	return true
 }
+
+func (l *Lane) findCheckpoint(from actor.Addr, m *meshpb.FindCheckpoint) {
+	if int(m.Shard) < l.log.Lane.Shards() && (!l.unvouched || from.Node == l.env.Self().Node) {
+		l.env.Send(from, &meshpb.FoundCheckpoint{
+			Session: m.Session, Checkpoint: l.log.Ledger.Checkpoints[m.Shard], VerifiedEpoch: uint64(l.log.Ledger.Verified), DeliveredEpoch: uint64(l.log.Ledger.Delivered),
+		})
+	}
+}

@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"errors"
 	"fmt"
 	"path"
 
@@ -10,14 +9,12 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/feed"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
-
-// readBytes of a lane are searched for one feed message.
-const readBytes = 4 << 20
 
 // reader is the actor at a ReaderPort. It does the lane's waiting on the disk.
 type reader struct {
@@ -27,24 +24,13 @@ type reader struct {
 	disk disk.FS
 }
 
-// feedRead asks for a shard's inputs in committed entries, and comes back with
-// the feed, or with none if they cannot be read now.
-type feedRead struct {
-	of        *subscriber // only a name for the lane; never read by the reader
-	shard     int
-	from, end uint64
-	feed      *meshpb.Feed
-}
-
 // saveLedger keeps a ledger on disk, which spares a restart the entries before it.
 type saveLedger []byte
 
 func (r *reader) Receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
-	case *feedRead:
-		done := *m
-		done.feed = r.readFeed(m)
-		r.env.Send(from, &done)
+	case *feed.Read:
+		r.env.Send(from, m.Do(r.log, r.lane))
 	case *meshpb.GetChunk:
 		if from.Node.Role() != model.Agent {
 			r.sendChunk(from, m)
@@ -57,16 +43,6 @@ func (r *reader) Receive(from actor.Addr, msg any) {
 }
 
 func (*reader) Flush() {}
-
-func (r *reader) readFeed(m *feedRead) *meshpb.Feed {
-	s := subscriber{shard: m.shard, out: &meshpb.Feed{Next: m.from}}
-	entries, err := r.log.Entries(r.lane, m.from, m.end, readBytes)
-	if s.out.Gone = errors.Is(err, wal.ErrCompacted); err != nil && !s.out.Gone {
-		return nil
-	}
-	s.fill(r.lane, entries)
-	return s.out
-}
 
 // sendChunk needs no proof that the entry is committed: a source and seq name one chunk for ever.
 func (r *reader) sendChunk(to actor.Addr, m *meshpb.GetChunk) {

@@ -232,7 +232,7 @@ func (w *world) badMemory() (model.NodeID, func()) {
 
 // corrupt flips a bit in the payload of each client message in a feed, and reports whether there was one.
 func (w *world) corrupt(node model.NodeID, feed *meshpb.Feed) (found bool) {
-	for in := range model.Inputs(feed.Inputs) {
+	for in := range inputsOf(feed) {
 		if in.Kind == model.KindClient {
 			in.Body[len(in.Body)-1] ^= 1
 			found, w.corrupted[node] = true, true

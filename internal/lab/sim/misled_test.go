@@ -93,7 +93,7 @@ func newMisled(workers int, names ...string) *misled {
 
 func (m *misled) mislead(_, to actor.Addr, msg any) bool {
 	feed, _ := msg.(*meshpb.Feed)
-	for in := range model.Inputs(feed.GetInputs()) {
+	for in := range inputsOf(feed) {
 		job := in.Cell.Job()
 		if to.Node == m.bad.ID() && in.Kind == model.KindClient && !m.told[job] &&
 			slices.ContainsFunc(m.client.spared, func(j *clientJob) bool { return j.job.Id == uint64(job) }) {
@@ -181,8 +181,8 @@ func TestAGateThatPassesOnOneWordIsNoticed(t *testing.T) {
 			m := newMisled(3, name)
 			m.leaveAlone(3 * time.Second)
 			m.tamper = append(m.tamper, func(from, to actor.Addr, msg any) bool {
-				if len(m.told) > 0 && from.Node == m.bad.ID() && is[*meshpb.Vouch](msg) {
-					m.net.After(0, func() { m.workers[0].Post(to, msg) })
+				if vouch, ok := msg.(*meshpb.Vouch); ok && len(m.told) > 0 && from.Node == m.bad.ID() {
+					m.net.After(0, func() { m.workers[0].Post(to, &meshpb.Account{Vouches: []*meshpb.Vouch{vouch}}) })
 				}
 				return true
 			})

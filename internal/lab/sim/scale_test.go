@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/exec/gridhost"
 	"github.com/reprise-grid/reprise/internal/exec/worker"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/journal/server"
@@ -85,8 +86,8 @@ func measureWork(t *testing.T, lanes int) (w work) {
 	net.Filter = func(from, to actor.Addr, msg any) bool {
 		messages[from.Node]++
 		messages[to.Node]++
-		if feed, ok := msg.(interface{ GetInputs() []byte }); ok && to.Node.Role() == model.Worker {
-			for in := range model.Inputs(feed.GetInputs()) {
+		if feed, ok := msg.(*meshpb.Feed); ok && to.Node.Role() == model.Worker {
+			for in := range inputsOf(feed) {
 				if in.Kind == model.KindCrossing {
 					stamped[[3]uint64{in.Source, uint64(in.Cell), in.Seq}] = true
 				} else if marker, err := in.Seal(); in.Kind == model.KindMarker && err == nil {

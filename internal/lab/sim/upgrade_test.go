@@ -77,7 +77,9 @@ func TestAnUpgradeOutlivesItsLeaderBetweenTheClosingSealAndTheSwitch(t *testing.
 					return true
 				}
 				at := slices.IndexFunc(sent.GetEntries(), switchesRules)
-				if at >= 0 && !slices.Contains(dying, sent.Term) && len(dying) <= int(seed%2) {
+				// A leader that has only inherited the switch can commit nothing while it is withheld, and so would never die.
+				canDie := at >= 0 && (!committed || sent.Entries[at].Term == sent.Term)
+				if canDie && !slices.Contains(dying, sent.Term) && len(dying) <= int(seed%2) {
 					dying, closing = append(dying, sent.Term), sent.Entries[at].Index-1
 				}
 				if leader := w.net.Node(from.Node); closing != 0 && sent.GetTerm() == dying[len(dying)-1] && (!committed || sent.GetCommit() >= closing) {

@@ -115,10 +115,8 @@ func newWorld(seed uint64, log *slog.Logger) *world {
 		w.notePassed(msg)
 	}
 	w.net.Filter = func(from, to actor.Addr, msg any) bool {
-		for _, tamper := range w.tamper {
-			if !tamper(from, to, msg) {
-				return false
-			}
+		if !w.passes(from, to, msg) {
+			return false
 		}
 		w.journal.noteOffer(to, msg)
 		w.noteOutputs(msg)

@@ -36,6 +36,7 @@ const (
 	lanePorts   Port = 1 << 16
 	readerPorts Port = 2 << 16
 	shardPorts  Port = 3 << 16
+	tapPorts    Port = 4 << 16
 	packsPorts  Port = 8 << 16
 	uploadPorts Port = 9 << 16
 )
@@ -45,6 +46,9 @@ func LanePort(lane model.LaneID) Port { return lanePorts + Port(lane) }
 
 // ReaderPort is where a journal node serves a lane's older entries.
 func ReaderPort(lane model.LaneID) Port { return readerPorts + Port(lane) }
+
+// TapPort is where a worker takes a lane's feed for all its copies.
+func TapPort(lane model.LaneID) Port { return tapPorts + Port(lane) }
 
 // ShardPort is where a worker runs its copy of a shard.
 func ShardPort(lane model.LaneID, shard int) Port {

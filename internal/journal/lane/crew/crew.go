@@ -152,19 +152,18 @@ func (c *Crew) Hello(from actor.Addr, m *meshpb.Hello) {
 
 	now, followers := c.env.Uptime(), c.links.FeedersOf(from.Node)
 	c.Placement.NoteDelay(from.Node, c.timeHello(from.Node, m))
-	reply := &meshpb.Assignments{Term: c.writer.Term, Stamp: int64(now)}
+	reply := &meshpb.Assignments{Term: c.writer.Term, Stamp: int64(now), Replica: uint32(c.env.Self().Node)}
+	if len(followers) > 0 { // A worker that catches up then costs the leader nothing.
+		reply.Replica = uint32(followers[from.Node.Number()%len(followers)])
+	}
 	for shard, workers := range c.Placement.Workers {
 		at := slices.Index(workers, from.Node)
 		if at < 0 {
 			continue
 		}
 		c.settle(shard)
-		// Any two copies include one that sends bodies. The keeper has other work, so it is the one that is spared, and a follower feeds it.
-		a := &meshpb.Assignment{Shard: uint32(shard), Replica: uint32(c.env.Self().Node), Keeper: at == 0, Terse: at == 0 && len(workers) > 2}
-		if a.Terse && len(followers) > 0 {
-			a.Replica = uint32(followers[from.Node.Number()%len(followers)])
-		}
-		reply.Shards = append(reply.Shards, a)
+		// Any two copies include one that sends bodies. The keeper has other work, so it is the one that is spared.
+		reply.Shards = append(reply.Shards, &meshpb.Assignment{Shard: uint32(shard), Keeper: at == 0, Terse: at == 0 && len(workers) > 2})
 	}
 	c.env.Send(from, reply)
 }

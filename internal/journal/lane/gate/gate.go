@@ -209,7 +209,7 @@ func (g *Gate) Answer(shard int) *meshpb.Passed {
 	if len(of.news) == 0 {
 		return nil
 	}
-	m := &meshpb.Passed{Term: g.term, Covered: uint64(of.delivery.covered)}
+	m := &meshpb.Passed{Shard: uint32(shard), Term: g.term, Covered: uint64(of.delivery.covered)}
 	for _, s := range of.news {
 		s.announced, m.Streams = false, append(m.Streams, s.describe())
 	}

@@ -75,7 +75,7 @@ func (v *Verifier) Take(from model.NodeID, m *meshpb.Report, outvoted func(*jour
 		outvoted(v.evict(int(m.Shard), loss))
 	}
 	v.news = true
-	return &meshpb.ReportAck{Session: m.Session, Have: uint64(run.Have), Gap: !follows, Again: run.Again}
+	return &meshpb.ReportAck{Shard: m.Shard, Session: m.Session, Have: uint64(run.Have), Gap: !follows, Again: run.Again}
 }
 
 // evict journals that a copy was outvoted. The copy stops when its feed reaches

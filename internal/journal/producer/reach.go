@@ -83,12 +83,13 @@ func (r *Router) heard(lane model.LaneID, node model.NodeID) {
 
 func (r *Router) dials() bool { return r.env.Self().Node.Role() != model.Journal }
 
-// callRoll asks again wherever a replica is silent. A worker is fed by followers, so it also asks in the lanes that it serves.
+// callRoll asks again wherever a replica is silent, and in the lanes that are in use, so that even a replica which has restarted
+// knows whom to tell when it wins. A worker makes little use of the control lane, and there may be hundreds.
 func (r *Router) callRoll() {
 	r.planned = false
 	for i := range r.routes {
 		lane, rt := model.LaneID(i), &r.routes[i]
-		if len(rt.silences) > 0 || rt.accused || rt.used && lane != model.ControlLane && r.env.Self().Node.Role() == model.Worker {
+		if len(rt.silences) > 0 || rt.accused || rt.used && (lane != model.ControlLane || r.env.Self().Node.Role() != model.Worker) {
 			r.Suspect(lane)
 		}
 		rt.used = false
@@ -96,7 +97,7 @@ func (r *Router) callRoll() {
 }
 
 func (r *Router) planRollCall() {
-	if !r.planned && r.dials() {
+	if !r.planned {
 		r.planned = true
 		actor.OnBeat(r.env, rollCallEvery, rollCall{r})
 	}

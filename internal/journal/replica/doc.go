@@ -11,6 +11,8 @@
 //     no part until peers have shown it all that it can have promised.
 //   - witnesses.go: nodes outside the lane confirm that those peers are still its members.
 //   - absence.go, lost.go: how a replica can start although a voter is gone for good.
+//   - pulse.go: entries serve as heartbeats, so that followers soon notice a leader's silence.
+//   - fence.go: a candidate first takes back the entries that workers have run ahead of the commit.
 //   - speed.go: followers replace a leader that is alive but slower than they are (cost.go), unless only from load (load.go).
 //   - moves.go: every rule that moves the lead waits longer while it moves often.
 //   - couriers.go: some followers get their entries through others, which spares the leader's link.

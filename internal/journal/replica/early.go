@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
@@ -99,9 +98,9 @@ func (g *Group) slack(p *peer, m *raftpb.Message) time.Duration {
 	return 0
 }
 
-// appendSlack lets the next entry bring the news of a commit, since no route waits for a data lane's follower to learn of one.
+// appendSlack lets the news of a commit wait if the followers have worked it out.
 func (g *Group) appendSlack(entries int) time.Duration {
-	if entries == 0 && (g.CommitsEarly() || g.config.Lane != model.ControlLane) {
+	if entries == 0 && g.CommitsEarly() {
 		return repeatsWithin
 	}
 	return 0

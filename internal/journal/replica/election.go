@@ -14,16 +14,20 @@ const (
 	// baseGrace is how late a leader's heartbeat may be. It doubles while elections are frequent.
 	baseGrace = 150 * time.Millisecond
 	// shortGrace takes its place on machines that have been punctual for latenessMemory.
-	shortGrace     = 50 * time.Millisecond
+	shortGrace     = 30 * time.Millisecond
 	latenessMemory = 30 * time.Second
 	// graceMargin is what the grace leaves beyond the worst lateness.
-	graceMargin = 30 * time.Millisecond
+	graceMargin = 20 * time.Millisecond
 	// staggerStep separates the followers' campaigns, so that they rarely split a vote.
 	staggerStep = 25 * time.Millisecond
+	// Once a majority has compared logs after a leader's connection ended, the rest get stragglersWithin.
+	stragglersWithin = 8 * time.Millisecond
 	// voteLifetime is how long a candidate counts votes. The guard's safety rests on it.
 	voteLifetime = 2500 * time.Millisecond
 	// stallThreshold is how late a timer must be to show that this process was not running.
 	stallThreshold = 50 * time.Millisecond
+	// One that is later than stutter excuses the leader for as long again, once in each silence.
+	stutter = 4 * time.Millisecond
 
 	// A candidate is shunned if it takes over sluggish, and shunFactor times as long as the others would.
 	sluggish   = 50 * time.Millisecond
@@ -78,12 +82,21 @@ type election struct {
 	standingSince     time.Duration
 	askedAt           time.Duration // when it last asked for pre-votes
 	stalledUntil      time.Duration // silence proves nothing until then
-	deliberate        uint64        // the latest term that began by a handover or takeover
-	deposer           *position     // the log of a candidate that has just ended the term
+	excused           bool          // a stutter has counted in this silence
+	suitors           []suitor
+	deliberate        uint64    // the latest term that began by a handover or takeover
+	orphaned          uint64    // the latest to follow a leader whose connection had ended
+	deposer           *position // the log of a candidate that has just ended the term
 	nearMissAt        time.Duration
 	recent            backoff
 	lateness          peak // of its own timers, which it states when it leads
 	beatsLate         peak // soon forgotten, since a pre-vote already guards against one poor link
+}
+
+// suitor is a request for a pre-vote that came a little before this replica gave its leader up.
+type suitor struct {
+	request *raftpb.Message
+	until   time.Duration
 }
 
 func (g *Group) grace() time.Duration { return g.vote.recent.stretch(baseGrace, g.now, electionMemory) }
@@ -99,7 +112,7 @@ func (g *Group) leaderGrace() time.Duration {
 
 func (g *Group) noteElection(term uint64) {
 	g.vote.invitedUntil, g.vote.leaderDue, g.vote.standingSince, g.vote.canvassed = 0, 0, g.now, false
-	if term != g.vote.deliberate {
+	if term != g.vote.deliberate && term != g.vote.orphaned {
 		g.vote.recent.note(g.now, electionMemory)
 	}
 }
@@ -108,6 +121,8 @@ func (g *Group) noteElection(term uint64) {
 func (g *Group) noteLateness(late time.Duration) {
 	if late > stallThreshold {
 		g.vote.stalledUntil = g.now + stallThreshold
+	} else if late > stutter && !g.vote.excused {
+		g.vote.stalledUntil, g.vote.excused = max(g.vote.stalledUntil, g.now+max(late, pulseEvery)), true
 	}
 	if late <= baseGrace { // no grace would have covered more
 		g.vote.lateness.note(g.now, latenessMemory, late)
@@ -133,7 +148,7 @@ func (g *Group) stagger() time.Duration {
 	line = slices.Concat([]uint32{uint32(g.config.Preferred)}, line[turn:], line[:turn])
 	rank, ahead := 0, true
 	for _, node := range convert(line, nodeID) {
-		if ahead = ahead && node != g.self; node == g.self || node == g.leader || !isVoter(g.members, node) {
+		if ahead = ahead && node != g.self; node == g.self || node == g.leader || !isVoter(g.members, node) || g.peer(node).closed {
 			continue
 		}
 		log := g.last
@@ -144,7 +159,10 @@ func (g *Group) stagger() time.Duration {
 			rank++
 		}
 	}
-	wait := time.Duration(rank)*staggerStep + time.Duration(g.env.Rand().Int64N(int64(staggerStep/3)))
+	wait := time.Duration(rank) * staggerStep
+	if rank > 0 || g.leader == 0 {
+		wait += time.Duration(g.env.Rand().Int64N(int64(staggerStep / 3)))
+	}
 	if g.writeCost() > sluggish {
 		wait += 4 * staggerStep
 	}
@@ -156,12 +174,25 @@ func (g *Group) heardLeader(beat time.Duration) {
 		g.vote.beatsLate.note(g.now, electionMemory, g.now-g.vote.leaderDue)
 		g.noteNearMiss(g.now - g.vote.leaderDue)
 	}
-	g.vote.leaderDue = g.now + min(beat, quietBeat)
+	g.vote.leaderDue, g.vote.excused = g.now+min(beat, quietBeat), false
 	g.vote.leaderOverdue = g.vote.leaderDue + g.leaderGrace()
 	g.vote.at = g.vote.leaderOverdue + g.vote.stagger
 	if g.vote.canvassed {
 		g.vote.canvassed = false
 		g.vote.stagger = g.stagger()
+	}
+}
+
+// noteClosed has a follower canvass at once if its leader's connection has ended. Should the leader be well, the others deny their pre-votes.
+func (g *Group) noteClosed(node model.NodeID) {
+	if !isMember(g.members, node) {
+		return
+	}
+	v := &g.vote
+	if g.peer(node).closed = true; node == g.leader {
+		v.leaderDue, v.leaderOverdue = g.now, min(v.leaderOverdue, g.now+shortGrace)
+		v.canvassed, v.ranked, v.orphaned = true, false, g.term+1
+		g.survey()
 	}
 }
 
@@ -174,6 +205,13 @@ func (g *Group) canvass() {
 	if !v.canvassed && g.reached((v.leaderDue+v.leaderOverdue)/2) {
 		v.canvassed, v.ranked = true, false
 		g.survey()
+	}
+	answered := func(p *peer) bool { return p.reportedSince(v.leaderDue) != nil }
+	if g.peer(g.leader).closed && g.quorum(g.members, answered) {
+		v.leaderOverdue = min(v.leaderOverdue, g.now+stragglersWithin)
+		if !slices.ContainsFunc(g.peers, func(p *peer) bool { return isVoter(g.members, p.node) && p.node != g.self && !p.closed && !answered(p) }) {
+			v.leaderOverdue = min(v.leaderOverdue, g.now)
+		}
 	}
 	if v.canvassed && !v.ranked && g.reached(v.leaderOverdue) {
 		v.ranked, v.stagger = true, g.stagger()
@@ -209,10 +247,25 @@ func (g *Group) receiveCandidacy(m *raftpb.Message, takeover bool) {
 	if g.role == raft.StateFollower && ((backed || m.GetFrom() == uint64(g.leader)) && m.GetTerm() > g.term || g.now >= g.vote.leaderOverdue) {
 		g.forgetLeader()
 	}
+	if m.GetType() == raftpb.MsgPreVote && g.role == raft.StateFollower && g.leader != 0 {
+		g.vote.suitors = append(g.vote.suitors, suitor{m, g.now + baseGrace/3})
+	}
 	deposed := m.GetType() == raftpb.MsgVote && m.GetTerm() > g.term && g.role != raft.StateLeader
 	g.step(m)
 	if deposed {
 		g.vote.deposer = &position{m.GetLogTerm(), m.GetIndex()}
+	}
+}
+
+// answerSuitors spares the first in line from asking again because the others' waits end a little after its own.
+func (g *Group) answerSuitors() {
+	v := &g.vote
+	v.suitors = slices.DeleteFunc(v.suitors, func(s suitor) bool { return s.until < max(g.now, v.leaderOverdue) })
+	if waiting := v.suitors; len(waiting) > 0 && g.reached(v.leaderOverdue) {
+		v.suitors = nil
+		for _, s := range waiting {
+			g.receiveCandidacy(s.request, false)
+		}
 	}
 }
 
@@ -254,6 +307,7 @@ func (g *Group) checkElection() {
 	}
 	g.vote.deposer = nil
 	g.canvass()
+	g.answerSuitors()
 	if g.now < g.vote.invitedUntil && g.canCampaign() {
 		g.campaignAtOnce()
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/fence"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -53,6 +54,8 @@ type Config struct {
 	Objection func(lane model.LaneID, last uint64) string
 	// Recovered, if set, is the last entry that a recovery has written to the logs that it kept. The lane has not run since.
 	Recovered wal.Entry
+	// Tap, unless 0, is the port at which workers run the lane's entries ahead of their commit.
+	Tap actor.Port
 }
 
 // Machine is what a lane's entries drive. It is called only from Flush, and may call the Group's other methods.
@@ -112,6 +115,7 @@ type Group struct {
 	writes  writes
 	lead    leadership
 	vote    election
+	fencing fencing
 	speed   speed
 	moves   moves
 	work    work
@@ -134,6 +138,7 @@ func New(env actor.Env, config Config, machine Machine) *Group {
 		env: env, config: config, machine: machine, logger: env.Log().With("lane", config.Lane),
 		self: env.Self().Node, run: env.Rand().Uint64() ^ uint64(env.Now()) | 1,
 		delivered: config.Applied, now: env.Uptime(), alarm: never,
+		fencing: fencing{workers: map[model.NodeID]time.Duration{}, promises: fence.Promises{}},
 		roll: rollCall{
 			answers: map[model.NodeID]*meshpb.Testimony{}, answeredAt: map[model.NodeID]time.Duration{}, seen: map[model.NodeID]span{},
 		},
@@ -193,6 +198,19 @@ func (g *Group) Receive(from actor.Addr, msg any) bool {
 			g.now = g.env.Uptime()
 			g.receiveOnward(from.Node, msg)
 		}
+	case *meshpb.Fenced:
+		g.now = g.env.Uptime()
+		g.receiveFenced(from.Node, msg)
+	case *meshpb.WhoLeads:
+		if from.Node.Role() == model.Worker {
+			g.fencing.workers[from.Node] = g.env.Uptime()
+		}
+		return false
+	case actor.Closed:
+		if from.Node.Role() == model.Journal {
+			g.now = g.env.Uptime()
+			g.noteClosed(from.Node)
+		}
 	case wal.Written:
 		g.now = g.env.Uptime()
 		g.written(msg.Write)
@@ -227,15 +245,17 @@ func (g *Group) Flush() {
 	g.checkGuard()
 	g.checkDamage()
 	g.checkAbsence()
-	if g.role == raft.StateLeader {
+	if g.checkFence(); g.role == raft.StateLeader {
 		g.checkLeadership()
 	}
 	if g.role != raft.StateLeader {
 		g.checkElection()
 		g.checkSpeed()
 	}
+	g.checkFence()
 	g.askReads()
 	g.drain()
+	g.pulse()
 	g.answerReads()
 	g.checkVouched()
 	g.attest()

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	busyBeat  = 20 * time.Millisecond
+	busyBeat  = 40 * time.Millisecond
 	quietBeat = 200 * time.Millisecond
 	// steerGap is also the time in which a replica must confirm a commit to be keeping up.
 	steerGap = 35 * time.Millisecond
@@ -31,6 +31,7 @@ const (
 type leadership struct {
 	since       time.Duration
 	established bool // an entry of this term is applied
+	pulsing     bool // the lane was busy at the last heartbeat
 
 	pending      []proposal
 	pendingBytes int
@@ -141,7 +142,7 @@ func (g *Group) checkLeadership() {
 		lead.proposals, lead.countedFrom = 0, g.now
 	}
 	interval := quietBeat
-	if g.now < lead.busyUntil {
+	if lead.pulsing = g.now < lead.busyUntil; lead.pulsing {
 		interval = busyBeat
 	}
 	// A node's lanes beat at the same moments, and so share their wake-ups and packets.

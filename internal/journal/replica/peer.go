@@ -33,7 +33,8 @@ type peer struct {
 	founded      bool
 	exhausted    bool
 
-	lost bool // by an operator's word
+	lost   bool // by an operator's word
+	closed bool // its connection has ended since its latest message
 
 	report *meshpb.ReplicaMessage // its answer to the latest probe that it answered
 
@@ -43,6 +44,9 @@ type peer struct {
 	followedAt time.Duration // when it last sent anything through Raft
 	unfitAt    time.Duration // when it last seemed a poor leader
 	snapshotAt time.Duration
+	spokenAt   time.Duration   // when it was last sent anything
+	toldCommit uint64          // by the last append
+	news       *raftpb.Message // that append, if it was kept back
 
 	// Kept by a follower.
 	held    position      // the last entry that this run has said, as leader, to be on its disk
@@ -78,7 +82,7 @@ func (g *Group) send(p *peer, m *meshpb.ReplicaMessage) { g.sendWithin(0, p, m) 
 
 func (g *Group) sendWithin(d time.Duration, p *peer, m *meshpb.ReplicaMessage) {
 	g.describe(m)
-	m.ToRun, m.LossDelay = p.run, int64(p.ownLossDelay)
+	m.ToRun, m.LossDelay, p.spokenAt = p.run, int64(p.ownLossDelay), g.now
 	if p.run != 0 {
 		m.Echo = int64(p.stamp + g.now - p.heardAt)
 	}
@@ -91,7 +95,7 @@ func (g *Group) describe(m *meshpb.ReplicaMessage) {
 	m.Backlog, m.Lateness = int64(g.work.backlog.worst()), int64(g.vote.lateness.value(g.now, latenessMemory))
 	m.DiskDelay, m.DiskFull = int64(g.diskDelay()), !g.config.Log.Writable()
 	m.CommittedIndex, m.CommittedTerm = g.committed.index, g.committed.term
-	m.Beat = int64(max(g.lead.beatAt-g.now, 0))
+	m.Beat = int64(g.nextWord())
 	m.AsksIn = g.speed.asksIn
 	m.Takeover = g.role == raft.StateCandidate && g.speed.takeoverTerm == g.term
 }
@@ -104,7 +108,7 @@ func (g *Group) sendRaft(m *raftpb.Message) {
 		return // to the stand-in
 	}
 	p := g.peer(model.NodeID(m.GetTo()))
-	if g.shunsAbsent(p.node) && m.GetType() != raftpb.MsgHeartbeat || g.spares(p, m) || g.lead.couriers.hold(p, m) {
+	if g.shunsAbsent(p.node) && m.GetType() != raftpb.MsgHeartbeat || g.spares(p, m) || g.withholds(p, m) || g.lead.couriers.hold(p, m) {
 		return
 	}
 	switch m.GetType() {
@@ -139,12 +143,12 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 			p.justRestarted = true
 			g.forgetProgress(p.node)
 		}
-		p.run, p.runSince, p.unfitAt, p.held = m.GetFromRun(), g.now, g.now, position{}
+		p.run, p.runSince, p.unfitAt, p.held, p.news = m.GetFromRun(), g.now, g.now, position{}, nil
 		g.beginCensus()
 	}
 	p.heardAt, p.stamp, p.founded, p.lost = g.now, time.Duration(m.GetStamp()), m.GetFounded(), false
 	p.lateness, p.full, p.proven = time.Duration(m.GetLateness()), m.GetDiskFull(), m.GetProven()
-	p.exhausted = m.GetDiskExhausted()
+	p.exhausted, p.closed = m.GetDiskExhausted(), false
 	g.measure(p, m)
 
 	g.learnAbsence(cmp.Or(m.GetProbe().GetAbsence(), m.GetReport().GetAbsence()))
@@ -167,6 +171,10 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 		return
 	}
 	switch body := m.GetBody().(type) {
+	case nil:
+		if p.node == g.leader && m.GetTerm() == g.term && m.GetBeat() > 0 && !g.shunsAbsent(p.node) {
+			g.heardLeader(time.Duration(m.GetBeat()))
+		}
 	case *meshpb.ReplicaMessage_Raft:
 		g.receiveRaft(p, m)
 	case *meshpb.ReplicaMessage_Probe:
@@ -224,12 +232,12 @@ func (g *Group) receiveRaft(p *peer, envelope *meshpb.ReplicaMessage) {
 		}
 		g.step(m)
 	case raftpb.MsgVoteResp:
-		if g.now-g.vote.standingSince < voteLifetime || m.GetReject() {
+		if m.GetReject() || g.now-g.vote.standingSince < voteLifetime && !g.holdsVote(p, envelope) {
 			g.step(m)
 		}
 	case raftpb.MsgTimeoutNow:
 		if m.GetTerm() == g.term {
-			g.vote.invitedUntil = g.now + handoverTimeout
+			g.vote.invitedUntil, g.fencing.handed = g.now+handoverTimeout, g.last
 		}
 	case raftpb.MsgReadIndex:
 		// A sole voter would answer from a commit index that it has not yet brought up to date.

@@ -74,11 +74,16 @@ func (g *Group) copyFrom(p *peer, m *meshpb.Repair) {
 			wire.Term = g.term
 		}
 	}
-	piece := receivedMessage(p.node, g.self, wire)
+	g.appendUnacknowledged(wire)
+	gd.copiedTo, gd.probeAt = end.GetIndex(), 0
+}
+
+// appendUnacknowledged gives Raft an append that no leader has sent.
+func (g *Group) appendUnacknowledged(wire *meshpb.RaftMessage) {
+	piece := receivedMessage(0, g.self, wire)
 	piece.From = new(uint64(phantom))
 	_ = g.node.Step(piece) // It refuses only responses.
 	g.command(raftpb.MsgForgetLeader)
-	gd.copiedTo, gd.probeAt = end.GetIndex(), 0
 }
 
 // spares reports whether a leader keeps entries from a follower, which needs its last bytes to compact. Where a majority

@@ -37,6 +37,9 @@ type Brief interface {
 	Brief() bool
 }
 
+// Closed comes to each LanePort of a node, as if from another node, once their connection has ended. The other's process has probably ended too.
+type Closed struct{}
+
 // Env is an actor's view of its node. Only that actor may use it.
 type Env interface {
 	Self() Addr

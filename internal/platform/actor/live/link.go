@@ -92,7 +92,9 @@ func (n *Node) establish(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Co
 	n.launch(func() { l.stop(l.write()) })
 	n.launch(func() {
 		l.stop(l.read())
-		l.peer.release(l)
+		if l.peer.release(l) {
+			n.tellClosed(l.peer.id)
+		}
 		if cause := context.Cause(l.ctx); !errors.Is(cause, errReplaced) && !errors.Is(cause, io.EOF) {
 			l.peer.trouble.log(n, "connection lost", "peer", l.peer.id.String(), "error", cause)
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/wire"
 )
 
@@ -208,13 +209,25 @@ func (p *peer) adopt(l *link) bool {
 
 var errReplaced = errors.New("replaced by a newer connection")
 
-func (p *peer) release(l *link) {
+// release reports whether the link was the one in use.
+func (p *peer) release(l *link) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.link == l {
-		p.link = nil
-		p.kick()
+	if p.link != l {
+		return false
 	}
+	p.link = nil
+	p.kick()
+	return true
+}
+
+func (n *Node) tellClosed(peer model.NodeID) {
+	n.ports.Range(func(port, r any) bool {
+		if _, isLane := port.(actor.Port).Lane(); isLane {
+			r.(receiver).deliver(mail{actor.Addr{Node: peer}, actor.Closed{}}, 0, nil)
+		}
+		return true
+	})
 }
 
 func (n *Node) accept() {

@@ -3,6 +3,8 @@ package simnet
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -170,6 +172,25 @@ func (s *Sim) depart(n *Node, e *event) {
 	if s.chance(c.Duplicate) {
 		e.mail.msg = proto.Clone(e.mail.msg.(proto.Message))
 		s.agenda.Add(arrival+s.upTo(straggle), *e)
+	}
+}
+
+// hangUp tells the other nodes' lanes that this one's connections have closed, behind what it has sent them.
+func (n *Node) hangUp() {
+	s := n.sim
+	for _, other := range s.nodes {
+		r, life := s.route(n.id, other.id), other.boot
+		if other == n || life == nil || r.cut {
+			continue
+		}
+		arrival := s.now + n.SendDelay + cmp.Or(r.conditions, &s.Network).Latency
+		s.agenda.Add(max(arrival, r.last)+1, event{call: func() {
+			for _, port := range slices.Sorted(maps.Keys(life.actors)) {
+				if _, isLane := port.Lane(); isLane {
+					life.actors[port].deliver(mail{actor.Addr{Node: n.id}, actor.Closed{}})
+				}
+			}
+		}})
 	}
 }
 

@@ -91,8 +91,13 @@ func (n *Node) Start() {
 // Crash cuts the node's power, so that its disks lose or tear unsynced writes.
 func (n *Node) Crash() { n.halt((*disk.Mem).Crash) }
 
-// Kill ends the node's process. Its disks keep unsynced writes, until a Crash.
-func (n *Node) Kill() { n.halt((*disk.Mem).Kill) }
+// Kill ends the node's process, and closes its connections. Its disks keep unsynced writes, until a Crash.
+func (n *Node) Kill() {
+	if n.Up() {
+		n.hangUp()
+	}
+	n.halt((*disk.Mem).Kill)
+}
 
 func (n *Node) halt(stopDisk func(*disk.Mem)) {
 	n.boot = nil

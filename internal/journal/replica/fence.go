@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/fence"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+// A candidate asks the workers for their promises while it asks its peers for votes, and counts the votes only
+// once it has the promises; see package fence. So the fence usually costs an election no time.
+
+const (
+	// fenceWait, and two commits' time, is the longest that votes wait. Only two silent workers of one shard make them wait so long.
+	fenceWait  = 100 * time.Millisecond
+	fenceAgain = 30 * time.Millisecond
+	// A worker that serves the lane asks each replica who leads several times in workerMemory.
+	workerMemory = 5 * time.Second
+)
+
+type fencing struct {
+	// workers holds when each was last heard.
+	workers map[model.NodeID]time.Duration
+	// The promises are for a log that ends at last.
+	last     position
+	promises fence.Promises
+	askAt    time.Duration
+	// handed is the end of a leader's whole log, which it sent before it handed over.
+	handed position
+	votes  []heldVote
+}
+
+type heldVote struct {
+	from     *peer
+	envelope *meshpb.ReplicaMessage
+}
+
+// FeedsAhead reports whether this replica leads, and may let copies run its proposals. A sole voter has no election to fence.
+func (g *Group) FeedsAhead() bool {
+	return g.config.Tap != 0 && g.Leading() && len(g.members.GetVoters()) > 1
+}
+
+// Committed returns the last index that is known to be committed. It is applied only once it is also on this node's disk.
+func (g *Group) Committed() uint64 { return g.commit }
+
+func (g *Group) standing() bool {
+	return g.role == raft.StatePreCandidate || g.role == raft.StateCandidate
+}
+
+func (g *Group) fenceEnds() time.Duration {
+	return g.vote.standingSince + fenceWait + 2*min(g.commitCost(func(*peer) bool { return true }), baseGrace)
+}
+
+func (g *Group) promised() bool {
+	f := &g.fencing
+	return g.config.Tap == 0 || g.last == f.handed || g.last == f.last && f.promises.Suffice(len(f.workers))
+}
+
+// holdsVote reports whether a vote has been kept for later.
+func (g *Group) holdsVote(from *peer, envelope *meshpb.ReplicaMessage) bool {
+	holds := g.role == raft.StateCandidate && !g.promised() && g.now < g.fenceEnds()
+	if holds {
+		g.fencing.votes = append(g.fencing.votes, heldVote{from, envelope})
+		g.vote.at = max(g.vote.at, g.fenceEnds()+staggerStep)
+	}
+	return holds
+}
+
+func (g *Group) checkFence() {
+	f := &g.fencing
+	if f.last != g.last {
+		f.last, f.askAt = g.last, 0
+		clear(f.promises)
+	}
+	if g.standing() && !g.promised() && g.reached(f.askAt) {
+		maps.DeleteFunc(f.workers, func(_ model.NodeID, heardAt time.Duration) bool { return g.now-heardAt > workerMemory })
+		for _, worker := range slices.Sorted(maps.Keys(f.workers)) {
+			g.env.Send(actor.Addr{Node: worker, Port: g.config.Tap}, &meshpb.Fence{Term: g.last.term, Last: g.last.index})
+		}
+		f.askAt = g.now + fenceAgain
+		g.wakeBy(f.askAt)
+	}
+	if votes := f.votes; len(votes) > 0 && (g.role != raft.StateCandidate || g.promised() || g.reached(g.fenceEnds())) {
+		f.votes = nil
+		for _, vote := range votes {
+			g.receiveRaft(vote.from, vote.envelope)
+		}
+	}
+}
+
+// receiveFenced takes a promise, or else entries. The log then stays a beginning of the log of its last entry's
+// leader, so Raft's rules hold just as if that leader's append had come late. No acknowledgement is sent.
+func (g *Group) receiveFenced(worker model.NodeID, m *meshpb.Fenced) {
+	f := &g.fencing
+	if worker.Role() != model.Worker || f.last != g.last || f.last != (position{m.Fence.GetTerm(), m.Fence.GetLast()}) || !fence.Sound(m) {
+		return
+	}
+	if len(m.Entries) == 0 {
+		f.promises[worker] = m.Shards
+		return
+	}
+	if !g.standing() || !g.config.Log.Writable() {
+		return
+	}
+	wire := &meshpb.RaftMessage{Type: int32(raftpb.MsgApp), Term: g.term, LogTerm: g.last.term, Index: g.last.index}
+	for i, data := range m.Entries {
+		wire.Entries = append(wire.Entries, &meshpb.RaftEntry{Index: wire.Index + 1 + uint64(i), Term: wire.LogTerm, Data: data})
+	}
+	g.logger.Info("a worker has handed back entries of the last leader", "worker", worker, "entries", len(m.Entries))
+	g.appendUnacknowledged(wire)
+	g.vote.at = g.now
+}

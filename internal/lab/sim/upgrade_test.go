@@ -82,7 +82,9 @@ func TestAnUpgradeOutlivesItsLeaderBetweenTheClosingSealAndTheSwitch(t *testing.
 				if canDie && !slices.Contains(dying, sent.Term) && len(dying) <= int(seed%2) {
 					dying, closing = append(dying, sent.Term), sent.Entries[at].Index-1
 				}
-				if leader := w.net.Node(from.Node); closing != 0 && sent.GetTerm() == dying[len(dying)-1] && (!committed || sent.GetCommit() >= closing) {
+				// A leader that found the switch in its log can commit nothing before that has arrived, so it would never die.
+				inherited := at >= 0 && sent.Entries[at].Term != sent.Term
+				if leader := w.net.Node(from.Node); closing != 0 && sent.GetTerm() == dying[len(dying)-1] && (!committed || inherited || sent.GetCommit() >= closing) {
 					closing, died = 0, died+1
 					w.net.After(w.between(0, 10*time.Millisecond), leader.Crash)
 					w.net.After(w.between(20*time.Millisecond, time.Second), leader.Start)

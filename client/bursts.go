@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -33,14 +34,13 @@ type batchedCall struct {
 // batching is an endpoint's API for such calls.
 type batching struct {
 	API
+	pipes    *pipes
 	batches  reprisev1connect.BatchServiceClient
 	gatherer gather.Gatherer[batchedCall, *reprisev1.JobCallResult]
-	// heard is called at each response.
-	heard func()
 }
 
-func newBatching(alone API, batches reprisev1connect.BatchServiceClient, heard func()) *batching {
-	b := &batching{API: alone, batches: batches, heard: heard}
+func newBatching(alone API, batches reprisev1connect.BatchServiceClient, pipes *pipes) *batching {
+	b := &batching{API: alone, batches: batches, pipes: pipes}
 	b.gatherer.Gap, b.gatherer.Most, b.gatherer.Send = batchGap, batchCalls, b.send
 	return b
 }
@@ -71,33 +71,37 @@ func (b *batching) Cancel(ctx context.Context, r *connect.Request[reprisev1.Canc
 
 // call returns neither a job nor an error if the call is to be made alone.
 func (b *batching) call(ctx context.Context, header http.Header, call *reprisev1.JobCall) (*reprisev1.Job, error) {
+	result, err := b.gatherer.Ask(ctx, batchedCall{withHeaders(call, header), historyOf(ctx)})
+	return result.GetJob(), cmp.Or(err, failureOf(result))
+}
+
+func withHeaders(call *reprisev1.JobCall, header http.Header) *reprisev1.JobCall {
 	call.Authorization, call.User, call.NewSince = header.Get("Authorization"), header.Get(UserHeader), header.Get(newSinceHeader)
-	result, err := b.gatherer.Ask(ctx, batchedCall{call, historyOf(ctx)})
-	if err != nil || result.GetCode() == 0 {
-		return result.GetJob(), err
+	return call
+}
+
+func failureOf(result *reprisev1.JobCallResult) error {
+	if result.GetCode() == 0 {
+		return nil
 	}
 	failure := connect.NewWireError(connect.Code(result.Code), errors.New(result.Error))
 	for name, value := range result.Headers {
 		failure.Meta().Set(name, value)
 	}
-	return nil, failure
+	return failure
 }
 
-// send leaves each call to its caller if it has no company, or if the batch fails. That may be another call's fault, or the node may be an older one.
+// send leaves each call to its caller if it has neither company nor a pipe, or if the batch fails, which may be another call's fault.
 func (b *batching) send(ctx context.Context, calls []*jobCall) {
 	defer func() {
 		for _, call := range calls {
 			call.Answer(nil)
 		}
 	}()
-	if len(calls) == 1 {
-		return
-	}
 	request, sent := batchOf(calls)
 	if len(sent) == 0 {
 		return
 	}
-	request.Header().Set("Authorization", sent[0].Question.Authorization)
 	var shared recoveryNumber
 	for _, call := range sent {
 		switch recovery, known := call.Question.history.known(); {
@@ -107,13 +111,20 @@ func (b *batching) send(ctx context.Context, calls []*jobCall) {
 			return // A node serves only one of them.
 		}
 	}
+	if p := b.pipes.use(sent[0].Question.JobCall, shared); p != nil {
+		p.call(ctx, request.Msg, func(call int, result *reprisev1.JobCallResult) { sent[call].Answer(result) })
+		return
+	} else if len(calls) == 1 {
+		return
+	}
+	request.Header().Set("Authorization", sent[0].Question.Authorization)
 	stream, err := b.batches.ChangeJobs(ctx, request)
 	if err != nil {
 		return
 	}
 	defer stream.Close()
 	for stream.Receive() {
-		b.heard()
+		b.pipes.heard()
 		for _, result := range stream.Msg().Results {
 			if int(result.Call) < len(sent) {
 				sent[result.Call].Answer(result)

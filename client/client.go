@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -51,7 +52,10 @@ type cluster struct {
 	batchTransport *http.Transport
 	// plainTransport speaks HTTP/1.1, which costs both ends a fraction of what HTTP/2 does for each small call.
 	plainTransport *http.Transport
-	endpoints      atomic.Pointer[endpoints]
+	// openPipes has each *pipe as a key, and listening counts the sessions that follow replies.
+	openPipes sync.Map
+	listening atomic.Int32
+	endpoints atomic.Pointer[endpoints]
 	// preferred is the endpoint that last answered first.
 	preferred  atomic.Int32
 	preference atomic.Pointer[preference]
@@ -160,6 +164,9 @@ func (c *Client) API() API {
 
 // Close drops the idle connections of this client and of those that share them.
 func (c *Client) Close() {
+	for p := range c.openPipes.Range {
+		p.(*pipe).closeIfIdle(0)
+	}
 	c.transport.CloseIdleConnections()
 	c.batchTransport.CloseIdleConnections()
 	c.plainTransport.CloseIdleConnections()

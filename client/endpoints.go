@@ -35,10 +35,11 @@ func (c *cluster) newEndpoints(version uint64, urls []string) *endpoints {
 	for i, url := range urls {
 		url = strings.TrimRight(url, "/")
 		api := reprisev1connect.NewRepriseServiceClient(over(c.transport), url, options)
-		all.apis = append(all.apis, api)
-		all.plain = append(all.plain, reprisev1connect.NewRepriseServiceClient(over(c.plainTransport), url, options))
+		messages := &pipes{cluster: c, url: url, heard: func() {}}
+		all.apis = append(all.apis, piping{api, messages})
+		all.plain = append(all.plain, piping{reprisev1connect.NewRepriseServiceClient(over(c.plainTransport), url, options), messages})
 		batches := reprisev1connect.NewBatchServiceClient(over(c.batchTransport), url, options)
-		all.control = append(all.control, newBatching(api, batches, func() { all.answered.note(i) }))
+		all.control = append(all.control, newBatching(api, batches, &pipes{cluster: c, url: url, heard: func() { all.answered.note(i) }}))
 	}
 	return all
 }

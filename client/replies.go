@@ -18,6 +18,8 @@ const (
 	heartbeat, firstPatience = 200 * time.Millisecond, 600 * time.Millisecond
 	// A request lists the latestJobs that the session has written to. It needs them all only if the node goes to the logs.
 	latestJobs = 1024
+	// So many sessions listen on a connection each, which costs both ends much less for each reply. The rest share one.
+	plainStreams = 16
 )
 
 // inbox passes on each reply once.
@@ -52,6 +54,8 @@ type follower struct {
 	listsAll bool
 	next     func() int
 	patience time.Duration
+	plain    bool
+	endpoint int
 
 	// The present stream began then, with the jobs of written from one index to the other.
 	began            time.Time
@@ -70,6 +74,8 @@ func (s *Session) listen(ctx context.Context, onReply func(*reprisev1.Reply)) er
 	f := &follower{Session: s, opened: sync.OnceFunc(func() { close(listening) })}
 	s.tasks.Go(func() {
 		defer f.rest()
+		defer s.client.listening.Add(-1)
+		f.plain = s.client.listening.Add(1) <= plainStreams
 		err := subscription[reprisev1.RepliesRequest, reprisev1.RepliesResponse]{
 			method: f.open, pick: f.pick, resume: f.request, yield: f.take, endless: true,
 			patient: true, // A node ends every stream while it has no majority, and jobs may go on replying.
@@ -110,7 +116,8 @@ func (f *follower) pick() int {
 		f.preference = f.client.preference.Load().Context
 		f.next = f.client.rotation()
 	}
-	return f.next()
+	f.endpoint = f.next()
+	return f.endpoint
 }
 
 func (f *follower) request() *reprisev1.RepliesRequest {
@@ -129,6 +136,9 @@ func (f *follower) request() *reprisev1.RepliesRequest {
 func (f *follower) open(api API, ctx context.Context, r *connect.Request[reprisev1.RepliesRequest]) (*connect.ServerStreamForClient[reprisev1.RepliesResponse], error) {
 	ctx, f.leave = context.WithCancel(ctx)
 	f.began, f.silence, f.stayThrough = time.Now(), time.AfterFunc(f.patience, f.leave), 0
+	if plain := f.client.endpoints.Load().plain; f.plain {
+		api = plain[f.endpoint%len(plain)]
+	}
 	return api.Replies(ctx, r)
 }
 

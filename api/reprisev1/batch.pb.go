@@ -81,6 +81,7 @@ type JobCall struct {
 	//	*JobCall_Submit
 	//	*JobCall_Finish
 	//	*JobCall_Cancel
+	//	*JobCall_Send
 	Kind isJobCall_Kind `protobuf_oneof:"kind"`
 	// The submission's source is that one of the sources, counting from 1. With 0, it has its own.
 	Source uint32 `protobuf:"varint,4,opt,name=source,proto3" json:"source,omitempty"`
@@ -157,6 +158,15 @@ func (x *JobCall) GetCancel() *CancelRequest {
 	return nil
 }
 
+func (x *JobCall) GetSend() *SendRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*JobCall_Send); ok {
+			return x.Send
+		}
+	}
+	return nil
+}
+
 func (x *JobCall) GetSource() uint32 {
 	if x != nil {
 		return x.Source
@@ -201,11 +211,17 @@ type JobCall_Cancel struct {
 	Cancel *CancelRequest `protobuf:"bytes,3,opt,name=cancel,proto3,oneof"`
 }
 
+type JobCall_Send struct {
+	Send *SendRequest `protobuf:"bytes,8,opt,name=send,proto3,oneof"`
+}
+
 func (*JobCall_Submit) isJobCall_Kind() {}
 
 func (*JobCall_Finish) isJobCall_Kind() {}
 
 func (*JobCall_Cancel) isJobCall_Kind() {}
+
+func (*JobCall_Send) isJobCall_Kind() {}
 
 // One without results says that the node is well, and the calls are waiting their turn.
 type ChangeJobsResponse struct {
@@ -256,8 +272,9 @@ type JobCallResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The call's place in the request, counting from 0.
 	Call uint32 `protobuf:"varint,1,opt,name=call,proto3" json:"call,omitempty"`
-	// Set unless the call has failed.
-	Job *Job `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
+	// One of these is set unless the call has failed.
+	Job  *Job          `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
+	Sent *SendResponse `protobuf:"bytes,6,opt,name=sent,proto3" json:"sent,omitempty"`
 	// The failure's gRPC code, its text, and its headers, such as Retry-After-Ms.
 	Code          uint32            `protobuf:"varint,3,opt,name=code,proto3" json:"code,omitempty"`
 	Error         string            `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
@@ -310,6 +327,13 @@ func (x *JobCallResult) GetJob() *Job {
 	return nil
 }
 
+func (x *JobCallResult) GetSent() *SendResponse {
+	if x != nil {
+		return x.Sent
+	}
+	return nil
+}
+
 func (x *JobCallResult) GetCode() uint32 {
 	if x != nil {
 		return x.Code
@@ -339,21 +363,23 @@ const file_reprise_v1_batch_proto_rawDesc = "" +
 	"reprise.v1\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"X\n" +
 	"\x11ChangeJobsRequest\x12)\n" +
 	"\x05calls\x18\x01 \x03(\v2\x13.reprise.v1.JobCallR\x05calls\x12\x18\n" +
-	"\asources\x18\x02 \x03(\tR\asources\"\x9f\x02\n" +
+	"\asources\x18\x02 \x03(\tR\asources\"\xce\x02\n" +
 	"\aJobCall\x123\n" +
 	"\x06submit\x18\x01 \x01(\v2\x19.reprise.v1.SubmitRequestH\x00R\x06submit\x123\n" +
 	"\x06finish\x18\x02 \x01(\v2\x19.reprise.v1.FinishRequestH\x00R\x06finish\x123\n" +
-	"\x06cancel\x18\x03 \x01(\v2\x19.reprise.v1.CancelRequestH\x00R\x06cancel\x12\x16\n" +
+	"\x06cancel\x18\x03 \x01(\v2\x19.reprise.v1.CancelRequestH\x00R\x06cancel\x12-\n" +
+	"\x04send\x18\b \x01(\v2\x17.reprise.v1.SendRequestH\x00R\x04send\x12\x16\n" +
 	"\x06source\x18\x04 \x01(\rR\x06source\x12$\n" +
 	"\rauthorization\x18\x05 \x01(\tR\rauthorization\x12\x12\n" +
 	"\x04user\x18\x06 \x01(\tR\x04user\x12\x1b\n" +
 	"\tnew_since\x18\a \x01(\tR\bnewSinceB\x06\n" +
 	"\x04kind\"I\n" +
 	"\x12ChangeJobsResponse\x123\n" +
-	"\aresults\x18\x01 \x03(\v2\x19.reprise.v1.JobCallResultR\aresults\"\xee\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.reprise.v1.JobCallResultR\aresults\"\x9c\x02\n" +
 	"\rJobCallResult\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\rR\x04call\x12!\n" +
-	"\x03job\x18\x02 \x01(\v2\x0f.reprise.v1.JobR\x03job\x12\x12\n" +
+	"\x03job\x18\x02 \x01(\v2\x0f.reprise.v1.JobR\x03job\x12,\n" +
+	"\x04sent\x18\x06 \x01(\v2\x18.reprise.v1.SendResponseR\x04sent\x12\x12\n" +
 	"\x04code\x18\x03 \x01(\rR\x04code\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12@\n" +
 	"\aheaders\x18\x05 \x03(\v2&.reprise.v1.JobCallResult.HeadersEntryR\aheaders\x1a:\n" +
@@ -386,23 +412,27 @@ var file_reprise_v1_batch_proto_goTypes = []any{
 	(*SubmitRequest)(nil),      // 5: reprise.v1.SubmitRequest
 	(*FinishRequest)(nil),      // 6: reprise.v1.FinishRequest
 	(*CancelRequest)(nil),      // 7: reprise.v1.CancelRequest
-	(*Job)(nil),                // 8: reprise.v1.Job
+	(*SendRequest)(nil),        // 8: reprise.v1.SendRequest
+	(*Job)(nil),                // 9: reprise.v1.Job
+	(*SendResponse)(nil),       // 10: reprise.v1.SendResponse
 }
 var file_reprise_v1_batch_proto_depIdxs = []int32{
-	1, // 0: reprise.v1.ChangeJobsRequest.calls:type_name -> reprise.v1.JobCall
-	5, // 1: reprise.v1.JobCall.submit:type_name -> reprise.v1.SubmitRequest
-	6, // 2: reprise.v1.JobCall.finish:type_name -> reprise.v1.FinishRequest
-	7, // 3: reprise.v1.JobCall.cancel:type_name -> reprise.v1.CancelRequest
-	3, // 4: reprise.v1.ChangeJobsResponse.results:type_name -> reprise.v1.JobCallResult
-	8, // 5: reprise.v1.JobCallResult.job:type_name -> reprise.v1.Job
-	4, // 6: reprise.v1.JobCallResult.headers:type_name -> reprise.v1.JobCallResult.HeadersEntry
-	0, // 7: reprise.v1.BatchService.ChangeJobs:input_type -> reprise.v1.ChangeJobsRequest
-	2, // 8: reprise.v1.BatchService.ChangeJobs:output_type -> reprise.v1.ChangeJobsResponse
-	8, // [8:9] is the sub-list for method output_type
-	7, // [7:8] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1,  // 0: reprise.v1.ChangeJobsRequest.calls:type_name -> reprise.v1.JobCall
+	5,  // 1: reprise.v1.JobCall.submit:type_name -> reprise.v1.SubmitRequest
+	6,  // 2: reprise.v1.JobCall.finish:type_name -> reprise.v1.FinishRequest
+	7,  // 3: reprise.v1.JobCall.cancel:type_name -> reprise.v1.CancelRequest
+	8,  // 4: reprise.v1.JobCall.send:type_name -> reprise.v1.SendRequest
+	3,  // 5: reprise.v1.ChangeJobsResponse.results:type_name -> reprise.v1.JobCallResult
+	9,  // 6: reprise.v1.JobCallResult.job:type_name -> reprise.v1.Job
+	10, // 7: reprise.v1.JobCallResult.sent:type_name -> reprise.v1.SendResponse
+	4,  // 8: reprise.v1.JobCallResult.headers:type_name -> reprise.v1.JobCallResult.HeadersEntry
+	0,  // 9: reprise.v1.BatchService.ChangeJobs:input_type -> reprise.v1.ChangeJobsRequest
+	2,  // 10: reprise.v1.BatchService.ChangeJobs:output_type -> reprise.v1.ChangeJobsResponse
+	10, // [10:11] is the sub-list for method output_type
+	9,  // [9:10] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_batch_proto_init() }
@@ -416,6 +446,7 @@ func file_reprise_v1_batch_proto_init() {
 		(*JobCall_Submit)(nil),
 		(*JobCall_Finish)(nil),
 		(*JobCall_Cancel)(nil),
+		(*JobCall_Send)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

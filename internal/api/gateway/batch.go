@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"path"
 	"runtime/debug"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -29,84 +31,126 @@ type batches struct{ g *Gateway }
 
 // ChangeJobs makes each call on a goroutine of its own, as if it had come alone.
 func (b batches) ChangeJobs(ctx context.Context, r *connect.Request[reprisev1.ChangeJobsRequest], stream *connect.ServerStream[reprisev1.ChangeJobsResponse]) error {
-	calls := r.Msg.Calls
-	if err := firstInvalid(atMost("the number of calls", len(calls), maxBatch)); err != nil {
-		return err
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results, account := make(chan *reprisev1.JobCallResult, len(calls)), exchangeOf(ctx)
-	for i, call := range calls {
+	calls := b.newCalls(ctx)
+	if err := calls.start(r.Msg, func() {}); err != nil {
+		return err
+	}
+	return calls.answer(stream.Send, false)
+}
+
+// openCalls are those of one request or one pipe.
+type openCalls struct {
+	batches
+	ctx     context.Context
+	started uint32
+	// unanswered counts the results that are still to be sent. One that is nil only draws a response.
+	unanswered atomic.Int64
+	results    chan *reprisev1.JobCallResult
+}
+
+func (b batches) newCalls(ctx context.Context) *openCalls {
+	return &openCalls{batches: b, ctx: ctx, results: make(chan *reprisev1.JobCallResult, maxBatch)}
+}
+
+// start begins some calls. It calls ended as each one's result is queued.
+func (c *openCalls) start(req *reprisev1.ChangeJobsRequest, ended func()) error {
+	if err := firstInvalid(atMost("the number of calls", len(req.Calls), maxBatch)); err != nil {
+		return err
+	}
+	c.unanswered.Add(int64(len(req.Calls)))
+	account := exchangeOf(c.ctx)
+	for _, call := range req.Calls {
+		number := c.started
+		c.started++
 		go func() {
-			job, err := b.callAs(ctx, call, r.Msg.Sources)
+			defer ended()
+			result, err := c.callAs(c.ctx, call, req.Sources)
 			// The charge covers its sending too. Results that wait could otherwise take the room that the first needs to leave.
-			if charge := account.chargeFor(proto.Size(job)); charge > 0 && err == nil {
+			if charge := account.chargeFor(answerSize(result)); charge > 0 && err == nil {
 				err = account.Hold(charge)
 			}
-			results <- resultOf(i)(job, err)
+			if err != nil {
+				result = failedResult(err)
+			}
+			result.Call = number
+			c.queue(result)
 		}()
 	}
-	heartbeat := time.NewTicker(batchHeartbeat)
+	return nil
+}
+
+func (c *openCalls) queue(result *reprisev1.JobCallResult) {
+	select {
+	case c.results <- result:
+	case <-c.ctx.Done():
+	}
+}
+
+// answer sends results as they come: until all have, or if it is endless, until the context ends.
+func (c *openCalls) answer(send func(*reprisev1.ChangeJobsResponse) error, endless bool) (err error) {
+	heartbeat, account := time.NewTicker(batchHeartbeat), exchangeOf(c.ctx)
 	defer heartbeat.Stop()
-	for left := len(calls); left > 0; {
-		var ready []*reprisev1.JobCallResult
+	for ready := []*reprisev1.JobCallResult(nil); err == nil && (endless || c.unanswered.Load() > 0); ready = ready[:0] {
 		select {
-		case result := <-results:
+		case result := <-c.results:
 			ready = append(ready, result)
 		case <-heartbeat.C:
-			if b.g.saving.flowing() {
-				if err := stream.Send(&reprisev1.ChangeJobsResponse{}); err != nil {
-					return err
-				}
+			if c.unanswered.Load() == 0 || !c.g.saving.flowing() {
+				continue
 			}
+		case <-c.ctx.Done():
+			return c.ctx.Err()
 		}
-		for len(results) > 0 {
-			ready = append(ready, <-results)
+		for len(c.results) > 0 {
+			ready = append(ready, <-c.results)
 		}
-		left -= len(ready)
-		if err := inBatches(ready, func(some []*reprisev1.JobCallResult, _ bool) error {
-			err := stream.Send(&reprisev1.ChangeJobsResponse{Results: some})
+		c.unanswered.Add(-int64(len(ready)))
+		if ready = slices.DeleteFunc(ready, func(r *reprisev1.JobCallResult) bool { return r == nil }); len(ready) == 0 {
+			err = send(&reprisev1.ChangeJobsResponse{})
+			continue
+		}
+		err = inBatches(ready, func(some []*reprisev1.JobCallResult, _ bool) error {
+			err := send(&reprisev1.ChangeJobsResponse{Results: some})
 			for _, result := range some {
-				account.Release(account.chargeFor(proto.Size(result.Job)))
+				account.Release(account.chargeFor(answerSize(result)))
 			}
 			clear(some)
 			return err
-		}); err != nil {
-			return err
-		}
+		})
 	}
-	return nil
+	return err
+}
+
+func answerSize(result *reprisev1.JobCallResult) int {
+	return proto.Size(result.GetJob()) + proto.Size(result.GetSent())
 }
 
 // prepaid returns how many bytes of a response were charged for as its results came.
 func prepaid(response *reprisev1.ChangeJobsResponse) (bytes int) {
 	for _, result := range response.Results {
-		if size := proto.Size(result.Job); size >= smallAnswer {
+		if size := answerSize(result); size >= smallAnswer {
 			bytes += size
 		}
 	}
 	return bytes
 }
 
-func resultOf(call int) func(*reprisev1.Job, error) *reprisev1.JobCallResult {
-	return func(job *reprisev1.Job, err error) *reprisev1.JobCallResult {
-		if err == nil {
-			return &reprisev1.JobCallResult{Call: uint32(call), Job: job}
-		}
-		failure, coded := errors.AsType[*connect.Error](err)
-		if !coded {
-			failure = connect.NewError(connect.CodeUnavailable, err)
-		}
-		result := &reprisev1.JobCallResult{Call: uint32(call), Code: uint32(failure.Code()), Error: failure.Message(), Headers: map[string]string{}}
-		for name := range failure.Meta() {
-			result.Headers[name] = failure.Meta().Get(name)
-		}
-		return result
+func failedResult(err error) *reprisev1.JobCallResult {
+	failure, coded := errors.AsType[*connect.Error](err)
+	if !coded {
+		failure = connect.NewError(connect.CodeUnavailable, err)
 	}
+	result := &reprisev1.JobCallResult{Code: uint32(failure.Code()), Error: failure.Message(), Headers: map[string]string{}}
+	for name := range failure.Meta() {
+		result.Headers[name] = failure.Meta().Get(name)
+	}
+	return result
 }
 
 // callAs does for a call what the layers around the API's handlers do for a request.
-func (b batches) callAs(ctx context.Context, call *reprisev1.JobCall, sources []string) (job *reprisev1.Job, err error) {
+func (b batches) callAs(ctx context.Context, call *reprisev1.JobCall, sources []string) (_ *reprisev1.JobCallResult, err error) {
 	g := b.g
 	if call.Authorization != "" {
 		header := http.Header{"Authorization": {call.Authorization}}
@@ -127,7 +171,7 @@ func (b batches) callAs(ctx context.Context, call *reprisev1.JobCall, sources []
 	}
 	caller, procedure, began := access.CallerOf(ctx), procedureOf(call), time.Now()
 	if procedure == "" {
-		return nil, invalid("the call is empty; set one of submit, finish and cancel")
+		return nil, invalid("the call is empty; set one of submit, finish, cancel and send")
 	}
 	if err := g.door.hold(caller, openRequests, 1); err != nil {
 		return nil, err
@@ -151,6 +195,8 @@ func procedureOf(call *reprisev1.JobCall) string {
 	switch call.Kind.(type) {
 	case *reprisev1.JobCall_Submit:
 		return reprisev1connect.RepriseServiceSubmitProcedure
+	case *reprisev1.JobCall_Send:
+		return reprisev1connect.RepriseServiceSendProcedure
 	case *reprisev1.JobCall_Finish:
 		return reprisev1connect.RepriseServiceFinishProcedure
 	case *reprisev1.JobCall_Cancel:
@@ -159,7 +205,7 @@ func procedureOf(call *reprisev1.JobCall) string {
 	return ""
 }
 
-func (b batches) call(ctx context.Context, call *reprisev1.JobCall, sources []string) (_ *reprisev1.Job, err error) {
+func (b batches) call(ctx context.Context, call *reprisev1.JobCall, sources []string) (_ *reprisev1.JobCallResult, err error) {
 	// The HTTP server does this for a call that comes alone.
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -167,6 +213,13 @@ func (b batches) call(ctx context.Context, call *reprisev1.JobCall, sources []st
 			err = refuse(connect.CodeInternal, "this call has met a bug; the node's log has the details")
 		}
 	}()
+	if send := call.GetSend(); send != nil {
+		response, err := b.g.Send(ctx, connect.NewRequest(send))
+		if err != nil {
+			return nil, err
+		}
+		return &reprisev1.JobCallResult{Sent: response.Msg}, nil
+	}
 	if finish := call.GetFinish(); finish != nil {
 		return jobIn(b.g.Finish(ctx, connect.NewRequest(finish)))
 	} else if cancel := call.GetCancel(); cancel != nil {
@@ -189,9 +242,9 @@ func jobIn[T any, P interface {
 	*T
 	GetJob() *reprisev1.Job
 }](response *connect.Response[T], err error,
-) (*reprisev1.Job, error) {
+) (*reprisev1.JobCallResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	return P(response.Msg).GetJob(), nil
+	return &reprisev1.JobCallResult{Job: P(response.Msg).GetJob()}, nil
 }

@@ -20,14 +20,18 @@ type codec struct {
 	turns     chan struct{}
 }
 
-func codecs() []connect.HandlerOption {
-	turns := make(chan struct{}, 2)
+func newBinaryCodec() codec {
+	return codec{"proto", proto.Marshal, proto.Unmarshal, make(chan struct{}, 2)}
+}
+
+func codecs(binary codec) []connect.HandlerOption {
+	turns := binary.turns
 	// Unlike Connect's default, this refuses an unknown field, which in JSON is usually a typing error.
 	fromJSON := func(data []byte, msg proto.Message) error {
 		return protojson.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), msg)
 	}
 	return []connect.HandlerOption{
-		connect.WithCodec(codec{"proto", proto.Marshal, proto.Unmarshal, turns}),
+		connect.WithCodec(binary),
 		connect.WithCodec(codec{"json", protojson.Marshal, fromJSON, turns}),
 		connect.WithCodec(codec{"json; charset=utf-8", protojson.Marshal, fromJSON, turns}),
 	}

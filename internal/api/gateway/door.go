@@ -217,15 +217,21 @@ func pastRate(caller access.Caller, f flow, wait time.Duration) error {
 
 // refuseUnread turns away the messages of a researcher who has just been refused. Decoding them only to refuse them was most of a flood's cost.
 func (d *door) refuseUnread(caller access.Caller, r *http.Request) error {
-	if caller.Operator || r.URL.Path != reprisev1connect.RepriseServiceSendProcedure {
+	if r.URL.Path != reprisev1connect.RepriseServiceSendProcedure {
 		return nil
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if wait := time.Until(d.allowanceOf(caller).refusedUntil); wait > 0 {
+	} else if wait := d.refusedFor(caller); wait > 0 {
 		return pastRate(caller, messages, wait)
 	}
 	return nil
+}
+
+func (d *door) refusedFor(caller access.Caller) time.Duration {
+	if caller.Operator {
+		return 0
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return time.Until(d.allowanceOf(caller).refusedUntil)
 }
 
 // guard counts each request, and its body as it is read.

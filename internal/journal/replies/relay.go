@@ -94,7 +94,7 @@ func (r *Relay) Receive(from actor.Addr, msg any) {
 			r.tick(from, of)
 		}
 	case *meshpb.Listen:
-		if from.Node.Role() == model.Journal || from.Node.Role() == model.Agent && from.Port == actor.PortMain {
+		if from.Node.Role() == model.Journal || from.Node.Role() == model.Agent {
 			r.listen(from, m)
 		}
 	case *meshpb.RepliesTaken:

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -29,7 +30,12 @@ func (w *world) scheduleTwins() {
 func (w *world) replaceAgent(provider int, delay, cut time.Duration) {
 	n := w.agents[provider]
 	first, until := actor.Addr{Node: n.ID(), Port: actor.PortMain}, w.net.Now()+cut
-	w.tamper = append(w.tamper, func(from, to actor.Addr, _ any) bool { return from != first && to != first || w.net.Now() >= until })
+	w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
+		if _, unasked := msg.(*meshpb.Commands); unasked && to == first { // Two real processes both have that address.
+			w.net.Node(from.Node).Post(actor.Addr{Node: n.ID(), Port: twinPort}, msg)
+		}
+		return from != first && to != first || w.net.Now() >= until
+	})
 	w.net.After(delay, func() {
 		w.result.Coverage.Faults++
 		w.log.Info("fault", "at", w.net.Now(), "kind", "second agent", "node", n.ID(), "cut until", until)

@@ -54,6 +54,10 @@ func TestJobsArePrivateUntilShared(t *testing.T) {
 	refused(t, denied, bob, client.API.ListTokens, &reprisev1.ListTokensRequest{})
 	refused(t, denied, bob, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{})
 	refused(t, denied, bob, client.API.SetQuota, &reprisev1.SetQuotaRequest{})
+	refused(t, denied, bob, client.API.SetShare, &reprisev1.SetShareRequest{})
+	if _, err := bob.TryShares(t.Context(), &reprisev1.TrySharesRequest{}, nil); connect.CodeOf(err) != denied {
+		t.Errorf("a researcher tries shares: %v", err)
+	}
 	refused(t, denied, bob, client.API.SetMaintenance, &reprisev1.SetMaintenanceRequest{})
 	refused(t, denied, bob, client.API.ControlDevice, &reprisev1.ControlDeviceRequest{})
 	refused(t, denied, bob, client.API.Checkpoint, &reprisev1.CheckpointRequest{})

@@ -28,6 +28,7 @@ func TestEveryControlInputNamesWhoSentItAndForWhom(t *testing.T) {
 	forAda := &reprisev1.Author{User: "olga", Operator: true, TokenId: token.Info.Id, ActingFor: "ada"}
 
 	call(t, olga, client.API.SetQuota, &reprisev1.SetQuotaRequest{Quota: &reprisev1.Quota{Project: "p"}, Remove: true})
+	call(t, olga, client.API.SetShare, &reprisev1.SetShareRequest{Name: "p", Share: new(2.0)})
 	call(t, olga, client.API.SetMaintenance, &reprisev1.SetMaintenanceRequest{RequestId: "m", Device: "alpha"})
 	call(t, olga, client.API.ControlDevice, setting(0.1, ""))
 	call(t, olga, client.API.ChangeTopology, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Claim{
@@ -71,7 +72,7 @@ func TestEveryControlInputNamesWhoSentItAndForWhom(t *testing.T) {
 	}
 	want := map[protoreflect.Name]*reprisev1.Author{
 		"submit": forAda, "cancel": byOlga, "finish": byAda, "share": byAda, "grant_token": byOlga, "revoke_token": byOlga, "quota": byOlga, "maintenance": byOlga,
-		"change_topology": byOlga, "control_device": byOlga,
+		"change_topology": byOlga, "control_device": byOlga, "allotment": byOlga,
 	}
 	kinds := new(journalpb.Control).ProtoReflect().Descriptor().Oneofs().ByName("kind").Fields()
 	for i := range kinds.Len() {

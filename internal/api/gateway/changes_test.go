@@ -40,6 +40,12 @@ func TestASlowAttemptUndoesNoLaterChange(t *testing.T) {
 	})
 	call(t, c.operator, client.API.SetQuota, quota(time.Minute))
 	call(t, c.operator, client.API.SetMaintenance, &reprisev1.SetMaintenanceRequest{RequestId: "m", Device: "alpha"})
+	lateShare := callWithSlowAttempt(t, c.operator, client.API.SetShare, &reprisev1.SetShareRequest{Name: "p", Share: new(2.0)})
+	call(t, c.operator, client.API.SetShare, &reprisev1.SetShareRequest{Name: "p", Share: new(3.0), Stated: durationpb.New(time.Hour)})
+	lateShare()
+	if s := call(t, c.operator, client.API.ListShares, &reprisev1.ListSharesRequest{}).Shares[0]; s.Use.Share != 3 || s.Stated.AsDuration() != time.Hour {
+		t.Errorf("the share is %v", s)
+	}
 	lateQuota()
 	lateMaintenance()
 	if usage := call(t, c.operator, client.API.ListUsage, &reprisev1.ListUsageRequest{}).Usage; usage[0].Quota.Allowance.AsDuration() != time.Minute {

@@ -48,10 +48,13 @@ type openCalls struct {
 	// unanswered counts the results that are still to be sent. One that is nil only draws a response.
 	unanswered atomic.Int64
 	results    chan *reprisev1.JobCallResult
+	// idle goroutines wait for work, since a new one spends more on growing its stack than on most calls.
+	work chan func()
+	idle atomic.Int32
 }
 
 func (b batches) newCalls(ctx context.Context) *openCalls {
-	return &openCalls{batches: b, ctx: ctx, results: make(chan *reprisev1.JobCallResult, maxBatch)}
+	return &openCalls{batches: b, ctx: ctx, results: make(chan *reprisev1.JobCallResult, maxBatch), work: make(chan func())}
 }
 
 // start begins some calls. It calls ended as each one's result is queued.
@@ -64,7 +67,7 @@ func (c *openCalls) start(req *reprisev1.ChangeJobsRequest, ended func()) error 
 	for _, call := range req.Calls {
 		number := c.started
 		c.started++
-		go func() {
+		c.spawn(func() {
 			defer ended()
 			result, err := c.callAs(c.ctx, call, req.Sources)
 			// The charge covers its sending too. Results that wait could otherwise take the room that the first needs to leave.
@@ -76,9 +79,30 @@ func (c *openCalls) start(req *reprisev1.ChangeJobsRequest, ended func()) error 
 			}
 			result.Call = number
 			c.queue(result)
-		}()
+		})
 	}
 	return nil
+}
+
+func (c *openCalls) spawn(call func()) {
+	select {
+	case c.work <- call:
+	default:
+		go c.labour(call)
+	}
+}
+
+func (c *openCalls) labour(call func()) {
+	const mostIdle = 16
+	defer c.idle.Add(-1)
+	for call(); c.idle.Add(1) <= mostIdle; call() {
+		select {
+		case call = <-c.work:
+			c.idle.Add(-1)
+		case <-c.ctx.Done():
+			return
+		}
+	}
 }
 
 func (c *openCalls) queue(result *reprisev1.JobCallResult) {

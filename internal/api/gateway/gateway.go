@@ -81,6 +81,8 @@ type Gateway struct {
 	heard    *heardJobs
 	laneNews laneNews
 	scripts  *scriptStates
+	// unfit, if set, reports whether new requests are refused or held, as this node's history may not be the cluster's.
+	unfit func() bool
 	// begun is the latest epoch that a lane or the grid is known to have begun.
 	begun highest
 

@@ -52,6 +52,7 @@ type growthGuard struct {
 func (g *Gateway) Witness(record *identity.Record, unfit func() error) (stop func()) {
 	guard := &growthGuard{Gateway: g, record: record, unfit: unfit}
 	g.lineage = record.Lineage
+	g.unfit = func() bool { return record.Outnumbered() != nil || unfit() != nil || guard.inDoubt() }
 	record.Listen(func(from model.NodeID, growth *journalpb.Growth) {
 		if (g.removed == nil || !g.removed(from)) && guard.genuine(growth) {
 			guard.hear(growth)

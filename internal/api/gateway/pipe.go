@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net/http"
 	"sync"
@@ -44,7 +45,7 @@ func (p pipeHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	reader.Go(func() {
 		defer cancel()
 		// Requests are counted one by one, since the body has no end.
-		for body := bufio.NewReader(r.Body.(*countedBody).ReadCloser); p.g.sameLineage(http.Header{}, r) == nil && p.take(body, calls) == nil; {
+		for body := bufio.NewReader(r.Body.(*countedBody).ReadCloser); p.take(body, calls) == nil; {
 			if wait := p.g.door.refusedFor(access.CallerOf(ctx)); wait > 0 {
 				history.Sleep(ctx, wait)
 			}
@@ -87,6 +88,8 @@ func (p pipeHandler) take(body *bufio.Reader, calls *openCalls) error {
 		return err
 	} else if err := p.codec.Unmarshal(data, request); err != nil {
 		return err
+	} else if p.g.unfit != nil && p.g.unfit() {
+		return errors.New("this node takes no new requests")
 	} else if len(request.Calls) > maxBatch {
 		return invalid("a request has %d calls", len(request.Calls))
 	} else if err := door.hold(caller, requestBytes, len(request.Calls)*callBytes); err != nil {

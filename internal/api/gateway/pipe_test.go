@@ -70,6 +70,17 @@ func TestABadRequestEndsItsPipeAndHoldsNothing(t *testing.T) {
 	}
 }
 
+func TestAPipeTakesNoCallOnceItsNodeIsUnfit(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.gateways[0].unfit = func() bool { return true }
+	requests, responses := c.openPipe(c.operator)
+	must(protodelim.MarshalTo(requests, &reprisev1.ChangeJobsRequest{Calls: []*reprisev1.JobCall{{Kind: &reprisev1.JobCall_Send{Send: message(1, 1)}}}}))
+	if _, err := responses.ReadByte(); err == nil {
+		t.Error("the call was answered")
+	}
+}
+
 func TestABusySessionUsesAPipeAndLosesNothingWithItsNode(t *testing.T) {
 	t.Parallel()
 	const messages = 300

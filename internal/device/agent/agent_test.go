@@ -257,7 +257,7 @@ func TestOversizedResultBecomesAnError(t *testing.T) {
 
 func TestRepliesAndControlReachTheDriver(t *testing.T) {
 	w := newWorld(t, 1)
-	w.post(&meshpb.Replies{To: 1, Packed: replies.Pack(nil, &meshpb.Output{Cell: uint64(holder), Epoch: 1, Number: 7, Tag: 7})})
+	w.post(&meshpb.Replies{To: 1, Packed: replies.Pack(&meshpb.Output{Cell: uint64(holder), Epoch: 1, Number: 7, Tag: 7})})
 	melt := func(replaces string) *meshpb.DeviceControlled {
 		request := &reprisev1.ControlDeviceRequest{Action: "melt", Replaces: replaces}
 		answer, _ := w.journal.Call(agentAddr, &meshpb.ControlDevice{Request: request}, time.Second).(*meshpb.DeviceControlled)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
 const (
@@ -38,7 +37,7 @@ type batch struct {
 
 func (l *log) end() uint64 { return l.first + uint64(len(l.batches)) }
 
-func (l *log) add(agent model.NodeID, reply *meshpb.Output, now time.Duration) {
+func (l *log) add(agent model.NodeID, packed []byte, epoch model.Epoch, now time.Duration) {
 	at := slices.IndexFunc(l.open, func(b batch) bool { return b.agent == agent })
 	if at < 0 {
 		at, l.open = len(l.open), append(l.open, batch{agent: agent, at: now})
@@ -46,7 +45,7 @@ func (l *log) add(agent model.NodeID, reply *meshpb.Output, now time.Duration) {
 	b := &l.open[at]
 	// A program may make up any number of agents, which must not lengthen the search above.
 	const maxOpen = 64
-	if b.packed, b.latest = Pack(b.packed, reply), max(b.latest, model.Epoch(reply.Epoch)); len(b.packed) >= batchBytes || len(l.open) >= maxOpen {
+	if b.packed, b.latest = append(b.packed, packed...), max(b.latest, epoch); len(b.packed) >= batchBytes || len(l.open) >= maxOpen {
 		l.close()
 	}
 }

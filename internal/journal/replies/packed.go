@@ -42,8 +42,8 @@ type Reply struct {
 	Body    []byte
 }
 
-// Pack appends a cell's reply.
-func Pack(packed []byte, out *meshpb.Output) []byte {
+// Pack returns a cell's reply as its copies vouch for it, and as it travels from then on.
+func Pack(out *meshpb.Output) []byte {
 	r := Reply{Address: out.Address, Cell: model.CellID(out.Cell), Epoch: model.Epoch(out.Epoch), Number: out.Number, Tag: out.Tag}
 	switch out.Payload.GetValue().(type) {
 	case *reprisev1.Payload_Raw:
@@ -54,6 +54,8 @@ func Pack(packed []byte, out *meshpb.Output) []byte {
 	if out.Doubtful {
 		r.Flags |= Doubtful
 	}
+	const usualHead = 32
+	packed := make([]byte, 0, usualHead+sizeOf(out.Payload))
 	return append(append(r.appendHead(packed, sizeOf(out.Payload)), out.Payload.GetRaw()...), out.Payload.GetJson()...)
 }
 

@@ -27,10 +27,10 @@ type Progress struct {
 	Lanes int
 }
 
-// Passed goes from a leader to its node's relay, with the replies that have passed its gate, and ten times a second as a Tick.
+// Passed goes from a leader to its node's relay, with the packed replies that have passed its gate, and ten times a second as a Tick.
 type Passed struct {
 	Progress
-	Replies []*meshpb.Output
+	Replies [][]byte
 	Tick    bool
 }
 
@@ -130,13 +130,17 @@ func newFeed(l *listener, of *reign) *feed {
 	return &feed{listener: l, reign: of, spare: spareBytes, awaited: true}
 }
 
-func (of *reign) add(replies []*meshpb.Output, now time.Duration) {
-	for _, reply := range replies {
+func (of *reign) add(replies [][]byte, now time.Duration) {
+	var reply Reply
+	for _, packed := range replies {
+		if reply.read(packed) != len(packed) {
+			continue // It would garble those behind it.
+		}
 		agent := AgentAt(reply.Address)
 		if agent != 0 {
-			of.toAgents.add(agent, reply, now)
+			of.toAgents.add(agent, packed, reply.Epoch, now)
 		} else {
-			of.toSessions.add(0, reply, now)
+			of.toSessions.add(0, packed, reply.Epoch, now)
 		}
 		for _, f := range of.feeds {
 			f.awaited = f.awaited || f.listener.addr.Node == agent || agent == 0 && f.listener.awaits[model.Mailbox(reply.Address)]

@@ -83,9 +83,9 @@ func (s *scenario) turnOfRelay() {
 	passed := Passed{Tick: s.epoch%stepsPerTick == 0}
 	for ; s.progress.Through < s.epoch; s.progress.Through++ {
 		n := uint64(s.progress.Through + 1)
-		passed.Replies = append(passed.Replies, &meshpb.Output{
+		passed.Replies = append(passed.Replies, Pack(&meshpb.Output{
 			Address: s.address, Cell: 1, Epoch: n, Number: n, Tag: -int64(n), Payload: &reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: s.payload}},
-		})
+		}))
 	}
 	passed.Progress = s.progress
 	s.relay.Receive(actor.Addr{}, passed)

@@ -46,9 +46,7 @@ func (w *world) noteOutputs(msg any) {
 // notePassed keeps what a gate gives its relay, which includes the replies that nobody listens for.
 func (w *world) notePassed(msg any) {
 	passed, _ := msg.(replies.Passed)
-	for _, out := range passed.Replies {
-		w.outputs = append(w.outputs, proto.CloneOf(out))
-	}
+	w.noteOutputs(&meshpb.Replies{Packed: slices.Concat(passed.Replies...)})
 }
 
 // checkOutputs demands that all that left the cluster follows from the journal.

@@ -22,7 +22,7 @@ func (t *tally) Release(bytes int)    { *t -= tally(bytes) }
 // add brings a lane's one reply of an epoch.
 func (t *Tail) add(lane uint32, epoch, address uint64, size int) {
 	out := &meshpb.Output{Address: address, Epoch: epoch, Payload: &reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: make([]byte, size)}}}
-	t.Add(&meshpb.Replies{Lane: lane}, replies.Step{Packed: slices.Clip(replies.Pack(nil, out)), Through: model.Epoch(epoch)})
+	t.Add(&meshpb.Replies{Lane: lane}, replies.Step{Packed: slices.Clip(replies.Pack(out)), Through: model.Epoch(epoch)})
 }
 
 // drain takes replies one by one, and fails the test if a cursor has passed one that comes later.

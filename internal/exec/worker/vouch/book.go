@@ -78,7 +78,7 @@ func (b *Book) AddReply(reply *meshpb.Output) {
 		return
 	}
 	o := output{epoch: model.Epoch(reply.Epoch), assurance: gate.Assurance(reply), weight: replies.Size(reply)}
-	o.reply = model.Marshal(reply)
+	o.reply = replies.Pack(reply)
 	o.mark = gate.Mark(o.reply)
 	b.replyBytes += markBytes + len(o.reply)
 	b.add(gate.StreamID{Cell: model.CellID(reply.Cell), Channel: gate.Replies}, reply.Number, o)

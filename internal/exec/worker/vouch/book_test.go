@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
+	"github.com/reprise-grid/reprise/internal/journal/replies"
 )
 
 // The cell sends one crossing and one reply in each of so many epochs.
@@ -121,12 +122,12 @@ func (t *trial) turnOfLeader() {
 	}
 	passed := t.gate.Drain()
 	t.offered = append(t.offered, passed.Crossings...)
-	for _, reply := range passed.Replies {
-		if reply.Epoch > epochs || !proto.Equal(reply, replyOf(model.Epoch(reply.Epoch))) {
+	for reply := range replies.All(slices.Concat(passed.Replies...)) {
+		if reply.Flags &^= replies.Doubtful; reply.Epoch > epochs || !slices.Equal(reply.Append(nil), replies.Pack(replyOf(reply.Epoch))) {
 			t.wrong = fmt.Errorf("a wrong reply has passed: %v", reply)
 			return
 		}
-		t.relayed = append(t.relayed, model.Epoch(reply.Epoch))
+		t.relayed = append(t.relayed, reply.Epoch)
 	}
 	for ; len(t.offered) > 0 && !t.fault(2); t.offered = t.offered[1:] {
 		var in model.Input

@@ -75,8 +75,9 @@ type sentCrossing struct {
 type Effects struct {
 	// Crossings are packed inputs.
 	Crossings [][]byte
-	Replies   []*meshpb.Output
-	Commands  []*meshpb.Command
+	// Replies are packed too, one in each.
+	Replies  [][]byte
+	Commands []*meshpb.Command
 }
 
 // New returns the gate of a term that begins with the lane's replies delivered through an epoch.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/replies"
 )
 
 const term = 7
@@ -76,12 +77,12 @@ func TestOnlyWhatTwoWorkersVouchForPassesAndInOrder(t *testing.T) {
 func TestAReplyPromisesNoMoreThanBothVotersDo(t *testing.T) {
 	reply := func(out *meshpb.Output) *meshpb.Run {
 		assurance := Assurance(out)
-		return with(runOf(1, string(model.Marshal(out))), func(r *meshpb.Run) { r.Channel, r.Assurances = Replies, []uint64{assurance} })
+		return with(runOf(1, string(replies.Pack(out))), func(r *meshpb.Run) { r.Channel, r.Assurances = Replies, []uint64{assurance} })
 	}
 	own := model.OwnAddress(session, 0, 1)
 	for _, doubtful := range []bool{false, true} {
 		out := tell(New(term, 0), word{1, reply(&meshpb.Output{Address: own})}, word{2, reply(&meshpb.Output{Address: own, Doubtful: doubtful})})
-		if len(out.Replies) != 1 || out.Replies[0].Doubtful != doubtful {
+		if len(out.Replies) != 1 || string(out.Replies[0]) != string(replies.Pack(&meshpb.Output{Address: own, Doubtful: doubtful})) {
 			t.Errorf("with one copy in doubt (%t), got %v", doubtful, out.Replies)
 		}
 	}

@@ -3,10 +3,9 @@ package gate
 import (
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/replies"
 )
 
 // A copy that has said nothing through silentCalls of Abandon is not waited for, nor are two whose replies have stood still through stillCalls.
@@ -15,18 +14,21 @@ const silentCalls, stillCalls = 20, 50
 // Assurance removes from a reply what its copy has added, and returns it as a number, of which a lower one promises less.
 // Sound copies that began at different checkpoints differ in it, so the gate passes on only as much as both voters assure.
 func Assurance(reply *meshpb.Output) uint64 {
-	sure := model.IsOwnAddress(reply.Address) && !reply.Doubtful
-	if reply.Doubtful = false; sure {
-		return 1
+	doubtful := reply.Doubtful
+	if reply.Doubtful = false; doubtful {
+		return 0
 	}
-	return 0
+	return 1
 }
 
 func (g *Gate) passReply(body []byte, assurance uint64) {
-	if reply := new(meshpb.Output); proto.Unmarshal(body, reply) == nil {
-		reply.Doubtful = model.IsOwnAddress(reply.Address) && assurance == 0
-		g.out.Replies = append(g.out.Replies, reply)
+	if assurance == 0 {
+		for reply := range replies.All(body) {
+			reply.Flags |= replies.Doubtful
+			body = reply.Append(nil)
+		}
 	}
+	g.out.Replies = append(g.out.Replies, body)
 }
 
 // delivery is how far one shard's replies have come.

@@ -62,7 +62,7 @@ func (e *exposure) addQueueContacts(reads, writes []contact, records []*reprisev
 		}
 	}
 	for id, q := range e.queued {
-		reads = append(reads, contact{id, shareChannel(e.projects[id])})
+		reads, writes = append(reads, contact{id, shareChannel(e.projects[id])}), append(writes, contact{id, shareChannel(e.owners[id])})
 		for _, c := range q.wants {
 			reads = append(reads, contact{id, c})
 			write(id, c)
@@ -77,7 +77,7 @@ func (e *exposure) addQueueContacts(reads, writes []contact, records []*reprisev
 		for _, name := range append([]string{e.projects[id], e.owners[id]}, e.payers[id]...) {
 			writes = append(writes, contact{id, shareChannel(name)})
 		}
-		// Use decides between a booking and a queued request, and a researcher's stated times have one bound.
+		// Use decides between a booking and a queued request, and a researcher's stated times and lines have one bound each.
 		if wanted[deviceChannel(event.Device)] || event.Device == "" && len(wanted) > 0 {
 			reads = append(reads, contact{id, shareChannel(e.projects[id])})
 		}

@@ -296,12 +296,15 @@ func (c *Cell) moved(m *journalpb.Moved) {
 	if r == nil || r.state != granted {
 		return
 	}
-	wasNear := c.near(r)
+	wasNear, due := c.near(r), model.Time(m.End)
+	if r.at < r.window.end { // An outcome has come before this word, and the timer watches for a pause.
+		due = min(due, r.at)
+	}
 	if r.window.start, r.window.end = model.Time(m.Start), model.Time(m.End); !wasNear {
 		c.refillFlight(r, 0)
 	}
 	c.logReservation(reprisev1.ReservationEvent_KIND_MOVED, r, noReason, 0)
-	c.timers.set(r, max(r.window.end, c.now))
+	c.timers.set(r, max(due, c.now))
 }
 
 func (c *Cell) answerBooking(r *reservation, reason reprisev1.Reason) {

@@ -1,12 +1,14 @@
 package grid
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -23,7 +25,9 @@ func (g *Grid) setAllotment(a *journalpb.Allotment, _ uint64) reprisev1.Reason {
 	if inRange := a.Share == 0 || a.Share >= MinShare && a.Share <= MaxShare; !inRange || a.Name == "" || len(a.Name) > maxName || a.Stated < 0 {
 		return reprisev1.Reason_REASON_MALFORMED
 	}
-	if g.allotments.Set(a.Name, a); a.Share == 0 && a.Stated == 0 {
+	last, _ := g.allotments.Get(a.Name)
+	a = &journalpb.Allotment{Name: a.Name, Share: cmp.Or(a.Share, last.GetShare(), 1), Stated: cmp.Or(a.Stated, last.GetStated(), int64(DefaultStated))}
+	if g.allotments.Set(a.Name, a); a.Share == 1 && model.Time(a.Stated) == DefaultStated {
 		g.allotments.Delete(a.Name)
 	}
 	g.order.SetShare(a.Name, a.Share)

@@ -38,6 +38,8 @@ func describeAct(control *journalpb.Control) (name, subject string) {
 		return "revoke_token", "token " + kind.RevokeToken
 	case *journalpb.Control_Quota:
 		return "quota", "project " + kind.Quota.Project
+	case *journalpb.Control_Allotment:
+		return "allotment", kind.Allotment.Name
 	case *journalpb.Control_Maintenance:
 		return "maintenance", "window " + kind.Maintenance.RequestId + " of " + kind.Maintenance.Device
 	case *journalpb.Control_ChangeTopology:

@@ -11,8 +11,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-// maxLines is how many different sets of devices one researcher may wait for. It is part of the semantics.
-const maxLines = 2048
 
 // line holds the requests in the queue that want the same. Like all of the queue, it is blind state.
 type line struct {

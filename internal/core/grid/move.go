@@ -23,7 +23,7 @@ const (
 	// nimbleGain is how much sooner a window must start, to move without an offer although it is not movable.
 	nimbleGain = model.Time(200 * time.Millisecond)
 	// hearing is the least time from a move to the window's new end. An agent that hears later than that never opens the window.
-	hearing = model.Time(110 * time.Millisecond)
+	hearing = model.Time(250*time.Millisecond) + Handover
 )
 
 // borrow lets the part's movable windows move into spare time.

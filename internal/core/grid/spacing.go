@@ -19,8 +19,8 @@ const (
 	firstMinute = model.Time(time.Minute)
 	// gapSlack lets a turn as long as the window fit its gap, though an epoch is late.
 	gapSlack = model.Time(time.Second)
-	// defaultStated is how much an owner may hold at stated times, unless an allotment says otherwise.
-	defaultStated = model.Time(24 * time.Hour)
+	// DefaultStated is how much an owner may hold at stated times, unless an allotment says otherwise.
+	DefaultStated = model.Time(24 * time.Hour)
 )
 
 // kind is how a window was asked for. The numbers are stored.
@@ -119,5 +119,5 @@ func (g *Grid) mayHold(r *reservation, more model.Time) bool {
 		return true
 	}
 	allotment, _ := g.allotments.Get(r.part.job.info.Owner)
-	return r.part.job.account.stated+more <= cmp.Or(model.Time(allotment.GetStated()), defaultStated)
+	return r.part.job.account.stated+more <= cmp.Or(model.Time(allotment.GetStated()), DefaultStated)
 }

@@ -10,6 +10,14 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
+// These values are part of the semantics.
+const (
+	// A researcher may wait in spareLines more lines than there are devices. Each change of their use reorders all of those.
+	spareLines = 128
+	// Counting what is ahead costs several times as much as the rest of joining, so it is logged only for a part's first fewWaiters.
+	fewWaiters = 16
+)
+
 // waiter is a request in the queue, for one device or for several at once.
 type waiter struct {
 	queue.Request
@@ -70,7 +78,9 @@ func (g *Grid) enqueue(in *input, p *part, books []*journalpb.Book) {
 	event := g.rankedEvent(reprisev1.QueueEvent_KIND_JOINED, w)
 	event.Wants, event.Length, event.AtLeast = wantsOf(books), int64(w.Length), int64(w.Least)
 	event.Priority, event.Deadline, event.Since = w.Priority, int64(w.Deadline), int64(w.Since)
-	event.Ahead, _ = g.ahead(w)
+	if p.waiters.Len() <= fewWaiters {
+		event.Ahead, _ = g.ahead(w)
+	}
 	g.recordQueue(p, event)
 }
 
@@ -85,7 +95,7 @@ func (g *Grid) checkWaiter(p *part, books []*journalpb.Book, l *line) reprisev1.
 	switch g.choosePayer(j); {
 	case l.Len() == 0 && !l.servable():
 		return reprisev1.Reason_REASON_NO_SUCH_DEVICE
-	case l.Len() == 0 && g.userOf(j).Lines() >= maxLines, !g.findRoom(j.id, j.account, priceOfWaiter(books)):
+	case l.Len() == 0 && g.userOf(j).Lines() >= spareLines+len(g.offeredDevices()), !g.findRoom(j.id, j.account, priceOfWaiter(books)):
 		return reprisev1.Reason_REASON_LIMIT
 	}
 	return accepted

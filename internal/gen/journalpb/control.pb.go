@@ -1605,7 +1605,7 @@ func (x *Quota) GetPeriod() int64 {
 	return 0
 }
 
-// What an operator allows the project or the researcher of some name. It replaces the last for that name, and 0 stands for a default.
+// What an operator allows the project or the researcher of some name. A field that is 0 keeps its last value.
 type Allotment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`

@@ -139,7 +139,9 @@ func (s *markerSources) receive(from actor.Addr, m *meshpb.Markers) {
 			h.entries[at] = entry
 		}
 	}
-	s.takeMarkers()
+	if s.agreed(s.log.Quorum(model.ControlLane)) != nil {
+		s.writer.Ride(s.takeMarkers)
+	}
 }
 
 func (s *markerSources) takeMarkers() {

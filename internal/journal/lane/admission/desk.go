@@ -271,6 +271,6 @@ func (d *Desk) admit(from actor.Addr, offer *meshpb.Offer, queue queue) (rest []
 	if d.log.Lane == model.ControlLane {
 		epoch++
 	}
-	d.writer.AnswerOnCommit(from, &meshpb.OfferReply{Id: offer.Id, Epoch: uint64(epoch), Repeated: repeated, Gap: int64(d.writer.OfferGap(from.Node))})
+	d.writer.AnswerOnCommit(from, &meshpb.OfferReply{Id: offer.Id, Epoch: uint64(epoch), Repeated: repeated, Gap: int64(d.writer.OfferGap(from))})
 	return nil
 }

@@ -16,6 +16,7 @@ type stream struct {
 	passed, stamped uint64
 	// ballots are for numbers after passed, in order.
 	ballots []*ballot
+	spare   *ballot
 	floors  []floor
 	// epoch is the latest of any output.
 	epoch model.Epoch
@@ -53,7 +54,11 @@ func (s *stream) drop(n int) (freed int) {
 	for _, b := range s.ballots[:n] {
 		freed += b.dropBodies()
 	}
-	s.ballots = s.ballots[n:]
+	if n == 1 && len(s.ballots) == 1 { // Most streams have one output at a time.
+		s.ballots, s.spare = s.ballots[:0], s.ballots[0]
+	} else {
+		s.ballots = s.ballots[n:]
+	}
 	return freed
 }
 
@@ -64,7 +69,12 @@ func (s *stream) find(number uint64) (int, bool) {
 func (s *stream) ballot(number uint64) *ballot {
 	at, found := s.find(number)
 	if !found {
-		s.ballots = slices.Insert(s.ballots, at, &ballot{number: number, votes: make([]vote, 0, 2)})
+		b := s.spare
+		if b == nil {
+			b = &ballot{votes: make([]vote, 0, 2)}
+		}
+		b.number, b.votes = number, b.votes[:0]
+		s.ballots, s.spare = slices.Insert(s.ballots, at, b), nil
 	}
 	return s.ballots[at]
 }

@@ -51,6 +51,8 @@ type Writer struct {
 	answers    []Answer
 	unproposed int
 
+	// riding is to be called on the next beat, if it is set.
+	riding    func()
 	pace      pace
 	busyUntil time.Duration
 }
@@ -109,19 +111,29 @@ func (w *Writer) CommitWait() time.Duration {
 }
 
 // OfferGap counts a node among the lane's producers, and returns how far apart its offers should be.
-func (w *Writer) OfferGap(of model.NodeID) time.Duration {
-	w.pace.offered(of)
+func (w *Writer) OfferGap(of actor.Addr) time.Duration {
+	if of == w.env.Self() {
+		return time.Nanosecond // The lane's own crossings take no packet.
+	}
+	w.pace.offered(of.Node)
 	return w.pace.offerGap()
 }
 
 // Tick is called every TickEvery.
 func (w *Writer) Tick() { w.pace.tick() }
 
+// Ride has add called on the next beat, in place of any that waits. The entries that it closes then share that beat's packets and sync.
+func (w *Writer) Ride(add func()) { w.riding = add }
+
 // Flush proposes the open entry if its beat has come. It returns the uptime at which it must be called again, or 0.
 func (w *Writer) Flush() (wakeAt time.Duration) {
 	switch due := w.proposedAt + w.pace.beat(); {
-	case len(w.entry) == 0 || w.log.Raft.Pending() >= w.pace.window():
+	case w.riding == nil && (len(w.entry) == 0 || w.log.Raft.Pending() >= w.pace.window()):
 	case w.env.Uptime() >= due:
+		if add := w.riding; add != nil {
+			w.riding = nil
+			add()
+		}
 		w.Propose()
 	default:
 		return due

@@ -250,14 +250,14 @@ func (l *Lane) relieve(shard int, s *Shard) {
 	if len(laggards) == 0 {
 		return
 	}
-	to := l.lightest(shard)
+	to := l.choose(shard, s)
 	spare := to != nil && !l.unwanted(shard, to)
 	if len(laggards) > 1 && len(l.Workers[shard]) > l.wanted[shard] && spare {
 		l.remove(shard, laggards[len(laggards)-1])
 		laggards = laggards[:len(laggards)-1]
 	}
 	if len(l.Workers[shard]) <= l.wanted[shard] && spare {
-		l.add(shard, to, s.weight())
+		l.add(shard, to, s)
 	}
 	// A worker that is leaving must be let go, even if only a slow one can take its place.
 	if from := l.member(l.retiring[shard]); len(l.Workers[shard]) > l.wanted[shard] && (spare || from == nil || !from.leaving) {

@@ -80,7 +80,9 @@ type member struct {
 	node    model.NodeID
 	leaving bool
 	silent  int
-	load    int
+	// load is the weight of its copies, of which they really use busy. The worker has so many millicores for the lane.
+	load, busy, millicores int
+	copies                 int
 	// delayed is what its last hello showed, and delayedFor counts the ticks of that.
 	delayed    bool
 	delayedFor int
@@ -166,17 +168,21 @@ func (l *Lane) remove(shard int, node model.NodeID) {
 	l.retiring[shard], l.waited[shard] = 0, 0
 }
 
-func (l *Lane) add(shard int, to *member, weight int) {
+func (l *Lane) add(shard int, to *member, s *Shard) {
 	l.Workers[shard] = append(slices.Clip(l.Workers[shard]), to.node)
-	to.load += weight
-	to.used += l.bytes[shard]
+	to.carry(1, s, l.bytes[shard])
+}
+
+// carry counts one copy more, or one less.
+func (m *member) carry(copies int, s *Shard, bytes int64) {
+	m.copies, m.load, m.busy, m.used = m.copies+copies, m.load+copies*s.weight(), m.busy+copies*s.Millicores, m.used+int64(copies)*bytes
 }
 
 // Tick drops workers that have been silent for limit ticks, fills gaps, and moves load.
 func (l *Lane) Tick(limit int, shards *[model.ShardsPerLane]Shard) {
 	l.members = slices.DeleteFunc(l.members, func(m *member) bool {
 		m.silent++
-		m.load, m.used = 0, 0
+		m.copies, m.load, m.busy, m.used = 0, 0, 0, 0
 		if m.silent <= limit {
 			return false
 		}
@@ -191,18 +197,17 @@ func (l *Lane) Tick(limit int, shards *[model.ShardsPerLane]Shard) {
 		l.finishMove(shard, &shards[shard])
 		for _, node := range l.Workers[shard] {
 			if node != l.retiring[shard] {
-				m := l.member(node)
-				m.load, m.used = m.load+shards[shard].weight(), m.used+l.bytes[shard]
+				l.member(node).carry(1, &shards[shard], l.bytes[shard])
 			}
 		}
 	}
 	for shard := range shards {
 		for len(l.Workers[shard]) < l.wanted[shard] {
-			to := l.lightest(shard)
+			to := l.choose(shard, &shards[shard])
 			if to == nil {
 				break
 			}
-			l.add(shard, to, shards[shard].weight())
+			l.add(shard, to, &shards[shard])
 		}
 		l.relieve(shard, &shards[shard])
 		l.try(shard, &shards[shard])
@@ -249,90 +254,4 @@ func (l *Lane) replaced(shard int, s *Shard) bool {
 		awaited = slices.DeleteFunc(awaited, func(n model.NodeID) bool { return slices.Contains(l.laggards(shard), n) })
 	}
 	return len(awaited) == 0
-}
-
-// unwanted reports whether a worker gets a copy of a shard only if nobody else can run it.
-func (l *Lane) unwanted(shard int, m *member) bool {
-	return m.leaving || m.node == l.outvoted[shard].node || l.Standing(m.node) != Sound
-}
-
-// lightest returns the best worker for another copy of a shard, or nil.
-func (l *Lane) lightest(shard int) *member {
-	const lastResort = 1 << 30
-	var best *member
-	bestCost := 0
-	for _, m := range l.members {
-		cost := m.load + m.crowdingCost(l.bytes[shard])
-		if l.unwanted(shard, m) {
-			cost += lastResort
-		}
-		if l.excluded(shard, m) {
-			cost += lastResort
-		}
-		if !slices.Contains(l.Workers[shard], m.node) && (best == nil || cost < bestCost) {
-			best, bestCost = m, cost
-		}
-	}
-	return best
-}
-
-func (l *Lane) startMoves(shards *[model.ShardsPerLane]Shard) {
-	moving, wanted := false, false
-	for shard := range shards {
-		moving = moving || len(l.Workers[shard]) > l.wanted[shard] && !l.cheap(shard, &shards[shard])
-	}
-	for shard := range shards {
-		s := &shards[shard]
-		from, to := l.bestMove(shard, s)
-		if from == nil {
-			continue
-		}
-		cheap := l.cheap(shard, s)
-		wanted = wanted || !cheap
-		if cheap || !moving && (from.leaving || l.uneven >= patience) {
-			l.add(shard, to, s.weight())
-			l.retiring[shard], from.load = from.node, from.load-s.weight()
-			from.used -= l.bytes[shard]
-			moving = moving || !cheap
-		}
-	}
-	if l.uneven++; !wanted {
-		l.uneven = 0
-	}
-}
-
-// bestMove returns the workers between which one copy of a shard is worth moving, or nil.
-func (l *Lane) bestMove(shard int, s *Shard) (from, to *member) {
-	to = l.lightest(shard)
-	if to == nil || l.excluded(shard, to) || len(l.Workers[shard]) != l.wanted[shard] {
-		return nil, nil
-	}
-	for _, node := range l.Workers[shard] {
-		from = l.member(node)
-		if !from.leaving && (to.crowdingCost(l.bytes[shard]) > 0 || l.unwanted(shard, to)) {
-			continue
-		}
-		if from.relievedOf(l.bytes[shard]) {
-			return from, to
-		}
-		// An idle shard moves only to even out the counts. If its state is large, the move itself is load
-		// that would set off the next, and a copy that never stays never finishes uploading a checkpoint.
-		if s.idle() && !from.leaving && l.count(node) <= l.count(to.node)+1 {
-			continue
-		}
-		if from.leaving || from.load-(to.load+s.weight()) > max(from.load/worthwhileShare, baseMillicores/2) {
-			return from, to
-		}
-	}
-	return nil, nil
-}
-
-// count returns how many copies a worker runs, apart from those that are moving away.
-func (l *Lane) count(node model.NodeID) (copies int) {
-	for shard, workers := range l.Workers {
-		if l.retiring[shard] != node && slices.Contains(workers, node) {
-			copies++
-		}
-	}
-	return copies
 }

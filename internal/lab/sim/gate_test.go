@@ -41,7 +41,6 @@ func TestCrossingsGoAroundACutBetweenTwoLeaders(t *testing.T) {
 }
 
 // Each direction between each two leaders is cut in turn. One of them then loses its offers, and the other its answers.
-// Lanes' reports are spared. They take no bypass, so without them a hash would wait for a lead to move, whatever the crossings did.
 func TestCrossingsGoAroundAOneWayCutBetweenTwoLeaders(t *testing.T) {
 	t.Parallel()
 	for _, lanes := range [][2]model.LaneID{{1, 2}, {2, 1}, {0, 1}, {1, 0}, {0, 2}, {2, 0}} {
@@ -51,8 +50,7 @@ func TestCrossingsGoAroundAOneWayCutBetweenTwoLeaders(t *testing.T) {
 			if _, bypass := msg.(*meshpb.Bypass); bypass {
 				bypasses++
 			}
-			_, report := msg.(*meshpb.LaneReport)
-			return !report && from.Node.String() == mute && to.Node.String() == deaf
+			return from.Node.String() == mute && to.Node.String() == deaf
 		})
 		if lag := w.longestLag(4 * time.Second); lag > time.Second || bypasses == 0 || len(w.result.Violations) > 0 {
 			t.Errorf("lanes %v: a hash took %v, with %d bypasses; violations: %v", lanes, lag, bypasses, w.result.Violations)

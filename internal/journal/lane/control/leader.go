@@ -134,6 +134,7 @@ func (c *Leader) Flush() (wakeAt time.Duration) {
 // Tick is called every logbook.TickEvery.
 func (c *Leader) Tick() {
 	c.verifier.Tick()
+	c.standby.hearsay.ask(c.log)
 	if c.staff.tick(c.topology, c.writer.Epoch) {
 		c.adoptLoans()
 	}

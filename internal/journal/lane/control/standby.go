@@ -31,6 +31,7 @@ type Standby struct {
 	log     *logbook.Log
 	clocks  *clock.Keeper
 	reports []*laneReport
+	hearsay hearsay
 	meter   balance.Meter
 	// chainNews says that a report has come since the leader last tried to extend the hash chain.
 	chainNews bool
@@ -41,7 +42,7 @@ type Standby struct {
 
 // NewStandby takes the id of the node's clock, as in its samples.
 func NewStandby(log *logbook.Log, clockID uint64) *Standby {
-	return &Standby{env: log.Env, log: log, clocks: clock.NewKeeper(log, clockID)}
+	return &Standby{env: log.Env, log: log, hearsay: hearsay{}, clocks: clock.NewKeeper(log, clockID)}
 }
 
 // Receive handles msg and returns true if it is the standby's.
@@ -57,6 +58,16 @@ func (s *Standby) Receive(from actor.Addr, msg any) bool {
 		if from.Node.Role() == model.Journal {
 			s.noteReport(m)
 			s.noteLoad(from.Node, m)
+			s.hearsay.heard(s.log, from.Node, m)
+		}
+	case *meshpb.SharedReport:
+		if from.Node.Role() == model.Journal && m.Report != nil {
+			s.noteReport(m.Report)
+			s.noteLoad(model.NodeID(m.Sender), m.Report)
+		}
+	case *meshpb.ShareReports:
+		if from.Node == s.log.Leader {
+			s.hearsay.of(m.Lane).shareUntil = s.env.Uptime() + shareFor
 		}
 	default:
 		return false

@@ -164,8 +164,7 @@ def test_a_qiskit_job_is_done_only_if_a_circuit_ran(client, widths, status, word
     assert first.batch.session.job.wait(60).state == state
 
 
-def test_a_qiskit_job_that_got_no_time_is_an_error(client, admin, user):
-    admin.set_quota(user, 1, period=timedelta(days=1), members=[user])
-    job = get_backend(client=client).run(QuantumCircuit(1, 1))
+def test_a_qiskit_job_that_got_no_time_is_an_error(client):
+    job = get_backend(client=client, seconds=timedelta(days=8)).run(QuantumCircuit(1, 1))
     status = job.batch.session.job.wait(60)
-    assert (job.status(), status.state) == (JobStatus.ERROR, "failed") and "quota" in status.error
+    assert (job.status(), status.state) == (JobStatus.ERROR, "failed") and "limit" in status.error

@@ -62,7 +62,7 @@ def test_a_device_crash_never_reruns_a_finished_iteration(client, admin):
 
 
 @pytest.mark.parametrize("kind", ["session", "book"])
-def test_the_rest_of_a_window_is_taken_back_after_a_crash(client, admin, kind):
+def test_after_a_crash_a_booking_gets_its_rest_and_a_session_a_new_turn(client, admin, kind):
     with getattr(client, kind)("alpha/q1", 8) as session:
         first = session.hold(60)
         session.run(BELL, timeout=60)
@@ -70,7 +70,8 @@ def test_the_rest_of_a_window_is_taken_back_after_a_crash(client, admin, kind):
         eventually(lambda: events(session.job, "detached"))
         assert session.run(BELL, timeout=60).ok
         second = session.hold(60)
-    assert first.start < second.start < second.end <= first.end
+    assert first.start < second.start < first.end
+    assert second.end <= first.end if kind == "book" else second.end - second.start > timedelta(seconds=7)
 
 
 def test_a_lost_acknowledgement_makes_one_job_and_one_charge(client, proxied, proxy, admin, user):

@@ -41,7 +41,7 @@ def test_a_session_waits_for_its_first_device(client, admin, fail, learns, holds
         eventually(lambda: not holds or not client.reservations(job=session.id))
         fail(first)
         batch = session.submit([BELL])
-        eventually(lambda: batch.done() or "waiting" in [each.state for each in client.reservations(job=session.id)])
+        eventually(lambda: batch.done() or f"{first} to come back" in str(session.job.status().waiting_for))
         admin.restore(first)
         assert batch.result(60)[0].ok
     assert {each.device for each in session.job.commands()} == {first}
@@ -53,7 +53,7 @@ def test_a_session_queues_for_its_device_though_others_are_free(client):
         eventually(lambda: events(session.job, "detached"))
         with client.book(first, 600):
             batch = session.submit([BELL])
-            eventually(lambda: len(granted(session.job)) == 2)
+            eventually(lambda: f"its turn on {first}" in str(session.job.status().waiting_for))
         assert batch.result(60)[0].device == first
 
 

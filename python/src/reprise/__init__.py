@@ -9,6 +9,7 @@ from .evidence import Evidence
 from .job import Job
 from .messages import Connection, Reply
 from .past import Comparison, Counterfactual, Explanation, Inspection, RecordedCommand, Rerun
+from .queueing import Needs, QueuePlace, Share, Trial
 from .records import Record
 from .script import emit, now, set_result, sleep, step
 from .session import Batch, Command, Outcome, Session, Together, Window
@@ -39,9 +40,11 @@ __all__ = [
     "JobEnded",
     "JobFailed",
     "NativeInstruction",
+    "Needs",
     "NotFound",
     "Outcome",
     "Qubit",
+    "QueuePlace",
     "Record",
     "RecordedCommand",
     "Replay",
@@ -50,9 +53,11 @@ __all__ = [
     "Rerun",
     "Reservation",
     "Session",
+    "Share",
     "State",
     "Status",
     "Together",
+    "Trial",
     "Unavailable",
     "Usage",
     "Window",

@@ -3,11 +3,11 @@
 import dataclasses
 import re
 import types
-from datetime import datetime
+from datetime import datetime, timedelta
 from functools import cache
 from typing import Any, TypeVar, get_args, get_origin, get_type_hints
 
-from ._wire import Json, decode_payload
+from ._wire import Json, decode_payload, parse_duration
 
 T = TypeVar("T")
 _ENUM_PREFIX = re.compile(r"^(?:JOB_STATE|DOMAIN)_(?=[A-Z_]+$)")
@@ -40,7 +40,9 @@ def _convert(hint: Any, value: Any) -> Any:
     if get_origin(hint) is list:
         return [_convert(get_args(hint)[0], element) for element in value or ()]
     if isinstance(hint, type) and dataclasses.is_dataclass(hint):
-        return fill(hint, value)
+        return fill(hint, value or {})
     if hint is datetime:
         return datetime.fromisoformat(value)
+    if hint is timedelta:
+        return parse_duration(value)
     return hint() if value is None else hint(value)

@@ -1,13 +1,18 @@
 """What only operators may do."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from datetime import datetime
 
+from ._replays import result_of
 from ._script.host import new_id
+from ._shapes import fill
 from ._transport import Transport
 from ._wire import Json, Seconds, encode_duration, in_utc, seconds_of
+from .queueing import Trial
 
-_KINDS = {"SetQuota": "quota", "SetMaintenance": "maintenance", "ControlDevice": "device"}
+_KINDS = {"SetQuota": "quota", "SetShare": "share", "SetMaintenance": "maintenance", "ControlDevice": "device"}
+# The cluster takes its longest length of time for no limit.
+_UNLIMITED_S = 1e10
 
 
 class Admin:
@@ -24,13 +29,30 @@ class Admin:
         version = self._transport.call("GetVersion", {_KINDS[method]: request})["version"]
         self._transport.call(method, request | {"replaces": version})
 
-    def set_quota(self, project: str, allowance: Seconds, *, period: Seconds = 0, members: Sequence[str] = ()) -> None:
-        """Sets the device time that a project may book in each period, or with no period, in all."""
+    def set_quota(
+        self, project: str, allowance: Seconds | None, *, period: Seconds = 0, members: Sequence[str] = ()
+    ) -> None:
+        """Sets the device time that a project may use in each period, or with no period, in all. None is no limit."""
+        allowance = _UNLIMITED_S if allowance is None else allowance
         amounts = {"allowance": encode_duration(allowance), "period": encode_duration(period)}
         self._change("SetQuota", {"quota": {"project": project, "members": members} | amounts})
 
     def remove_quota(self, project: str) -> None:
         self._change("SetQuota", {"quota": {"project": project}, "remove": True})
+
+    def set_share(self, name: str, share: float | None = None, *, stated: Seconds | None = None) -> None:
+        """Sets the weight of a project or researcher in the queue, or how much a researcher may hold at stated times.
+
+        What is left out stays as it is. At first they are 1 and a day.
+        """
+        self._change(
+            "SetShare", {"name": name, "share": share, "stated": None if stated is None else encode_duration(stated)}
+        )
+
+    def try_shares(self, shares: Mapping[str, float], *, last: Seconds = 3600) -> Trial:
+        """Runs the queue again on the recorded requests, and says whose waits would change. It changes nothing."""
+        request = {"shares": dict(shares), "last": encode_duration(last)}
+        return fill(Trial, result_of(self._transport, "TryShares", request, "trial"))
 
     def add_maintenance(self, device: str, start: datetime, end: datetime, *, name: str | None = None) -> str:
         """Keeps new bookings off a device, and returns the name by which to undo that."""

@@ -25,6 +25,7 @@ from .config import Config
 from .errors import DeviceError, JobFailed, NotFound
 from .job import Job
 from .past import Counterfactual
+from .queueing import QueueOptions, Share, split_options
 from .session import Batch, Session, Together
 from .target import DeviceTarget
 from .views import Device, Fault, Reservation, State, Status, Usage
@@ -59,6 +60,10 @@ class JobOptions(TypedDict, total=False):
     shared_with: Sequence[str]
     millicores: int
     memory_mib: int
+
+
+class SessionOptions(JobOptions, QueueOptions, total=False):
+    """Those of a job that waits in the queue."""
 
 
 def connect(
@@ -158,18 +163,19 @@ class Client(Portable):
         # Goes on at once on another device when its own fails. Off, as a calibration would then no longer hold: set it
         # if no result depends on another's device (journal/sessions-keep-their-device.md).
         move: bool = False,
-        **options: Unpack[JobOptions],
+        **options: Unpack[SessionOptions],
     ) -> Session:
         """Opens a session on a device, or on any of the domain ``quantum`` or ``analog``.
 
-        From its first command it holds a window of ``seconds``, and books another whenever one ends or
-        is revoked. After ``idle`` without a request it detaches: it gives the window back until the next
+        Its commands wait in the queue for a turn of up to ``seconds``, and again whenever one ends or is
+        revoked. After ``idle`` without a command, or a minute at most, it gives the turn back until the next
         request. After ``expire`` more, it ends, and fails unless its script has exited cleanly.
 
         It keeps the device of its first outcome or ``hold``, and waits while that is down, unless it may ``move``.
         """
         rules = {"renew": True, "at": None, "idle": seconds_of(idle), "expire": seconds_of(expire), "move": move}
-        return self._open_session(device, seconds, rules, options)
+        queue, job_options = split_options(options)
+        return self._open_session(device, seconds, rules | {"queue": queue}, job_options)
 
     def book(
         self,
@@ -277,6 +283,10 @@ class Client(Portable):
         """Reads the quotas of the caller's projects, by name. A project without a quota is not listed."""
         listed = map(Usage._parse, self._transport.call("ListUsage", {}).get("usage", ()))
         return {usage.project: usage for usage in listed}
+
+    def shares(self) -> list[Share]:
+        """Reads recent use against share, for each of the caller's projects and then its researchers."""
+        return [fill(Share, each | each["use"]) for each in self._transport.call("ListShares", {}).get("shares", ())]
 
     def faults(self, *, job: int = 0) -> Iterator[Fault]:
         """Yields faults, or those whose scope names a job, newest first."""

@@ -16,8 +16,9 @@
 # Commands with "later", the bytes of their batch that are still to come, get a receipt at once, under the negated tag:
 # {"first"} if they are taken, and with "refused" if they are not. Room for the later ones is kept.
 #
-# Commands with "then", a number of seconds, go on in windows of that length if they outlast a booking. With "device" too,
-# they run on no other. With "counts_only", nothing else of a split command's outcome is wanted.
+# Commands with "then", a number of seconds, go on in turns of that length, under their "queue" options, if they outlast a booking.
+# With "device" too, they run on no other. "needs" and "unfit" choose the device of a turn.
+# With "counts_only", nothing else of a split command's outcome is wanted.
 # With "alone", the session is theirs only, and fails if none of them has a result.
 # It also fails if its client has raised an exception, or if it expires and the client that used it last has not exited cleanly.
 # Devices that were booked together have a session each. A request's key says which it is for.
@@ -386,6 +387,7 @@ def run_round(state, args, request, tasks):
             error = "device_timeout" if m.kind == "timeout" else m.error
             if is_remnant and error and "its window" in error:
                 error = "window_ended"
+            state["cramped"] = is_remnant and error == "window_ended" and not state["used"]
 
             # The commands behind the one that met the window's end never began, and that one is not to blame if others had its time.
             spared = (lost and error in WINDOW_LOST) or (state["used"] and error == "window_ended")
@@ -418,10 +420,10 @@ def run_tasks(state, args, request, tasks):
 def run_batch(state, args, request):
     tasks, error = run_tasks(state, args, request, tasks_of(request))
     if tasks and error != "cancelled" and "then" in request.value:
-        after, renewing = new_state(state["backlog"], state["seen"]), dict(args, renew = True, at = None, seconds = request.value["then"], device = request.value.get("device", args["device"]))
+        after, renewing = new_state(state["backlog"], state["seen"]), dict(args, renew = True, at = None, idle = 0, seconds = request.value["then"])
+        renewing.update(device = request.value.get("device", args["device"]), queue = request.value.get("queue", {"needs": {}}))
         tasks, error = run_tasks(after, renewing, request, tasks)
-        if after["window"] or after["revoked"]:
-            let_go(after, renewing, "idle")
+        leave(after, renewing, "idle")
     for task in tasks:
         answer(request, task, error = error)
     retire(request)

@@ -1,4 +1,11 @@
 # How a session gets device time, keeps it, and gives it back. This is the second half of session.star.
+# One that may "renew" takes turns from the queue. Any other is a booking, and has one window of the calendar.
+
+# A turn may be this short, to fill a gap or use the last of a quota.
+SHORTEST_TURN = 1.0
+
+# The queue takes back a turn that has been idle this long.
+LONGEST_IDLE = 60.0
 
 RECLAIM_LEAD = 0.1
 MOMENT = 0.001
@@ -16,6 +23,19 @@ def allowed_device(state, args):
     """A session on a domain keeps the first device that its client has "seen", as it may have calibrated for that one."""
     is_bound = state["seen"] and args["device"] == args["domain"] and not args["move"]
     return state["seen"] if is_bound else args["device"]
+
+def join_queue(state, args, request):
+    """Asks for a turn on a device that has what the session needs, and if there is a choice, what the request does."""
+    device, options = state["stay"] or allowed_device(state, args), dict(args["queue"])
+    if device == args["domain"] and "needs" in request.value:
+        own, more = options["needs"], request.value["needs"]
+        options["needs"] = dict(own, qubits = max(own.get("qubits", 0), more["qubits"]), gates = sorted(set(own.get("gates", []) + more["gates"])))
+    least = args["seconds"] if state["cramped"] else min(SHORTEST_TURN, args["seconds"])
+    idle = min(max(args["idle"], SHORTEST_TURN), LONGEST_IDLE)
+    return book(device, args["seconds"], queue = True, at_least = least, idle = idle, wait = False, **options)
+
+def await_turn(asked):
+    return refresh(asked, wait = True)
 
 def exchange(window, seconds, end, to):
     """Gives a window back for a new one that is over by "end", or for None.
@@ -38,12 +58,10 @@ def exchange(window, seconds, end, to):
         seconds = end - max(window.start, now() + lead) - MOMENT
 
 def reclaim(state, args, to):
-    """Books what is left of a window that was interrupted, once its device is back. Returns None if that is gone."""
+    """Books what is left of a booking that was interrupted, once its device is back. Returns None if that is gone."""
     device, start = state["revoked"].device, max(state["start"], now() + RECLAIM_LEAD)
     seconds = state["end"] - start - MOMENT
-
-    # A session that may move takes another device instead.
-    if seconds < RECLAIM_LEAD or (args["renew"] and device != allowed_device(state, args)):
+    if seconds < RECLAIM_LEAD:
         return None
     if state["lost"] == "window_ended" and refresh(state["revoked"]).ok:
         return exchange(state["revoked"], seconds, state["end"], to)
@@ -60,19 +78,27 @@ def book_window(state, args, to):
     """
 
     # The grid keeps a revoked window's place, and gives what is left of it to the next booking.
-    window = reclaim(state, args, to) if state["revoked"] else None
-    if window != None or (state["lost"] and not args["renew"]):
-        return window
-    return book(state["stay"] or allowed_device(state, args), args["seconds"], at = args["at"], to = to)
+    return reclaim(state, args, to) if state["revoked"] else book(args["device"], args["seconds"], at = args["at"], to = to)
+
+def check_turn(state, args, request):
+    """Lets go of a turn that is over, or whose device is "unfit" for the request while the session may still take another."""
+    turn = refresh(state["window"])
+    if not turn.ok or state["end"] <= now():
+        let_go(state, args, turn.error or "window_ended")
+    elif turn.device in request.value.get("unfit", []) and allowed_device(state, args) == args["domain"]:
+        let_go(state, args, "unfit")
 
 def hold(state, args, request):
     """Makes sure of a window, and returns why there is none, or None. If the request is cancelled, the booking goes on."""
-    if state["window"] and args["renew"] and state["end"] <= now():
-        let_go(state, args, "window_ended")
+    if state["window"] and args["renew"]:
+        check_turn(state, args, request)
     if state["window"]:
         return None
-    if not state["booker"]:
-        if state["lost"] and not state["revoked"] and not args["renew"]:
+    if not state["booker"] and args["renew"]:
+        state["asked"] = join_queue(state, args, request)
+        state["booker"] = spawn(await_turn, state["asked"], domain = args["domain"], name = "queueing", watch = True)
+    elif not state["booker"]:
+        if state["lost"] and not state["revoked"]:
             return state["lost"]
         state["booker"] = spawn(book_window, dict(state, backlog = None), args, [me()], domain = args["domain"], name = "booking", watch = True)
         state["revoked"] = None
@@ -98,20 +124,18 @@ def hold(state, args, request):
     return None if state["window"] else state["lost"]
 
 def take_booking(state, m):
-    """Takes the end of a booking's process. One that nobody waits for any more was for time beyond a booking."""
+    """Takes the end of a booking's process. One whose request was withdrawn is passed over."""
     if m.sender == state["booker"]:
-        state.update(booker = None, active = now())
+        state.update(booker = None, asked = None, active = now())
         if m.value != None:
             adopt(state, m.value)
-    elif m.value != None and m.value.ok:
-        release(m.value)
 
 def adopt(state, window):
     if not window.ok:
         state["lost"] = window.error
         log("refused", error = window.error)
         return
-    state.update(window = window, start = window.start, end = window.end, used = False)
+    state.update(window = window, start = window.start, end = window.end, used = False, cramped = False)
     log("booked", **describe(window))
 
 def answer_hold(state, request, error):
@@ -124,15 +148,18 @@ def let_go(state, args, rule):
     window = state["window"] or state["revoked"]
 
     # A command that is longer than the rest of a window ends that early. A booking takes the rest as a new one, in which only that command fails.
-    ended_early = rule == "window_ended" and not args["renew"] and note_times(state, window) and now() < state["end"]
-    interrupted = ended_early or rule in ("revoked", "outcome_unknown")
+    ended_early = rule == "window_ended" and note_times(state, window) and now() < state["end"]
+    interrupted = not args["renew"] and (ended_early or rule in ("revoked", "outcome_unknown"))
     if not interrupted:
         release(window)
     log("detached", rule = rule, id = window.id)
     state.update(window = None, lost = rule, revoked = window if interrupted else None)
 
 def leave(state, args, rule):
-    """Gives back all that a session has."""
+    """Gives back all that a session has, and leaves the queue."""
+    if state["asked"]:
+        release(state["asked"])
+        state.update(asked = None, booker = None)
     if state["window"] or state["revoked"]:
         let_go(state, args, rule)
 
@@ -151,7 +178,7 @@ def note_open(state):
         state.update(start = state["start"] - early, end = state["end"] - early)
 
 def new_state(backlog, seen = None):
-    return {"seen": seen, "window": None, "booker": None, "lost": None, "revoked": None, "stay": None, "start": 0.0, "end": 0.0, "backlog": backlog, "used": False, "active": now()}
+    return {"seen": seen, "window": None, "asked": None, "cramped": False, "booker": None, "lost": None, "revoked": None, "stay": None, "start": 0.0, "end": 0.0, "backlog": backlog, "used": False, "active": now()}
 
 def recv_until(time):
     return recv(timeout = min(max(time - now(), 0.0), LONGEST_WAIT))
@@ -160,11 +187,13 @@ def next_message(state, args):
     """Waits for a message, and applies the rules for a silent client. None says that it has expired."""
     if state["backlog"]:
         return state["backlog"].pop(0)
-    if state["booker"] and not args["renew"]:
+    if state["asked"]:
+        leave(state, args, "cancelled")
+    if state["booker"]:
         return recv()
     if state["window"] or state["revoked"]:
         # Waiting for a window to open is not idleness, and a booking is kept to its end.
-        until = max(state["active"], state["start"]) + args["idle"] if args["renew"] else state["end"]
+        until = max(state["active"], state["start"]) + min(args["idle"], LONGEST_IDLE) if args["renew"] else state["end"]
         m = recv_until(until)
         if m:
             return m

@@ -17,17 +17,14 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-const (
-	leastShare, greatestShare = 0.001, 1e6
-	defaultTrial              = time.Hour
-)
+const defaultTrial = time.Hour
 
 func sharesQuery() *journalpb.Query {
 	return &journalpb.Query{Kind: &journalpb.Query_Shares{Shares: true}}
 }
 
 func checkShare(name string, share float64) error {
-	if share >= leastShare && share <= greatestShare {
+	if share >= grid.MinShare && share <= grid.MaxShare {
 		return access.CheckName("name", name)
 	}
 	return fmt.Errorf("a share of %v is out of range; give one from 0.001 to 1,000,000, where 1 is the default", share)
@@ -48,23 +45,9 @@ func (g *Gateway) SetShare(ctx context.Context, r *connect.Request[reprisev1.Set
 	if err := firstInvalid(checkShare(req.Name, *cmp.Or(req.Share, new(1.0))), amounts); err != nil {
 		return nil, err
 	}
-	// If this reads a later allotment than the version names, the change is refused.
-	answer, err := g.uplink.Query(ctx, sharesQuery())
-	if err != nil {
-		return nil, err
-	}
-	before := allotmentsByName(answer)[req.Name]
-	after := &journalpb.Allotment{Name: req.Name, Share: cmp.Or(req.GetShare(), before.GetShare()), Stated: cmp.Or(int64(req.Stated.AsDuration()), before.GetStated())}
-	control := &journalpb.Control{Kind: &journalpb.Control_Allotment{Allotment: after}, Replaces: req.Replaces}
-	return respond(&reprisev1.SetShareResponse{}, g.replace(ctx, "", grid.AllotmentName(req.Name), after, control))
-}
-
-func allotmentsByName(answer *journalpb.Answer) map[string]*journalpb.Allotment {
-	byName := map[string]*journalpb.Allotment{}
-	for _, a := range answer.Allotments {
-		byName[a.Name] = a
-	}
-	return byName
+	change := &journalpb.Allotment{Name: req.Name, Share: req.GetShare(), Stated: int64(req.Stated.AsDuration())}
+	control := &journalpb.Control{Kind: &journalpb.Control_Allotment{Allotment: change}, Replaces: req.Replaces}
+	return respond(&reprisev1.SetShareResponse{}, g.replace(ctx, "", grid.AllotmentName(req.Name), change, control))
 }
 
 // ListShares returns use against share, for the caller's projects. Of other projects, a researcher learns only the totals.
@@ -98,16 +81,17 @@ func standings(visible *journalpb.Answer, all []*reprisev1.ShareUse) (list []*re
 		due, used := u.Share/max(shares[rivalsOf(u)], u.Share), float64(u.RecentUse.AsDuration())/max(uses[rivalsOf(u)], 1)
 		list = append(list, &reprisev1.ShareStanding{Use: u, Due: due, Used: min(used, 1)})
 	}
+	stated := map[string]*durationpb.Duration{}
 	for _, a := range visible.Allotments {
 		if !listed[a.Name] {
-			list = append(list, &reprisev1.ShareStanding{Use: &reprisev1.ShareUse{Project: a.Name, Share: cmp.Or(a.Share, 1)}})
+			list = append(list, &reprisev1.ShareStanding{Use: &reprisev1.ShareUse{Project: a.Name, Share: a.Share}})
+		}
+		if a.Stated != int64(grid.DefaultStated) {
+			stated[a.Name] = durationpb.New(time.Duration(a.Stated))
 		}
 	}
-	allotments := allotmentsByName(visible)
 	for _, s := range list {
-		if stated := allotments[cmp.Or(s.Use.Researcher, s.Use.Project)].GetStated(); stated != 0 {
-			s.Stated = durationpb.New(time.Duration(stated))
-		}
+		s.Stated = stated[cmp.Or(s.Use.Researcher, s.Use.Project)]
 	}
 	return list
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/history/records"
@@ -125,20 +126,24 @@ func (w *walk) throughQueue(job *reprisev1.Job, last queueEvent, now model.Epoch
 	if joined.QueueEvent == nil {
 		return nil, cmp.Or(err, fmt.Errorf("the grid's log does not show request %d of job %d", last.Id, job.Id))
 	}
-	began, err := w.timeOf(w.ctx, joined.epoch)
+	rejoined, err := w.timeOf(w.ctx, joined.epoch)
 	ended, failed := w.timeOf(w.ctx, now)
 	if err = cmp.Or(err, failed); err != nil {
 		return nil, err
 	}
-	w.addText(now, "queue", "%s", describeWait(job, last, ended.AsTime().Sub(began.AsTime()).Round(time.Millisecond)))
+	began := time.Unix(0, joined.Since)
+	w.addText(now, "queue", "%s", describeWait(job, last, ended.AsTime().Sub(began).Round(time.Millisecond)))
 	if err := w.addAhead(joined, last, served); err != nil {
 		return nil, err
 	}
-	ahead := joined.Ahead
-	w.add(&reprisev1.Event{
-		Epoch: uint64(joined.epoch), Kind: "queue", Record: &reprisev1.Record{Kind: &reprisev1.Record_Queue{Queue: joined.QueueEvent}},
-		Text: fmt.Sprintf("it joined the queue for %v, in place %d", time.Duration(joined.Length), 1+ahead.GetOtherProjects()+ahead.GetSameProject()+ahead.GetOwn()),
-	})
+	text := fmt.Sprintf("it joined the queue for a turn of %v", time.Duration(joined.Length))
+	if ahead := joined.Ahead; ahead != nil {
+		text += fmt.Sprint(", in place ", 1+ahead.OtherProjects+ahead.SameProject+ahead.Own)
+	}
+	if earlier := rejoined.AsTime().Sub(began); earlier >= time.Second {
+		text += fmt.Sprintf("; it had first asked %v earlier, and kept that age through an outage", earlier.Round(time.Millisecond))
+	}
+	w.add(&reprisev1.Event{Epoch: uint64(joined.epoch), Kind: "queue", Text: text, Record: &reprisev1.Record{Kind: &reprisev1.Record_Queue{Queue: joined.QueueEvent}}})
 	return w.answer(spot{job: job, cell: cellOf(job, joined.Part)}.at(joined.epoch, 0), joined.Id, "")
 }
 
@@ -188,7 +193,7 @@ func (w *walk) addAhead(joined, last queueEvent, served []queueEvent) error {
 	useless := map[string]bool{}
 	for _, d := range w.Devices {
 		useless[d.Name] = !slices.ContainsFunc(joined.Wants, func(want *reprisev1.QueueEvent_Want) bool {
-			return want.Device == d.Name || want.Device == "" && want.Domain == d.Domain && !slices.Contains(want.Avoid, d.Name)
+			return want.Device == d.Name || want.Device == "" && want.Domain == d.Domain && !slices.Contains(want.Avoid, d.Name) && grid.Meets(d, want.Needs)
 		})
 	}
 	for _, e := range served {

@@ -17,8 +17,15 @@ type turnName struct {
 	id uint64
 }
 
-// holds says for how long each turn was held, from the epoch that gave it to the one that took it back. It is 0 for one that ran out.
-type holds map[turnName]model.Time
+// hold is what became of a recorded turn.
+type hold struct {
+	// length is from the epoch that gave it to the one that took it back, or 0 if it ran out.
+	length model.Time
+	// dodged says that its device was down, so its job asked again.
+	dodged bool
+}
+
+type holds map[turnName]hold
 
 // follower returns a function that fills the holds from the recorded grid's outcomes.
 func (h holds) follower(step func()) func(model.Seal, *grid.Outcome) error {
@@ -28,15 +35,16 @@ func (h holds) follower(step func()) func(model.Seal, *grid.Outcome) error {
 		records, err := record.Decode(outcome.Records)
 		for _, r := range records {
 			for _, name := range turnsOf(r.GetQueue()) {
-				h[name], servedAt[name] = 0, seal.Time
+				h[name], servedAt[name] = hold{}, seal.Time
 			}
 			e := r.GetReservation()
-			if e.GetKind() != reprisev1.ReservationEvent_KIND_RELEASED && e.GetKind() != reprisev1.ReservationEvent_KIND_FORFEITED {
-				continue
-			}
-			name := turnName{partName{e.Job, e.Part}, e.Id}
-			if at, isTurn := servedAt[name]; isTurn {
-				h[name] = max(seal.Time-at, 1)
+			name := turnName{partName{e.GetJob(), e.GetPart()}, e.GetId()}
+			switch at, isTurn := servedAt[name]; {
+			case !isTurn:
+			case e.Kind == reprisev1.ReservationEvent_KIND_WAITING:
+				h[name] = hold{dodged: true}
+			case e.Kind == reprisev1.ReservationEvent_KIND_RELEASED, e.Kind == reprisev1.ReservationEvent_KIND_FORFEITED:
+				h[name] = hold{max(seal.Time-at, 1), h[name].dodged}
 				delete(servedAt, name)
 			}
 		}

@@ -11,11 +11,9 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
@@ -41,54 +39,23 @@ func Shares(ctx context.Context, src history.Source, from, through model.Epoch, 
 		worlds[i] = newWorld(g, held)
 	}
 	recorded, tried := worlds[0], worlds[1]
-	allot(tried.grid, recorded.grid, shares)
-	var allotted bool
+	// Recorded changes to these names then find other versions standing, and are rejected.
+	for _, name := range slices.Sorted(maps.Keys(shares)) {
+		control := &journalpb.Control{Kind: &journalpb.Control_Allotment{Allotment: &journalpb.Allotment{Name: name, Share: shares[name]}}}
+		tried.grid.ApplyUnstamped(&model.Input{Kind: model.KindControl, Source: model.SourceOf(model.NodeOf(model.Journal, 1), 1), Body: model.Marshal(control)})
+	}
 	err := src.Tape(ctx, model.Grid, from, through, func(inputs []byte) error {
 		for in := range model.Inputs(inputs) {
-			if in.Kind != model.KindSeal {
-				if recorded.apply(*in); isAllotment(in) {
-					allotted, in.Body = true, nil
-				}
-				tried.apply(*in)
-				continue
+			if in.Kind == model.KindSeal {
+				step()
 			}
-			seal, err := in.Seal()
-			if err != nil {
+			if err := cmp.Or(recorded.apply(*in), tried.apply(*in)); err != nil {
 				return err
-			} else if err := cmp.Or(recorded.seal(seal), tried.seal(seal)); err != nil {
-				return err
-			}
-			if step(); allotted {
-				allotted = false
-				allot(tried.grid, recorded.grid, shares)
 			}
 		}
 		return nil
 	})
 	return compare(recorded, tried), err
-}
-
-func isAllotment(in *model.Input) bool {
-	control := new(journalpb.Control)
-	return in.Kind == model.KindControl && proto.Unmarshal(in.Body, control) == nil && control.GetAllotment() != nil
-}
-
-// allot gives one grid the allotments of another, except for some shares.
-func allot(to, from *grid.Grid, shares map[string]float64) {
-	all := map[string]*journalpb.Allotment{}
-	for _, a := range from.Query(&journalpb.Query{Kind: &journalpb.Query_Shares{Shares: true}}).Allotments {
-		all[a.Name] = a
-	}
-	for name, share := range shares {
-		all[name] = &journalpb.Allotment{Name: name, Share: share, Stated: all[name].GetStated()}
-	}
-	for _, a := range to.Query(&journalpb.Query{Kind: &journalpb.Query_Shares{Shares: true}}).Allotments {
-		all[a.Name] = cmp.Or(all[a.Name], &journalpb.Allotment{Name: a.Name})
-	}
-	for _, name := range slices.Sorted(maps.Keys(all)) {
-		control := &journalpb.Control{Kind: &journalpb.Control_Allotment{Allotment: all[name]}}
-		to.ApplyUnstamped(&model.Input{Kind: model.KindControl, Source: model.SourceOf(model.NodeOf(model.Journal, 1), 1), Body: model.Marshal(control)})
-	}
 }
 
 // owner is whose a request is.

@@ -24,6 +24,8 @@ const (
 	maxBatch = 1024
 	// An empty response each batchHeartbeat says that the calls are only waiting their turn. At another node they would lengthen the same queue.
 	batchHeartbeat = 25 * time.Millisecond
+	// A pipe without calls ends after so many of those, which is twice as long as clients keep one.
+	pipeIdleBeats = int(10 * time.Second / batchHeartbeat)
 )
 
 // batches implements reprisev1connect.BatchServiceHandler.
@@ -112,16 +114,17 @@ func (c *openCalls) queue(result *reprisev1.JobCallResult) {
 	}
 }
 
-// answer sends results as they come: until all have, or if it is endless, until the context ends.
-func (c *openCalls) answer(send func(*reprisev1.ChangeJobsResponse) error, endless bool) (err error) {
+// answer sends results as they come: until all have, or if more may be started, until none has been for a while.
+func (c *openCalls) answer(send func(*reprisev1.ChangeJobsResponse) error, more bool) (err error) {
 	heartbeat, account := time.NewTicker(batchHeartbeat), exchangeOf(c.ctx)
 	defer heartbeat.Stop()
-	for ready := []*reprisev1.JobCallResult(nil); err == nil && (endless || c.unanswered.Load() > 0); ready = ready[:0] {
+	idleBeats := 0
+	for ready := []*reprisev1.JobCallResult(nil); err == nil && (more && idleBeats < pipeIdleBeats || c.unanswered.Load() > 0); ready = ready[:0] {
 		select {
 		case result := <-c.results:
-			ready = append(ready, result)
+			ready, idleBeats = append(ready, result), 0
 		case <-heartbeat.C:
-			if c.unanswered.Load() == 0 || !c.g.saving.flowing() {
+			if idleBeats++; c.unanswered.Load() == 0 || !c.g.saving.flowing() {
 				continue
 			}
 		case <-c.ctx.Done():

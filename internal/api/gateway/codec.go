@@ -20,21 +20,22 @@ type codec struct {
 	turns     chan struct{}
 }
 
-func newBinaryCodec() codec {
-	return codec{"proto", proto.Marshal, proto.Unmarshal, make(chan struct{}, 2)}
-}
+// codecs share their turns.
+type codecs struct{ binary, json codec }
 
-func codecs(binary codec) []connect.HandlerOption {
-	turns := binary.turns
+func newCodecs() codecs {
+	turns := make(chan struct{}, 2)
 	// Unlike Connect's default, this refuses an unknown field, which in JSON is usually a typing error.
 	fromJSON := func(data []byte, msg proto.Message) error {
 		return protojson.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), msg)
 	}
-	return []connect.HandlerOption{
-		connect.WithCodec(binary),
-		connect.WithCodec(codec{"json", protojson.Marshal, fromJSON, turns}),
-		connect.WithCodec(codec{"json; charset=utf-8", protojson.Marshal, fromJSON, turns}),
-	}
+	return codecs{codec{"proto", proto.Marshal, proto.Unmarshal, turns}, codec{"json", protojson.Marshal, fromJSON, turns}}
+}
+
+func (c codecs) options() []connect.HandlerOption {
+	withCharset := c.json
+	withCharset.name += "; charset=utf-8"
+	return []connect.HandlerOption{connect.WithCodec(c.binary), connect.WithCodec(c.json), connect.WithCodec(withCharset)}
 }
 
 func (c codec) Name() string { return c.name }

@@ -110,8 +110,8 @@ func Start(config Config) *Gateway {
 	go g.tokens.Run(ctx)
 	go g.known.follow(ctx, g.uplink.Jobs)
 
-	binary := newBinaryCodec()
-	options := append(codecs(binary),
+	codecs := newCodecs()
+	options := append(codecs.options(),
 		connect.WithReadMaxBytes(MaxRequestBytes), connect.WithInterceptors(g.metrics, errorCodes{g.explain}, unread{}, shares{g.door}),
 		// Compression would cost more than it saves on a fast network, and hide a request's size from the door.
 		connect.WithCompression("gzip", nil, nil))
@@ -121,7 +121,7 @@ func Start(config Config) *Gateway {
 		reprisev1connect.RepriseServiceDeclareLostProcedure))
 	path, many := reprisev1connect.NewBatchServiceHandler(batches{g}, options...)
 	g.mux.Handle(path, g.tokens.Authenticate(g.advertise(g.door.guard(many))))
-	g.mux.Handle(PipePath, g.tokens.Authenticate(g.advertise(g.door.guard(pipeHandler{batches{g}, binary}))))
+	g.mux.Handle(PipePath, g.tokens.Authenticate(g.advertise(g.door.guard(pipeHandler{batches{g}, codecs}))))
 	path, summaries := reprisev1connect.NewViewServiceHandler(newViews(g), options...)
 	g.mux.Handle(path, g.Authenticated(summaries))
 	g.mux.Handle("/", web.Page())

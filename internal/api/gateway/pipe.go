@@ -2,16 +2,18 @@ package gateway
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
@@ -28,7 +30,7 @@ const (
 // pipeHandler serves PipePath. Whatever goes wrong with a pipe only ends it, and its client then makes the open calls alone.
 type pipeHandler struct {
 	batches
-	codec codec
+	codecs
 }
 
 func (p pipeHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -40,22 +42,26 @@ func (p pipeHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	ctx, cancel := context.WithCancel(r.Context())
-	calls := p.newCalls(ctx)
+	calls, codec := p.newCalls(ctx), p.binary
+	if strings.Contains(r.Header.Get("Content-Type"), "json") {
+		codec = p.json
+	}
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		defer cancel()
 		// Requests are counted one by one, since the body has no end.
-		for body := bufio.NewReader(r.Body.(*countedBody).ReadCloser); p.take(body, calls) == nil; {
+		for body := bufio.NewReader(r.Body.(*countedBody).ReadCloser); p.take(body, codec, calls) == nil; {
 			if wait := p.g.door.refusedFor(access.CallerOf(ctx)); wait > 0 {
 				history.Sleep(ctx, wait)
 			}
 		}
 	})
 	_ = calls.answer(func(response *reprisev1.ChangeJobsResponse) error {
-		if _, err := protodelim.MarshalTo(w, response); err != nil {
-			return err
+		data, err := codec.Marshal(response)
+		if err == nil {
+			_, err = w.Write(protowire.AppendBytes(nil, data))
 		}
-		return control.Flush()
+		return cmp.Or(err, control.Flush())
 	}, true)
 	cancel()
 	_ = control.SetReadDeadline(time.Unix(1, 0)) // If that fails, so has the connection.
@@ -63,7 +69,7 @@ func (p pipeHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // take starts the calls of the next request.
-func (p pipeHandler) take(body *bufio.Reader, calls *openCalls) error {
+func (p pipeHandler) take(body *bufio.Reader, codec codec, calls *openCalls) error {
 	size, err := binary.ReadUvarint(body)
 	if err != nil {
 		return err
@@ -86,7 +92,7 @@ func (p pipeHandler) take(body *bufio.Reader, calls *openCalls) error {
 	data := make([]byte, size)
 	if _, err := io.ReadFull(body, data); err != nil {
 		return err
-	} else if err := p.codec.Unmarshal(data, request); err != nil {
+	} else if err := codec.Unmarshal(data, request); err != nil {
 		return err
 	} else if p.g.unfit != nil && p.g.unfit() {
 		return errors.New("this node takes no new requests")

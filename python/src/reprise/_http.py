@@ -68,7 +68,7 @@ class _Pool(httpx.BaseTransport):
             response = _on_the_wire(lambda: connection.handle_request(sent))
         except BaseException as error:
             connection.close()
-            if isinstance(error, httpx.TransportError) and (proxy := _proxy(url.host, sent.url.origin.port)):
+            if isinstance(error, httpx.TransportError) and (proxy := proxy_for(url.host, sent.url.origin.port)):
                 way = f"through the proxy {proxy.url.origin}, which NO_PROXY={url.host} would avoid"
                 raise type(error)(f"{error}, {way}") from error
             raise
@@ -78,7 +78,9 @@ class _Pool(httpx.BaseTransport):
         return httpx.Response(response.status, headers=response.headers, stream=body, extensions={"socket": stream})
 
     def _connect(self, origin: httpcore.Origin) -> httpcore.ConnectionInterface:
-        maker = httpcore.ConnectionPool(self._tls, _proxy(origin.host.decode(), origin.port), keepalive_expiry=_IDLE_S)
+        maker = httpcore.ConnectionPool(
+            self._tls, proxy_for(origin.host.decode(), origin.port), keepalive_expiry=_IDLE_S
+        )
         return maker.create_connection(origin)
 
     def close(self) -> None:
@@ -119,7 +121,7 @@ def _take(idle: _Idle) -> httpcore.ConnectionInterface | None:
     return None
 
 
-def _proxy(host: str, port: int) -> httpcore.Proxy | None:
+def proxy_for(host: str, port: int) -> httpcore.Proxy | None:
     proxies = urllib.request.getproxies()
     if not (named := proxies.get("https") or proxies.get("all")) or _is_exempt(host, port, proxies.get("no", "")):
         return None

@@ -20,6 +20,7 @@ import httpx
 from . import _http
 from ._fork import PerProcess
 from ._pickling import Portable, Recipe
+from ._pipes import Pipes
 from ._wire import Deadline, Json, parse_json, plain
 from .config import Config
 from .errors import ApiError, ConfigError, NotFound, Unavailable
@@ -27,10 +28,11 @@ from .errors import ApiError, ConfigError, NotFound, Unavailable
 _FRAME_HEADER = struct.Struct(">BI")
 _END_OF_STREAM = 2
 _TRANSIENT_CODES = frozenset({"unavailable", "aborted", "deadline_exceeded", "canceled"})
+# In the order of their numbers, from 1.
 _CODES = (
-    _TRANSIENT_CODES
-    | {"unknown", "invalid_argument", "not_found", "already_exists", "permission_denied", "resource_exhausted"}
-    | {"failed_precondition", "out_of_range", "unimplemented", "internal", "data_loss", "unauthenticated"}
+    *("canceled", "unknown", "invalid_argument", "deadline_exceeded", "not_found", "already_exists"),
+    *("permission_denied", "resource_exhausted", "failed_precondition", "aborted", "out_of_range", "unimplemented"),
+    *("internal", "unavailable", "data_loss", "unauthenticated"),
 )
 # A healthy node answers in milliseconds, so a silent one is soon left. The wait doubles with each
 # round of silence, so that a slow cluster still gets to finish.
@@ -90,6 +92,7 @@ class Transport(PerProcess, Portable):
     def _enter_process(self) -> None:
         self._opening = threading.Lock()
         self._pool: httpx.Client | None = None
+        self._pipes = Pipes(self._tls, self._headers)
 
     def _recipe(self) -> Recipe:
         config = replace(self._config, endpoints=self.endpoints, growth=self._growth)
@@ -113,6 +116,7 @@ class Transport(PerProcess, Portable):
     def close(self) -> None:
         if not self._shared:  # or else a pool's next task has the same one
             self._http.close()
+            self._pipes.close()
 
     @property
     def closed(self) -> bool:
@@ -135,11 +139,23 @@ class Transport(PerProcess, Portable):
         headers = {"Content-Type": "application/json", **(headers or {})}
         while True:
             try:
+                if method == "Send" and recovery == self.recovery and (sent := self._pipe(body, attempts)):
+                    return sent
                 with self._post(method, headers, body, attempts, recovery) as response:
                     answer: Json = json.loads(response.read())
                     return answer
             except RETRYABLE as error:
                 attempts.failed(error)
+
+    def _pipe(self, send: bytes, attempts: "Attempts") -> Json | None:
+        """Returns None if the call is to be made alone."""
+        if self.closed:
+            return None
+        result = self._pipes.send(attempts.endpoint, self.recovery, self._growth, send, attempts.timeout.read)
+        if code := result.get("code"):
+            error = {"code": _CODES[code - 1], "message": result.get("error", "")}
+            raise _refusal(error, result.get("headers", {}).get("Retry-After-Ms"))
+        return result.get("sent")
 
     def check_history(self, recovery: int, advice: str) -> None:
         """Raises ApiError if what was learnt since that recovery may no longer hold."""

@@ -3,6 +3,7 @@ package simulated
 import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/device/qasm"
+	"github.com/reprise-grid/reprise/internal/device/quantum"
 )
 
 // The simulator has no notion of time within a shot. It states durations typical
@@ -15,20 +16,28 @@ const (
 	measureSeconds    = 1e-6
 )
 
-var nativeInstructions = func() (natives []*reprisev1.NativeInstruction) {
-	timed := func(name string, seconds float64) {
-		natives = append(natives, &reprisev1.NativeInstruction{Name: name, Seconds: &seconds})
+// A gate's stated error is its average infidelity, as in Qiskit: d/(d+1) of the chance of a Pauli error, in d dimensions.
+// Other gates on several qubits state none, since most are simulated as a sequence.
+func nativeInstructions(noise quantum.Noise) (natives []*reprisev1.NativeInstruction) {
+	timed := func(name string, seconds float64, rate *float64) {
+		natives = append(natives, &reprisev1.NativeInstruction{Name: name, Seconds: &seconds, Error: rate})
 	}
 	for name, qubits := range qasm.StandardGates {
-		timed(name, max(oneQubitSeconds, float64(qubits-1)*perControlSeconds))
+		var rate *float64
+		if qubits == 1 {
+			rate = new(noise.OneQubit * 2 / 3)
+		} else if name == "cx" || name == "cz" {
+			rate = new(noise.TwoQubit * 4 / 5)
+		}
+		timed(name, max(oneQubitSeconds, float64(qubits-1)*perControlSeconds), rate)
 	}
-	timed("measure", measureSeconds)
-	timed("reset", measureSeconds)
+	timed("measure", measureSeconds, &noise.Readout)
+	timed("reset", measureSeconds, nil)
 	for _, name := range []string{"delay", "if_else", "while_loop", "for_loop", "switch_case", "box", "break_loop", "continue_loop"} {
 		natives = append(natives, &reprisev1.NativeInstruction{Name: name})
 	}
 	return natives
-}()
+}
 
 // Target implements agent.Describer. A quantum device has every standard gate, between any qubits.
 func (d *Driver) Target(device int) *reprisev1.DeviceTarget {
@@ -36,5 +45,5 @@ func (d *Driver) Target(device int) *reprisev1.DeviceTarget {
 	if dev.domain != reprisev1.Domain_DOMAIN_QUANTUM {
 		return &reprisev1.DeviceTarget{ShotSeconds: dev.settings.shotSeconds}
 	}
-	return &reprisev1.DeviceTarget{ShotSeconds: dev.settings.shotSeconds, Dt: timeStep, Instructions: nativeInstructions}
+	return &reprisev1.DeviceTarget{ShotSeconds: dev.settings.shotSeconds, Dt: timeStep, Instructions: nativeInstructions(dev.settings.noise)}
 }

@@ -9,7 +9,7 @@ from typing import Any, Self, Unpack
 
 from qiskit import QuantumCircuit
 from qiskit.providers import BackendV2, Options
-from qiskit.transpiler import Target
+from qiskit.transpiler import CouplingMap, Target
 from qiskit.transpiler.preset_passmanagers.plugin import list_stage_plugins
 
 from .._bookings import takes_commands
@@ -19,10 +19,11 @@ from ..client import Client, JobOptions, connect
 from ..errors import ApiError
 from ..session import Command, Session
 from ..target import DeviceTarget
+from . import aer
 from .errors import BackendNotFound, as_qiskit
 from .export import command_of, metadata_of
 from .job import RepriseJob
-from .target import UNRESTRICTED, target_of
+from .target import UNRESTRICTED, common_to, target_of
 
 
 @as_qiskit()
@@ -68,6 +69,7 @@ class RepriseBackend(BackendV2):
         if not self._devices:
             raise BackendNotFound("not_found", f"there is no quantum device {device!r}; Client.devices() lists them")
         self._target: Target | None = None
+        self._description = UNRESTRICTED
         self._describing = strands.shared("target")
         self._device = device
         self._seconds = seconds
@@ -83,14 +85,26 @@ class RepriseBackend(BackendV2):
         return Options(shots=1024, memory=False, seed_simulator=None)
 
     @property
-    @as_qiskit()
     def target(self) -> Target:
         """The device's own, as it was when first read. For any device, theirs if they agree, or else all gates."""
         if self._target is None:
             with strands.entered(self._describing):
-                self._target = target_of(self._described(), min(each.size for each in self._devices))
-        return self._target
+                self._description = self._described()
+            self._target = target_of(self._description, min(each.size for each in self._devices))
+        return self._target_for_aer() if aer.is_asking() else self._target
 
+    @property
+    def coupling_map(self) -> CouplingMap | None:
+        """None if any qubits can meet."""
+        if aer.is_asking():
+            return self._target_for_aer().build_coupling_map() or CouplingMap()
+        return super().coupling_map
+
+    def _target_for_aer(self) -> Target:
+        qubits = self.target.num_qubits  # That reads the description.
+        return aer.spelled_out(self._description, qubits)
+
+    @as_qiskit()
     def _described(self) -> DeviceTarget:
         common = None
         for device in [each for each in self._devices if not each.down] or self._devices[:1]:
@@ -101,9 +115,8 @@ class RepriseBackend(BackendV2):
                     raise
                 warnings.warn(f"{device.name} cannot be described ({error}); assuming all gates", stacklevel=2)
                 return UNRESTRICTED
-            if not own.instructions or common not in (None, own):
+            if not own.instructions or not (common := common_to(common or own, own)):
                 return UNRESTRICTED
-            common = own
         return common or UNRESTRICTED
 
     def get_translation_stage_plugin(self) -> str | None:

@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator
+from dataclasses import replace
 from typing import Any
 
 from qiskit.circuit import BreakLoopOp, ContinueLoopOp, get_control_flow_name_mapping
@@ -52,14 +53,28 @@ def target_of(described: DeviceTarget, qubits: int) -> Target:
         target.qubit_properties = [QubitProperties(q.t1, q.t2, q.frequency) for q in described.qubits[:qubits]]
     placed: dict[str, dict[tuple[int, ...] | None, Any]] = defaultdict(dict)
     for each in described.instructions:
-        known = each.seconds is not None or each.error is not None
-        placed[each.name][each.qubits or None] = InstructionProperties(each.seconds, each.error) if known else None
+        # Among gates on any qubits, the transpiler would prefer those that state no error.
+        error = each.error if each.qubits or each.name == "measure" else None
+        known = each.seconds is not None or error is not None
+        placed[each.name][each.qubits or None] = InstructionProperties(each.seconds, error) if known else None
     for name, properties in placed.items():
         if name in _CONTROL_FLOW:
             target.add_instruction(_CONTROL_FLOW[name], name=name)
         elif name in GATES:
             target.add_instruction(GATES[name], properties, name=name)
     return target
+
+
+def common_to(one: DeviceTarget, other: DeviceTarget) -> DeviceTarget | None:
+    """Returns None unless two devices differ only in their error rates, and then leaves out those that do."""
+
+    def without_errors(target: DeviceTarget) -> DeviceTarget:
+        return replace(target, instructions=tuple(replace(each, error=None) for each in target.instructions))
+
+    if without_errors(one) != without_errors(other):
+        return None
+    pairs = zip(one.instructions, other.instructions, strict=True)
+    return replace(one, instructions=tuple(a if a == b else replace(a, error=None) for a, b in pairs))
 
 
 def describe(target: Target, shot_seconds: float = 0) -> DeviceTarget:

@@ -30,6 +30,8 @@ type Options struct {
 	Stdout, Stderr io.Writer
 	// Note, if set, gets what the user should know.
 	Note func(text string)
+	// Sandbox is as in process.Script.
+	Sandbox bool
 }
 
 func (o Options) note(format string, args ...any) {
@@ -117,7 +119,8 @@ func (h *host) run(ctx context.Context, python *process.Python, manifest *record
 	defer h.stop(nil)
 	defer func() { h.transcript.close(err == nil) }()
 	ending, err := python.Run(ctx, process.Script{
-		Path: filepath.Join(at.folder, manifest.Main), Dir: at.working, Args: manifest.Args, Threads: manifest.Threads, Setting: settingOf(h.record.Job),
+		Path: filepath.Join(at.folder, manifest.Main), Dir: at.working, Args: manifest.Args, Threads: manifest.Threads, Sandbox: h.options.Sandbox,
+		Setting: settingOf(h.record.Job),
 	}, h)
 	switch {
 	case ctx.Err() != nil:

@@ -58,7 +58,11 @@ func Rerun(ctx context.Context, r *record.Record, o RerunOptions) (Outcome, erro
 		return Outcome{}, err
 	}
 	defer os.RemoveAll(folder)
-	manifest, at, err := o.unpack(r, folder)
+	b, err := o.bundle(r)
+	if err != nil {
+		return Outcome{}, err
+	}
+	at, err := b.unpack(folder)
 	if err != nil {
 		return Outcome{}, err
 	}
@@ -72,7 +76,7 @@ func Rerun(ctx context.Context, r *record.Record, o RerunOptions) (Outcome, erro
 		output = append(output, lines...)
 	})
 	h.changed = o.Program != "" || o.Args != nil
-	end, err := h.run(ctx, python, &manifest, at)
+	end, err := h.run(ctx, python, &b.Manifest, at)
 	outcome := h.outcome
 	outcome.Output = output
 	switch {
@@ -86,22 +90,4 @@ func Rerun(ctx context.Context, r *record.Record, o RerunOptions) (Outcome, erro
 		outcome.State, outcome.Result = Succeeded, h.results.value()
 	}
 	return outcome, nil
-}
-
-func (o RerunOptions) unpack(r *record.Record, folder string) (manifest record.Manifest, at site, err error) {
-	if manifest = *r.Manifest; o.Args != nil {
-		manifest.Args = o.Args
-	}
-	b, err := bundleOf(r)
-	if err == nil {
-		at, err = b.unpack(folder)
-	}
-	if err != nil || o.Program == "" {
-		return manifest, at, err
-	}
-	if b, err = Pack(o.Program, nil, nil); err == nil {
-		manifest.Main = b.Manifest.Main
-		at, err = b.unpack(folder)
-	}
-	return manifest, at, err
 }

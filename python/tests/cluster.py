@@ -8,12 +8,15 @@ import select
 import signal
 import socket
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
+
+import psutil
 
 import reprise
 
@@ -181,6 +184,47 @@ class Cluster:
         self._kill(NODES)
         for claim in self._claims:
             claim.close()
+
+
+class Provider:
+    """One of providers.py, which has joined a cluster."""
+
+    def __init__(self, cluster, kind, folder):
+        self.cluster, self.kind, self.folder = cluster, kind, folder
+        self.node = re.match(r"agent-\d+", cluster.cli("cluster", "add-agent", kind, "--dir", cluster.folder))[0]
+        (folder / "runs").touch()
+        self.start()
+
+    def start(self):
+        arguments = [self.kind, self.node, self.cluster.folder / "reprise.toml", self.folder]
+        command = [sys.executable, Path(__file__).with_name("providers.py"), *arguments]
+        self.process = subprocess.Popen(command, env=self.cluster.environment)
+
+    def stop(self):
+        self.process.kill()
+        self.process.wait()
+
+    def states(self):
+        return {each.down for each in self.cluster.operator.devices() if each.name.startswith(self.kind + "/")}
+
+    def await_up(self):
+        eventually(lambda: self.process.poll() is not None or self.states() == {False})
+        assert self.process.poll() is None
+
+    def runs(self):
+        return (self.folder / "runs").read_text().splitlines()
+
+    def agent(self):
+        (child,) = (each for each in psutil.Process(self.process.pid).children() if "agent" in each.cmdline())
+        return child
+
+    @contextmanager
+    def being(self, state):
+        (self.folder / state).touch()
+        try:
+            yield
+        finally:
+            (self.folder / state).unlink()
 
 
 class LossyProxy:

@@ -112,6 +112,19 @@ class Ones(provider.Device):
     check = Scripted.check
 
 
+def tally():
+    from qiskit_aer import AerSimulator
+
+    from reprise.qiskit.agent import BackendDevice
+
+    class Tally(BackendDevice):
+        def run(self, command):
+            count(repr(command.program))
+            return super().run(command)
+
+    return Tally("q0", AerSimulator(max_parallel_threads=1))
+
+
 def backends():
     from qiskit import QuantumCircuit, transpile
     from qiskit.providers import BackendV2
@@ -211,6 +224,8 @@ def backends():
 
 if kind == "dial":
     provider.serve([Dial("dial", 1, "analog", streams=True)], node, cluster)
+elif kind == "tally":
+    provider.serve([tally()], node, cluster)
 elif kind == "odd":
     ones = [Ones(name, 1) for name in ("counts", "rich", "sifted", "mute", "live", "half")]
     provider.serve([Scripted("scripted", 1, "analog"), *ones], node, cluster)

@@ -3,20 +3,18 @@
 import fcntl
 import math
 import os
-import re
 import signal
 import subprocess
 import sys
 import threading
 import time
 from collections import Counter
-from contextlib import contextmanager, suppress
-from pathlib import Path
+from contextlib import suppress
 from types import SimpleNamespace
 
 import psutil
 import pytest
-from cluster import Cluster, events, eventually
+from cluster import Cluster, Provider, events, eventually
 from programs import DICE
 from qiskit import QuantumCircuit, transpile
 from qiskit.circuit.classical import expr
@@ -30,41 +28,6 @@ from reprise.qiskit.agent import _awaited, serve
 
 FLIP = "qubit[2] q; bit[2] c; x q[0]; c = measure q;"
 ENDLESS = "qubit q; bit c; while (!c) { z q; c = measure q; } x q; c = measure q;"
-
-
-class Provider:
-    def __init__(self, cluster, kind, folder):
-        self.cluster, self.kind, self.folder = cluster, kind, folder
-        self.node = re.match(r"agent-\d+", cluster.cli("cluster", "add-agent", kind, "--dir", cluster.folder))[0]
-        (folder / "runs").touch()
-        self.start()
-
-    def start(self):
-        arguments = [self.kind, self.node, self.cluster.folder / "reprise.toml", self.folder]
-        command = [sys.executable, Path(__file__).with_name("providers.py"), *arguments]
-        self.process = subprocess.Popen(command, env=self.cluster.environment)
-
-    def states(self):
-        return {each.down for each in self.cluster.operator.devices() if each.name.startswith(self.kind + "/")}
-
-    def await_up(self):
-        eventually(lambda: self.process.poll() is not None or self.states() == {False})
-        assert self.process.poll() is None
-
-    def runs(self):
-        return (self.folder / "runs").read_text().splitlines()
-
-    def agent(self):
-        (child,) = (each for each in psutil.Process(self.process.pid).children() if "agent" in each.cmdline())
-        return child
-
-    @contextmanager
-    def being(self, state):
-        (self.folder / state).touch()
-        try:
-            yield
-        finally:
-            (self.folder / state).unlink()
 
 
 @pytest.fixture(scope="module")
@@ -86,8 +49,7 @@ def provide(kind, grid, tmp_path_factory):
         provider.await_up()
         yield provider
     finally:
-        provider.process.kill()
-        provider.process.wait()
+        provider.stop()
 
 
 @pytest.fixture(scope="module")

@@ -41,10 +41,10 @@ func (g *Gateway) silentLanes(ctx context.Context) map[uint32]uint64 {
 // statesAtOnce jobs of a list have their scripts looked at.
 const statesAtOnce = 64
 
-// showStates replaces each job that only seems to run with a copy that has its ShownState.
+// showStates replaces each job whose state or error would mislead with a copy that says what is so.
 func (g *Gateway) showStates(ctx context.Context, jobs []*reprisev1.Job) {
 	for i, job := range jobs {
-		jobs[i] = g.markStarting(ctx, job)
+		jobs[i] = g.markStarting(ctx, record.WithOwnError(job))
 	}
 	ctx, cancel := context.WithTimeout(ctx, stateWait)
 	defer cancel()

@@ -84,9 +84,13 @@ func (t *table) addEvent(label string, event *reprisev1.Event) {
 // describeBasis says what an answer about a script's job rests on. It is empty for nil.
 func describeBasis(b *reprisev1.Basis) string {
 	t := new(table)
+	t.addBasis(b)
+	return t.String()
+}
+
+func (t *table) addBasis(b *reprisev1.Basis) {
 	t.detail("computed again", b.GetComputed())
 	t.detail("only read", b.GetRead())
-	return t.String()
 }
 
 // more returns a line that counts what a list leaves out, if it does.

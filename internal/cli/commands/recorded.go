@@ -14,12 +14,13 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/cli/format"
+	"github.com/reprise-grid/reprise/internal/replay/evidence"
 	"github.com/reprise-grid/reprise/internal/replay/rerun"
 )
 
 // forRecording makes a command whose argument is a job of the cluster or, unless it is a number, an evidence file.
 func forRecording(command *cobra.Command, onCluster func(context.Context, remote, uint64, []string) error,
-	offline func(*printer, *reprisev1.Job, *rerun.Recording) error,
+	offline func(*printer, *evidence.Verdict, *rerun.Recording) error,
 ) *cobra.Command {
 	command.Args = cobra.ExactArgs(1)
 	online := connected(command, forJob(onCluster)).RunE
@@ -39,7 +40,7 @@ func forRecording(command *cobra.Command, onCluster func(context.Context, remote
 		} else if err := recording.Check(verdict.Job, verdict.Report); err != nil {
 			return fmt.Errorf("%s cannot be used: %w", args[0], err)
 		}
-		return offline(out, verdict.Job, recording)
+		return offline(out, verdict, recording)
 	}
 	return command
 }
@@ -70,7 +71,7 @@ func newCommandsCommand() *cobra.Command {
 		Example: "  reprise commands 7\n  reprise commands 7 --out commands.jsonl\n  reprise commands vqe.evidence --json | jq .value.counts",
 	}, func(ctx context.Context, r remote, job uint64, _ []string) error {
 		return r.showCommands(&file, func(yield func(*reprisev1.Command) error) error { return r.api.Commands(ctx, job, yield) })
-	}, func(out *printer, _ *reprisev1.Job, recording *rerun.Recording) error {
+	}, func(out *printer, _ *evidence.Verdict, recording *rerun.Recording) error {
 		return out.showCommands(&file, func(yield func(*reprisev1.Command) error) error {
 			for c := range recording.Commands {
 				if err := yield(c); err != nil {

@@ -13,7 +13,9 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/cli/format"
+	"github.com/reprise-grid/reprise/internal/replay/evidence"
 	"github.com/reprise-grid/reprise/internal/replay/rerun"
+	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
 // shownValues bounds the telemetry in a rerun's text. JSON has it all.
@@ -23,25 +25,32 @@ type rerunOptions struct {
 	submitOptions
 	program   string
 	continues bool
+	scriptOptions
 }
 
 func newRerunCommand() *cobra.Command {
 	o := new(rerunOptions)
 	command := forRecording(&cobra.Command{
-		Use:   "rerun JOB|EVIDENCE --program FILE",
-		Short: "Run a changed program against a job's recorded results",
+		Use:   "rerun JOB|EVIDENCE [--program FILE] [-- ARGS]",
+		Short: "Run a script again, or a changed program, against a job's recorded results",
 		Long: "Run a program against the results that a job recorded, and print its result and telemetry.\n\n" +
 			"No device is touched and no job is made. It goes on while the program asks for the commands that the job\n" +
 			"sent. At the first that differs, or has no recorded outcome, it stops and shows both. It has the job's seed\n" +
 			"and, unless you change them, its arguments. Given an evidence file, it contacts no cluster.\n\n" +
+			"A Python script runs here, and needs no --program. One from evidence, or from another's job, runs in a sandbox.\n\n" +
 			"With --continue, it starts a new job, which borrows the outcomes that match and then books real time.\n\n" +
 			"The exit code is 1 unless the program succeeds.",
-		Example: "  reprise rerun 7 --program vqe_h2.star\n  reprise rerun vqe.evidence --program vqe_h2.star --json\n" +
+		Example: "  reprise rerun 6\n  reprise rerun 7 --program vqe_h2.star\n  reprise rerun vqe.evidence --program vqe_h2.star --json\n" +
 			"  reprise rerun 7 --program vqe_h2.star --arg iterations=30 --continue --wait",
 	}, o.onCluster, o.offline)
+	command.Args = func(command *cobra.Command, args []string) error {
+		if dash := command.ArgsLenAtDash(); dash > 0 {
+			args = args[:dash]
+		}
+		return cobra.ExactArgs(1)(command, args)
+	}
 	flags := command.Flags()
-	flags.StringVar(&o.program, "program", "", "the Starlark `FILE` to run, or - for standard input")
-	_ = command.MarkFlagRequired("program") // The flag exists.
+	flags.StringVar(&o.program, "program", "", "the `FILE` to run, or - for Starlark on standard input")
 	flags.StringArrayVar(&o.args, "arg", nil, "change one argument of main, as `NAME=VALUE`; a value that is not JSON is a string")
 	flags.StringVar(&o.argsJSON, "args", "", "replace the arguments of main, as a `JSON` object or @FILE")
 	// Goes on past the record, and spends no device time on the outcomes that it borrows. Off, as it starts a job and uses quota: set it
@@ -51,11 +60,15 @@ func newRerunCommand() *cobra.Command {
 	// measured (journal/cli.md).
 	flags.BoolVar(&o.wait, "wait", false, "with --continue, wait for that job to end, and print its result")
 	flags.StringVar(&o.requestID, "request-id", "", "with --continue, asking again with the same `ID` returns the same job")
+	o.addScriptFlags(command)
 	return command
 }
 
 // rerunRequest reads the program, and lays --arg over the job's own arguments.
 func (o *rerunOptions) rerunRequest(command *cobra.Command, job *reprisev1.Job) (*reprisev1.RerunRequest, error) {
+	if o.program == "" || command.Flags().NArg() > 1 {
+		return nil, fmt.Errorf("job %d is no Python script's, so name the Starlark file with --program, and any arguments with --arg", job.Id)
+	}
 	if !command.Flags().Changed("args") && len(o.args) > 0 {
 		o.argsJSON = job.GetSpec().GetArgsJson()
 	}
@@ -71,6 +84,9 @@ func (o *rerunOptions) onCluster(ctx context.Context, r remote, id uint64, _ []s
 	found, err := client.Call(ctx, r.api, client.API.GetJob, &reprisev1.GetJobRequest{Job: id})
 	if err != nil {
 		return err
+	}
+	if record.ManifestOf(found.Job.Spec) != nil {
+		return o.scriptOfJob(ctx, r, found.Job)
 	}
 	request, err := o.rerunRequest(r.command, found.Job)
 	if err != nil {
@@ -101,9 +117,17 @@ func (o *rerunOptions) onCluster(ctx context.Context, r remote, id uint64, _ []s
 	return r.showOutcome(job)
 }
 
-func (o *rerunOptions) offline(out *printer, job *reprisev1.Job, recording *rerun.Recording) error {
+func (o *rerunOptions) offline(out *printer, verdict *evidence.Verdict, recording *rerun.Recording) error {
+	job := verdict.Job
 	if o.continues {
 		return fmt.Errorf("--continue needs the cluster that ran job %d; give that number in place of the file", job.Id)
+	}
+	if record.ManifestOf(job.Spec) != nil {
+		recorded, err := verdict.Script()
+		if err != nil {
+			return err
+		}
+		return o.rerunScript(out, recorded, true)
 	}
 	request, err := o.rerunRequest(out.command, job)
 	if err != nil {
@@ -144,6 +168,10 @@ func (p *printer) showRerun(r *reprisev1.Rerun) error {
 		summary.detail("recorded", cmp.Or(describeCommand(r.Recorded), "no further command"))
 	}
 	summary.detail("result", format.Payload(r.Result))
+	if r.Basis != nil {
+		summary.detail("compared", cmp.Or(r.Differs, "its output, result and ending are the job's"))
+		summary.addBasis(r.Basis)
+	}
 	var failed error
 	if r.State != rerun.Succeeded {
 		failed = fmt.Errorf("the rerun %s: %s", r.State, r.Error)

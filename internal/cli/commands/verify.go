@@ -38,6 +38,7 @@ func newVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		verdict.Job = record.WithOwnError(verdict.Job)
 		text := describeJob(verdict.Job)
 		text.detail("program", fmt.Sprintf("%x", verdict.Job.ProgramHash))
 		if m := record.ManifestOf(verdict.Job.Spec); m != nil {

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"hash"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -22,6 +23,8 @@ type dialogue struct {
 	isScript bool
 	// onlyEmitted leaves out all but a script's emitted values.
 	onlyEmitted bool
+	// borrows says that one of the jobs continues another, and so may have had no window.
+	borrows bool
 	// requests has the thread of each request's outcomes, by tag, and asked counts each strand's requests.
 	requests map[int64]thread
 	asked    map[string]uint64
@@ -45,9 +48,10 @@ func isSession(job *reprisev1.Job) bool {
 func dialoguesOf(jobs [2]*reprisev1.Job, kinds []string) (both [2]*dialogue) {
 	scripts, onlyEmitted := isScript(jobs[0]) && isScript(jobs[1]), len(kinds) == 1 && kinds[0] == "telemetry"
 	if scripts && onlyEmitted || len(kinds) == 0 && (scripts || isSession(jobs[0]) && isSession(jobs[1])) {
+		borrows := scripts && script.ManifestOf(jobs[0].Spec).Continues|script.ManifestOf(jobs[1].Spec).Continues != 0
 		for run := range both {
 			both[run] = &dialogue{
-				isScript: scripts, onlyEmitted: onlyEmitted, reported: map[string]bool{},
+				isScript: scripts, onlyEmitted: onlyEmitted, borrows: borrows, reported: map[string]bool{},
 				requests: map[int64]thread{}, asked: map[string]uint64{}, early: map[int64][]entry{}, ahead: map[[2]int64]hash.Hash{},
 			}
 		}
@@ -67,7 +71,7 @@ func (d *dialogue) sort(at spot, r *reprisev1.Record) []entry {
 		return d.request(at, "the session", delivery.Tag, fmt.Sprint(delivery.Fingerprint))
 	case r.GetSent().GetAddress() != 0:
 		return d.sortReply(at, r)
-	case settings != nil:
+	case settings != nil && !d.borrows:
 		// Each window reports them again.
 		settings.Reservation = 0
 		same := essence(r)
@@ -88,7 +92,7 @@ func (d *dialogue) sortLogged(at spot, t *reprisev1.Telemetry) []entry {
 			return d.request(at, "thread "+abbreviate(v.Strand), v.Tag(), v.Op+v.Hash)
 		}
 	case *script.Line:
-		return []entry{{spot: at, thread: thread{name: abbreviate("the " + v.Stream + " of thread " + v.Strand)}, essence: []byte(v.Text)}}
+		return []entry{{spot: at, thread: thread{kind: v.Stream, name: abbreviate("the " + v.Stream + " of thread " + v.Strand)}, essence: []byte(v.Text)}}
 	case *script.End:
 		return []entry{{spot: at, thread: thread{name: "the job's end"}, essence: []byte(v.Error)}}
 	case *script.Environment:
@@ -102,7 +106,7 @@ func (d *dialogue) request(at spot, asker string, tag int64, content string) []e
 		d.asked[asker]++
 		d.requests[tag] = thread{kind: outcomes, name: fmt.Sprintf("the outcomes of request %d of %s", d.asked[asker], asker)}
 	}
-	sorted := []entry{{spot: at, thread: thread{name: "the requests of " + asker}, essence: []byte(content)}}
+	sorted := []entry{{spot: at, thread: thread{kind: "requests", name: "the requests of " + asker}, essence: []byte(content)}}
 	for _, e := range d.early[tag] {
 		e.thread.kind, e.thread.name = outcomes, d.requests[tag].name
 		sorted = append(sorted, e)
@@ -138,6 +142,17 @@ func (d *dialogue) sortReply(at spot, r *reprisev1.Record) []entry {
 		return nil
 	}
 	return []entry{outcome}
+}
+
+// firstOfEachKind keeps one difference among outcomes, requests and the like. A noisy device's outcomes all differ, and each
+// task of a pool has threads of its own, so they would hide the rest.
+func firstOfEachKind(differing []*pairing) []*pairing {
+	seen := map[string]int{}
+	return slices.DeleteFunc(differing, func(p *pairing) bool {
+		kind := p.thread().kind
+		seen[kind]++
+		return kind != "" && seen[kind] > 1
+	})
 }
 
 // scriptSettings lists what two scripts' files, arguments and environments differ in.

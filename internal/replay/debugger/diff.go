@@ -246,10 +246,8 @@ func (s *Session) Diff(ctx context.Context, job, other *reprisev1.Job, request *
 	slices.SortFunc(differing, func(a, b *pairing) int {
 		return cmp.Or(cmp.Compare(a.position(), b.position()), cmp.Compare(a.thread().String(), b.thread().String()), cmp.Compare(a.thread().id, b.thread().id))
 	})
-	// A noisy device's outcomes all differ, and would hide the rest.
-	isOutcome := func(p *pairing) bool { return p.thread().kind == outcomes }
-	if after := slices.IndexFunc(differing, isOutcome) + 1; after > 0 {
-		differing = append(differing[:after], slices.DeleteFunc(differing[after:], isOutcome)...)
+	if dialogues[0] != nil {
+		differing = firstOfEachKind(differing)
 	}
 	result := &reprisev1.Comparison{
 		Settings: append(settings(jobs, dialogues), deviceSettings(differing)...), Differing: uint64(len(differing)), Matched: c.matched, Complete: over[0] && over[1] && allMail,

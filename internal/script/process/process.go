@@ -25,6 +25,8 @@ type Script struct {
 	Threads int
 	// Setting reaches the script's client as JSON.
 	Setting any
+	// Sandbox takes away the network, and lets the script write only in Dir. The error is ErrNoSandbox if that cannot be done.
+	Sandbox bool
 }
 
 // Host is told all that a script does.
@@ -80,7 +82,15 @@ func (p *Python) Run(ctx context.Context, script Script, host Host) (Ending, err
 	}
 	defer group.end()
 
-	command := exec.CommandContext(ctx, p.executable, append([]string{filepath.Join(p.library, launcherName), script.Path}, script.Args...)...)
+	words := append([]string{p.executable, filepath.Join(p.library, launcherName), script.Path}, script.Args...)
+	if script.Sandbox {
+		prefix, err := sandbox(ctx, script.Dir, requests.folder)
+		if err != nil {
+			return Ending{}, err
+		}
+		words = append(prefix, words...)
+	}
+	command := exec.CommandContext(ctx, words[0], words[1:]...)
 	command.Dir, command.Stdout, command.Stderr = script.Dir, output.pipes[0].writer, output.pipes[1].writer
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: group.id()}
 	settings, err := p.environment(script, requests.path())

@@ -17,6 +17,7 @@ const (
 	maxRequestBytes = 256 << 20
 	// A socket's path has about a hundred bytes at most.
 	maxTempDirBytes = 64
+	socketFolder    = "reprise-script-"
 )
 
 // requests serves a script's client, which sends a request after its length, and waits for a line. Each of its threads has a connection.
@@ -32,7 +33,7 @@ func listen(ctx context.Context, output *output, host Host) (r *requests, err er
 	if len(parent) > maxTempDirBytes || !filepath.IsAbs(parent) {
 		parent = "/tmp"
 	}
-	if r.folder, err = os.MkdirTemp(parent, "reprise-script-"); err != nil {
+	if r.folder, err = os.MkdirTemp(parent, socketFolder); err != nil {
 		return nil, err
 	}
 	if r.listener, err = net.Listen("unix", r.path()); err != nil {

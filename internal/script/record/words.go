@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
@@ -25,6 +27,15 @@ func (m *Manifest) CommandLine() string {
 		}
 	}
 	return strings.Join(words, " ")
+}
+
+// WithOwnError returns a job whose script has failed with only the script's error, and any other job as it is.
+func WithOwnError(job *reprisev1.Job) *reprisev1.Job {
+	if frames, own, failed := strings.Cut(job.GetError(), "\nError (fail): "); failed && strings.Contains(frames, " script.star:") && ManifestOf(job.Spec) != nil {
+		job = proto.CloneOf(job)
+		job.Error = own
+	}
+	return job
 }
 
 // Decode returns the *Entry, *Line, *State, *Environment, *File or *End that telemetry holds, or else nil.

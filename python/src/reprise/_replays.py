@@ -15,7 +15,7 @@ from ._text import read_program
 from ._transport import Transport
 from ._wire import Json, encode_json
 from .errors import RepriseError
-from .past import Comparison, Explanation, Inspection, RecordedCommand, Rerun
+from .past import Comparison, Explanation, Inspection, RecordedCommand, Rerun, Script
 
 # A replay may queue behind others before it reports any progress.
 REPLAY_QUEUE_S = 60.0
@@ -60,14 +60,13 @@ class Replays:
                     yielded[command.part] += 1
                     yield command
 
-    def rerun(
-        self,
-        path: str | os.PathLike[str] | None = None,
-        args: Mapping[str, object] | None = None,
-        *,
-        source: str | None = None,
+    def script(self) -> Script:
+        """Returns the source, arguments and incarnations of the job's Python script."""
+        return fill(Script, result_of(self._line, "GetScript", {"job": self.id}, "script"))
+
+    def _rerun(
+        self, path: str | os.PathLike[str] | None, args: Mapping[str, object] | None, source: str | None
     ) -> Rerun:
-        """Runs another program against the job's recorded results, touching no device. ``args`` replace the job's."""
         return rerun_of(result_of(self._line, "Rerun", self._rerun_request(path, args, source), "rerun"))
 
     def _continue(

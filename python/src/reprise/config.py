@@ -21,6 +21,7 @@ class Config:
     token: str = field(repr=False)
     growth: str = field(default="", repr=False)
     """The cluster's word that it has grown, which keeps an old copy of a founder from taking inputs."""
+    cluster_key: str | None = field(default=None, repr=False)
 
     def __post_init__(self) -> None:
         if not self.endpoints or not all(str(endpoint).startswith("https://") for endpoint in self.endpoints):
@@ -36,7 +37,8 @@ class Config:
         file = Path(path or os.environ.get("REPRISE_CONFIG") or _DEFAULT_PATH)
         try:
             content = json.loads(read_text(file))
-            return cls(tuple(content["endpoints"]), content["ca"], content["token"], content.get("growth", ""))
+            optional = content.get("growth", ""), content.get("cluster_key")
+            return cls(tuple(content["endpoints"]), content["ca"], content["token"], *optional)
         except OSError as error:
             raise ConfigError(f"cannot read {file}: {error.strerror}; {_ADVICE}") from error
         except KeyError as error:

@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+import sys
 import tempfile
 from collections.abc import Mapping
 from pathlib import Path
@@ -10,7 +11,7 @@ from pathlib import Path
 from ._replays import rerun_of
 from ._shapes import fill
 from ._text import read_program
-from ._wire import Json, encode_json, parse_json
+from ._wire import encode_json, parse_json
 from .errors import RepriseError
 from .past import RecordedCommand, Rerun
 
@@ -33,7 +34,7 @@ class Evidence:
 
     def commands(self) -> list[RecordedCommand]:
         """Is :meth:`Job.commands`."""
-        return [fill(RecordedCommand, line) for line in self._run("commands", "--api-json")]
+        return [fill(RecordedCommand, parse_json(line)) for line in self._run("commands", "--api-json")]
 
     def rerun(
         self,
@@ -42,21 +43,23 @@ class Evidence:
         *,
         source: str | None = None,
     ) -> Rerun:
-        """Is :meth:`Job.rerun`."""
-        filename, source = read_program(path, source)
+        """Is :meth:`Job.rerun`. A Python script runs with this interpreter, in a sandbox."""
+        flags = ["--api-json", f"--python={sys.executable}"] + ([] if args is None else ["--args=@-"])
         with tempfile.TemporaryDirectory() as folder:
-            program = Path(folder, filename)
-            program.write_text(source, encoding="utf-8")
-            flags = ["--api-json", f"--program={program}"] + ([] if args is None else ["--args=@-"])
-            (rerun,) = self._run("rerun", *flags, given=encode_json(dict(args or {})))
-        return rerun_of(rerun)
+            if path is not None or source is not None:
+                filename, source = read_program(path, source)
+                if path is None:
+                    (path := Path(folder, filename)).write_text(source, encoding="utf-8")
+                flags.append(f"--program={Path(path).absolute()}")
+            *printed, rerun = self._run("rerun", *flags, given=encode_json(dict(args or {})))
+        return rerun_of(parse_json(rerun) | {"output": b"".join(printed).decode(errors="replace")})
 
-    def _run(self, verb: str, *flags: str, given: str = "") -> list[Json]:
+    def _run(self, verb: str, *flags: str, given: str = "") -> list[bytes]:
         if not (binary := shutil.which("reprise")):
             raise RepriseError("reading an evidence file needs the reprise command on the PATH")
         command = [binary, verb, str(self.path), "--json", *self._trust, *flags]
         done = subprocess.run(command, input=given.encode(), capture_output=True, check=False)
-        lines = [parse_json(line) for line in done.stdout.splitlines()]
-        if done.returncode != 0 and not (lines and "rerunOf" in lines[0]):
+        lines = done.stdout.splitlines(keepends=True)
+        if done.returncode != 0 and not (lines and lines[-1].startswith(b'{"rerunOf"')):
             raise RepriseError(done.stderr.decode(errors="replace").strip().removeprefix("reprise: "))
         return lines

@@ -2,7 +2,9 @@
 
 import base64
 import os
+import tempfile
 from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from ._line import JobLine
@@ -12,7 +14,9 @@ from ._sender import Sender
 from ._transport import Transport
 from ._wire import Deadline, Seconds
 from .errors import JobFailed, RepriseError
+from .evidence import Evidence
 from .messages import Connection
+from .past import Rerun
 from .records import DERIVING_S, LogReader, Record, records_of
 from .views import Replay, State, Status
 
@@ -116,6 +120,29 @@ class Job(Replays, Portable):
             # After a failover the offsets start again.
             file[int(piece.get("offset", 0)) :] = base64.b64decode(piece.get("data", ""))
         return pyarrow.parquet.ParquetFile(pyarrow.BufferReader(file)).read()
+
+    def output(self, stream: str = "stdout") -> str:
+        """Returns what the job's Python script has printed to ``stdout`` or ``stderr``, each line once."""
+        logged = (record.fields for record in self.records("telemetry"))
+        lines = (each["value"] for each in logged if each["name"] == "script.output")
+        return "".join(line["text"] for line in lines if line["stream"] == stream)
+
+    def rerun(
+        self,
+        path: str | os.PathLike[str] | None = None,
+        args: Mapping[str, object] | None = None,
+        *,
+        source: str | None = None,
+    ) -> Rerun:
+        """Runs another program against the job's recorded results, touching no device. ``args`` replace the job's.
+
+        A Python script's job needs no other program. It is rerun here, as its :class:`Evidence` would be.
+        """
+        if not self.status().script:
+            return self._rerun(path, args, source)
+        with tempfile.TemporaryDirectory() as folder:
+            evidence = Evidence(self.export(Path(folder, "job.evidence")), key=self._transport._config.cluster_key)
+            return evidence.rerun(path, args, source=source)
 
     def replay(self) -> Replay:
         """Runs the job again from the journal, without devices, and compares it with the live run."""

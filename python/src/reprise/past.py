@@ -1,4 +1,4 @@
-"""What replays tell about a past run. debug.proto and rerun.proto say what each field means."""
+"""What replays tell about a past run. debug.proto, rerun.proto and script.proto say what each field means."""
 
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -28,6 +28,14 @@ class RecordedCommand:
 
 
 @dataclass(frozen=True)
+class Basis:
+    """What was computed again for an answer about a Python script's job, and what was only read from its record."""
+
+    computed: str
+    read: str
+
+
+@dataclass(frozen=True)
 class Emitted:
     process: int
     name: str
@@ -39,6 +47,7 @@ class Rerun:
     """What a changed program did with the results of job ``rerun_of``. It is not that job, nor any other.
 
     ``state`` is ``succeeded``, ``failed``, ``terminated``, or ``stopped`` where the record has no answer.
+    For a Python script, ``differs`` is the first way in which its output, result or ending is not the job's.
     """
 
     rerun_of: int
@@ -51,6 +60,9 @@ class Rerun:
     recorded: RecordedCommand | None
     telemetry: list[Emitted] = field(repr=False)
     telemetry_omitted: int = field(repr=False)
+    basis: Basis | None = field(default=None, repr=False)
+    differs: str | None = None
+    output: str = field(default="", repr=False)
 
 
 @dataclass(frozen=True)
@@ -84,6 +96,7 @@ class Explanation:
     omitted: int
     omitted_at: int
     root: str
+    basis: Basis | None = None
 
     def __str__(self) -> str:
         lines = [f"{'because' if n else 'what':8}{step.text}" for n, step in enumerate(self.steps)]
@@ -188,6 +201,38 @@ class Comparison:
     differing: int
     matched: int
     complete: bool
+    basis: Basis | None = None
+
+
+@dataclass(frozen=True)
+class ScriptFile:
+    name: str
+    size: int
+    sha256: str
+    input: bool
+    text: str | None = field(repr=False)
+
+
+@dataclass(frozen=True)
+class Incarnation:
+    number: int
+    started_at: datetime
+    interrupted_at: datetime | None
+    interruption: str | None
+    python: str
+    platform: str
+    packages: list[str] = field(repr=False)
+
+
+@dataclass(frozen=True)
+class Script:
+    """What ran in a Python script's job. ``main`` names the script among the ``files``."""
+
+    main: str
+    args: list[str]
+    files: list[ScriptFile]
+    incarnations: list[Incarnation]
+    traceback: str | None
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,7 @@
 """What the cluster says about jobs, devices and quotas. Every time is an aware datetime in UTC."""
 
 import base64
+import json
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 from enum import StrEnum
@@ -73,6 +74,8 @@ class Status:
     cancelled_by: Author | None = None
     unused_outcomes: int = 0
     """How many of the outcomes that were lent to a continuation it had not taken when it ended."""
+    script: str | None = None
+    """The file name of its Python script, if it has one. ``Client.jobs`` leaves it out for one with many files."""
 
     @classmethod
     def _parse(cls, job: Json) -> Self:
@@ -97,7 +100,13 @@ class Status:
             links=tuple(job.get("spec", {}).get("links", ())),
             submitted_by=Author._parse(job.get("submittedBy")),
             cancelled_by=Author._parse(job.get("cancelledBy")),
+            script=_script_of(job.get("spec", {}).get("argsJson", "")),
         )
+
+
+def _script_of(args: str) -> str | None:
+    manifest = json.loads(args)["script"] if args.startswith('{"script":{"format":') else {}
+    return manifest.get("main")
 
 
 @dataclass(frozen=True)

@@ -50,6 +50,10 @@ export function eventList(/** @type {AbortSignal} */ visit) {
   return { element, show };
 }
 
+/** Says what an answer about a script's job rests on. */
+export const basisOf = (/** @type {api.Basis | undefined} */ basis) =>
+  basis && facts({ "Computed again": basis.computed, "Only read": basis.read }, "variables basis");
+
 const roots = new Map([
   ["input", "The last step is an input in the journal."],
   ["private", "The cause lies in a job that you may not see."],
@@ -84,7 +88,7 @@ export function explain(/** @type {api.Place} */ { job, epoch, part = 0, index =
       ];
       return [skipped, h("li", "", h("div", "tools", where), h("pre", "", step.text))];
     });
-    fill(body, h("ol", "chain", steps), empty(roots.get(explanation.root ?? "")));
+    fill(body, h("ol", "chain", steps), empty(roots.get(explanation.root ?? "")), basisOf(explanation.basis));
   });
 }
 

@@ -91,10 +91,6 @@ export function commandLine(/** @type {api.Job} */ { spec }) {
   return format && main ? [main, args].flat().join(" ") : "";
 }
 
-/** Says what an answer about a script's job rests on. */
-export const basisOf = (/** @type {api.Basis | undefined} */ basis) =>
-  basis && facts({ "Computed again": basis.computed, "Only read": basis.read }, "variables basis");
-
 /** @param {string} job @param {AbortSignal} visit */
 export function scriptView(job, visit) {
   const panels = [

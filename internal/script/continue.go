@@ -1,0 +1,63 @@
+package script
+
+import (
+	"cmp"
+	"context"
+	"os"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/script/process"
+	"github.com/reprise-grid/reprise/internal/script/record"
+)
+
+// Continue submits a job that borrows a record's answers for as long as its script asks the same. Run then runs the bundle.
+func Continue(ctx context.Context, api *client.Client, r *record.Record, o RerunOptions) (*reprisev1.Job, *Bundle, error) {
+	if _, err := process.FindPython(o.Python); err != nil {
+		return nil, nil, err
+	}
+	b, err := o.bundle(r)
+	if err != nil {
+		return nil, nil, err
+	}
+	b.Manifest.Continues = r.Job.Id
+	job, err := Submit(ctx, api, b, &reprisev1.JobSpec{Project: cmp.Or(r.Job.AskedProject, r.Job.Spec.Project), Seed: record.SeedOf(r.Job)})
+	return job, b, err
+}
+
+// bundle returns the recorded files, with the new program and its modules in place of those that have their names.
+func (o RerunOptions) bundle(r *record.Record) (*Bundle, error) {
+	b, err := bundleOf(r)
+	if err != nil {
+		return nil, err
+	}
+	if o.Args != nil {
+		b.Manifest.Args = o.Args
+	}
+	if o.Program == "" {
+		return b, nil
+	}
+	changed, err := Pack(o.Program, nil, b.Manifest.Args)
+	if err != nil {
+		return nil, err
+	}
+	changed.Manifest.Threads = b.Manifest.Threads
+	for _, file := range b.Manifest.Files {
+		if changed.find(file.Name) < 0 {
+			changed.Manifest.Files, changed.Files[file.SHA256] = append(changed.Manifest.Files, file), b.Files[file.SHA256]
+		}
+	}
+	return changed, nil
+}
+
+// Unpack writes a record's script, modules and inputs to a new folder.
+func Unpack(r *record.Record, folder string) error {
+	b, err := bundleOf(r)
+	if err == nil {
+		err = os.Mkdir(folder, 0o777)
+	}
+	if err == nil {
+		_, err = b.unpack(folder)
+	}
+	return err
+}

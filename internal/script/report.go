@@ -1,0 +1,101 @@
+package script
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/script/record"
+)
+
+// maxReportedBytes of emitted values are in a report, as rerun.proto says.
+const maxReportedBytes = 8 << 20
+
+// Report describes a rerun of that record.
+func (o *Outcome) Report(r *record.Record) *reprisev1.Rerun {
+	report := &reprisev1.Rerun{
+		RerunOf: r.Job.Id, State: o.State, Error: o.Error, Result: payloadOf(o.Result), CommandsMatched: uint32(o.Commands), Differs: o.differs(r),
+		Basis: &reprisev1.Basis{
+			Computed: "the script, here, with its output and result",
+			Read:     fmt.Sprintf("the outcomes of %d commands, the cluster's other answers, and the results of %d steps", o.Commands, o.StepsRead),
+		},
+	}
+	for i := range r.Entries {
+		if hasReplies(&r.Entries[i]) {
+			report.CommandsRecorded += uint32(r.Entries[i].Commands)
+		}
+	}
+	bytes := 0
+	for _, e := range o.Emitted {
+		if bytes += len(e.Name) + len(e.Value); bytes > maxReportedBytes {
+			report.TelemetryOmitted++
+		} else {
+			report.Telemetry = append(report.Telemetry, &reprisev1.Emitted{Name: e.Name, Kind: &reprisev1.Emitted_Value{Value: payloadOf(e.Value)}})
+		}
+	}
+	return report
+}
+
+func payloadOf(value json.RawMessage) *reprisev1.Payload {
+	if value == nil {
+		return nil
+	}
+	return &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: string(value)}}
+}
+
+// differs names the first way in which a rerun is not the job. Each thread's output is compared apart.
+func (o *Outcome) differs(r *record.Record) string {
+	ours, theirs := stdoutByStrand(o.Output), stdoutByStrand(r.Output)
+	strands := slices.AppendSeq(slices.Collect(maps.Keys(ours)), maps.Keys(theirs))
+	slices.Sort(strands)
+	for _, strand := range slices.Compact(strands) {
+		for i := range max(len(ours[strand]), len(theirs[strand])) {
+			if a, b := quoteLine(ours[strand], i), quoteLine(theirs[strand], i); a != b {
+				return fmt.Sprintf("line %d of the output of thread %s is %.200s, and in the job %.200s", i+1, strand, a, b)
+			}
+		}
+	}
+	switch {
+	case r.End == nil:
+		return "the job's script has not reached its end"
+	case o.Error != r.End.Error:
+		return fmt.Sprintf("it %s, and the job's script ended with %s", o.State, cmp.Or(r.End.Error, "no error"))
+	case !slices.Equal(tokensOf(string(o.Result)), tokensOf(r.Job.Result.GetJson())):
+		return fmt.Sprintf("its result is not the job's, which is %.200s", r.Job.Result.GetJson())
+	}
+	return ""
+}
+
+// tokensOf reads a result, whose floats the job has written in its own way. Whole numbers keep every digit.
+func tokensOf(result string) (tokens []json.Token) {
+	decoder := json.NewDecoder(strings.NewReader(cmp.Or(result, "null")))
+	decoder.UseNumber()
+	for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {
+		if number, is := token.(json.Number); is && strings.ContainsAny(string(number), ".eE") {
+			token, _ = number.Float64() // It is infinite if it does not fit.
+		}
+		tokens = append(tokens, token)
+	}
+	return tokens
+}
+
+func stdoutByStrand(lines []record.Line) map[string][]string {
+	texts := map[string][]string{}
+	for _, line := range lines {
+		if line.Stream == record.Stdout {
+			texts[line.Strand] = append(texts[line.Strand], line.Text)
+		}
+	}
+	return texts
+}
+
+func quoteLine(lines []string, i int) string {
+	if i >= len(lines) {
+		return "missing"
+	}
+	return fmt.Sprintf("%q", lines[i])
+}

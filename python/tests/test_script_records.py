@@ -1,0 +1,171 @@
+"""What the command and Python tell about a script's job."""
+
+import json
+import socket
+import subprocess
+import sys
+
+import pytest
+
+import reprise
+
+# Its outcomes are certain on a noiseless device. The comment puts the angle past the start of a request.
+SCRIPT = """
+import os, sys, time, reprise
+PROGRAM = "// " + "padding " * 2000 + "\\nqubit q; bit c; rz(%s) q; c = measure q;"
+with reprise.connect().session("alpha/q0") as session:
+    for angle in sys.argv[1:]:
+        batch = session.submit([PROGRAM % angle], shots=10)
+        while not batch.done():
+            pass
+        counts = batch.result()[0].counts
+        print("counts", counts)
+        reprise.emit("zeros", counts["0"])
+        if angle == os.environ.get("DIE_AT"):
+            os.kill(os.getpid(), 9)
+print("done", file=sys.stderr)
+"""
+
+
+@pytest.fixture
+def cli(cluster, tmp_path, noiseless, monkeypatch):
+    monkeypatch.setenv("PATH", cluster.environment["PATH"])
+    (tmp_path / "scan.py").write_text(SCRIPT)
+
+    def cli(*arguments, status=0, **environment):
+        command, environment = [cluster.binary, *map(str, arguments)], cluster.environment | environment
+        done = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True, timeout=120)
+        assert done.returncode == status, done.stdout + done.stderr
+        return done
+
+    return cli
+
+
+def last_json(done):
+    return json.loads(done.stdout.splitlines()[-1])
+
+
+@pytest.fixture
+def run(cluster, cli):
+    def run(script, *arguments, **options):
+        return cluster.operator.job(
+            last_json(cli("run", script, "--json", "--seed=1", "--", *arguments, **options))["job"]
+        )
+
+    return run
+
+
+def test_a_dead_script_reads_interrupted_everywhere_until_it_is_resumed(cluster, cli, run):
+    job = run(
+        "scan.py", 0.1, 0.2, *["0." + "3" * 600] * 2, status=1, DIE_AT="0.2"
+    )  # Lists leave out such long arguments.
+    status = job.status()
+    assert (status.state, status.state.final, status.script) == ("interrupted", False, "scan.py")
+    assert "--resume" in status.waiting_for and "signal 9" in status.waiting_for
+    assert last_json(cli("status", job.id, "--json"))["state"] == "interrupted"
+    assert last_json(cli("jobs", "--json", "--limit=1"))["jobs"][0]["state"] == "interrupted"
+    assert "interrupted: its script was ended by signal 9" in job.why().steps[0].text
+
+    cli("run", "--resume", job.id)
+    assert job.status().state == "succeeded"
+    printed = cli("logs", job.id, "--output")
+    assert (
+        (printed.stdout, printed.stderr) == (job.output(), job.output("stderr")) == ("counts {'0': 10}\n" * 4, "done\n")
+    )
+    script = job.script()
+    assert [each.text for each in script.files] == [SCRIPT]
+    assert [(each.number, bool(each.interruption), bool(each.python)) for each in script.incarnations] == [
+        (1, True, True),
+        (2, False, True),
+    ]
+    assert job.telemetry()["name"].to_pylist() == ["zeros"] * 4
+    assert last_json(cli("export", job.id, "--out=zeros.jsonl", "--json"))["rows"] == 4
+
+
+def test_equal_runs_do_not_differ_even_across_a_crash_and_a_changed_angle_is_named(cli, run):
+    first, crashed = run("scan.py", 0.1, 0.3), run("scan.py", 0.1, 0.3, status=1, DIE_AT="0.1")
+    cli("run", "--resume", crashed.id)
+    same, changed = first.diff(crashed), first.diff(run("scan.py", 0.1, 0.4))
+    assert (same.differences, same.settings, same.complete) == ([], [], True) and same.matched >= 10
+    assert [(each.name, each.other_value) for each in changed.settings] == [("script args", '"0.1 0.4"')]
+    assert [each.detail.split(",")[0] for each in changed.differences] == ["0.3 became 0.4"]
+
+
+def test_a_mistake_is_found_fixed_and_continued_without_paying_again(cluster, cli, run, tmp_path):
+    (tmp_path / "wrong.py").write_text(SCRIPT + 'print(counts["1"])\n')
+    job = run("wrong.py", 0.1, 0.2, status=1)
+    assert job.status().error == "KeyError: '1'"
+    why = job.why()
+    assert 'wrong.py", line 15' in why.steps[0].text and why.steps[-1].kind == "result" and why.basis
+
+    again, fixed = job.rerun(), job.rerun(tmp_path / "scan.py")
+    assert (again.state, again.error, again.differs, again.output) == ("failed", "KeyError: '1'", None, job.output())
+    assert (fixed.state, fixed.result, fixed.commands_matched) == (
+        "succeeded",
+        {"zeros": 10},
+        2,
+    ) and "KeyError" in fixed.differs
+
+    longer = "rerun", job.id, "--program=scan.py", "--json"
+    stopped = last_json(cli(*longer, "--", 0.1, 0.2, 0.3, status=1))
+    assert stopped["state"] == "stopped" and "scan.py:6" in stopped["error"]
+    continued = cluster.operator.job(last_json(cli(*longer, "--continue", "--", 0.1, 0.2, 0.3))["job"])
+    assert continued.output().count("counts") == 3
+    assert ["rz(0.3)" in each.request["program"] for each in continued.commands()] == [True]
+    assert continued.rerun().differs is None
+
+
+def test_a_rerun_says_where_it_is_not_the_job(cli, run, tmp_path):
+    (tmp_path / "moody.py").write_text(
+        "import os, reprise\nprint(os.environ['SAY'])\nreprise.set_result(int(os.environ['N']))"
+    )
+    job = run("moody.py", SAY="yes", N=str(2**60))
+
+    def differs(**environment):
+        return last_json(cli("rerun", job.id, "--json", **environment))["differs"]
+
+    assert differs(SAY="yes", N=str(2**60)) == ""
+    assert 'is "no\\n", and in the job "yes\\n"' in differs(SAY="no", N=str(2**60))
+    assert "its result is not the job's" in differs(SAY="yes", N=str(2**60 + 1))
+
+
+REACHES_OUT = """
+import socket, sys
+def attempt(act):
+    try:
+        act()
+        print("did")
+    except OSError:
+        print("refused")
+attempt(lambda: open("own.txt", "w"))
+attempt(lambda: open(sys.argv[1], "w"))
+attempt(lambda: socket.socket(socket.AF_UNIX).connect(sys.argv[2]))
+attempt(lambda: socket.create_connection(("127.0.0.1", int(sys.argv[3]))))
+"""
+
+
+def test_only_a_rerun_runs_a_script_and_anothers_cannot_write_outside_its_folder(
+    cluster, cli, run, tmp_path, tmp_path_factory
+):
+    (tmp_path / "reach.py").write_text(REACHES_OUT)
+    outside, service = tmp_path / "outside", str(tmp_path_factory.mktemp("s") / "s")
+    with socket.create_server(service, family=socket.AF_UNIX), socket.create_server(("127.0.0.1", 0)) as server:
+        job = run("reach.py", outside, service, server.getsockname()[1])
+        assert job.output() == "did\n" * 4
+        outside.unlink()
+        evidence = job.export(tmp_path / "reach.evidence")
+        for command in ("verify", evidence), ("replay", job.id), ("why", job.id), ("diff", job.id, job.id):
+            assert "printed" in last_json(cli(*command, "--json"))["basis"]["read"]
+        with pytest.raises(reprise.ApiError, match="no journal node runs"):
+            job.continue_with(source="def main(args): pass")
+        assert cli("rerun", evidence).stdout == "did\n" + "refused\n" * 3
+        assert "--no-sandbox" in cli("rerun", evidence, "--python", sys.executable, status=1, PATH="").stderr
+        cli("rerun", evidence, "--unpack=source")
+        assert (tmp_path / "source" / "reach.py").read_text() == REACHES_OUT
+
+        cli("token", "create", "reviewer", "--out=reviewer.json")
+        job.share("reviewer")
+        assert cli("rerun", job.id, REPRISE_CONFIG="reviewer.json").stdout == "did\n" + "refused\n" * 3
+        assert "--no-sandbox" in cli("rerun", job.id, "--continue", status=1, REPRISE_CONFIG="reviewer.json").stderr
+        assert not outside.exists()
+        assert cli("rerun", evidence, "--no-sandbox").stdout == cli("rerun", job.id).stdout == "did\n" * 4

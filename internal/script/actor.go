@@ -77,9 +77,11 @@ func (a *actor) act(ctx context.Context, asked *request) ([]byte, error) {
 // actOnce sends a request's effects with its entry, so that the job takes both or neither.
 func (a *actor) actOnce(ctx context.Context, asked *request) (answer []byte, err error) {
 	var effects []message
-	entry := asked.Entry
+	entry := &asked.Entry
 	if answer, effects, entry.Borrowed = a.lender.lend(asked); entry.Borrowed {
 		a.takeBorrowed(asked, effects)
+	} else if asked.onlyLooks() {
+		return nil, nil
 	} else if answer, effects, err = a.carryOut(ctx, asked); err != nil {
 		return nil, err
 	}
@@ -103,7 +105,7 @@ func (a *actor) actOnce(ctx context.Context, asked *request) (answer []byte, err
 
 func (a *actor) takeBorrowed(asked *request, replies []message) {
 	if len(replies) > 0 {
-		a.batches.expect(asked.Tag(), 0, 0, 0)
+		a.batches.open(asked.Tag())
 	}
 	for _, m := range replies {
 		a.batches.add(asked.Tag(), string(m.Borrowed))
@@ -122,7 +124,7 @@ func (a *actor) carryOut(ctx context.Context, asked *request) (answer []byte, ef
 		effects = []message{{Session: asked.Session, Key: asked.Key, Request: []byte(`{"close":"closed"}`)}}
 	case record.OpEmit:
 		effects = []message{logged(asked.Name, asked.Body)}
-	case record.OpStep:
+	case record.OpStep, record.OpOrder:
 		answer = asked.Body
 	case record.OpNow:
 		answer = encode(float64(time.Now().UnixMicro()) / 1e6)
@@ -159,8 +161,11 @@ func (a *actor) submit(ctx context.Context, asked *request) (answer []byte, effe
 	}
 	for _, part := range asked.Many {
 		effects = append(effects, message{Session: asked.Session, Key: asked.Key, Request: part, tag: asked.Tag()})
+		if asked.Op == record.OpSubmit {
+			asked.Bytes += requestOverhead + len(part)
+		}
 	}
-	return nil, effects, a.batches.admit(ctx, asked)
+	return nil, effects, a.batches.admit(ctx, &asked.Entry)
 }
 
 func (a *actor) cancel(asked *request) (effects []message) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -19,6 +20,8 @@ const (
 	// beat is as BEAT in script.star.
 	beat       = time.Second
 	pieceBytes = 512 << 10
+	// Until the job takes a message, that lies in its mailbox at up to 32 times its size. Twice so many bytes may.
+	untakenBytes = 512 << 10
 	// doorTag is on the replies of script.star itself.
 	doorTag = -1
 )
@@ -70,9 +73,14 @@ type link struct {
 	fail context.CancelCauseFunc
 	// waiting has a channel for each serial that wants a confirmation.
 	waiting sync.Map
+	// unsavedBeats counts those since a message was last saved.
+	unsavedBeats atomic.Int32
 
 	mu     sync.Mutex
 	serial uint64
+	// taken gets the confirmation after which so many bytes have been sent.
+	taken <-chan confirmation
+	bytes int
 }
 
 // openLink passes the replies of the script's sessions to take.
@@ -100,11 +108,19 @@ func (l *link) confirmed(reply *reprisev1.Reply) {
 }
 
 // keepAlive sends heartbeats until the context ends.
-func (l *link) keepAlive(ctx context.Context) {
+func (l *link) keepAlive(ctx context.Context, o Options) {
+	const tellAfter = 10
 	for ticks := time.Tick(beat); ; {
 		select {
 		case <-ticks:
-			l.post(message{})
+			if l.unsavedBeats.Add(1) == tellAfter {
+				o.note("The cluster does not answer. The script waits until it does.")
+			}
+			// Whoever has the lock is sending, which counts as a heartbeat.
+			if l.mu.TryLock() {
+				l.postLocked(message{})
+				l.mu.Unlock()
+			}
 		case <-l.session.Done():
 			l.fail(l.session.Err())
 			return
@@ -120,8 +136,25 @@ func (l *link) post(messages ...message) {
 	defer l.mu.Unlock()
 	for i, m := range messages {
 		m.More = i < len(messages)-1
-		l.postLocked(m)
+		if l.postLocked(m); l.bytes < untakenBytes {
+			continue
+		}
+		if l.taken != nil {
+			select {
+			case <-l.taken:
+			case <-l.session.Done():
+			}
+		}
+		l.taken, l.bytes = l.askLocked(message{More: m.More}), 0
 	}
+}
+
+func (l *link) askLocked(m message) <-chan confirmation {
+	answer := make(chan confirmation, 1)
+	l.waiting.Store(l.serial+1, answer)
+	m.Confirm = true
+	l.postLocked(m)
+	return answer
 }
 
 func (l *link) postLocked(m message) {
@@ -131,8 +164,9 @@ func (l *link) postLocked(m message) {
 	if m.piece == nil {
 		payload.Value = &reprisev1.Payload_Json{Json: string(encode(m))}
 	}
+	l.bytes += len(m.piece) + len(payload.GetJson())
 	failed := func(err error) {
-		if err != nil {
+		if l.unsavedBeats.Store(0); err != nil {
 			l.fail(err)
 		}
 	}
@@ -141,11 +175,8 @@ func (l *link) postLocked(m message) {
 
 // confirm returns once the job has acted on a message, and so on all before it.
 func (l *link) confirm(ctx context.Context, m message) (confirmation, error) {
-	answer := make(chan confirmation, 1)
-	m.Confirm = true
 	l.mu.Lock()
-	l.waiting.Store(l.serial+1, answer)
-	l.postLocked(m)
+	answer := l.askLocked(m)
 	l.mu.Unlock()
 	select {
 	case word := <-answer:

@@ -130,7 +130,7 @@ func (in *incarnation) run(ctx context.Context, b *Bundle) error {
 	if err != nil {
 		return err
 	}
-	in.tasks.Go(func() { in.link.keepAlive(ctx) })
+	in.tasks.Go(func() { in.link.keepAlive(ctx, in.options) })
 	r, err := record.New(in.job)
 	if begun.Incarnation > 1 {
 		r, err = record.Read(ctx, in.api, in.job, begun.epoch)
@@ -157,7 +157,7 @@ func (in *incarnation) run(ctx context.Context, b *Bundle) error {
 	at, found := b.siteHere(working)
 	if !found {
 		folder := filepath.Join(working, fmt.Sprintf("reprise-job-%d", in.job.Id))
-		in.options.note("It runs in %s, where any files that it writes will stay.", folder)
+		in.options.note("It runs from a copy of its recorded files in %s, where any that it writes will stay.", folder)
 		defer b.clear(folder)
 		if at, err = b.unpack(folder); err != nil {
 			return err
@@ -216,6 +216,7 @@ func (in *incarnation) inherit(ctx context.Context, r *record.Record, afterEpoch
 	for _, e := range r.Entries {
 		if b, known := in.batches.get(e.Tag()); known && !b.complete {
 			inFlight[e.Tag()] = true
+			in.batches.expect(&e)
 		}
 	}
 	if len(inFlight) == 0 {
@@ -242,6 +243,9 @@ func (in *incarnation) inherit(ctx context.Context, r *record.Record, afterEpoch
 func (in *incarnation) conclude(ctx context.Context, cause error) (*reprisev1.Job, error) {
 	if ended, isOver := errors.AsType[jobEnded](cause); isOver {
 		return ended.job, nil
+	}
+	if errors.Is(cause, client.ErrRecovered) {
+		return in.job, &Interruption{cause}
 	}
 	if errors.Is(cause, errDismissed) {
 		return in.job, cause

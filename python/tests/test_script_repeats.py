@@ -4,6 +4,7 @@ import pytest
 from cluster import ROOT
 from programs import BELL
 from script_runs import angles, logged, printed
+from test_docs import blocks
 
 CHANCE = """
     import random, numpy as np
@@ -157,3 +158,30 @@ def test_other_jobs_are_submitted_and_messaged_once(scripts, client):
     """)
     assert runs[-1].lines == [str(batch.result()[0].counts), "5", "6", "8 9", "{'total': 11}"]
     assert len(list(client.jobs())) == 3
+
+
+def test_tasks_finish_in_their_recorded_order(scripts):
+    run = repeated(
+        scripts,
+        """
+        import time
+        from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, as_completed, wait
+
+        def task(n):
+            time.sleep(0.05 * (n if (notes / "once").exists() else 4 - n))
+            return n
+
+        with ThreadPoolExecutor(4) as pool:
+            print(*[each.result() for each in as_completed(pool.submit(task, n) for n in range(4))])
+            sets = wait([pool.submit(task, n) for n in range(4)], return_when=FIRST_COMPLETED)
+            print([[each.result() for each in some] for some in sets])
+        crash()
+        """,
+    )
+    assert sorted(run.lines[0].split()) == ["0", "1", "2", "3"]
+
+
+def test_the_manuals_python_runs_unchanged(scripts):
+    (scripts.folder / "examples").symlink_to(ROOT / "examples")
+    source = "\n".join(block for block in blocks("docs/python.md", "python") if "client.admin" not in block)
+    repeated(scripts, source + "crash()")

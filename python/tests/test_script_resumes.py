@@ -5,8 +5,11 @@ import signal
 import time
 
 import pytest
-from cluster import NODES, eventually
-from script_runs import PRELUDE_LINES, angles, finished, job_of, logged, printed
+from cluster import NODES, Cluster, eventually
+from programs import BELL
+from script_runs import PRELUDE_LINES, Scripts, angles, finished, job_of, logged, printed
+
+import reprise
 
 LOOP = """
     with client.session() as session:
@@ -195,6 +198,59 @@ def test_a_resume_elsewhere_has_the_modules_inputs_and_arguments(scripts, tmp_pa
     assert first.lines[0].startswith("größe ['data 1.bin', '--json']")
     assert [each.name for each in (scripts.notes / f"reprise-job-{first.job}").iterdir()] == ["plot.txt"]
     assert not list(scripts.folder.glob("reprise-job-*"))
+
+
+def test_a_batch_of_many_messages_and_a_flood_of_lines_are_taken_whole(scripts, client):
+    _, last = scripts.to_the_end("""
+        print("\\n".join(map(str, range(20_000))))
+        batch = client.session().submit(reprise.Command(RABI, {"theta": n}, 1, [[]] * 50_000) for n in range(30))
+        crash()
+        print(sum(len(each.label) for each in batch.result() if each.ok))
+    """)
+    assert printed(client, last.job) == [*map(str, range(20_000)), "1500000"]
+    assert angles(client, last.job) == list(range(30))
+
+
+def test_a_closed_session_gives_back_its_window_and_its_place(scripts, client):
+    source = """
+        with client.session("beta/q1") as session:
+            session.run(RABI, {"theta": 0})
+            waiting = client.session("beta/q1")
+            batch = waiting.submit([reprise.Command(RABI, {"theta": 1})])
+            waiting.cancel()
+            batch.result()
+        print("closed")
+        reprise.sleep(600)
+    """
+    process = scripts.start(scripts.write(source))
+    job = job_of(process)
+    process.stdout.readline()
+    with client.session("beta/q1") as other:
+        other.run(BELL, timeout=4)
+    assert not client.reservations(job=job) and not client.job(job).status().waiting_for
+    process.terminate()
+    assert finished(process).state == "interrupted"
+
+
+def test_only_its_owner_can_write_to_a_scripts_record(scripts, client, cluster):
+    job = scripts.run("crash()").job
+    client.job(job).share("bob")
+    with reprise.connect(cluster.config, user="bob") as bob, pytest.raises(reprise.ApiError, match="only its owner"):
+        bob.job(job).send({"begin": True})
+
+
+def test_a_job_that_a_recovery_set_back_is_not_resumed(cluster, user, tmp_path):
+    grid = Cluster(cluster.binary, tmp_path / "grid")
+    try:
+        scripts = Scripts(grid, user, tmp_path)
+        process = scripts.start(scripts.write("reprise.sleep(600)"))
+        job = job_of(process)
+        grid._kill(NODES)
+        grid.start(*NODES, accept_loss=True)
+        assert "recovered" in finished(process).report["error"]
+        assert f"has set job {job} back" in scripts.resume(job).report["error"]
+    finally:
+        grid.stop()
 
 
 def test_too_large_an_input_starts_no_job(scripts, client):

@@ -126,6 +126,7 @@ const (
 	OpSleep   = "sleep"
 	OpEmit    = "emit"
 	OpStep    = "step"
+	OpOrder = "order"
 )
 
 // Entry is one request of the script, with its answer.
@@ -141,8 +142,9 @@ type Entry struct {
 	Session int64 `json:"session,omitempty"`
 	// Key is the position of that session among those that were booked together.
 	Key int `json:"key,omitempty"`
-	// Commands is how many were submitted.
+	// Commands is how many were submitted, and Bytes the room that they took in the job.
 	Commands int `json:"commands,omitempty"`
+	Bytes int `json:"bytes,omitempty"`
 	// Answer is JSON text. A long one is stored as a file, whose hash is AnswerFile.
 	Answer     string `json:"answer,omitempty"`
 	AnswerFile string `json:"answer_file,omitempty"`

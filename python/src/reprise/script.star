@@ -89,6 +89,8 @@ def take(script, m):
         script["kept"].append((value, m.tag))
     for name, each in value.get("log", []):
         emit(name, each)
+    if "confirm" in value:
+        reply(m.origin, {"serial": m.key, "incarnation": script["incarnation"]}, tag = DOOR_TAG)
     if "more" in value:
         return
     kept, script["kept"] = script["kept"], []
@@ -97,8 +99,6 @@ def take(script, m):
             pass_on(script, each["session"], each.get("key", 0), each["request"], tag)
         else:
             give_again(script, each["session"], each["borrowed"], tag)
-    if "confirm" in value:
-        reply(m.origin, {"serial": m.key, "incarnation": script["incarnation"]}, tag = DOOR_TAG)
     if "interrupt" in value:
         script["holder"] = None
         set_state(script, "interrupted", value["interrupt"])

@@ -90,7 +90,7 @@ def ask(op: str, what: object = None, place: tuple[str, int] | None = None, **fi
     name, position = place or (strand().name, strand().next("request"))
     text = "" if what is None else encode_json(what, allow_nan=True)
     identity = {"ask": text[:_ASK_LENGTH], "hash": hashlib.sha256(text.encode()).hexdigest()}
-    response = tell(op, strand=name, position=position, line=_line(), **identity, **fields)
+    response = tell(op, strand=name, position=position, line=line(), **identity, **fields)
     tag = position + 1 if name == MAIN else int.from_bytes(digest(f"{name}#{position}")[:8]) >> 2 | 1 << 62
     return Asked(tag, response.get("answer"), response.get("replies", []))
 
@@ -106,15 +106,15 @@ def new_id(size: int) -> str:
     return digest(f"{JOB} {SETTING['job'].get('submittedAt')} {strand().name} {strand().next('id')}")[:size].hex()
 
 
-def _line() -> str:
-    """Where the script's own code asks."""
+def line() -> str:
+    """Where the script's own code asks, or has started the library's thread that does."""
     frame: FrameType | None = sys._getframe()
     while frame:
         path = frame.f_code.co_filename
         if not path.startswith(_LIBRARIES) and "-packages/" not in path:
             return f"{path.rpartition('/')[2]}:{frame.f_lineno}"
         frame = frame.f_back
-    return ""
+    return here.strand.line if here.strand else ""
 
 
 def check_fits(value: object, depth: int = 190) -> None:

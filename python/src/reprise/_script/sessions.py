@@ -1,10 +1,13 @@
 """A script's sessions, which are processes of its own job."""
 
 import os
+import threading
+from itertools import islice
 from collections.abc import Mapping
 from dataclasses import replace
 from typing import Any, Self
 
+from .._fork import PerProcess
 from .._pickling import Recipe
 from .._transport import Transport
 from .._wire import Deadline, Json, Seconds, decode_payload
@@ -18,6 +21,14 @@ from .jobs import ScriptJob, timeout_of
 _ASKED = ("inputs", "shots", "program")
 
 
+class _Taking(PerProcess):
+    def _enter_process(self) -> None:
+        self.lock = threading.Lock()
+
+
+_taking = _Taking()
+
+
 class ScriptBatch(Batch):
     """Asks at each look, so that what one thread sees does not depend on another's looks."""
 
@@ -27,36 +38,39 @@ class ScriptBatch(Batch):
         """The ``labels`` replace the recorded ones, which may name Qiskit's circuits otherwise."""
         super().__init__(session, tag, _Answers(len(labels) if labels else None))
         self._labels = labels
-        self._replies: list[str] = []
+        self._outcomes_after = [0]
+        """How many outcomes there were after each number of replies."""
 
     def __reduce__(self) -> tuple[Any, ...]:
         return ScriptBatch, (self.session, self._tag, self._labels)
 
     def _look(self, deadline: Deadline) -> tuple[_Answers, Json | None]:
         """Returns the answers by then, and the job if that has ended."""
-        known, timeout, job = self._replies, timeout_of(deadline), self.session._other_job
+        has, timeout, job = len(self._outcomes_after) - 1, timeout_of(deadline), self.session._other_job
         if timeout is None and not job:
-            seen, replies = {}, known + host.tell("wait", batch=self._tag, has=len(known)).get("replies", [])
-        else:
-            which = {"batch": self._tag} | ({"job": job} if job else {})
-            asked = host.ask("poll", which, None, **which, has=len(known), timeout=timeout)
-            seen = asked.answer
-            replies = seen.get("new", known + asked.replies)[: seen["replies"]]
-        answers = self._answers
-        if len(replies) != len(known) or not answers.complete or not seen.get("complete", True):
-            answers = self._parse(replies)
-        if len(replies) > len(self._replies):
-            self._answers, self._replies = answers, replies
-        return answers, seen.get("ended")
+            if not self._answers.complete:
+                self._take(host.tell("wait", batch=self._tag, has=has).get("replies", []), has)
+            return self._answers, None
+        which = {"batch": self._tag} | ({"job": job} if job else {})
+        asked = host.ask("poll", which, None, **which, has=has, timeout=timeout)
+        self._take(*((asked.answer.get("new", []), 0) if job else (asked.replies, has)))
+        if asked.answer["complete"]:
+            return self._answers, None
+        outcomes = self._outcomes_after[asked.answer["replies"]]
+        then = _Answers(self.total if self._labels or outcomes else None)
+        then.outcomes = dict(islice(self._answers.outcomes.copy().items(), outcomes))
+        return then, asked.answer.get("ended")
 
-    def _parse(self, replies: list[str]) -> _Answers:
-        answers = _Answers(self.total)
-        for number, reply in enumerate(replies):
-            body = decode_payload({"json": reply})
-            if self._labels and "label" in body:
-                body["label"] = self._labels[body["index"]]
-            answers.add(number, body)
-        return answers
+    def _take(self, replies: list[str], first: int) -> Self:
+        with _taking.lock:
+            for number, reply in enumerate(replies, first):
+                if number == len(self._outcomes_after) - 1:
+                    body = decode_payload({"json": reply})
+                    if self._labels and "label" in body:
+                        body["label"] = self._labels[body["index"]]
+                    self._answers.add(number, body)
+                    self._outcomes_after.append(len(self._answers.outcomes))
+        return self
 
     def _await(self, deadline: Deadline) -> _Answers:
         answers, ended = self._look(deadline)
@@ -92,20 +106,21 @@ class ScriptSession(Session):
         if not self._tag:
             raise RepriseError(f"a script can read session {self.id}, but runs commands only in those that it opens")
 
-    def _ask(self, op: str, what: Mapping[str, object], **fields: Any) -> int:
+    def _ask(self, op: str, what: Json, labels: list[Any] | None, **fields: Any) -> ScriptBatch:
         self._check_own()
-        return host.ask(op, what, session=self._tag, key=self._key(), **fields).tag
+        asked = host.ask(op, what, session=self._tag, key=self._key(), **fields)
+        return ScriptBatch(self, asked.tag, labels)._take(asked.replies, 0)
 
     def _hold(self, deadline: Deadline) -> _Answers:
-        return ScriptBatch(self, self._ask("hold", {}, many=[{"hold": True}]))._await(deadline)
+        return self._ask("hold", {}, None, many=[{"hold": True}])._await(deadline)
 
     def _queue(self, messages: list[Json], deadline: Deadline) -> Batch:
         commands = [command for message in messages for command in message["commands"]]
         what = {"commands": [{key: each[key] for key in _ASKED} for each in commands], "stream": messages[0]["stream"]}
         host.check_fits(commands)
-        tag = self._ask("submit", what, many=messages, commands=len(commands))
-        self._submitted.append(tag)
-        return ScriptBatch(self, tag, [each["label"] for each in commands])
+        batch = self._ask("submit", what, [each["label"] for each in commands], many=messages, commands=len(commands))
+        self._submitted.append(batch._tag)
+        return batch
 
     def _batch(self, tag: int) -> Batch:
         return ScriptBatch(self, tag)

@@ -16,8 +16,9 @@ _MAX_KIND, _MAX_NAME = 40, 200
 class Strand:
     """A stretch of a script that makes its requests in one order."""
 
-    def __init__(self, name: str) -> None:
-        self.name = name
+    def __init__(self, name: str, line: str = "") -> None:
+        self.name, self.line = name, line
+        """Where the script started it."""
         self._counts: Counter[str] = Counter()
 
     def next(self, what: str) -> int:
@@ -42,9 +43,9 @@ here = _Here()
 
 
 @contextmanager
-def entered(name: str | None) -> Iterator[None]:
+def entered(name: str | None, line: str = "") -> Iterator[None]:
     outer = here.strand
-    here.strand = Strand(name) if name else outer
+    here.strand = Strand(name, line) if name else outer
     try:
         yield
     finally:

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from multiprocessing.process import BaseProcess
 from typing import Any
 
-from . import chance, output, transpiling
+from . import chance, finishing, host, output, transpiling
 from .hooks import when_imported, wrap
 from .strands import Strand, entered, here
 
@@ -20,18 +20,19 @@ _Call = Callable[..., Any]
 class _Task:
     strand: str
     call: _Call
+    line: str
     pid: int = field(default_factory=os.getpid)
 
     def __call__(self, /, *args: Any, **keywords: Any) -> Any:
         install()
-        with entered(self.strand):
+        with entered(self.strand, self.line):
             if os.getpid() != self.pid:
                 chance.seed_globals(self.strand)
             return self.call(*args, **keywords)
 
 
 def _task(call: _Call, named_after: object) -> _Call:
-    return _Task(here.strand.child(_name(named_after)), call) if here.strand else call
+    return _Task(here.strand.child(_name(named_after)), call, host.line()) if here.strand else call
 
 
 def _name(call: object) -> str:
@@ -44,7 +45,10 @@ def _start(start: _Call, worker: Any) -> None:
 
 
 def _submit(submit: _Call, pool: object, call: _Call, /, *args: Any, **keywords: Any) -> Any:
-    return submit(pool, _task(call, call), *args, **keywords)
+    future = submit(pool, task := _task(call, call), *args, **keywords)
+    if isinstance(task, _Task):
+        future._strand = task.strand
+    return future
 
 
 def _apply(apply: _Call, pool: object, func: _Call, *args: Any, **keywords: Any) -> Any:
@@ -53,12 +57,13 @@ def _apply(apply: _Call, pool: object, func: _Call, *args: Any, **keywords: Any)
 
 def _map(generate: _Call, pool: object, job: int, call: _Call, items: object) -> Iterator[tuple[Any, ...]]:
     """The pool's own thread draws the tasks, so the caller's strand is read before that."""
-    name = here.strand and here.strand.child("map")
+    name, line = here.strand and here.strand.child("map"), host.line()
     tasks = generate(pool, job, call, items)
-    return ((job, n, _Task(f"{name}/{n}", each) if name else each, *rest) for _, n, each, *rest in tasks)
+    return ((job, n, _Task(f"{name}/{n}", each, line) if name else each, *rest) for _, n, each, *rest in tasks)
 
 
 def _change_pool(module: Any) -> None:
+    module.Pool.imap_unordered = module.Pool.imap  # Any order is a right one, and this one repeats.
     wrap(module.Pool, "apply_async", _apply)
     wrap(module.Pool, "_guarded_task_generation", _map)
 
@@ -79,6 +84,7 @@ def install() -> None:
         signal.signal(signal.SIGINT, signal.SIG_DFL)
     output.install()
     chance.install()
+    finishing.install()
     transpiling.install()
     wrap(threading.Thread, "start", _start)
     wrap(BaseProcess, "start", _start)

@@ -1,0 +1,36 @@
+package script
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+
+	"github.com/reprise-grid/reprise/internal/script/record"
+)
+
+func submitAt(strand string, position int, commands string) record.Entry {
+	return record.Entry{Place: record.Place{Strand: strand, Position: position}, Op: record.OpSubmit, Hash: commands}
+}
+
+func TestWorkThatChangesThreadsIsNotPaidForAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		earlier := []record.Entry{submitAt("main/a.0", 0, "x"), submitAt("main/a.1", 0, "x")}
+		a := &actor{playback: newPlayback(earlier), batches: newBatches()}
+		_, _, err := a.submit(t.Context(), &request{Entry: submitAt("main/a.2", 0, "x")})
+		if _, stops := errors.AsType[*Difference](err); !stops {
+			t.Errorf("a thread that asks for another's commands gets %v", err)
+		}
+		if _, _, err := a.submit(t.Context(), &request{Entry: submitAt("main/a.1", 1, "x")}); err != nil {
+			t.Errorf("a thread that repeats its own commands gets %v", err)
+		}
+	})
+}
+
+func TestEqualCommandsForAnotherSessionDiffer(t *testing.T) {
+	asked := submitAt(record.MainStrand, 0, "x")
+	p := newPlayback([]record.Entry{asked})
+	asked.Session++
+	if found, err := p.play(&asked); found != nil || err == nil {
+		t.Errorf("they got the entry %v, and the error %v", found, err)
+	}
+}

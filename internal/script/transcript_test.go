@@ -1,0 +1,57 @@
+package script
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"unicode/utf8"
+
+	"github.com/reprise-grid/reprise/internal/script/record"
+)
+
+// printAgain returns the log after one more incarnation, in whose output "|" is a request.
+func printAgain(logged []record.Line, output string, ends bool) []record.Line {
+	t := newTranscript(logged, Options{}, func(lines []record.Line) { logged = append(logged, lines...) })
+	t.follow(logged)
+	for position, text := range strings.Split(output, "|") {
+		t.Print(record.Stdout, "", []byte(text))
+		t.reach(record.Place{Strand: record.MainStrand, Position: position})
+	}
+	t.close(ends)
+	return logged
+}
+
+func textOf(lines []record.Line) (text string) {
+	for _, line := range lines {
+		text += line.Text
+	}
+	return text
+}
+
+func TestEachLineIsLoggedOnceWhereverAScriptDies(t *testing.T) {
+	const output = "same\nsame\n1\n2\n|same\n||3\n\n\nno end"
+	for first := range len(output) {
+		for second := range len(output) {
+			logged := printAgain(printAgain(printAgain(nil, output[:first], false), output[:second], false), output, true)
+			if got := textOf(logged); got != strings.ReplaceAll(output, "|", "") {
+				t.Fatalf("after crashes at bytes %d and %d, the log has %q", first, second, got)
+			}
+		}
+	}
+}
+
+func TestALineThatOnlyOneIncarnationPrintsHidesNoOther(t *testing.T) {
+	logged := printAgain(nil, "building a cache\ntook 12.5 s\n", false)
+	logged = printAgain(logged, "took 3e-05 s\ndone\n", true)
+	if got := textOf(logged); got != "building a cache\ntook 12.5 s\ndone\n" {
+		t.Errorf("the log has %q", got)
+	}
+}
+
+func TestALongLineIsCutBetweenLetters(t *testing.T) {
+	output := strings.Repeat("格", maxLineBytes) + "\n"
+	logged := printAgain(nil, output, true)
+	if textOf(logged) != output || slices.ContainsFunc(logged, func(l record.Line) bool { return len(l.Text) > maxLineBytes || !utf8.ValidString(l.Text) }) {
+		t.Errorf("its %d pieces are not the line, each within the limit", len(logged))
+	}
+}

@@ -44,7 +44,11 @@ func Submit(ctx context.Context, api *client.Client, b *Bundle, spec *reprisev1.
 	whole := &reprisev1.JobSpec{Name: strings.TrimSuffix(b.Manifest.Main, ".py")}
 	proto.Merge(whole, spec)
 	whole.ArgsJson = string(encode(record.Args{Script: &b.Manifest}))
-	return api.Submit(ctx, &reprisev1.SubmitRequest{Filename: programFiles[0], Source: source.String(), Spec: whole})
+	job, err := api.Submit(ctx, &reprisev1.SubmitRequest{Filename: programFiles[0], Source: source.String(), Spec: whole})
+	if job.GetArgsOmitted() {
+		job.Spec.ArgsJson, job.ArgsOmitted = whole.ArgsJson, false
+	}
+	return job, err
 }
 
 // Interruption is the error of a script that did not reach its end, and whose job can be resumed.

@@ -253,6 +253,19 @@ def test_a_job_that_a_recovery_set_back_is_not_resumed(cluster, user, tmp_path):
         grid.stop()
 
 
+def test_a_folder_of_many_inputs(scripts):
+    (scripts.folder / "data").mkdir()
+    for n in range(300):
+        (scripts.folder / "data" / f"{n}.txt").write_text("x" * n)
+    source = """
+        print(sum(len(each.read_text()) for each in pathlib.Path("data").iterdir()))
+        crash()
+    """
+    first = scripts.run(source, "--input", "data/")
+    (scripts.folder / "data" / "7.txt").write_text("changed since")
+    assert first.lines == scripts.resume(first.job).lines == [str(sum(range(300)))]
+
+
 def test_too_large_an_input_starts_no_job(scripts, client):
     with (scripts.folder / "huge").open("wb") as huge:
         huge.truncate(1 << 40)

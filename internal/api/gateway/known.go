@@ -10,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
 const liveJobs = 1 << 16
@@ -33,10 +34,18 @@ type outline struct {
 	refused, ended bool
 	serves, links  bool
 	services       []uint64
+	// mayBeScript is also set if the arguments were left out.
+	mayBeScript bool
 }
 
 func (o *outline) visibleTo(caller access.Caller) bool {
 	return grid.Visible(&reprisev1.Job{Owner: o.owner, Spec: &reprisev1.JobSpec{SharedWith: o.sharedWith}}, caller.Viewer())
+}
+
+// takesFrom reports whether a job is known to take the messages of a caller who may see it.
+// Messages write a script's record, and its owner's resume unpickles what that holds.
+func (o *outline) takesFrom(caller access.Caller) bool {
+	return o != nil && (!o.mayBeScript || caller.Operator || caller.User == o.owner)
 }
 
 func newKnownJobs() *knownJobs {
@@ -48,6 +57,7 @@ func (k *knownJobs) note(job *reprisev1.Job) *outline {
 		owner: job.Owner, sharedWith: job.Spec.GetSharedWith(), parts: max(1, int(job.Spec.GetParts())), lanes: int(job.Lanes),
 		start: model.Epoch(job.StartEpoch), end: job.EndEpoch, refused: job.State == reprisev1.JobState_JOB_STATE_REFUSED,
 		submitted: job.SubmittedAt.AsTime(), ended: final(job), serves: job.Spec.GetServes() != "", links: len(job.Spec.GetLinks()) > 0, services: job.Services,
+		mayBeScript: job.ArgsOmitted || record.ManifestOf(job.Spec) != nil,
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()

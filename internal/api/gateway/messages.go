@@ -125,7 +125,7 @@ func (g *Gateway) knownOutlines(ctx context.Context, messages []*reprisev1.Clien
 	jobs, caller := map[uint64]*outline{}, access.CallerOf(ctx)
 	for _, m := range messages {
 		if _, seen := jobs[m.Job]; !seen {
-			if jobs[m.Job] = g.known.get(caller, m.Job); jobs[m.Job] == nil {
+			if jobs[m.Job] = g.known.get(caller, m.Job); !jobs[m.Job].takesFrom(caller) {
 				unknown = append(unknown, m.Job)
 			}
 		}
@@ -139,10 +139,23 @@ func (g *Gateway) knownOutlines(ctx context.Context, messages []*reprisev1.Clien
 // lookUp adds jobs, if the caller may use them all.
 func (g *Gateway) lookUp(ctx context.Context, unknown []uint64, jobs map[uint64]*outline) error {
 	found, err := g.outlines(ctx, unknown, func(error) bool { return false })
-	for i, id := range unknown {
-		jobs[id] = found[i]
+	if err != nil {
+		return err
 	}
-	return err
+	caller := access.CallerOf(ctx)
+	for i, id := range unknown {
+		if jobs[id] = found[i]; jobs[id].takesFrom(caller) {
+			continue
+		}
+		whole, err := g.wholeJob(ctx, id)
+		if err != nil {
+			return err
+		}
+		if !g.known.note(whole).takesFrom(caller) {
+			return refuse(connect.CodePermissionDenied, "job %d is a script's, so only its owner can resume it or send to it", id)
+		}
+	}
+	return nil
 }
 
 // outlines looks jobs up side by side. One whose error is harmless is left nil.

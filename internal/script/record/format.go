@@ -11,6 +11,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
@@ -61,6 +62,10 @@ type Args struct {
 
 // ManifestOf returns the manifest of a script's job, and nil for any other job.
 func ManifestOf(spec *reprisev1.JobSpec) *Manifest {
+	// Every job passes here, and nearly all are told at once.
+	if !strings.HasPrefix(spec.GetArgsJson(), `{"script":`) {
+		return nil
+	}
 	var args Args
 	if json.Unmarshal([]byte(spec.GetArgsJson()), &args) != nil || args.Script == nil || args.Script.Format == 0 || args.Script.Main == "" {
 		return nil
@@ -126,7 +131,7 @@ const (
 	OpSleep   = "sleep"
 	OpEmit    = "emit"
 	OpStep    = "step"
-	OpOrder = "order"
+	OpOrder   = "order"
 )
 
 // Entry is one request of the script, with its answer.
@@ -144,7 +149,7 @@ type Entry struct {
 	Key int `json:"key,omitempty"`
 	// Commands is how many were submitted, and Bytes the room that they took in the job.
 	Commands int `json:"commands,omitempty"`
-	Bytes int `json:"bytes,omitempty"`
+	Bytes    int `json:"bytes,omitempty"`
 	// Answer is JSON text. A long one is stored as a file, whose hash is AnswerFile.
 	Answer     string `json:"answer,omitempty"`
 	AnswerFile string `json:"answer_file,omitempty"`

@@ -141,6 +141,11 @@ func (a *actor) carryOut(ctx context.Context, asked *request) (answer []byte, ef
 	return answer, effects, err
 }
 
+// onlyLooks reports whether the script will work the answer out itself if there is none, and then ask again with it.
+func (r *request) onlyLooks() bool {
+	return (r.Op == record.OpStep || r.Op == record.OpOrder) && r.Body == nil
+}
+
 // within returns a context that ends at the request's timeout, but not before the least time.
 func (r *request) within(ctx context.Context, least time.Duration) (context.Context, context.CancelFunc) {
 	if r.Timeout == nil {

@@ -449,6 +449,13 @@ def stand_down(state, args, m):
         return rest
     return args
 
+def leave_for_good(state, args):
+    """Is for a session whose job goes on, and would otherwise keep a window that is still being booked."""
+    leave(state, args, "closed")
+    while state["booker"]:
+        take_booking(state, recv(kind = "exit"))
+        leave(state, args, "closed")
+
 def serve(args, window, door):
     state = new_state([])
     if window:
@@ -467,8 +474,8 @@ def serve(args, window, door):
         if m.kind != "message":
             continue
         if "close" in m.value:
-            if "leave" in m.value:  # its job goes on
-                leave(state, args, "closed")
+            if "leave" in m.value:
+                leave_for_good(state, args)
             return m.value["close"]
         elif "absent" in m.value:
             args = stand_down(state, args, m)

@@ -2,9 +2,8 @@
 
 import os
 import threading
-from itertools import islice
-from collections.abc import Mapping
 from dataclasses import replace
+from itertools import islice
 from typing import Any, Self
 
 from .._fork import PerProcess

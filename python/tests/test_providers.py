@@ -144,6 +144,17 @@ def test_transpile_targets_the_device_and_its_circuit_runs_unchanged(client, lab
     assert estimated.data.evs == pytest.approx([-1, 1, 1], abs=0.25)
 
 
+def test_work_for_any_device_goes_to_one_that_can_run_it(client, lab):
+    assert "ecr" in client.device("lab/line").gates and "h" not in client.device("lab/line").gates
+    wide = QuantumCircuit(12)
+    wide.h(range(12))
+    wide.measure_all()
+    backend = get_backend(client=client, needs={"providers": ["lab"], "gates": ["rz", "sx"]})
+    assert backend.num_qubits >= 12
+    results = [job.result(60) for job in [backend.run(wide, shots=1) for _ in range(12)]]
+    assert all(each.success and client.device(each.device).size >= 12 for each in results)
+
+
 def test_a_backend_breaks_out_of_a_loop_that_is_written_out(client, lab):
     circuit = QuantumCircuit(1, 1)
     with circuit.for_loop(range(4)) as i:

@@ -7,7 +7,9 @@ from datetime import datetime, timedelta
 from enum import StrEnum
 from typing import Any, Self
 
+from ._shapes import fill
 from ._wire import Json, decode_payload, enum_name, parse_duration, parse_time
+from .queueing import Needs, QueuePlace
 
 
 class State(StrEnum):
@@ -74,6 +76,8 @@ class Status:
     cancelled_by: Author | None = None
     unused_outcomes: int = 0
     """How many of the outcomes that were lent to a continuation it had not taken when it ended."""
+    queue: QueuePlace | None = None
+    """Its place and likely start, while it waits in the queue."""
     script: str | None = None
     """The file name of its Python script, if it has one. ``Client.jobs`` leaves it out for one with many files."""
 
@@ -97,6 +101,7 @@ class Status:
             mismatch=int(job["mismatch"].get("fault", 0)) if "mismatch" in job else None,
             parts=job.get("spec", {}).get("parts", 1),
             unused_outcomes=job.get("unusedOutcomes", 0),
+            queue=fill(QueuePlace, job["queue"]) if "queue" in job else None,
             links=tuple(job.get("spec", {}).get("links", ())),
             submitted_by=Author._parse(job.get("submittedBy")),
             cancelled_by=Author._parse(job.get("cancelledBy")),
@@ -111,13 +116,19 @@ def _script_of(args: str) -> str | None:
 
 @dataclass(frozen=True)
 class Device:
-    """A device. ``size`` counts its qubits or oscillators."""
+    """A device. ``size`` counts its qubits or oscillators. ``gates`` is empty if it does not list its native ones."""
 
     name: str
     domain: str
     size: int
     down: bool
     booked_until: datetime | None
+    gates: tuple[str, ...] = ()
+
+    def has(self, needs: Needs) -> bool:
+        provider = self.name.partition("/")[0]
+        has_gates = not self.gates or set(needs.get("gates", ())) <= set(self.gates)
+        return has_gates and self.size >= needs.get("qubits", 0) and provider in (needs.get("providers") or [provider])
 
     @classmethod
     def _parse(cls, device: Json) -> Self:
@@ -127,6 +138,7 @@ class Device:
             size=device.get("size", 0),
             down=device.get("down", False),
             booked_until=parse_time(device.get("bookedUntil")),
+            gates=tuple(device.get("gates", ())),
         )
 
 
@@ -153,7 +165,10 @@ class Reservation:
 
 @dataclass(frozen=True)
 class Usage:
-    """A project's quota of device time. Without a ``period``, usage is never reset."""
+    """A project's quota of device time. Without a ``period``, usage is never reset.
+
+    A project without a limit has an ``allowance`` of 292 years.
+    """
 
     project: str
     members: tuple[str, ...]

@@ -15,14 +15,16 @@ from qiskit.transpiler.preset_passmanagers.plugin import list_stage_plugins
 from .._bookings import takes_commands
 from .._script import strands
 from .._wire import Json, Seconds, seconds_of
-from ..client import Client, JobOptions, connect
+from ..client import Client, SessionOptions, connect
 from ..errors import ApiError
+from ..queueing import split_options
 from ..session import Command, Session
 from ..target import DeviceTarget
 from . import aer
 from .errors import BackendNotFound, as_qiskit
 from .export import command_of, metadata_of
 from .job import RepriseJob
+from .needs import placement
 from .target import UNRESTRICTED, common_to, target_of
 
 
@@ -34,12 +36,12 @@ def get_backend(
     seconds: Seconds = 60,
     # As for Client.session, which says when to set it (journal/sessions-keep-their-device.md).
     move: bool = False,
-    **options: Unpack[JobOptions],
+    **options: Unpack[SessionOptions],
 ) -> "RepriseBackend":
-    """Returns a backend for one quantum device, for whichever is free first, or for a booking or session.
+    """Returns a backend for one quantum device, for any that can run each job, or for a booking or session.
 
-    It runs in its owner's booking of the device, if one is in the way. Otherwise it books windows of
-    ``seconds``, and gives back what it does not use. ``options`` apply to its jobs.
+    It runs in its owner's booking of the device, if one is in the way. Otherwise it waits in the queue for turns
+    of up to ``seconds``, and pays for what it uses. ``options`` are those of ``Client.session``.
     A run or session stays on the device of its first result, unless it may ``move`` when that fails.
     """
     if not isinstance(device, Session):
@@ -55,19 +57,23 @@ def get_backend(
 
 
 class RepriseBackend(BackendV2):
-    """Each ``run`` books its own time, unless its owner has a booking or it comes from :meth:`session`."""
+    """Each ``run`` waits for its own turn, unless its owner has a booking or it comes from :meth:`session`."""
 
     def __init__(
-        self, client: Client, device: str, seconds: Seconds, job_options: JobOptions, move: bool = False
+        self, client: Client, device: str, seconds: Seconds, options: SessionOptions, move: bool = False
     ) -> None:
         super().__init__(
             name=f"reprise:{device}", description="A quantum device of a Reprise grid", backend_version="1"
         )
+        self._queue, self._session_options = split_options(options)[0], options
         self._devices = [
             each for each in client.devices() if each.domain == "quantum" and device in ("quantum", each.name)
         ]
         if not self._devices:
             raise BackendNotFound("not_found", f"there is no quantum device {device!r}; Client.devices() lists them")
+        self._devices = [each for each in self._devices if each.has(self._queue["needs"])]
+        if not self._devices:
+            raise BackendNotFound("not_found", f"no device {device!r} has {self._queue['needs']}; see Client.devices()")
         self._target: Target | None = None
         self._description = UNRESTRICTED
         self._describing = strands.shared("target")
@@ -75,7 +81,6 @@ class RepriseBackend(BackendV2):
         self._seconds = seconds
         self._move = move
         self._joined: Session | None = None
-        self._job_options = job_options
         self.client = client
         self.held: Session | None = None
         """The session in which this backend runs, if any."""
@@ -90,7 +95,7 @@ class RepriseBackend(BackendV2):
         if self._target is None:
             with strands.entered(self._describing):
                 self._description = self._described()
-            self._target = target_of(self._description, min(each.size for each in self._devices))
+            self._target = target_of(self._description, max(each.size for each in self._devices))
         return self._target_for_aer() if aer.is_asking() else self._target
 
     @property
@@ -106,8 +111,8 @@ class RepriseBackend(BackendV2):
 
     @as_qiskit()
     def _described(self) -> DeviceTarget:
-        common = None
-        for device in [each for each in self._devices if not each.down] or self._devices[:1]:
+        common, widest = None, max(self._devices, key=lambda each: (each.size, not each.down))
+        for device in [each for each in self._devices if each is widest or not each.down]:
             try:
                 own = replace(self.client.describe(device.name), shot_seconds=0)
             except ApiError as error:
@@ -115,6 +120,8 @@ class RepriseBackend(BackendV2):
                     raise
                 warnings.warn(f"{device.name} cannot be described ({error}); assuming all gates", stacklevel=2)
                 return UNRESTRICTED
+            if len(self._devices) > 1:
+                own = replace(own, qubits=())
             if not own.instructions or not (common := common_to(common or own, own)):
                 return UNRESTRICTED
         return common or UNRESTRICTED
@@ -147,7 +154,7 @@ class RepriseBackend(BackendV2):
             return
         with as_qiskit():
             bound.held = self.client.session(
-                self._device, self._seconds, idle=idle, expire=expire, move=move, **self._job_options
+                self._device, self._seconds, idle=idle, expire=expire, move=move, **self._session_options
             )
         # Errors of the caller's own block pass unchanged.
         try:
@@ -179,12 +186,13 @@ class RepriseBackend(BackendV2):
         rules: Json = {"stream": stream, "counts_only": True}
         named = {} if self._device == "quantum" else {"device": self._device}
         commands = [replace(each, label=each.label | {"wanted": {"memory": stream} | named}) for each in commands]
+        rules |= placement([each.label.pop("needs") for each in commands], self._devices)
         if self.held:
             return RepriseJob(self, self.held._submit(commands, self.options.shots, rules), metadata)
         if booking := self._own_booking():
-            rules |= {"then": seconds_of(self._seconds)} | named
+            rules |= {"then": seconds_of(self._seconds), "queue": self._queue} | named
             return RepriseJob(self, booking._submit(commands, self.options.shots, rules), metadata)
-        session = self.client.session(self._device, self._seconds, expire=60, move=self._move, **self._job_options)
+        session = self.client.session(self._device, self._seconds, expire=60, move=self._move, **self._session_options)
         try:
             batch = session._submit(commands, self.options.shots, rules | {"alone": True})
         except BaseException as error:
@@ -197,7 +205,7 @@ class RepriseBackend(BackendV2):
     def _own_booking(self) -> Session | None:
         if self._joined and takes_commands(self._joined):
             return self._joined
-        return self.client._bookings.in_the_way(self._device, self._seconds, self._job_options.get("project"))
+        return self.client._bookings.in_the_way(self._device, self._seconds, self._session_options.get("project"))
 
     @as_qiskit()
     def retrieve_job(self, job_id: str) -> RepriseJob:

@@ -11,6 +11,7 @@ from .._wire import Json, encode_json
 from ..session import Command
 from .binding import check_bindings
 from .errors import CannotRun
+from .needs import needs_of
 from .openqasm import dumps
 
 _METADATA_BYTES = 64 << 10
@@ -34,6 +35,7 @@ def command_of(circuit: QuantumCircuit) -> Command:
         "name": circuit.name,
         "creg_sizes": [[register.name, register.size] for register in circuit.cregs],
         "memory_slots": circuit.num_clbits,
+        "needs": needs_of(circuit),  # The backend takes these out.
     }
     if metadata := plain_metadata(circuit):
         label["metadata"] = metadata

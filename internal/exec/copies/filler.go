@@ -1,8 +1,12 @@
 package copies
 
 import (
+	"math/bits"
+	"slices"
+
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/fence"
 	"github.com/reprise-grid/reprise/internal/journal/lane/feed"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -19,6 +23,10 @@ type Filler struct {
 	feed            subscription
 	leader, replica model.NodeID
 	current         bool
+	shards          feed.Shards
+	// tail decides which entries enter the window before their commit, and pending are those.
+	tail    fence.Tail
+	pending []*entry
 	// stirred are the copies that have something new to read.
 	stirred feed.Shards
 }
@@ -30,14 +38,20 @@ func NewFiller(env actor.Env, lane model.LaneID, window *Window) *Filler {
 
 // Follow takes the worker's shards, the lane's leader, and the replica to catch up from.
 func (f *Filler) Follow(shards feed.Shards, leader, replica model.NodeID) {
-	changed := shards != f.feed.shards
-	if f.feed.shards, f.leader, f.replica = shards, leader, replica; shards == 0 {
+	if f.shards, f.leader, f.replica = shards, leader, replica; shards == 0 {
 		f.feed.stop()
+		f.undo(0)
 		f.window.restart(0)
-		f.feed.next, f.current = 0, false
-	} else if changed && f.feed.open() {
-		f.feed.renew()
+		f.current = false
 	}
+}
+
+// wanted returns the shards to be fed. Only whole entries come before their commit, which is worth up to twice the bytes.
+func (f *Filler) wanted() feed.Shards {
+	if 2*bits.OnesCount32(uint32(f.shards)) >= model.ShardsPerLane || len(f.pending) > 0 {
+		return feed.All(f.lane)
+	}
+	return f.shards
 }
 
 // Take puts a feed's entries in the window.
@@ -52,19 +66,52 @@ func (f *Filler) Take(m *meshpb.Feed) {
 		f.restart(m.Committed + 1)
 		return
 	}
-	for _, data := range f.feed.take(m) {
+	taken := fence.Feed{First: m.First, Entries: f.feed.take(m), Committed: m.Committed, Checks: m.Checks, Term: m.Term}
+	before := f.tail.Committed()
+	kept := f.tail.Take(taken, func(data []byte, term uint64) {
 		e := readEntry(f.lane, data, feed.Shards(m.Shards))
+		if e.term = term; term != 0 {
+			e.fate.Store(pending)
+		}
 		f.window.add(e)
-		f.stirred |= e.concerns
+		f.pending, f.stirred = append(f.pending, e), f.stirred|e.concerns
+	})
+	for _, e := range f.pending[:f.tail.Committed()-before] {
+		e.fate.Store(committed)
+	}
+	if f.pending = slices.Delete(f.pending, 0, int(f.tail.Committed()-before)); !kept {
+		f.undo(f.tail.Committed())
+	}
+	if f.tail.NeedsAgain(taken, f.feed.next) {
+		f.feed.rewind(f.tail.Committed() + 1)
 	}
 	f.current = f.feed.next > m.Committed || f.current && f.feed.next+feed.NearEntries > m.Committed
 }
 
+// Answer answers a replica that would lead.
+func (f *Filler) Answer(m *meshpb.Fence) *meshpb.Fenced {
+	answer := f.tail.Answer(m)
+	if f.current {
+		answer.Shards = uint32(f.window.keepingUp())
+	}
+	return answer
+}
+
+// undo sends the copies that have run uncommitted entries back to their checkpoints, and goes on after a committed entry.
+func (f *Filler) undo(after uint64) {
+	if len(f.pending) > 0 {
+		f.window.undo(f.pending)
+		f.pending, f.stirred = nil, f.shards
+	}
+	f.tail.Reset(after)
+}
+
 // restart drops the window, and fills it again from an index.
 func (f *Filler) restart(index uint64) {
+	f.undo(index - 1)
 	f.window.restart(index)
 	f.feed.start(f.source(), index, f.window.span)
-	f.stirred = f.feed.shards
+	f.stirred = f.shards
 }
 
 func (f *Filler) source() model.NodeID {
@@ -79,18 +126,23 @@ func (f *Filler) room(unread uint64) uint64 { return f.window.span - min(f.windo
 // Flush gives the feed more credit, and stirs the copies that have something to read. While the worker catches up,
 // the credit follows the hindmost copy, since a replica must search the whole lane for each that is left behind.
 func (f *Filler) Flush() {
-	switch copies := f.window.trim(f.feed.shards); {
-	case copies.foremost > f.feed.next:
+	if wanted := f.wanted(); wanted != f.feed.shards {
+		if f.feed.shards = wanted; f.feed.open() {
+			f.feed.renew()
+		}
+	}
+	switch copies := f.window.trim(f.shards); {
+	case copies.beyond:
 		f.restart(copies.foremost)
 	case f.feed.open() && f.feed.replica != f.source():
-		f.feed.start(f.source(), f.feed.next, f.room(copies.leastUnread))
+		f.feed.start(f.source(), f.tail.Committed()+1, f.room(copies.leastUnread))
 	case f.current:
 		f.feed.allow(f.room(copies.leastUnread))
 	default:
 		f.feed.allow(f.room(copies.mostUnread))
 	}
 	for shard := range model.ShardsPerLane {
-		if (f.stirred & f.feed.shards).Has(shard) {
+		if (f.stirred & f.shards).Has(shard) {
 			f.env.Send(actor.Addr{Node: f.env.Self().Node, Port: actor.ShardPort(f.lane, shard)}, Stir{})
 		}
 	}
@@ -99,5 +151,5 @@ func (f *Filler) Flush() {
 
 // Tick is called every TickEvery. It moves on by a step, so that no copy holds up those that catch up for long.
 func (f *Filler) Tick() {
-	f.feed.allow(min(f.room(f.window.trim(f.feed.shards).leastUnread), f.window.span/4))
+	f.feed.allow(min(f.room(f.window.trim(f.shards).leastUnread), f.window.span/4))
 }

@@ -11,7 +11,7 @@ const maxProgressDigests = 8192
 // Progress answers for one cell, which is done through that epoch, however far the others are.
 func (f *Subscriber) Progress(asked *meshpb.GetProgress, done model.Epoch) *meshpb.Progress {
 	r := &f.reporter
-	if r.near < r.through {
+	if done = min(done, f.Firm()); r.near < r.through {
 		done = min(done, r.near)
 	}
 	after := max(model.Epoch(asked.After), r.oldest)

@@ -50,6 +50,7 @@ type Subscriber struct {
 	next   uint64
 	window *Window
 	own    subscription
+	ahead  ahead
 	// heard is the last news that it took, and input is the one that the machine is being given.
 	heard *meshpb.LaneNews
 	input model.Input
@@ -95,7 +96,7 @@ func (f *Subscriber) Begin() {
 	f.own.stop()
 	f.session = f.env.Rand().Uint64()
 	f.restore, f.reporter, f.uploads, f.cutPending = &restore{}, reporter{}, uploads{}, false
-	f.deciding, f.heard, f.own.session = false, nil, f.session
+	f.deciding, f.heard, f.own.session, f.ahead = false, nil, f.session, ahead{}
 	f.askRestore()
 }
 
@@ -180,7 +181,12 @@ func (f *Subscriber) room() uint64 {
 
 // look finds the copy's next entry in the window, and sees to it that the copy has a feed of its own only while it is behind.
 func (f *Subscriber) look() reading {
-	r := f.window.read(f.shard, f.next)
+	r := f.window.read(f.shard, f.next, f.ahead.tip)
+	if r.undone {
+		f.env.Log().Warn("this copy has run entries that the lane did without; starting again from a checkpoint", "lane", f.lane, "shard", f.shard)
+		f.Begin()
+		return r
+	}
 	if !r.behind {
 		f.own.stop()
 	} else if f.own.replica != f.replica {
@@ -265,7 +271,7 @@ func (f *Subscriber) hear(m *meshpb.LaneNews) bool {
 // run gives the machine the shard's inputs in its next entry, and returns their size.
 func (f *Subscriber) run(e *entry) (bytes int, err error) {
 	index, in := f.next, &f.input
-	f.next++
+	f.next, f.ahead.tip = index+1, e
 	defer func() { *in = model.Input{} }()
 	for _, p := range e.inputs {
 		if !p.shards.Has(f.shard) {
@@ -327,5 +333,6 @@ func (f *Subscriber) advance(in *model.Input, index uint64) error {
 		f.uploads.cut(seal.Epoch, index)
 	}
 	f.epoch, f.cutPending = seal.Epoch, seal.Checkpoint
+	f.ahead.mark(seal.Epoch, f.env.Uptime())
 	return f.machine.Advance(seal, in)
 }

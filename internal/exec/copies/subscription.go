@@ -74,10 +74,17 @@ func (s *subscription) expects(m *meshpb.Feed) bool {
 	return s.open() && m.Session == s.session && m.Attempt == s.attempt
 }
 
+// rewind asks for the entries from next again. If it has only just done so, it leaves that to the next message.
+func (s *subscription) rewind(next uint64) {
+	if s.next = next; s.env.Uptime() >= s.rewound+rewindGap {
+		s.start(s.replica, next, s.limit-min(s.limit, s.received))
+	}
+}
+
 // take returns the entries of an expected message, unless they are out of turn.
 func (s *subscription) take(m *meshpb.Feed) [][]byte {
-	if m.First > s.next && s.env.Uptime() >= s.rewound+rewindGap {
-		s.start(s.replica, s.next, s.limit-min(s.limit, s.received))
+	if m.First > s.next {
+		s.rewind(s.next)
 	}
 	if m.First != s.next {
 		return nil

@@ -2,14 +2,16 @@ package copies
 
 import (
 	"cmp"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/feed"
 )
 
-// entry is one of a lane's, with the places of the inputs that copies must see. It never changes.
+// entry is one of a lane's, with the places of the inputs that copies must see. Only its fate changes.
 type entry struct {
 	data   []byte
 	inputs []place
@@ -19,6 +21,9 @@ type entry struct {
 	err error
 	// offset is the weight of all entries before it in its window.
 	offset uint64
+	// term is its leader's, if it came before its commit.
+	term uint64
+	fate atomic.Int32
 }
 
 type place struct {
@@ -70,15 +75,20 @@ type reading struct {
 	// ahead says that the window is to begin again at the copy.
 	behind, ahead bool
 	news          *meshpb.LaneNews
+	// undone says that the lane has done without the last entry that the copy ran.
+	undone bool
 }
 
 // read also says that the copy is done with all earlier entries. Every copy is behind a nil window.
-func (w *Window) read(shard int, index uint64) reading {
+func (w *Window) read(shard int, index uint64, last *entry) reading {
 	if w == nil {
 		return reading{behind: true}
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if last != nil && last.fate.Load() == lost {
+		return reading{undone: true}
+	}
 	switch w.cursors[shard] = index; {
 	case index >= w.end():
 		return reading{ahead: index > w.end(), news: w.news}
@@ -113,10 +123,41 @@ func (w *Window) restart(index uint64) {
 	}
 }
 
+// undo drops the entries that are not committed, which are the last.
+func (w *Window) undo(entries []*entry) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, e := range entries {
+		e.fate.Store(lost)
+	}
+	before := w.end()
+	end := before - uint64(len(entries))
+	w.first, w.total = min(w.first, end), entries[0].offset
+	w.entries = slices.Delete(w.entries, int(end-w.first), len(w.entries))
+	for shard, cursor := range w.cursors {
+		if cursor <= before {
+			w.cursors[shard] = min(cursor, end)
+		}
+	}
+}
+
+// keepingUp returns the shards whose copies are near the end.
+func (w *Window) keepingUp() (shards feed.Shards) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for shard, cursor := range w.cursors {
+		if cursor != 0 && cursor+feed.NearEntries >= w.end() {
+			shards |= 1 << shard
+		}
+	}
+	return shards
+}
+
 // spread is how far apart some copies are.
 type spread struct {
-	// foremost is the highest index that any has asked for.
+	// foremost is the highest index that any has asked for, and beyond says that it lies past the window's end.
 	foremost uint64
+	beyond   bool
 	// These are the weights that the foremost and the hindmost in the window have yet to read.
 	leastUnread, mostUnread uint64
 }
@@ -142,7 +183,7 @@ func (w *Window) trim(shards feed.Shards) spread {
 		}
 		w.entries[0], w.entries, w.first = nil, w.entries[1:], w.first+1
 	}
-	return spread{foremost, lead, max(lead, w.unread(max(hindmost, w.first)))}
+	return spread{foremost, foremost > w.end(), lead, max(lead, w.unread(max(hindmost, w.first)))}
 }
 
 func (w *Window) unread(from uint64) uint64 {

@@ -59,8 +59,9 @@ func (s *commandSender) lag(now time.Duration) time.Duration {
 }
 
 // noteSilence has every window sent again as the lane falls silent, since what went its way just before may be lost.
-func (s *commandSender) noteSilence(lag time.Duration) {
-	silent := silentAfter < lag && lag < silentUntil
+// A leader that has lost its majority still sends markers, so only committed ones show that the lane is well.
+func (s *commandSender) noteSilence(lag, committedLag time.Duration) {
+	silent := silentAfter < committedLag && lag < silentUntil
 	if silent && !s.silent {
 		for _, w := range s.windows {
 			w.resendAt = 0
@@ -130,15 +131,17 @@ func (c *shardCopy) sendCommands() {
 	}
 	now := c.env.Uptime()
 	lag := c.commands.lag(now)
-	c.commands.noteSilence(lag)
-	var due [][]byte
+	c.commands.noteSilence(lag, c.commands.lag(now+c.subscriber.Unconfirmed()))
+	var certain [][]byte // A relay cannot tell what is committed.
+	_, ahead := c.subscriber.Ahead()
 	for _, command := range c.commands.look(c.cells.Flights(lag), now) {
-		due = append(due, gate.EncodeCommand(command))
-	}
-	if c.outputs.commands = append(c.outputs.commands, due...); c.commands.silent {
-		for _, m := range c.vouches(nil, due) {
-			c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain}, stranded{m})
+		encoded := gate.EncodeCommand(command)
+		if c.outputs.commands = append(c.outputs.commands, encoded); c.commands.silent && (ahead == 0 || model.Epoch(command.Epoch) <= c.subscriber.Firm()) {
+			certain = append(certain, encoded)
 		}
+	}
+	for _, m := range c.vouches(nil, certain) {
+		c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain}, stranded{m})
 	}
 }
 

@@ -164,7 +164,7 @@ func (c *shardCopy) flush() {
 	if c.sendOutputs(); c.governor.lost != nil {
 		return
 	}
-	if complete := c.cells.Complete(); c.subscriber.ReportDue(complete) {
+	if complete := c.complete(); c.subscriber.ReportDue(complete) {
 		c.tellManager()
 		c.telemetry.Flush(c.env)
 		c.subscriber.Report(copies.Status{Complete: complete, Coverage: c.outputs.coverage, Wake: c.cells.Wake(), Millicores: c.millicores})
@@ -174,6 +174,9 @@ func (c *shardCopy) flush() {
 		c.runSoon()
 	}
 }
+
+// complete returns the epoch through which the cells are done, with inputs that are all committed.
+func (c *shardCopy) complete() model.Epoch { return min(c.cells.Complete(), c.subscriber.Firm()) }
 
 func (c *shardCopy) runSoon() {
 	if !c.running {
@@ -215,7 +218,7 @@ func (c *shardCopy) RestoreStaged(state, outboxed stored.Bytes) (err error) {
 	c.closeCells()
 	c.questions = questions{}
 	news := c.subscriber.News
-	c.outputs.book = vouch.New(c.outbox.purse, c.orders.term, news.Origin)
+	c.outputs = outputs{book: vouch.New(c.outbox.purse, c.orders.term, news.Origin)}
 	c.outputs.book.Forget(news.Settled, news.Delivered)
 	_, c.outputs.coverage = c.outputs.book.Progress(0)
 	c.governor.bytes = state.Size()

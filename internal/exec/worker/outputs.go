@@ -109,6 +109,7 @@ func (c *shardCopy) sendOutputs() {
 		return
 	}
 	for _, m := range c.vouches(runs, o.commands) {
+		m.AheadTerm, m.AheadIndex = c.subscriber.Ahead()
 		c.toLeader(m)
 	}
 	if o.commands = nil; len(runs) > 0 {
@@ -173,6 +174,6 @@ func (c *shardCopy) tellManager() {
 	o, news := &c.outputs, c.subscriber.News
 	o.book.Forget(news.Settled, news.Delivered)
 	s := standing{of: c.placed, bytes: c.governor.bytes, crossingBytes: int64(o.book.CrossingBytes())}
-	s.stamped, o.coverage = o.book.Progress(c.cells.Complete())
+	s.stamped, o.coverage = o.book.Progress(c.complete())
 	c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain}, s)
 }

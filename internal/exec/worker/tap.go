@@ -61,6 +61,8 @@ func (t *tap) receiveFromLane(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case *meshpb.Feed:
 		t.filler.Take(m)
+	case *meshpb.Fence:
+		t.env.Send(from, t.filler.Answer(m))
 	case *meshpb.Answers:
 		if from.Node != t.leader {
 			return

@@ -29,7 +29,10 @@ type Vouch struct {
 	Coverage *Coverage              `protobuf:"bytes,2,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	Runs     []*Run                 `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
 	// Each is an encoded Command.
-	Commands      [][]byte `protobuf:"bytes,4,rep,name=commands,proto3" json:"commands,omitempty"`
+	Commands [][]byte `protobuf:"bytes,4,rep,name=commands,proto3" json:"commands,omitempty"`
+	// The last entry that the copy has run, unless it knows that to be committed.
+	AheadTerm     uint64 `protobuf:"varint,5,opt,name=ahead_term,json=aheadTerm,proto3" json:"ahead_term,omitempty"`
+	AheadIndex    uint64 `protobuf:"varint,6,opt,name=ahead_index,json=aheadIndex,proto3" json:"ahead_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +93,20 @@ func (x *Vouch) GetCommands() [][]byte {
 		return x.Commands
 	}
 	return nil
+}
+
+func (x *Vouch) GetAheadTerm() uint64 {
+	if x != nil {
+		return x.AheadTerm
+	}
+	return 0
+}
+
+func (x *Vouch) GetAheadIndex() uint64 {
+	if x != nil {
+		return x.AheadIndex
+	}
+	return 0
 }
 
 // The epochs whose replies a copy can speak for.
@@ -542,12 +559,16 @@ var File_reprise_mesh_v1_gate_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_gate_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/mesh/v1/gate.proto\x12\x0freprise.mesh.v1\x1a\x1areprise/mesh/v1/edge.proto\"\x9a\x01\n" +
+	"\x1areprise/mesh/v1/gate.proto\x12\x0freprise.mesh.v1\x1a\x1areprise/mesh/v1/edge.proto\"\xda\x01\n" +
 	"\x05Vouch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x125\n" +
 	"\bcoverage\x18\x02 \x01(\v2\x19.reprise.mesh.v1.CoverageR\bcoverage\x12(\n" +
 	"\x04runs\x18\x03 \x03(\v2\x14.reprise.mesh.v1.RunR\x04runs\x12\x1a\n" +
-	"\bcommands\x18\x04 \x03(\fR\bcommands\"N\n" +
+	"\bcommands\x18\x04 \x03(\fR\bcommands\x12\x1d\n" +
+	"\n" +
+	"ahead_term\x18\x05 \x01(\x04R\taheadTerm\x12\x1f\n" +
+	"\vahead_index\x18\x06 \x01(\x04R\n" +
+	"aheadIndex\"N\n" +
 	"\bCoverage\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +

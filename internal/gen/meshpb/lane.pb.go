@@ -379,7 +379,10 @@ type Feed struct {
 	// The replica no longer has the entry asked for.
 	Gone bool `protobuf:"varint,7,opt,name=gone,proto3" json:"gone,omitempty"`
 	// It is sent when it has changed, and on renewals.
-	News          *LaneNews `protobuf:"bytes,8,opt,name=news,proto3" json:"news,omitempty"`
+	News *LaneNews `protobuf:"bytes,8,opt,name=news,proto3" json:"news,omitempty"`
+	// The term in which the replica leads, or 0. Only a leader sends entries past committed, and with a check for each.
+	Term          uint64   `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
+	Checks        []uint64 `protobuf:"fixed64,10,rep,packed,name=checks,proto3" json:"checks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +469,20 @@ func (x *Feed) GetGone() bool {
 func (x *Feed) GetNews() *LaneNews {
 	if x != nil {
 		return x.News
+	}
+	return nil
+}
+
+func (x *Feed) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Feed) GetChecks() []uint64 {
+	if x != nil {
+		return x.Checks
 	}
 	return nil
 }
@@ -1044,7 +1061,9 @@ type Hello struct {
 	Echo int64  `protobuf:"varint,8,opt,name=echo,proto3" json:"echo,omitempty"`
 	Term uint64 `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
 	// How long ago it last had Assignments, or began to serve the lane.
-	Unanswered    int64 `protobuf:"varint,10,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	Unanswered int64 `protobuf:"varint,10,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	// The cores that the worker has for this lane.
+	Millicores    uint32 `protobuf:"varint,11,opt,name=millicores,proto3" json:"millicores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1117,6 +1136,13 @@ func (x *Hello) GetTerm() uint64 {
 func (x *Hello) GetUnanswered() int64 {
 	if x != nil {
 		return x.Unanswered
+	}
+	return 0
+}
+
+func (x *Hello) GetMillicores() uint32 {
+	if x != nil {
+		return x.Millicores
 	}
 	return 0
 }
@@ -1743,7 +1769,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\x04R\x04next\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\x04R\x05limit\x12\x1a\n" +
-	"\breceived\x18\x06 \x01(\x04R\breceived\"\xe3\x01\n" +
+	"\breceived\x18\x06 \x01(\x04R\breceived\"\x8f\x02\n" +
 	"\x04Feed\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\x14\n" +
@@ -1752,7 +1778,10 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x06shards\x18\x05 \x01(\rR\x06shards\x12\x1c\n" +
 	"\tcommitted\x18\x06 \x01(\x04R\tcommitted\x12\x12\n" +
 	"\x04gone\x18\a \x01(\bR\x04gone\x12-\n" +
-	"\x04news\x18\b \x01(\v2\x19.reprise.mesh.v1.LaneNewsR\x04news\"\xe5\x01\n" +
+	"\x04news\x18\b \x01(\v2\x19.reprise.mesh.v1.LaneNewsR\x04news\x12\x12\n" +
+	"\x04term\x18\t \x01(\x04R\x04term\x12\x16\n" +
+	"\x06checks\x18\n" +
+	" \x03(\x06R\x06checks\"\xe5\x01\n" +
 	"\bLaneNews\x12%\n" +
 	"\x0everified_epoch\x18\x01 \x01(\x04R\rverifiedEpoch\x12#\n" +
 	"\rsettled_epoch\x18\x02 \x01(\x04R\fsettledEpoch\x12'\n" +
@@ -1795,7 +1824,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"I\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12)\n" +
-	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\"\xbc\x01\n" +
+	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\"\xdc\x01\n" +
 	"\x05Hello\x122\n" +
 	"\arunning\x18\x01 \x03(\v2\x18.reprise.mesh.v1.RunningR\arunning\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12\x1d\n" +
@@ -1806,7 +1835,10 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\n" +
 	"unanswered\x18\n" +
 	" \x01(\x03R\n" +
-	"unanswered\"e\n" +
+	"unanswered\x12\x1e\n" +
+	"\n" +
+	"millicores\x18\v \x01(\rR\n" +
+	"millicores\"e\n" +
 	"\aRunning\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\x04R\asettled\x12\x14\n" +

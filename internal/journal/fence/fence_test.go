@@ -40,7 +40,7 @@ func TestANeedlessFenceLastsForOneCommit(t *testing.T) {
 	propose := func(index, committed uint64) {
 		data := []byte{byte(index)}
 		feed := Feed{First: index, Entries: [][]byte{data}, Committed: committed, Checks: []uint64{Check(1, index, data)}, Term: 1}
-		tail.Take(feed, func(index uint64, _ []byte) { released = index })
+		tail.Take(feed, func([]byte, uint64) { released++ })
 	}
 	propose(1, 0)
 	tail.Answer(&meshpb.Fence{Term: 1, Last: 1})

@@ -265,7 +265,7 @@ func (m *search) take(f feeding) (result fed) {
 	for _, e := range before.entries[:before.released-before.committed] {
 		ran = append(ran, e.data)
 	}
-	if !t.Take(feed, func(_ uint64, data []byte) { ran = append(ran, data) }) {
+	if !t.Take(feed, func(data []byte, _ uint64) { ran = append(ran, data) }) {
 		result.undone = 1 << t.term
 		t.Reset(t.committed)
 	}

@@ -44,20 +44,12 @@ func (t *Tail) Reset(committed uint64) {
 // Committed returns the last entry that is both released and committed. A new feed must begin no later than the one after it.
 func (t *Tail) Committed() uint64 { return t.committed }
 
-// Term returns that of the leader whose uncommitted entries have been released, or 0 if there are none.
-func (t *Tail) Term() uint64 {
-	if t.released == t.committed {
-		return 0
-	}
-	return t.term
-}
-
-// Take calls release with each further entry that the copies may run. If the lane has done without
+// Take calls release with each further entry that the copies may run, and with its term unless it is committed. If the lane has done without
 // one that was released, it stops there and returns false. The caller must then undo all after Committed, and Reset.
-func (t *Tail) Take(f Feed, release func(index uint64, data []byte)) bool {
+func (t *Tail) Take(f Feed, release func(data []byte, term uint64)) bool {
 	for i, data := range f.Entries {
 		t.confirm(f, release)
-		index, end := f.First+uint64(i), t.committed+uint64(len(t.entries))
+		index, end := f.First+uint64(i), t.end()
 		switch unchecked := len(f.Entries) - len(f.Checks); {
 		case index <= f.Committed && index == t.committed+1:
 			if len(t.entries) == 0 || !bytes.Equal(t.entries[0].data, data) {
@@ -73,31 +65,35 @@ func (t *Tail) Take(f Feed, release func(index uint64, data []byte)) bool {
 		}
 	}
 	if t.confirm(f, release); t.committed >= t.thaw {
-		t.release(t.committed+uint64(len(t.entries)), release)
+		t.release(t.end(), t.term, release)
 	}
 	return true
 }
 
 // confirm takes a leader's word for its own entries. Another's must be compared.
-func (t *Tail) confirm(f Feed, release func(uint64, []byte)) {
+func (t *Tail) confirm(f Feed, release func([]byte, uint64)) {
 	if f.Term == t.term && f.Committed > t.committed {
-		t.commit(min(f.Committed, t.committed+uint64(len(t.entries))), release)
+		t.commit(min(f.Committed, t.end()), release)
 	}
 }
 
-func (t *Tail) commit(through uint64, release func(uint64, []byte)) {
-	t.release(through, release)
+func (t *Tail) commit(through uint64, release func([]byte, uint64)) {
+	t.release(through, 0, release)
 	t.entries, t.committed = slices.Delete(t.entries, 0, int(through-t.committed)), through
 }
 
-func (t *Tail) release(through uint64, release func(uint64, []byte)) {
+func (t *Tail) release(through, term uint64, release func([]byte, uint64)) {
 	for ; t.released < through; t.released++ {
-		release(t.released+1, t.entries[t.released-t.committed].data)
+		release(t.entries[t.released-t.committed].data, term)
 	}
 }
 
-// Next returns the first entry that the worker has not been fed.
-func (t *Tail) Next() uint64 { return t.committed + uint64(len(t.entries)) + 1 }
+func (t *Tail) end() uint64 { return t.committed + uint64(len(t.entries)) }
+
+// NeedsAgain reports whether a feed that would go on from next has passed entries that the tail lacks, or has yet to compare.
+func (t *Tail) NeedsAgain(f Feed, next uint64) bool {
+	return next > t.end()+1 || next > t.committed+1 && f.Committed > t.committed
+}
 
 // Answer stops the worker from running further ahead, and hands back what the replica lacks.
 func (t *Tail) Answer(m *meshpb.Fence) *meshpb.Fenced {

@@ -36,6 +36,7 @@ type dataDuties struct {
 	markers   *markerSources
 	crew      *crew.Crew
 	inquiries inquiries
+	anteroom  anteroom
 	outlet    *outlet
 	answers   answers
 
@@ -60,7 +61,8 @@ func newDataDuties(l *Lane, offers actor.Env, writer *logbook.Writer) *dataDutie
 		desk: admission.New(offers, l.log, writer, admission.Open{}, 0), verifier: verify.New(l.log, writer),
 	}
 	d.markers = newMarkerSources(l.log, writer, d.desk)
-	d.outlet = newOutlet(l.env, l.log.Lane, writer.Term, l.log.Topology, l.log.Ledger)
+	d.anteroom = anteroom{log: l.log, writer: writer, admit: d.takeVouch}
+	d.outlet = newOutlet(l.env, l.log.Lane, writer.Term, l.log.Topology, l.log.Ledger, d.desk)
 	d.crew = crew.New(l.log, writer, l.links, &l.workers, d.verifier.Shards)
 	// The term keeps an answer to an earlier leadership from matching.
 	d.inquiries = inquiries{env: l.env, lane: l.log.Lane, workers: &d.crew.Placement.Workers, shards: d.verifier.Shards, lastID: writer.Term << 32}
@@ -99,15 +101,19 @@ func (d *dataDuties) Receive(from actor.Addr, msg any) {
 
 func (d *dataDuties) takeAccount(worker model.NodeID, m *meshpb.Account) {
 	for _, vouch := range m.Vouches {
-		if refusal := d.outlet.take(worker, vouch); refusal != nil {
-			d.answers.pass(worker, refusal)
-		}
+		d.anteroom.take(worker, vouch)
 	}
 	for _, report := range m.Reports {
 		if ack := d.verifier.Take(worker, report, d.outvoted); ack != nil {
 			d.answers.acknowledge(worker, ack)
 			d.outlet.gate.Cover(worker, report.Shard, report.Coverage)
 		}
+	}
+}
+
+func (d *dataDuties) takeVouch(worker model.NodeID, m *meshpb.Vouch) {
+	if refusal := d.outlet.take(worker, m); refusal != nil {
+		d.answers.pass(worker, refusal)
 	}
 }
 
@@ -144,6 +150,7 @@ func (d *dataDuties) Flush() (wakeAt time.Duration) {
 		digests.DeliveredEpoch = uint64(d.outlet.delivered)
 		d.writer.Record(model.KindDigests, digests)
 	}
+	d.anteroom.flush()
 	d.outlet.flush()
 	wakeAt = d.answers.flush(d.outlet.gate, &d.crew.Placement.Workers)
 	if now := d.progress(); now.busy != d.reported.busy || now != d.reported && d.env.Uptime() >= d.reportAt {

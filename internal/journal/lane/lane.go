@@ -110,10 +110,14 @@ func New(env actor.Env, cfg Config) *Lane {
 		l.standby = control.NewStandby(l.log, cfg.ClockID)
 	}
 	l.log.Ledger, l.feeder = l.loadLedger(), feed.New(l.log)
+	var tap actor.Port
+	if cfg.ID != model.ControlLane {
+		tap = actor.TapPort(cfg.ID)
+	}
 	l.log.Raft = replica.New(env, replica.Config{
 		Lane: cfg.ID, Log: cfg.Log, Founders: logbook.NodeIDs(cfg.Topology.Lanes[cfg.ID].Founders),
 		Applied: l.log.Ledger.Index, Begun: cfg.Topology.Lanes[cfg.ID].Moved, Elder: cfg.Elder, Objection: cfg.Objection,
-		Recovered: cfg.Recovered[cfg.ID],
+		Recovered: cfg.Recovered[cfg.ID], Tap: tap,
 	}, l)
 	l.adopt(cfg.Topology)
 	l.announceTopology()

@@ -41,14 +41,14 @@ type outlet struct {
 // placed holds the workers that run each shard.
 type placed = [model.ShardsPerLane][]model.NodeID
 
-func newOutlet(env actor.Env, lane model.LaneID, term uint64, topology *journalpb.Topology, books *ledger.Ledger) *outlet {
+func newOutlet(env actor.Env, lane model.LaneID, term uint64, topology *journalpb.Topology, books *ledger.Ledger, desk *admission.Desk) *outlet {
 	delivered := books.Delivered
 	if !rules.Of(books.Seal).AnswersForReplies() {
 		delivered = books.Verified // The release that wrote this log kept no count, and owed nothing for verified epochs.
 	}
 	o := &outlet{env: env, lane: lane, term: term, gate: gate.New(term, delivered), books: books, lacks: delivered}
 	o.founded = model.Epoch(topology.Lanes[lane].AfterEpoch)
-	o.bypasses = &bypasses{Env: env, lane: lane, silentSince: map[actor.Addr]time.Duration{}}
+	o.bypasses = &bypasses{Env: env, lane: lane, desk: desk, silentSince: map[actor.Addr]time.Duration{}}
 	o.crossings = producer.New(o.bypasses, topology)
 	o.bypasses.router = o.crossings.Router
 	// Those who ask hear of each later leader unasked.

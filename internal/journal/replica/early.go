@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
@@ -21,14 +22,14 @@ const repeatsWithin = 4 * time.Millisecond
 // The leader's Raft would read the context of one as an eight-byte count of confirmed reads.
 var ownCommit = []byte("own")
 
-// CommitsEarly reports whether this replica leads, and its followers learn of commits before it does.
-func (g *Group) CommitsEarly() bool {
-	return g.Leading() && majority(g.members) == 2 && isVoter(g.members, g.self)
+// commitsEarly reports whether this replica leads, and its followers learn of commits before it does. Only the control lane's gain by that, as they feed grids.
+func (g *Group) commitsEarly() bool {
+	return g.config.Lane == model.ControlLane && g.Leading() && majority(g.members) == 2 && isVoter(g.members, g.self)
 }
 
 // tellHeld is called when an entry of the present term has become durable here.
 func (g *Group) tellHeld(index uint64) {
-	if !g.CommitsEarly() {
+	if !g.commitsEarly() {
 		return
 	}
 	g.lead.toldHeld = index
@@ -100,7 +101,7 @@ func (g *Group) slack(p *peer, m *raftpb.Message) time.Duration {
 
 // appendSlack lets the news of a commit wait if the followers have worked it out.
 func (g *Group) appendSlack(entries int) time.Duration {
-	if entries == 0 && g.CommitsEarly() {
+	if entries == 0 && g.commitsEarly() {
 		return repeatsWithin
 	}
 	return 0

@@ -78,6 +78,9 @@ func (g *Group) save(m *raftpb.Message) {
 		}
 		g.last = position{e.Term, e.Index}
 	}
+	if g.lead.established {
+		g.lead.unapplied = append(g.lead.unapplied, w.Entries...)
+	}
 	switch queue := g.writes.queue; {
 	case voted || w.Snapshot != nil || len(w.Entries) > 0:
 		g.write(w, m.GetResponses())

@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/fence"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -18,6 +19,8 @@ import (
 
 const (
 	lease = 3 * time.Second
+	// News of a commit rides on the next entry, unless proposals are quietGap apart.
+	quietGap = 100 * time.Millisecond
 	// messageBytes closes one message, for which readBytes of the lane are searched.
 	messageBytes, readBytes = 1 << 20, 4 << 20
 	// A subscriber within NearEntries of the end is served from memory by the lane
@@ -32,6 +35,11 @@ type Feeder struct {
 	// fresh are the entries that have been committed since the last Flush.
 	fresh []wal.Entry
 	news  *meshpb.LaneNews
+	// A leader has sent its taps the entries through proposed, of which those through committed were. checks has one for each of the rest.
+	term, proposed, committed uint64
+	checks                    []uint64
+	proposedAt                time.Duration
+	quiet                     bool
 	// unsent says that some subscriber may need attention.
 	unsent bool
 }
@@ -106,7 +114,7 @@ func (f *Feeder) Committed(index uint64, entry []byte) {
 
 // Flush sends what is due. If only is not 0, other nodes get nothing yet.
 func (f *Feeder) Flush(only model.NodeID) {
-	if !f.unsent {
+	if f.lookAhead(); !f.unsent {
 		return
 	}
 	f.unsent = false
@@ -120,6 +128,31 @@ func (f *Feeder) Flush(only model.NodeID) {
 	}
 	clear(f.fresh)
 	f.fresh = f.fresh[:0]
+}
+
+// lookAhead takes in a leader's new proposals.
+func (f *Feeder) lookAhead() {
+	raft := f.log.Raft
+	if term := raft.LedTerm(); term != f.term {
+		f.term, f.proposed, f.checks = term, 0, nil
+	}
+	if f.committed = f.log.Ledger.Index; f.term != 0 {
+		f.committed = raft.Committed()
+	}
+	f.checks = f.checks[len(f.checks)-int(min(max(f.proposed, f.committed)-f.committed, uint64(len(f.checks)))):]
+	for _, e := range raft.Ahead() {
+		if e.Index > f.proposed {
+			f.proposed, f.checks, f.unsent = e.Index, append(f.checks, fence.Check(e.Term, e.Index, e.Data)), true
+			now := f.log.Env.Uptime()
+			f.quiet, f.proposedAt = f.quiet || now-f.proposedAt > quietGap, now
+		}
+	}
+	if f.quiet && f.committed >= f.proposed {
+		f.quiet, f.unsent = false, true
+		for _, s := range f.subscribers {
+			s.told = nil
+		}
+	}
 }
 
 func (f *Feeder) serve(s *subscriber) {
@@ -136,6 +169,13 @@ func (f *Feeder) serve(s *subscriber) {
 			f.log.Env.Send(f.log.Local(actor.ReaderPort(lane)), &Read{of: s, end: end, got: subscriber{shards: s.shards, first: next}})
 		}
 	}
+	// Only a tap can undo what it has run, and only whole entries can be handed back.
+	for s.addr.Port == actor.TapPort(lane) && s.shards == All(lane) && s.sent < s.limit {
+		if s.add(lane, f.log.Raft.Ahead()); s.bytes < messageBytes {
+			break
+		}
+		f.send(s)
+	}
 	// The grid host must see every index, to know when a read barrier is behind it.
 	if s.told == nil || s.gone || s.bytes > 0 || lane == model.ControlLane && len(s.entries) > 0 {
 		f.send(s)
@@ -144,7 +184,11 @@ func (f *Feeder) serve(s *subscriber) {
 
 func (f *Feeder) send(s *subscriber) {
 	m := &meshpb.Feed{
-		Session: s.session, Attempt: s.attempt, First: s.first, Entries: s.entries, Shards: uint32(s.shards), Committed: f.log.Ledger.Index, Gone: s.gone,
+		Session: s.session, Attempt: s.attempt, First: s.first, Entries: s.entries, Shards: uint32(s.shards), Gone: s.gone,
+		Term: f.term, Committed: f.committed,
+	}
+	if from := max(s.first, f.committed+1); from < s.next() {
+		m.Checks = f.checks[len(f.checks)-int(f.proposed+1-from):][:s.next()-from]
 	}
 	if s.told != f.news {
 		s.told, m.News = f.news, f.news

@@ -73,7 +73,7 @@ func (v views) SearchJobs(ctx context.Context, r *connect.Request[reprisev1.Sear
 // brief leaves out what can be large.
 func brief(job *reprisev1.Job) *reprisev1.Job {
 	return &reprisev1.Job{
-		Id: job.Id, Owner: job.Owner, State: job.State, Reason: job.Reason, WaitingFor: job.WaitingFor, Queue: job.Queue, Faults: job.Faults,
+		Id: job.Id, Owner: job.Owner, State: job.State, Reason: job.Reason, ShownState: job.ShownState, WaitingFor: job.WaitingFor, Queue: job.Queue, Faults: job.Faults,
 		SubmittedAt: job.SubmittedAt, EndedAt: job.EndedAt, Mismatch: job.Mismatch,
 		Spec: &reprisev1.JobSpec{Name: job.Spec.GetName(), Group: job.Spec.GetGroup(), Parts: job.Spec.GetParts()},
 	}

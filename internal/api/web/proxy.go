@@ -42,7 +42,7 @@ var forwarded = []string{
 	reprisev1connect.RepriseServiceListSharesProcedure,
 	reprisev1connect.RepriseServiceReplayJobProcedure,
 	reprisev1connect.RepriseServiceInspectProcedure,
-	reprisev1connect.RepriseServiceWhyProcedure,
+	reprisev1connect.RepriseServiceWhyProcedure, reprisev1connect.RepriseServiceGetScriptProcedure,
 	reprisev1connect.RepriseServiceWhatIfProcedure,
 	reprisev1connect.ViewServiceSearchJobsProcedure,
 	reprisev1connect.ViewServiceGetCalendarProcedure,

@@ -183,7 +183,9 @@ func (p *printer) showOutcome(job *reprisev1.Job) error {
 	if job.Error != "" && p.json() {
 		message += ": " + job.Error
 	}
-	if len(job.Faults) > 0 {
+	if record.ManifestOf(job.Spec) != nil {
+		message += fmt.Sprintf("; `reprise why %d` shows where and after what", job.Id)
+	} else if len(job.Faults) > 0 {
 		message += fmt.Sprintf("; `reprise faults --job %d` shows what happened to each process", job.Id)
 	}
 	return errors.Join(err, errors.New(message))

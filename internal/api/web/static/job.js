@@ -18,7 +18,7 @@ import {
   restAfter,
   worker,
 } from "./dom.js";
-import { eventList, explain, progressBar } from "./events.js";
+import { basisOf, eventList, explain, progressBar } from "./events.js";
 import {
   bounds,
   bytes,
@@ -37,6 +37,7 @@ import {
 import { age, faultLinks, jobName, jobPills, lastList } from "./jobs.js";
 import { lanes } from "./lanes.js";
 import { plots } from "./plots.js";
+import { commandLine, scriptView } from "./script.js";
 import { endOfQueueing, faultMarkers, spanOf, timelineRows } from "./timeline.js";
 
 /** @typedef {import("./lanes.js").Span} Span */
@@ -90,7 +91,8 @@ function describe(/** @type {api.Job} */ job) {
       "Waits for": waiting(job.waitingFor),
       "Place in queue": job.queue && count(job.queue.place),
       "Likely start": clock(job.queue?.likelyStart, "full"),
-      Arguments: spec.argsJson !== "{}" && excerpt(spec.argsJson),
+      Script: excerpt(commandLine(job)),
+      Arguments: !commandLine(job) && spec.argsJson !== "{}" && excerpt(spec.argsJson),
       Result: result.raw ? bytes(atob(result.raw).length) : result.json !== "null" && excerpt(result.json),
     }),
     job.error && h("div", "error", excerpt(job.error)),
@@ -113,7 +115,7 @@ async function replay(job, target, signal) {
       ),
     );
   progress({});
-  const { done, divergences, epochsVerified, hash } = await stream(
+  const { done, divergences, epochsVerified, hash, basis } = await stream(
     "RepriseService/ReplayJob",
     { job },
     signal,
@@ -130,6 +132,7 @@ async function replay(job, target, signal) {
         h("b", "", "✓ Replay is identical"),
         detail,
         h("code", { title: hex(hash) }, hex(hash).slice(0, 16)),
+        basisOf(basis),
       ),
     );
   }
@@ -326,6 +329,7 @@ export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
   const why = button("Why did it end?", () => explain({ job: id }));
   const started = job.state !== "JOB_STATE_REFUSED";
   const past = started ? pastOf(visit, await findFault(visit)) : undefined;
+  const script = started && commandLine(job) ? scriptView(id, signal) : undefined;
   fill(
     main,
     h(
@@ -348,7 +352,13 @@ export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
         ),
     ),
     verdict,
-    h("div", "stack", summary, past?.element ?? empty("This job never started, so it has no records.")),
+    h(
+      "div",
+      "stack",
+      summary,
+      script?.element,
+      past?.element ?? empty("This job never started, so it has no records."),
+    ),
   );
   worker(
     summary,
@@ -359,7 +369,10 @@ export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
     fill(state, jobPills(job));
     fill(summary, describe(job));
     why.hidden = isLive(job);
-    if (!again || !isLive(job)) past?.refresh(job);
+    if (!again || !isLive(job)) {
+      past?.refresh(job);
+      script?.refresh(isLive(job));
+    }
     return isLive(job) ? 1000 : undefined;
   });
 }

@@ -29,7 +29,14 @@ function source(/** @type {api.Script} */ { main, files = [] }) {
         h("code", { className: "muted", title: sha256 }, sha256.slice(0, 16)),
       ),
       text
-        ? h("pre", "numbered", text.trimEnd().split(/\r?\n/).map((line) => h("span", "", `${line}\n`)))
+        ? h(
+            "pre",
+            "numbered",
+            text
+              .trimEnd()
+              .split(/\r?\n/)
+              .map((line) => h("span", "", `${line}\n`)),
+          )
         : empty("`reprise rerun --unpack` writes it out."),
     ),
   );
@@ -101,7 +108,12 @@ export function scriptView(job, visit) {
     panel("Last emitted values", ["emitted"], emitted),
   ];
   const problem = h("div");
-  const element = h("div", "pair script", panels.map((each) => each.element), problem);
+  const element = h(
+    "div",
+    "pair script",
+    panels.map((each) => each.element),
+    problem,
+  );
   const start = worker(problem, visit);
   return {
     element,

@@ -44,8 +44,7 @@ def test_the_tutorials_excerpts_are_from_the_examples():
 
 
 def test_the_tutorials_commands_work(cluster):
-    # The first block sets up what the fixtures have, and test_the_scipy_example runs the one in Python.
-    commands = [block for block in blocks("docs/tutorial.md", "sh")[1:] if not block.startswith("python")]
+    commands = blocks("docs/tutorial.md", "sh")[1:]  # The first sets up what the fixtures have.
     assert len(commands) >= 5
     run(cluster, "bash", "-euc", "".join(commands))
 
@@ -66,9 +65,9 @@ def test_python_in_the_docs_runs(cluster, page):
     run(cluster, sys.executable, "-c", "\n".join(found[first:]))
 
 
-def test_the_scipy_example(cluster, tmp_path):
-    printed = run(cluster, sys.executable, EXAMPLES / "vqe_scipy.py", folder=tmp_path)
-    assert float(printed.split()[1]) == pytest.approx(-1.85728, abs=0.04)
+def test_the_first_job_also_runs_under_plain_python(cluster, tmp_path):
+    printed = run(cluster, sys.executable, EXAMPLES / "hydrogen.py", folder=tmp_path)
+    assert float(printed.splitlines()[-1].split()[1]) == pytest.approx(-1.1373, abs=0.04)
 
 
 def result_of(client, example, args=None, **options):

@@ -26,7 +26,7 @@ func (o *scriptOptions) addScriptFlags(command *cobra.Command) {
 	flags.StringVar(&o.python, "python", "python3", "for a script, the `interpreter`")
 	flags.StringVar(&o.unpack, "unpack", "", "write a script, its modules and its inputs to this new `folder`, and run nothing")
 	// Lets another's script run where there is no bubblewrap, or write outside its folder. Off, as the script can then do all that
-	// you can: set it once you have read the script. Gain not measured (journal/reading-scripts.md).
+	// you can: set it if you trust the job's owner. Gain not measured (journal/reading-scripts.md).
 	flags.BoolVar(&o.trusted, "no-sandbox", false, "run a script from evidence, or another's, with all your rights")
 	command.MarkFlagsMutuallyExclusive("unpack", "program")
 	command.MarkFlagsMutuallyExclusive("unpack", "continue")
@@ -46,7 +46,7 @@ func (o *rerunOptions) scriptOfJob(ctx context.Context, r remote, job *reprisev1
 		return o.rerunScript(r.printer, recorded, foreign)
 	}
 	if foreign && !o.trusted {
-		return fmt.Errorf("job %d is %s's, and its continuation would run here with all your rights; read it with --unpack, and then add --no-sandbox", job.Id, job.Owner)
+		return fmt.Errorf("job %d is %s's, and its continuation would run here with all your rights; if you trust them, add --no-sandbox", job.Id, job.Owner)
 	}
 	change, err := o.change(r.command)
 	if err != nil {
@@ -94,7 +94,7 @@ func (o *rerunOptions) rerunScript(out *printer, recorded *record.Record, foreig
 	}
 	outcome, err := script.Rerun(out.command.Context(), recorded, change)
 	if errors.Is(err, process.ErrNoSandbox) {
-		return fmt.Errorf("%w; install it, or read the script with --unpack and then add --no-sandbox", err)
+		return fmt.Errorf("%w; install it, or if you trust the job's owner, add --no-sandbox", err)
 	} else if err != nil {
 		return err
 	}

@@ -20,8 +20,10 @@ import (
 const (
 	// offerBytes closes an offer. One input may take it past this.
 	offerBytes = 256 << 10
-	// maxOffers may be in flight before even full offers wait. A request never does, since the lane may be holding those ahead of it.
-	maxOffers = 64
+	// With maxOffers unanswered, only full ones are made. That is enough for one each millisecond between distant sites.
+	maxOffers = 128
+	// flightBytes may be on their way before even those wait. A request never does, since the lane may be holding those ahead of it.
+	flightBytes = 16 << 20
 	// firstRepeatBytes are sent again before the leader has saved any. Its link may be the very cause of the trouble.
 	firstRepeatBytes = 2 * offerBytes
 	// firstGap lies between a stream's offers, so that inputs share packets, until its leader names a gap.
@@ -185,7 +187,7 @@ func (p *Producer) close(s *stream) {
 
 // due reports whether the open offer has waited long enough for company.
 func (p *Producer) due(s *stream) bool {
-	if len(s.offers) >= maxOffers/2 {
+	if len(s.offers) >= maxOffers {
 		return false
 	}
 	at, now := s.closedAt+s.gap, p.env.Uptime()
@@ -215,7 +217,7 @@ func (p *Producer) send(lane model.LaneID, s *stream) {
 	for ; s.inFlight < len(s.offers); s.inFlight++ {
 		switch o := &s.offers[s.inFlight]; {
 		case o.over:
-		case o.request == nil && (s.inFlight >= maxOffers || o.sent && s.repeatable <= 0):
+		case o.request == nil && (p.buffered >= flightBytes && s.flyingBytes() >= flightBytes || o.sent && s.repeatable <= 0):
 			return
 		case o.sent && s.repeatable <= 0 && !s.newLeader:
 			// The request is more likely slow than lost, so it waits for the next round, and lets new ones pass.
@@ -227,6 +229,13 @@ func (p *Producer) send(lane model.LaneID, s *stream) {
 			p.Send(lane, o.msg)
 		}
 	}
+}
+
+func (s *stream) flyingBytes() (bytes int) {
+	for _, o := range s.offers[:s.inFlight] {
+		bytes += len(o.msg.Inputs)
+	}
+	return bytes
 }
 
 // goBack has the offers sent again from the first.

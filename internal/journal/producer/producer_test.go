@@ -152,7 +152,7 @@ func TestOffersInFlightAreBounded(t *testing.T) {
 	}
 	p.Flush()
 	offers := actortest.Take[*meshpb.Offer](env)
-	if len(offers) != maxOffers {
+	if len(offers) != flightBytes/offerBytes {
 		t.Fatalf("%d offers are in flight", len(offers))
 	}
 	lane := actor.Addr{Node: journal(1), Port: actor.LanePort(0)}

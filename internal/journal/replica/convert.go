@@ -13,6 +13,7 @@ import (
 )
 
 // Entries and snapshots have three forms: Raft's, the log's and the wire's. All share one copy of the data.
+// Raft's numbers are pointers, so they are allocated together with what points to them.
 
 func convert[From, To any](from []From, f func(From) To) []To {
 	if len(from) == 0 {
@@ -32,7 +33,12 @@ func confChange(members *journalpb.Members) *raftpb.ConfChangeV2 {
 }
 
 func raftEntry(e wal.Entry) *raftpb.Entry {
-	entry := &raftpb.Entry{Index: new(e.Index), Term: new(e.Term), Data: e.Data}
+	block := &struct {
+		raftpb.Entry
+		index, term uint64
+	}{index: e.Index, term: e.Term}
+	entry := &block.Entry
+	entry.Index, entry.Term, entry.Data = &block.index, &block.term, e.Data
 	if e.Members != nil {
 		entry.Type, entry.Data = raftpb.EntryConfChangeV2.Enum(), model.Marshal(confChange(e.Members))
 	}
@@ -99,12 +105,19 @@ func wireMessage(m *raftpb.Message) *meshpb.RaftMessage {
 }
 
 func receivedMessage(from, to model.NodeID, wire *meshpb.RaftMessage) *raftpb.Message {
-	m := &raftpb.Message{
-		Type: raftpb.MessageType(wire.GetType()).Enum(), From: new(uint64(from)), To: new(uint64(to)),
-		Term: new(wire.GetTerm()), LogTerm: new(wire.GetLogTerm()), Index: new(wire.GetIndex()), Commit: new(wire.GetCommit()),
-		Reject: new(wire.GetReject()), RejectHint: new(wire.GetRejectHint()), Context: wire.GetContext(),
-		Entries: convert(wire.GetEntries(), func(e *meshpb.RaftEntry) *raftpb.Entry { return raftEntry(receivedEntry(e)) }),
+	block := &struct {
+		raftpb.Message
+		kind                                         raftpb.MessageType
+		from, to, term, logTerm, index, commit, hint uint64
+		reject                                       bool
+	}{
+		kind: raftpb.MessageType(wire.GetType()), from: uint64(from), to: uint64(to), term: wire.GetTerm(), logTerm: wire.GetLogTerm(),
+		index: wire.GetIndex(), commit: wire.GetCommit(), hint: wire.GetRejectHint(), reject: wire.GetReject(),
 	}
+	m := &block.Message
+	m.Type, m.From, m.To, m.Term, m.LogTerm = &block.kind, &block.from, &block.to, &block.term, &block.logTerm
+	m.Index, m.Commit, m.RejectHint, m.Reject, m.Context = &block.index, &block.commit, &block.hint, &block.reject, wire.GetContext()
+	m.Entries = convert(wire.GetEntries(), func(e *meshpb.RaftEntry) *raftpb.Entry { return raftEntry(receivedEntry(e)) })
 	if wire.GetSnapshot() != nil {
 		snapshot := receivedSnapshot(wire.GetSnapshot())
 		// Raft refuses a snapshot that omits its receiver, as one does that is older than the receiver's joining.

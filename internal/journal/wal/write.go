@@ -94,6 +94,7 @@ func (l *Log) append(batch []record) error {
 // prepare turns writes into records, and saves the snapshot files that these refer to.
 func (l *Log) prepare(writes []*Write) (batch []record, err error) {
 	bases := map[model.LaneID]uint64{}
+	batch = make([]record, 0, 2*len(writes)) // an entry and a state, usually
 	for _, w := range writes {
 		if w.Drop {
 			batch = append(batch, record{kind: kindDrop, lane: w.Lane})

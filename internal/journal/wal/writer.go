@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -85,8 +86,7 @@ func (w *writer) commitBatch() bool {
 	for i, write := range w.writes[:n] {
 		w.env.Send(w.senders[i], Written{write})
 	}
-	clear(w.writes[:n])
-	w.writes, w.senders = w.writes[n:], w.senders[n:]
+	w.writes, w.senders = slices.Delete(w.writes, 0, n), slices.Delete(w.senders, 0, n)
 	return true
 }
 

@@ -21,8 +21,8 @@ const (
 	floorTicks = 50
 	// The most entries that distance adds to those that may be uncommitted.
 	distantEntries = 112
-	// A producer has at most 32 offers unanswered, each for two commits' time, so it may make only so many in one.
-	offersPerCommit = 12
+	// A producer has at most 128 offers unanswered, each for two commits' time, so it may make only so many in one.
+	offersPerCommit = 48
 )
 
 // pace is a leader's measure of its lane's load.

@@ -16,7 +16,7 @@ func TestTheBeatFollowsQueuesAndNotDistance(t *testing.T) {
 		beat, gap    time.Duration
 	}{
 		{"calm", 2 * ms, 3 * ms, 5, ms, ms / 2},
-		{"between sites", 24 * ms, 25 * ms, 5, ms, 2 * ms},
+		{"between sites", 24 * ms, 25 * ms, 5, ms, ms / 2},
 		{"many producers", 2 * ms, 3 * ms, 30, ms, 3 * ms},
 		{"loaded", 2 * ms, 8 * ms, 10, 3 * ms, 3 * ms},
 		{"overloaded, at the limit of producers", 2 * ms, time.Second, 1000, longestBeat, longestBeat},
@@ -45,7 +45,7 @@ func TestDistanceAloneFillsNoWindow(t *testing.T) {
 			t.Errorf("commits of %v: %d entries are on their way, and the window is %d", commit, entries, p.window())
 		}
 		// An offer is answered after its own round trip and a commit.
-		if offers := int(2 * commit / p.offerGap()); offers >= 32 {
+		if offers := int(2 * commit / p.offerGap()); offers >= 128 {
 			t.Errorf("commits of %v: %d offers are on their way, which fills a producer's window", commit, offers)
 		}
 	}

@@ -22,7 +22,7 @@ Only the chosen ones were built.
 | Who matches? | The leader of the sender's lane | The sender: bytes can change after the match. Each receiver: three times the packets, and the logic again in gateways and agents. |
 | Who sends bodies? | Two of three. The gate asks if it has two marks and no body. | One: a slow worker would cost every hop a round trip. |
 | Commands | All three send them whole, and the gate keeps only hashes | Numbered streams: a relay could not use those without a leader, and agents sort commands anyway. |
-| Running ahead of the commit | Removed, for a round trip a hop | With two copies ahead, a leader's death would send both back to a checkpoint. To bring it back, hold each `Vouch` until its entry commits, and then give it to the same gate. |
+| Running ahead of the commit | All copies, behind [a fence](fence.md) | One copy: the gate needs two to answer. |
 | Who knows that a reply is delivered? | The leader, from two copies' word and its own relay's. It journals the epoch. | Each copy with its own relay, as before: one worker's word made new copies skip replies. It also needed wards, inheritance, and a margin by which verification waited. |
 
 Two things followed that the sketch lacked. Leaders now offer crossings to each other, and two of them can be cut apart while both keep their majorities, so offers take a bypass through another replica.

@@ -107,6 +107,9 @@ def test_an_operator_sets_shares_and_tries_others(client, other, admin, user, cl
     blocker.close()
     assert in_order_of_service(mine + theirs) == theirs[:1] + mine + theirs[1:]
 
+    kinds = [step.kind for step in theirs[3].why("wait").steps if step.kind.startswith("ahead")]
+    assert kinds == ["ahead_projects", "ahead_own"]
+
     project, member = client.shares()
     assert (project.project, project.researcher, project.share) == (lab, None, 1000)
     assert 0 < project.used < project.due < 1 and project.recent_use > timedelta(0)

@@ -79,7 +79,9 @@ func standings(visible *journalpb.Answer, all []*reprisev1.ShareUse) (list []*re
 	for _, u := range visible.Shares {
 		listed[cmp.Or(u.Researcher, u.Project)] = true
 		due, used := u.Share/max(shares[rivalsOf(u)], u.Share), float64(u.RecentUse.AsDuration())/max(uses[rivalsOf(u)], 1)
-		list = append(list, &reprisev1.ShareStanding{Use: u, Due: due, Used: min(used, 1)})
+		if isWholeProject := u.Researcher == u.Project && due == 1; !isWholeProject {
+			list = append(list, &reprisev1.ShareStanding{Use: u, Due: due, Used: min(used, 1)})
+		}
 	}
 	stated := map[string]*durationpb.Duration{}
 	for _, a := range visible.Allotments {

@@ -4,11 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid"
@@ -21,7 +20,7 @@ const (
 	// subjectWait asks about a job's latest request in the queue. Its records are in the grid's log.
 	subjectWait = "wait"
 	// namedJobs is how many of the jobs that were ahead by one rule are named.
-	namedJobs = 5
+	namedJobs = 3
 )
 
 type queueEvent struct {
@@ -158,38 +157,58 @@ func describeWait(job *reprisev1.Job, last queueEvent, waited time.Duration) str
 }
 
 // precedence is a rule by which one request is served before another.
-type precedence struct {
-	kind, text string
-	holds      func(first, second queueEvent) bool
+type precedence struct{ kind, text string }
+
+var (
+	byProject   = precedence{"ahead_projects", "of projects that had used no more of their shares"}
+	byColleague = precedence{"ahead_colleagues", "of colleagues who had used no more of their shares"}
+	byOwnOrder  = precedence{"ahead_own", "of the same researcher, by priority, deadline and age"}
+	byEarmark   = precedence{"ahead_earmarked", "in time that the queue had kept for them"}
+	byFit       = precedence{"ahead_fitted", "in time that this request could not take, for its length, its other devices or its quota"}
+
+	precedences = []precedence{byProject, byColleague, byOwnOrder, byEarmark, byFit}
+)
+
+// standing is the most that the owners of a waiting request can have used for their shares.
+type standing struct {
+	queueEvent
+	projectUse, researcherUse int64
 }
 
-// The first that holds is the reason.
-var precedences = []precedence{
-	{"ahead_earmarked", "in time that the queue had kept for them", func(first, _ queueEvent) bool { return first.Earmarked }},
-	{"ahead_own", "of the same researcher, by priority, deadline and age", func(first, second queueEvent) bool {
-		return first.Project == second.Project && first.Researcher == second.Researcher
-	}},
-	{"ahead_colleagues", "of colleagues who had used no more of their shares", func(first, second queueEvent) bool {
-		return first.Project == second.Project && first.ResearcherUse <= second.ResearcherUse
-	}},
-	{"ahead_projects", "of projects that had used no more of their shares", func(first, second queueEvent) bool {
-		return first.Project != second.Project && first.ProjectUse <= second.ProjectUse
-	}},
-	{"ahead_fitted", "in time that this request could not take, for its length, its needs or its quota", func(_, _ queueEvent) bool { return true }},
+// standingOf goes by the request's first and last events. A turn that its owners get meanwhile counts in full until it ends, which no event shows.
+func standingOf(joined, last queueEvent, served []queueEvent) standing {
+	s := standing{joined, max(joined.ProjectUse, last.ProjectUse), max(joined.ResearcherUse, last.ResearcherUse)}
+	for _, e := range served {
+		if e.Project == s.Project {
+			if s.projectUse = math.MaxInt64; e.Researcher == s.Researcher {
+				s.researcherUse = math.MaxInt64
+			}
+		}
+	}
+	return s
+}
+
+// passedBy returns the rule by which another request was served first.
+func (s standing) passedBy(e queueEvent) precedence {
+	rule, theirs, first, most := byProject, e.ProjectUse, s.ProjectUse, s.projectUse
+	if e.Project == s.Project {
+		rule, theirs, first, most = byColleague, e.ResearcherUse, s.ResearcherUse, s.researcherUse
+	}
+	wouldFit := len(s.Wants) <= len(e.Devices) && cmp.Or(s.AtLeast, s.Length) <= e.End-e.Start
+	switch {
+	case e.Earmarked:
+		return byEarmark
+	case rule == byColleague && e.Researcher == s.Researcher:
+		return byOwnOrder
+	case theirs <= first || wouldFit && theirs <= most:
+		return rule
+	}
+	return byFit
 }
 
 // addAhead adds a step for each rule by which others were served while a request waited. They are given latest first.
 func (w *walk) addAhead(joined, last queueEvent, served []queueEvent) error {
-	byRule := make([][]queueEvent, len(precedences))
-	// Its owners' use grows while it waits, if they are served meanwhile.
-	waiter := queueEvent{QueueEvent: proto.CloneOf(joined.QueueEvent)}
-	for _, e := range append([]queueEvent{last}, served...) {
-		if e.Project == waiter.Project {
-			if waiter.ProjectUse = max(waiter.ProjectUse, e.ProjectUse); e.Researcher == waiter.Researcher {
-				waiter.ResearcherUse = max(waiter.ResearcherUse, e.ResearcherUse)
-			}
-		}
-	}
+	waiter, byRule := standingOf(joined, last, served), map[precedence][]queueEvent{}
 	useless := map[string]bool{}
 	for _, d := range w.Devices {
 		useless[d.Name] = !slices.ContainsFunc(joined.Wants, func(want *reprisev1.QueueEvent_Want) bool {
@@ -198,11 +217,12 @@ func (w *walk) addAhead(joined, last queueEvent, served []queueEvent) error {
 	}
 	for _, e := range served {
 		if slices.ContainsFunc(e.Devices, func(name string) bool { return !useless[name] }) {
-			rule := slices.IndexFunc(precedences, func(p precedence) bool { return p.holds(e, waiter) })
+			rule := waiter.passedBy(e)
 			byRule[rule] = append(byRule[rule], e)
 		}
 	}
-	for rule, events := range byRule {
+	for _, rule := range precedences {
+		events := byRule[rule]
 		if len(events) == 0 {
 			continue
 		}
@@ -215,8 +235,8 @@ func (w *walk) addAhead(joined, last queueEvent, served []queueEvent) error {
 				names = append(names, name)
 			}
 		}
-		text := with(fmt.Sprintf("%d came first, %s", len(events), precedences[rule].text), "; last of all %s", strings.Join(names, ", "))
-		w.addText(events[0].epoch, precedences[rule].kind, "%s", text)
+		text := with(fmt.Sprintf("%d came first, %s", len(events), rule.text), "; the latest: %s", strings.Join(names, ", "))
+		w.addText(events[0].epoch, rule.kind, "%s", text)
 	}
 	return nil
 }

@@ -41,7 +41,7 @@ func (o RerunOptions) bundle(r *record.Record) (*Bundle, error) {
 	if err != nil {
 		return nil, err
 	}
-	changed.Manifest.Threads = b.Manifest.Threads
+	changed.Manifest.Threads, changed.Manifest.RetryUnknown = b.Manifest.Threads, b.Manifest.RetryUnknown
 	for _, file := range b.Manifest.Files {
 		if changed.find(file.Name) < 0 {
 			changed.Manifest.Files, changed.Files[file.SHA256] = append(changed.Manifest.Files, file), b.Files[file.SHA256]

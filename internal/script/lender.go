@@ -2,6 +2,9 @@ package script
 
 import (
 	"context"
+	"encoding/json"
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/reprise-grid/reprise/client"
@@ -52,6 +55,15 @@ func (l *lender) note(e *record.Entry, borrowed bool) {
 	}
 }
 
+// diedOf reports whether the old script failed because an outcome of that batch was lost. To continue it is to ask for another try.
+func (l *lender) diedOf(b *batch) bool {
+	const lost = "outcome_unknown"
+	return l.record.End != nil && strings.Contains(l.record.End.Error, lost) && slices.ContainsFunc(b.replies, func(text string) bool {
+		var reply record.Reply
+		return json.Unmarshal([]byte(text), &reply) == nil && reply.Error == lost
+	})
+}
+
 // lend returns the old answer to a request, and the messages that log its replies. A nil lender lends nothing.
 func (l *lender) lend(asked *request) (answer []byte, replies []message, lent bool) {
 	if l == nil {
@@ -72,7 +84,7 @@ func (l *lender) lend(asked *request) (answer []byte, replies []message, lent bo
 			b.add(reply)
 			replies = append(replies, message{Session: asked.Session, Key: asked.Key, Borrowed: []byte(reply), tag: old.Tag()})
 		}
-		if !b.complete {
+		if !b.complete || l.diedOf(b) {
 			return nil, nil, false
 		}
 	}

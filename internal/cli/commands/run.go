@@ -21,6 +21,7 @@ type runOptions struct {
 	inputs  []string
 	python  string
 	threads uint16
+	retry   bool
 	resume  uint64
 }
 
@@ -43,7 +44,10 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&o.spec.Name, "name", "", "a name to show in lists (default: the script's)")
 	flags.StringVar(&o.spec.Project, "project", "", "the project that pays for the script's sessions")
 	flags.Uint64Var(&o.spec.Seed, "seed", 0, "seed the generators that the script leaves unseeded (default: the job's number)")
-	for _, recorded := range []string{"input", "threads", "name", "project", "seed"} {
+	// Lets a script outlive a restart of its device's agent. Off, as a command may then run twice: set it for a long run that nobody
+	// watches. journal/bugs/a-scripts-command-ran-twice.md has how often that matters.
+	flags.BoolVar(&o.retry, "retry-unknown", false, "run a command again if its agent restarts and loses the outcome")
+	for _, recorded := range []string{"retry-unknown", "input", "threads", "name", "project", "seed"} {
 		command.MarkFlagsMutuallyExclusive("resume", recorded)
 	}
 	return command
@@ -80,6 +84,7 @@ func (o *runOptions) run(ctx context.Context, r remote, args []string) error {
 	if err != nil {
 		return err
 	}
+	bundle.Manifest.RetryUnknown = o.retry
 	if bundle.Manifest.Threads = int(o.threads); r.command.Flags().Changed("seed") && o.spec.Seed == 0 {
 		o.spec.Seed = zeroSeed
 	}

@@ -43,6 +43,8 @@ type Manifest struct {
 	Files []File   `json:"files"`
 	// Threads is how many BLAS, OpenMP and Qiskit may each use.
 	Threads int `json:"threads"`
+	// RetryUnknown has its sessions run a command again if an agent has lost the outcome.
+	RetryUnknown bool `json:"retry_unknown,omitempty"`
 	// Continues is the job whose answers this one borrows for as long as it asks the same.
 	Continues uint64 `json:"continues,omitempty"`
 }

@@ -41,7 +41,7 @@ def start_serving(script, id, windows):
     session = script["sessions"][id]
     args = session["args"]
     for each, window in zip(args.get("together", [{}]), windows):
-        own = dict(args, expire = LONGEST_WAIT, **each)
+        own = dict(args, expire = LONGEST_WAIT, once = script["once"], **each)
         session["pids"].append(spawn(serve, dict(own, at = window.start) if window else own, window, me(), domain = own["domain"], name = "session", watch = True))
         script["served"][session["pids"][-1]] = id
     for key, request, tag, origin in session.pop("early"):
@@ -128,7 +128,7 @@ def take_exit(script, m):
         script["sessions"].pop(id)
 
 def main(args):
-    script = dict(state = None, incarnation = 0, holder = None, origin = 0, serial = 0, silent = 0, beat = now() + BEAT, kept = [], sessions = {}, served = {}, booking = {})
+    script = dict(once = not args["script"].get("retry_unknown"), state = None, incarnation = 0, holder = None, origin = 0, serial = 0, silent = 0, beat = now() + BEAT, kept = [], sessions = {}, served = {}, booking = {})
     while True:
         m = recv() if script["state"] == "interrupted" else recv_until(script["beat"])
         if m == None:

@@ -292,6 +292,9 @@ def take_outcome(args, request, task, m, error, counts):
         return True
 
     flush_shots(request, task)  # each command that is to run again would otherwise keep some
+    if error == "outcome_unknown" and args.get("once"):  # it may have run
+        answer(request, task, error = error)
+        return False
     if error == "limit" and request.value["stream"]:
         error = TOO_HEAVY
     if error == "mailbox_full" and task["done"] > task["before"]:  # the device's time for the rest of such a piece is lost

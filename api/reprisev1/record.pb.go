@@ -1114,6 +1114,8 @@ type QueueEvent struct {
 	Researcher    string `protobuf:"bytes,9,opt,name=researcher,proto3" json:"researcher,omitempty"`
 	ProjectUse    int64  `protobuf:"varint,10,opt,name=project_use,json=projectUse,proto3" json:"project_use,omitempty"`
 	ResearcherUse int64  `protobuf:"varint,11,opt,name=researcher_use,json=researcherUse,proto3" json:"researcher_use,omitempty"`
+	// It is short, and its researcher has used next to nothing, so it goes ahead of every share.
+	Express bool `protobuf:"varint,20,opt,name=express,proto3" json:"express,omitempty"`
 	// It is served in time that was kept for it, whatever its place.
 	Earmarked bool `protobuf:"varint,12,opt,name=earmarked,proto3" json:"earmarked,omitempty"`
 	// The rest is set when it joins.
@@ -1233,6 +1235,13 @@ func (x *QueueEvent) GetResearcherUse() int64 {
 		return x.ResearcherUse
 	}
 	return 0
+}
+
+func (x *QueueEvent) GetExpress() bool {
+	if x != nil {
+		return x.Express
+	}
+	return false
 }
 
 func (x *QueueEvent) GetEarmarked() bool {
@@ -2068,7 +2077,7 @@ const file_reprise_v1_record_proto_rawDesc = "" +
 	"\fKIND_OFFERED\x10\t\x12\r\n" +
 	"\tKIND_KEPT\x10\n" +
 	"\x12\x11\n" +
-	"\rKIND_STAND_IN\x10\x14\"\xcb\x06\n" +
+	"\rKIND_STAND_IN\x10\x14\"\xe5\x06\n" +
 	"\n" +
 	"QueueEvent\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.reprise.v1.QueueEvent.KindR\x04kind\x12\x10\n" +
@@ -2085,7 +2094,8 @@ const file_reprise_v1_record_proto_rawDesc = "" +
 	"\vproject_use\x18\n" +
 	" \x01(\x03R\n" +
 	"projectUse\x12%\n" +
-	"\x0eresearcher_use\x18\v \x01(\x03R\rresearcherUse\x12\x1c\n" +
+	"\x0eresearcher_use\x18\v \x01(\x03R\rresearcherUse\x12\x18\n" +
+	"\aexpress\x18\x14 \x01(\bR\aexpress\x12\x1c\n" +
 	"\tearmarked\x18\f \x01(\bR\tearmarked\x121\n" +
 	"\x05wants\x18\r \x03(\v2\x1b.reprise.v1.QueueEvent.WantR\x05wants\x12\x16\n" +
 	"\x06length\x18\x0e \x01(\x03R\x06length\x12\x19\n" +

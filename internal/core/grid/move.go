@@ -24,6 +24,8 @@ const (
 	nimbleGain = model.Time(200 * time.Millisecond)
 	// hearing is the least time from a move to the window's new end. An agent that hears later than that never opens the window.
 	hearing = model.Time(250*time.Millisecond) + Handover
+	// A movable window needs that notice only if it is shorter than brief. For longer ones it would idle devices too much.
+	brief = model.Time(100 * time.Millisecond)
 )
 
 // borrow lets the part's movable windows move into spare time.
@@ -100,7 +102,7 @@ func (g *Grid) soonestMove(r *reservation) model.Time {
 	if r.nimble {
 		lead = leadOf(r.Length())
 	}
-	if g.Rules().MovesWithNotice() {
+	if g.Rules().MovesWithNotice() && (!r.movable || r.Length() < brief) {
 		lead = max(lead, hearing-r.Length())
 	}
 	return g.now() + lead

@@ -160,5 +160,7 @@ func (g *Grid) queueGoesFirst(r *reservation, gap spans.Span) bool {
 		}
 		return gap.After(g.now() + Lead).Length()
 	})
-	return w != nil && cmp.Or(w.User().Compare(g.userOf(r.part.job)), cmp.Compare(w.Cell, r.part.cell)) < 0
+	j := r.part.job
+	besides := max(d.spacing.booked[j.account]-r.Length(), 0)
+	return w != nil && cmp.Or(g.order.Against(&w.Request, g.userOf(j), besides), cmp.Compare(w.Cell, r.part.cell)) < 0
 }

@@ -188,6 +188,7 @@ func (g *Grid) rankedEvent(kind reprisev1.QueueEvent_Kind, w *waiter) *reprisev1
 	project, researcher := g.order.Ranks(w.User())
 	return &reprisev1.QueueEvent{
 		Kind: kind, Id: w.ID, Project: w.part.job.project, Researcher: w.part.job.info.Owner, ProjectUse: int64(project), ResearcherUse: int64(researcher),
+		Express: w.Express(),
 	}
 }
 

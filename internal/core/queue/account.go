@@ -20,6 +20,9 @@ const (
 	leastUse = float64(millisecond)
 	// Each turn makes up one part in habitTurns of its researcher's habit.
 	habitTurns = 4
+	// A request of up to expressLength is express while its researcher has used under expressUse, as that counted at the start of the half-life.
+	expressLength = model.Time(time.Minute)
+	expressUse    = float64(4 * time.Minute)
 )
 
 // Queue holds the shares and the recent use that order every line. The zero value has none.
@@ -47,6 +50,8 @@ type Account struct {
 
 func (a *Account) rank() float64 { return a.use / a.share }
 
+func (a *Account) fresh() bool { return a.use < expressUse }
+
 // In reports whether a researcher's account, which may be nil, is still the one to use for a project.
 func (a *Account) In(project string) bool {
 	return a != nil && !a.forgotten && a.project.name == project
@@ -55,12 +60,19 @@ func (a *Account) In(project string) bool {
 // Lines returns the number of those in which the account has requests.
 func (a *Account) Lines() int { return a.seats.Len() }
 
-// Compare orders two researchers' accounts by use against share alone.
-func (a *Account) Compare(b *Account) int {
-	if a.project != b.project {
-		a, b = a.project, b.project
+// Against is negative if a request has a better right to some time than a researcher who wants it outside the queue, and positive
+// if it has a worse one. What that researcher holds already counts as used, as a turn would.
+func (q *Queue) Against(r *Request, other *Account, held model.Time) int {
+	user, more := r.User(), float64(float64(held)*q.weight)
+	switch {
+	case user == other:
+		return 0
+	case r.Express() && other.use+more >= expressUse:
+		return -1
+	case user.project != other.project:
+		user, other = user.project, other.project
 	}
-	return cmp.Compare(a.rank(), b.rank())
+	return cmp.Compare(user.rank(), (other.use+more)/other.share)
 }
 
 // Expected returns how much of a turn a researcher is likely to use.
@@ -68,7 +80,11 @@ func (a *Account) Expected(length model.Time) model.Time {
 	return model.Time(float64(length) * cmp.Or(a.habit, 1))
 }
 
+// expected turns the summary of a researcher's requests into what those mean for others.
 func (a *Account) expected(s summary) summary {
+	if !a.fresh() {
+		s.express = 0
+	}
 	s.workMs = max(int64(a.Expected(model.Time(s.workMs))), int64(s.count))
 	return s
 }

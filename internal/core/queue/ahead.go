@@ -24,6 +24,7 @@ func (q *Queue) Ahead(r *Request, lines []*Line) Ahead {
 			own = own.plus(user.expected(s.requests.front(func(o *Request) bool { return o.compare(r) < 0 })))
 		}
 	}
+	e.express = r.Express() && own.count == 0
 	for _, l := range lines {
 		if s, seated := user.project.seats.Get(l.number); seated {
 			colleagues = colleagues.plus(e.passing(l, s.members, user, own.workMs))
@@ -39,6 +40,7 @@ func (q *Queue) Ahead(r *Request, lines []*Line) Ahead {
 type estimate struct {
 	*Queue
 	request *Request
+	express bool
 	weighed int
 }
 
@@ -58,8 +60,12 @@ func (e *estimate) passing(l *Line, seats *tree[*seat], self *Account, workMs in
 	}
 	if s, seated := self.seats.Get(l.number); seated && below(s) {
 		leaveOut(s, s.node.own.count)
+		sum.express -= s.node.own.express
 	}
-	seats.visit(forever, func(s *seat) bool {
+	if e.express {
+		return summary{count: sum.express, workMs: int64(sum.express) * min(sum.workMs/int64(max(sum.count, 1)), int64(expressLength/millisecond))}
+	}
+	seats.visit(sieve{length: forever}, func(s *seat) bool {
 		if !below(s) || e.weighed == maxWeighed {
 			return false
 		}

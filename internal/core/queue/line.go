@@ -48,9 +48,14 @@ func (r *Request) compare(o *Request) int {
 // User returns the one for whom the request waits.
 func (r *Request) User() *Account { return r.seat.account }
 
+// Express reports whether the request goes ahead of every share.
+func (r *Request) Express() bool { return r.node.own.express > 0 && r.User().fresh() }
+
 // Before reports whether a request is served before another, which may be in any line.
 func (r *Request) Before(o *Request) bool {
 	switch a, b := r.seat, o.seat; {
+	case r.Express() != o.Express():
+		return r.Express()
 	case a.project.account != b.project.account:
 		return a.project.compare(b.project) < 0
 	case a.account != b.account:
@@ -61,7 +66,7 @@ func (r *Request) Before(o *Request) bool {
 
 // Elder returns the request that an equal one must not pass: the first of its researcher and line that fits the same time, if that asks for the same. Otherwise it returns r.
 func (r *Request) Elder() (elder *Request) {
-	r.seat.requests.visit(r.Least, func(first *Request) bool {
+	r.seat.requests.visit(sieve{length: r.Least}, func(first *Request) bool {
 		elder = first
 		return false
 	})
@@ -81,11 +86,18 @@ type Line struct {
 func (l *Line) Len() int { return l.projects.sum().count }
 
 // First returns the first request that can do with some length, and with what is left to its project, and that the caller accepts; or nil.
-func (l *Line) First(length model.Time, left func(project string) model.Time, accepts func(*Request) bool) (first *Request) {
-	l.projects.visit(length, func(project *seat) bool {
-		length := min(length, left(project.account.name))
-		return project.members.visit(length, func(member *seat) bool {
-			return member.requests.visit(length, func(r *Request) bool {
+func (l *Line) First(length model.Time, left func(project string) model.Time, accepts func(*Request) bool) *Request {
+	if r := l.first(sieve{length, true}, left, accepts); r != nil {
+		return r
+	}
+	return l.first(sieve{length: length}, left, func(r *Request) bool { return !r.Express() && accepts(r) })
+}
+
+func (l *Line) first(v sieve, left func(project string) model.Time, accepts func(*Request) bool) (first *Request) {
+	l.projects.visit(v, func(project *seat) bool {
+		v := sieve{min(v.length, left(project.account.name)), v.express}
+		return project.members.visit(v, func(member *seat) bool {
+			return member.requests.visit(v, func(r *Request) bool {
 				if accepts(r) {
 					first = r
 				}
@@ -121,7 +133,10 @@ func (q *Queue) Add(l *Line, user *Account, r *Request) {
 		l.number = q.draw()
 	}
 	s := seatOf(user, l)
-	r.seat, r.node = s, tree[*Request]{item: r, own: summary{1, r.Least, int64(r.Length/millisecond) + 1, r.age()}, height: q.draw()}
+	r.seat, r.node = s, tree[*Request]{item: r, own: summary{1, r.Least, int64(r.Length/millisecond) + 1, r.age(), 0}, height: q.draw()}
+	if r.Length <= expressLength {
+		r.node.own.express = 1
+	}
 	s.requests = s.requests.with(&r.node)
 	q.place(s)
 	q.place(s.project)

@@ -43,9 +43,15 @@ func (p *plain) sorted(length model.Time) []*queue.Request {
 	}
 	rank := func(n names) float64 { return p.used[n] / cmp.Or(p.shares[cmp.Or(n.researcher, n.project)], 1) }
 	fairly := func(a, b names) int { return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(oldest[a], oldest[b])) }
+	class := func(r *queue.Request) string {
+		if r.Length <= 60*second && p.used[r.Value.(names)] < float64(240*second) {
+			return "express"
+		}
+		return "ordinary"
+	}
 	all := slices.SortedFunc(slices.Values(p.waiting), func(a, b *queue.Request) int {
 		x, y := a.Value.(names), b.Value.(names)
-		return cmp.Or(fairly(names{project: x.project}, names{project: y.project}), fairly(x, y), cmp.Compare(b.Priority, a.Priority),
+		return cmp.Or(cmp.Compare(class(a), class(b)), fairly(names{project: x.project}, names{project: y.project}), fairly(x, y), cmp.Compare(b.Priority, a.Priority),
 			cmp.Compare(cmp.Or(a.Deadline, math.MaxInt64), cmp.Or(b.Deadline, math.MaxInt64)), cmp.Compare(a.Since, b.Since))
 	})
 	return slices.DeleteFunc(all, func(r *queue.Request) bool { return r.Least > length })
@@ -57,7 +63,7 @@ func TestALineKeepsTheStatedOrder(t *testing.T) {
 	q.Advance(0)
 	random, p := rand.New(rand.NewPCG(1, 2)), plain{used: map[names]float64{}, shares: map[string]float64{}}
 	for step := range model.Time(2000) {
-		who, length := names{fmt.Sprint("p", random.IntN(5)), fmt.Sprint("r", random.IntN(6))}, model.Time(1+random.IntN(8))*second
+		who, length := names{fmt.Sprint("p", random.IntN(5)), fmt.Sprint("r", random.IntN(6))}, model.Time(1+random.IntN(8))*15*second
 		switch user, n := q.User(who.project, who.researcher), random.IntN(20); {
 		case n == 0:
 			name, share := []string{who.project, who.researcher}[random.IntN(2)], float64(random.IntN(3))
@@ -110,20 +116,20 @@ func TestAheadForetellsTheTurns(t *testing.T) {
 	var line queue.Line
 	q.Advance(0)
 	q.SetShare("big", 3)
-	q.Charge(q.User("lab", "bob"), 100*second, 0)
+	q.Charge(q.User("lab", "bob"), 1000*second, 0)
 	var all []*queue.Request
 	for i := range 300 {
 		who := []names{{"lab", "ada"}, {"lab", "bob"}, {"big", "cy"}}[i%3]
-		all = append(all, &queue.Request{Length: 10 * second, Least: 10 * second, Since: model.Time(i)})
+		all = append(all, &queue.Request{Length: 100 * second, Least: 100 * second, Since: model.Time(i)})
 		q.Add(&line, q.User(who.project, who.researcher), all[i])
 	}
 	for _, r := range all {
 		r.Value = q.Ahead(r, []*queue.Line{&line})
 	}
 	for served := range all {
-		r := inOrder(&line, 10*second)[0]
+		r := inOrder(&line, 100*second)[0]
 		a := r.Value.(queue.Ahead)
-		if told := a.OtherProjects + a.SameProject + a.Own; max(told-served, served-told) > 4 || (a.Work+second)/(10*second) != model.Time(told) {
+		if told := a.OtherProjects + a.SameProject + a.Own; max(told-served, served-told) > 4 || (a.Work+second)/(100*second) != model.Time(told) {
 			t.Fatalf("the request that came after %d others was told %+v", served, a)
 		}
 		q.Charge(r.User(), r.Length, 0)

@@ -22,6 +22,8 @@ type summary struct {
 	least  model.Time
 	workMs int64
 	oldest age
+	// express counts those that are short enough to be express and, above their researcher, are.
+	express int
 }
 
 func (s summary) plus(t summary) summary {
@@ -33,7 +35,7 @@ func (s summary) plus(t summary) summary {
 	case t.oldest.compare(s.oldest) < 0:
 		s.oldest = t.oldest
 	}
-	return summary{s.count + t.count, min(s.least, t.least), s.workMs + t.workMs, s.oldest}
+	return summary{s.count + t.count, min(s.least, t.least), s.workMs + t.workMs, s.oldest, s.express + t.express}
 }
 
 type ordered[T any] interface {
@@ -113,10 +115,17 @@ func (t *tree[T]) join(later *tree[T]) *tree[T] {
 	return later.summed()
 }
 
-// visit yields, in order, the items that have a request for which some length is enough. It reports whether it got to the end.
-func (t *tree[T]) visit(length model.Time, yield func(T) bool) bool {
-	return t == nil || t.all.least > length ||
-		t.left.visit(length, yield) && (t.own.least > length || yield(t.item)) && t.right.visit(length, yield)
+// sieve stands for the requests that can do with some length, and perhaps only for the express ones.
+type sieve struct {
+	length  model.Time
+	express bool
+}
+
+func (v sieve) stops(s *summary) bool { return s.least > v.length || v.express && s.express == 0 }
+
+// visit yields, in order, the items that may have such a request. It reports whether it got to the end.
+func (t *tree[T]) visit(v sieve, yield func(T) bool) bool {
+	return t == nil || v.stops(&t.all) || t.left.visit(v, yield) && (v.stops(&t.own) || yield(t.item)) && t.right.visit(v, yield)
 }
 
 // front summarises the items for which a condition holds. They must come before all others.

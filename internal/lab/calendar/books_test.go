@@ -134,6 +134,9 @@ func (b *books) follow(e *reprisev1.ReservationEvent) {
 		if b.windowsHit++; span.Start > d.reach+idleEpoch+grid.Near {
 			b.lostBeyondReach++
 		}
+	case reprisev1.ReservationEvent_KIND_RELEASED, reprisev1.ReservationEvent_KIND_FORFEITED:
+		// These agents confirm nothing, so time that was given up with a command open stays closed for as long as it can.
+		b.wake(b.journal.Now() + model.Lease + model.RunOn)
 	case reprisev1.ReservationEvent_KIND_GRANTED, reprisev1.ReservationEvent_KIND_MOVED:
 		if before, after := d.around(span.Start); before != nil && before.End > span.Start || after != nil && after.Start < span.End {
 			b.t.Fatalf("%v overlaps %v or %v", e, before, after)

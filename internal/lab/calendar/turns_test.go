@@ -66,3 +66,13 @@ func TestALoopOfBookingsDoesNotStarveTheQueue(t *testing.T) {
 		s.wantResult(long, "[20]")
 	})
 }
+
+// No window of the hog's has ended yet, so only what it holds tells it from the newcomer.
+func TestANewcomerGetsTheFirstGapInAHogsBookings(t *testing.T) {
+	tell(t, present, func(s *story) {
+		s.start("ada", "[book('p/0', 60, wait=False) for _ in range(20)]"+stay, nil)
+		newcomer := s.start("bob", "return [T(book('p/0', 60, queue=True).start)]", nil)
+		s.pass(62)
+		s.wantResult(newcomer, "[60]")
+	})
+}

@@ -105,7 +105,7 @@ func (a *actor) actOnce(ctx context.Context, asked *request) (answer []byte, err
 
 func (a *actor) takeBorrowed(asked *request, replies []message) {
 	if len(replies) > 0 {
-		a.batches.expect(asked.Tag(), 0, 0, 0)
+		a.batches.open(asked.Tag())
 	}
 	for _, m := range replies {
 		a.batches.add(asked.Tag(), string(m.Borrowed))
@@ -170,7 +170,7 @@ func (a *actor) submit(ctx context.Context, asked *request) (answer []byte, effe
 			asked.Bytes += requestOverhead + len(part)
 		}
 	}
-	return nil, effects, a.batches.admit(ctx, asked)
+	return nil, effects, a.batches.admit(ctx, &asked.Entry)
 }
 
 func (a *actor) cancel(asked *request) (effects []message) {

@@ -66,19 +66,23 @@ func newBatches() *batches {
 	return &batches{all: map[int64]*batch{}, running: map[int64]*batch{}, shrunk: make(chan struct{})}
 }
 
-// expect notes a request, unless the running ones leave no room for its bytes. A hold has none.
-func (s *batches) expect(tag, session int64, key, bytes int) (roomMayCome <-chan struct{}) {
+// open has the replies under a tag kept.
+func (s *batches) open(tag int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.all[tag] == nil {
-		s.all[tag] = newBatch()
+	s.all[tag] = newBatch()
+}
+
+// expect notes that an open submit is running, unless the others leave no room for it.
+func (s *batches) expect(e *record.Entry) (roomMayCome <-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.bytes > 0 && e.Bytes > 0 && s.bytes+e.Bytes > queueBytes {
+		return s.shrunk
 	}
-	if b := s.all[tag]; bytes > 0 && !b.complete && s.running[tag] == nil {
-		if s.bytes > 0 && s.bytes+bytes > queueBytes {
-			return s.shrunk
-		}
-		b.session, b.key, b.bytes = session, key, bytes
-		s.running[tag], s.bytes = b, s.bytes+bytes
+	if b := s.all[e.Tag()]; e.Op == record.OpSubmit {
+		b.session, b.key, b.bytes = e.Session, e.Key, e.Bytes
+		s.running[e.Tag()], s.bytes = b, s.bytes+e.Bytes
 	}
 	return nil
 }
@@ -108,15 +112,10 @@ func (s *batches) get(tag int64) (batch, bool) {
 }
 
 // admit notes a submit or a hold, once the job has room for it.
-func (s *batches) admit(ctx context.Context, asked *request) error {
-	bytes := 0
-	if asked.Op == record.OpSubmit {
-		for _, part := range asked.Many {
-			bytes += requestOverhead + len(part)
-		}
-	}
+func (s *batches) admit(ctx context.Context, e *record.Entry) error {
+	s.open(e.Tag())
 	for ctx.Err() == nil {
-		roomMayCome := s.expect(asked.Tag(), asked.Session, asked.Key, bytes)
+		roomMayCome := s.expect(e)
 		if roomMayCome == nil {
 			return nil
 		}

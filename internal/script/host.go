@@ -99,7 +99,7 @@ type host struct {
 func newHost(r *record.Record, replies *batches, o Options, keep func([]record.Line)) *host {
 	for _, e := range r.Entries {
 		if hasReplies(&e) {
-			replies.expect(e.Tag(), 0, 0, 0)
+			replies.open(e.Tag())
 			for _, reply := range r.Replies[e.Tag()] {
 				replies.add(e.Tag(), reply)
 			}
@@ -117,7 +117,7 @@ func hasReplies(e *record.Entry) bool {
 func (h *host) run(ctx context.Context, python *process.Python, manifest *record.Manifest, at site) (end record.End, err error) {
 	ctx, h.stop = context.WithCancelCause(ctx)
 	defer h.stop(nil)
-	defer func() { h.transcript.close(err == nil) }()
+	defer func() { h.finishLines(err == nil) }()
 	ending, err := python.Run(ctx, process.Script{
 		Path: filepath.Join(at.folder, manifest.Main), Dir: at.working, Args: manifest.Args, Threads: manifest.Threads, Sandbox: h.options.Sandbox,
 		Setting: settingOf(h.record.Job),
@@ -193,6 +193,9 @@ func (h *host) respond(ctx context.Context, asked *request) (given response, err
 	switch {
 	case asked.Op == record.OpEmit:
 		err = h.hear(asked)
+	case hasReplies(&asked.Entry):
+		b, _ := h.batches.get(asked.Tag())
+		given.Replies = b.replies
 	case asked.Op == record.OpPoll && asked.Job == 0:
 		var seen progress
 		b, _ := h.batches.get(asked.Batch)
@@ -224,12 +227,13 @@ func (h *host) answer(ctx context.Context, asked *request) ([]byte, error) {
 	h.count(asked, found)
 	switch {
 	case found != nil:
-		return h.record.AnswerOf(found), h.replayed(ctx, asked, found)
-	case asked.Op == record.OpStep && asked.Body == nil: // It asks again with its result.
-		return nil, nil
+		if asked.Op == record.OpStep {
+			h.skip(asked.Name)
+		}
+		return h.record.AnswerOf(found), nil
 	case h.act != nil:
 		return h.act(ctx, asked)
-	case computed:
+	case computed || asked.Op == record.OpOrder:
 		return nil, nil
 	}
 	return nil, &Difference{Asked: &asked.Entry}
@@ -248,18 +252,12 @@ func (h *host) count(asked *request, found *record.Entry) {
 	}
 }
 
-// replayed does what is left to do for a request that the record has answered.
-func (h *host) replayed(ctx context.Context, asked *request, found *record.Entry) error {
-	if asked.Op == record.OpStep {
-		h.playback.skip(asked.Name)
-		if lines := h.repeat(asked.Name); h.act == nil {
-			h.keep(lines)
-		}
+// skip passes over the strand of a step whose result the record has.
+func (h *host) skip(step string) {
+	h.playback.skip(step)
+	if lines := h.repeat(step); h.act == nil {
+		h.keep(lines)
 	}
-	if hasReplies(found) && h.act != nil {
-		return h.batches.admit(ctx, asked)
-	}
-	return nil
 }
 
 // wait returns once a batch is complete, or all of a session's are.

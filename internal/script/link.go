@@ -165,12 +165,14 @@ func (l *link) postLocked(m message) {
 		payload.Value = &reprisev1.Payload_Json{Json: string(encode(m))}
 	}
 	l.bytes += len(m.piece) + len(payload.GetJson())
-	failed := func(err error) {
+	saved := func(err error) {
 		if l.unsavedBeats.Store(0); err != nil {
 			l.fail(err)
 		}
 	}
-	failed(l.session.Post(client.Message{Job: l.job, Key: l.serial, Tag: m.tag, WantReply: true, Payload: payload}, failed))
+	if err := l.session.Post(client.Message{Job: l.job, Key: l.serial, Tag: m.tag, WantReply: true, Payload: payload}, saved); err != nil {
+		l.fail(err)
+	}
 }
 
 // confirm returns once the job has acted on a message, and so on all before it.

@@ -220,7 +220,7 @@ func (in *incarnation) inherit(ctx context.Context, r *record.Record, afterEpoch
 	for _, e := range r.Entries {
 		if b, known := in.batches.get(e.Tag()); known && !b.complete {
 			inFlight[e.Tag()] = true
-			in.batches.expect(e.Tag(), e.Session, e.Key, e.Bytes)
+			in.batches.expect(&e)
 		}
 	}
 	if len(inFlight) == 0 {

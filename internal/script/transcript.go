@@ -186,8 +186,8 @@ func (t *transcript) repeat(step string) (lines []record.Line) {
 	return lines
 }
 
-// close shows the unfinished lines. They are kept only if the script has ended, since a resume would print them whole.
-func (t *transcript) close(ended bool) {
+// finishLines shows the unfinished lines. They are kept only if the script has ended, since a resume would print them whole.
+func (t *transcript) finishLines(ended bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, from := range slices.SortedFunc(maps.Keys(t.partial), func(a, b source) int { return cmp.Compare(a.strand+a.stream, b.strand+b.stream) }) {

@@ -17,7 +17,7 @@ func printAgain(logged []record.Line, output string, ends bool) []record.Line {
 		t.Print(record.Stdout, "", []byte(text))
 		t.reach(record.Place{Strand: record.MainStrand, Position: position})
 	}
-	t.close(ends)
+	t.finishLines(ends)
 	return logged
 }
 

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 )
 
 const (
@@ -17,6 +18,7 @@ const (
 	maxRequestBytes = 256 << 20
 	// A socket's path has about a hundred bytes at most.
 	maxTempDirBytes = 64
+	watchAfter      = 50 * time.Millisecond
 	socketFolder    = "reprise-script-"
 )
 
@@ -60,18 +62,26 @@ func (r *requests) serve(ctx context.Context, connection net.Conn, output *outpu
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	// It goes on reading meanwhile, to see the asker hang up.
 	for reader := bufio.NewReader(connection); ; {
 		request, err := readRequest(reader)
 		if err != nil {
 			return
 		}
-		r.tasks.Go(func() {
-			output.drain()
-			if response := host.Answer(ctx, request); response != nil {
-				_, _ = connection.Write(append(response, '\n')) // The asker may be gone.
+		// Only a slow answer is worth the waking of another thread, to see whether the asker hangs up.
+		watched := make(chan struct{})
+		watch := time.AfterFunc(watchAfter, func() {
+			defer close(watched)
+			if _, err := reader.Peek(1); err != nil {
+				hangUp()
 			}
 		})
+		output.drain()
+		if response := host.Answer(ctx, request); response != nil {
+			_, _ = connection.Write(append(response, '\n')) // The asker may be gone.
+		}
+		if !watch.Stop() {
+			<-watched
+		}
 	}
 }
 

@@ -1,0 +1,71 @@
+# A Python script as a job
+
+## Problem
+
+For Python, Reprise was a device queue with a log. A chemistry run died in a 40 s outage, held its device for 30 s after its death, and left
+evidence whose result was `{"rule":"closed"}`. Yet 27 lines could feed its recorded outcomes back to it, and it printed the same energies.
+
+## Where the record lives
+
+| Option | Against |
+|---|---|
+| New inputs and states in the grid | New rules to replicate, replay and keep for ever |
+| A job for the record, and one for each session, as before | A command and its entry go to two jobs, so a crash can part them. Writing the entry first costs a round trip, 3 ms or more. Evidence would span jobs. |
+| **One Starlark job, whose processes are the sessions** | All sessions share one project and one memory |
+
+Only the last was built. `script.star` logs an entry and passes its commands on in one step, and takes an incarnation's messages only without a gap.
+So a crash cuts off a suffix, and a command that reached a device has all its causes on record. Nothing need wait to be saved. A wait without a timeout has
+no entry, since the replies in the log settle it. A `session.run` is therefore one message, as in a plain session, and needs no receipt.
+
+A call that acts outside the job first waits for the job's confirmation. Its request id, or its messages' numbers, follow from its place, so a repeat does nothing.
+
+Silence is counted in beats of a second. With a deadline, the leap of the clock after an outage would interrupt every script, and give up its booking.
+An incarnation that was only silent goes on, unless another has begun. Commands that a dead script had submitted still run: releasing their window would lose shots that were paid for.
+
+## Who talks to the cluster
+
+The script's client asks the `reprise` command over a Unix socket. A recorder in Python would need `httpx`, a token inside the script, a copy of the record
+in each process of a pool, and a heartbeat that a long call into C can starve. It could not report its own SIGKILL either. In Go, a rerun is the same host without a link.
+
+## Naming a request
+
+A request is known by its **strand** and its position there. One order for the whole script would stop any that has threads. Matching by content alone would hand one thread's
+shots to another that ran the same circuit. A strand is a thread, a process, a pool's task or a step, and is named after the strand that started it. Each kind of child
+and each module's seeds are counted apart, because a library may start a thread or a generator at its first use, which a skipped step moves.
+
+Labels are not compared, and the script gets its present ones back. Qiskit numbers unnamed circuits by a global counter, which threads and skipped steps shift.
+
+Threads that share a queue can swap items. If one asks for commands that another's record has, it waits a minute for the other to claim them, and otherwise stops.
+
+## Output
+
+Counting lines fails when only one incarnation prints one, such as a notice that a cache is being built: the next new line is then taken for an old one. Comparing text fails on
+elapsed times. So a line is placed between two requests of its strand. Only lines after the last logged such place are compared, and without their numbers.
+
+## Transpiling
+
+The first guess was Python's hash order, but with `PYTHONHASHSEED=0` and one thread, five processes still gave three circuits. They parted in `TwoQubitPeepholeOptimization`,
+which chose `cry`, `crz` or `rzx` for one block. On a target without error rates those tie, and the choice is made in Rust.
+
+Recording each transpiled circuit would cover any cause. But a circuit has no canonical form to match, and its parameters would have to be swapped for the script's. Instead, the two
+synthesis passes see one two-qubit gate for each pair. Ten circuits were transpiled for six targets at four levels, without a seed, in three processes.
+With seeds alone 25 of the 240 differed, and with the narrower target none. The cost is that a block may take two `cx` where one `crz` would do.
+
+The same trial found five generators that draw from the system in compiled code: `quantum_volume`, `random_iqp`, twirling, Aer and rustworkx's random graphs. Each now gets a seed.
+
+## Cost
+
+The cluster and the script shared three cores of a machine at a load of about 30.
+
+| Measure | Three runs, in turn |
+|---|---|
+| Mean of 1,000 one-shot `session.run`s, under plain Python | 7.1, 6.2, 6.1 ms |
+| The same under `reprise run`, which has no HTTP in Python and no receipt | 5.4, 5.6, 5.6 ms |
+| A whole resume through 10,000 commands, with two requests and a new goroutine for each | 4.5, 4.8, 4.9 s |
+| The same, once a recorded submit brings its outcomes and is answered in place. The two were not timed apart. | 3.2, 3.0, 2.9 s |
+| An empty script, from start to result | 0.26, 0.24, 0.22 s |
+
+Two hundred scripts that waited until all had started, and then ran five commands each, all succeeded in 83 s on those cores.
+
+A script with a pool, steps, polls and 150 sessions was killed at random moments, and went through 142 incarnations and a 70 s outage. Each of its 600 commands ran once.
+Its log, its last run and a rerun had the same 600 lines.

@@ -88,7 +88,8 @@ func (p *Python) Run(ctx context.Context, script Script, host Host) (Ending, err
 		if err != nil {
 			return Ending{}, err
 		}
-		words = append(prefix, words...)
+		// Under a relative LD_LIBRARY_PATH, the sandbox's own program would load libraries from the script's folder.
+		words, script.Dir = append(prefix, words...), "/"
 	}
 	command := exec.CommandContext(ctx, words[0], words[1:]...)
 	command.Dir, command.Stdout, command.Stderr = script.Dir, output.pipes[0].writer, output.pipes[1].writer

@@ -1,10 +1,17 @@
-# A first-release booking was refused as late after its upgrade
+# A stated start was refused as late after an idle epoch
 
-**This is open.** The caller gets a clear error, and no result is wrong.
+**How it showed.** `test_an_open_booking_streams_and_takes_back_its_rest_after_an_upgrade[6c412bb]` failed in one of three full runs, at 3af02a59, with a load of 54 to 82 on 32 cores.
+The first release's session program books the rest of a revoked window for half a second from now. The grid saw the request 493 ms later, and refused it.
 
-**How it showed.** `test_an_open_booking_streams_and_takes_back_its_rest_after_an_upgrade[6c412bb]` failed in one of three full runs, at 3af02a59, with a load of 54 to 82 on 32 cores. The booking's next command ended as `revoked`.
+**Cause.** A cell's clock is its last marker's. After a second without inputs, markers come only every 500 ms, so a client's message can meet a clock that is that old. We infer that the load only stretched the test's
+pauses past that second. Any program that answers a client with `book(at=now() + 0.5)` could fail on an idle cluster.
 
-**Cause.** The full stop revokes an open window. The first release's session program books the rest again for half a second from now, and gives up if that is refused. The job's log shows that the grid saw the request 493 ms later, and refused it as `late`.
-We did not trace whether the load or an idle cluster's long epochs took that time. The program is in the journal, so no later release can change it.
+| Option | Verdict |
+|---|---|
+| Hold the first message after a pause until a fresh marker | It adds a seal's time to each step of a slow loop, and does nothing for a request that load delays. Not built. |
+| Shorter idle epochs | It only narrows the hole, and an idle cluster's journal grows faster. Not built. |
+| Grant the rest of the window, if the start was in time by the cell's clock | Chosen. At most a second and a tenth of the window are cut. |
 
-**Tests.** It shows only by chance. The test is unchanged.
+`now()` is still up to half a second old after a pause, so a timer that is set then can end that much sooner on a wall clock.
+
+**Tests.** `TestAStatedTimeSurvivesAnIdleEpoch` plays it in logical time. The upgrade's test is unchanged.

@@ -1,14 +1,26 @@
 # The benchmark sees no cause for a window that was truly lost
 
-**How it shows.** `reprise bench workloads/other/tiny-jobs.json` often fails check 4 on a busy machine: a fault says that news did not reach an agent for some 65 ms, and "no device stood idle in its jobs' windows".
+**How it showed.** `reprise bench workloads/other/tiny-jobs.json` often failed check 4 on a busy machine: a fault said that news did not reach an agent for some 65 ms, and "no device stood idle in its jobs' windows".
 
-**Verdict.** The faults are true, and the check misses their cause. The check is unchanged, so the run is still void.
+**Verdict.** The faults were true, and the check misses their cause. The check is unchanged, and the calendar now gives such windows more notice.
 
-**Cause.** The workload's windows last 20 ms, and move into freed time with 10 to 60 ms of notice. An agent that hears of a move only after the window's end never opens it.
+**Cause.** The workload's windows last 20 ms, and moved into freed time with 10 to 60 ms of notice. An agent that hears of a move only after the window's end never opens it.
 Meanwhile the agent follows its old schedule, so the device is held for another job. The benchmark's provider notes a gap only when no window at all is open for 20 ms.
 
 **Evidence.** Three runs at `--scale 0.3` on three busy cores had 54, 30 and 30 such faults. In the third, the provider also recorded the job of every window that it opened.
 Each of the 39 jobs that those 30 faults listed had a window, ended in the 300 ms before the fault, in which the device was never held for it. In every fault, another job held the device during such a window.
 
-**What would cure it.** The provider would report which windows it opened and when, and the check would ask whether a listed job's own window lost time.
-A shorter `ShortestGap` is no cure, since the device may have had no gap at all.
+**Fix.** A move leaves a window's end at least 260 ms away, which is how late news may be for a long window too. That is not free for `movable` windows, so we tried how far to take it.
+Idle time is from `TestDevicesStayBusy`. Check 4 is from `tiny-jobs` at `--scale 0.15` on two cores.
+
+| Notice for movable windows | Check 4 | `unreliable` idle | `short-jobs` idle |
+|---|---|---|---|
+| None | 11 violations | 0.94% | 0.71% |
+| For all moves | 18, as new bookings took the near time instead | 3.39% | 0.75% |
+| For all moves and bookings ([patch](../experiments/notice-for-every-booking.patch)) | Passed, in one run | 8.66% | 11.96% |
+| Under 100 ms: for moves, and for bookings on a device that is booked 3 s ahead (built) | Passed, in three runs of three | 0.94% | 0.75% |
+
+`tiny-jobs` now idles 1.4 to 1.5%. Of 300 random workloads, we ran the 34 with such windows and long queues. Four idle 1 to 2.3 points more, the others under half a point, and none passes 3.3%.
+
+**What is left.** A `movable` window of 100 to 250 ms can still be lost to news that is later than its length, and any short window to a stall of over 260 ms. Both are logged and refunded, and check 4 may again see no cause.
+It would, if the provider reported which windows it opened.

@@ -1,0 +1,72 @@
+# A fair queue that is blind to faults
+
+The calendar gave each booking the first free time, so the first to book took all. A colleague's 1,000 empty minutes put a one-circuit run four hours away. Runs were passed by later
+equal ones, waited beside idle devices, and were refused for quota that they would never use. [The specification](../docs/specification.md#the-queue) has the rules; these are their reasons.
+
+## Deciding late
+
+| Option | Verdict |
+|---|---|
+| Reorder granted windows by share | A granted window is a promise. Not built. |
+| Grant the head of the queue its earliest window at once | Most windows are released early, so it would again wait on one device while others are free. Not built. |
+| Grant a turn only when a device is within 100 ms of free | Chosen |
+
+We had [rejected late grants](movable-windows.md) because an election of the control lane idles every device. That cost is real, and falls only on queued work.
+
+Deciding late starves two kinds of request: one whose device is always booked a little ahead, and one that needs several devices at once. Only those get an earmark. A long request for one device needs none,
+since short work passes it only in holes that it does not fit. A device has one earmark at most, and only for its first request. Otherwise a hog's joint requests would stack up hours of them.
+
+## The order
+
+`internal/core/queue` knows nothing of devices. Requests that want the same devices share a line: a tree of projects, each with a tree of researchers, each with a tree of requests. Every node knows the shortest request
+below it, so the first that fits a hole is found without a scan. No library that we know keeps such a summary.
+
+Use is never decayed. New use gets a growing weight instead, so time reorders nothing. A turn counts in full at its grant, or one researcher would get every free device in one epoch.
+The half-life of two days was reasoned and not tuned. With a week, a project that had used idle devices would then get nothing for days.
+
+By project alone, a light user in a heavy project waited behind the hog and every busy project. Express requests end that, and cost others about four minutes for each researcher in two days. Over 5 days of `TestFairness` on 12 devices:
+
+| From submission to result | Without express | With it |
+|---|---|---|
+| Light runs, p99 | 10 h 19 min | 5 h 59 min |
+| Those for any device, p99 | 26 min | 20 min |
+| Those for any device, longest | 1 h 57 min | 55 min |
+
+Bookings under the earlier rules took 12 h 39 min and 54 min at p99, so **the aim of a tenth is missed** at that size. What remains is runs whose devices are down or inside windows of hours. No order helps those.
+Cutting a window short would break its promise, and keeping a device for short work would leave it idle, so we built neither.
+
+## A device that is down
+
+The queue may not see a fault, and to it a dead device is always free.
+
+| Option | Verdict |
+|---|---|
+| Each cell avoids the device, as for a booking | The device would draw all 100,000 requests in turn, put each job in the fault's scope, and have each ask again at its return. Not built. |
+| The first cell to meet it says so, and the queue passes it over | Chosen. That word is a request, so the queue stays blind. |
+
+Only that cell hears of the return. If it stalls, the device is idle for up to a minute. The random lanes of `TestDeletingAFaultChangesNoOutsider` now queue, dodge and change shares too.
+
+## Bookings
+
+A gap as long as the window leaves the queue half of a device that a hog has booked, with holes for long turns too. A gap after every window would be too short to use if the windows are, so short ones come in runs of a minute.
+A further window needs room for its own gap, or two hogs would fill each other's.
+
+A booked window counts as used only once it is over, which keeps next month's plans from costing a place today. On a cluster, a hog with 1,000 fresh bookings therefore tied with a newcomer, and moved up into the first gap.
+What a booker holds on the device now counts in that comparison.
+
+## Moving up sooner
+
+A hundred jobs that book a second and use 30 ms took 24 s. Each left a gap of 0.9 s, and only a whole second was worth a move, so gaps never added up. Such a window is now announced as one that may move, and moves by 200 ms or more.
+The jobs take 1.26 and 1.34 s, beside 1.19 and 1.22 with `movable=True`, and 1.22 and 1.25 through the queue. Submitting them took 1.0 s of each run, on two cores. The price is that the first command of a window that had to wait may start an epoch and a trip late.
+
+## Speed
+
+`BenchmarkLongQueue` keeps 100,000 requests waiting in 91 lines for 90 devices. Each epoch ends 12 turns, takes 12 requests and grants 12. One run, on a machine with a load of 70 on 32 cores:
+
+| Researchers, drawn with a skew | Median epoch | p99 |
+|---|---|---|
+| 1 | 0.91 ms | 2.0 ms |
+| 2,000 | 1.07 ms | 2.1 ms |
+| 100,000 | 0.78 ms | 2.4 ms |
+
+Counting what is ahead of a new request was 37 of its 42 µs, so only a part's first 16 waiting requests log that.

@@ -251,6 +251,7 @@ func (m *Manager) tick() {
 
 func (m *Manager) hello(lane *servedLane) {
 	hello := &meshpb.Hello{Leaving: lane.leaving, RoomBytes: uint64(m.roomFor(lane)), Unanswered: int64(m.env.Uptime() - lane.answeredAt)}
+	hello.Millicores = uint32(1000 * m.overload.planner.Cores() / len(m.lanes))
 	for shard, c := range lane.copies {
 		if c != nil {
 			hello.Running = append(hello.Running, &meshpb.Running{

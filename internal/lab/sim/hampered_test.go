@@ -203,7 +203,10 @@ func TestWhatStandsStillIsNamedWithItsCause(t *testing.T) {
 			lose(w, &meshpb.WatchMarkers{}, actor.LanePort(1))
 			lose(w, &meshpb.Markers{}, actor.LanePort(1))
 		}, 1, []string{"lane 1 has not advanced", "marker"}},
-		"no reports": {func(w *world) { lose(w, &meshpb.LaneReport{}, actor.LanePort(1)) }, 0, []string{"chain of hashes has not advanced", "lane 1 sends no reports"}},
+		"no reports": {func(w *world) {
+			lose(w, &meshpb.LaneReport{}, actor.LanePort(1))
+			lose(w, &meshpb.SharedReport{}, actor.LanePort(0))
+		}, 0, []string{"chain of hashes has not advanced", "lane 1 sends no reports"}},
 		"no digests": {func(w *world) { lose(w, &meshpb.Report{}, actor.LanePort(1)) }, 1, []string{"verification of lane 1 has not advanced", "shard", "worker-"}},
 		"a copy cannot start": {func(w *world) {
 			lose(w, &meshpb.FoundCheckpoint{}, actor.ShardPort(1, 3))

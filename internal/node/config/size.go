@@ -8,7 +8,7 @@ const (
 	// A lane's leader is held back by its link, and its followers' links are used too. More lanes than this only add packets.
 	machinesPerLane = 3
 	// On one machine there is no link. A lane is good for the work of coresPerLane, and a node leads one at most.
-	coresPerLane = 10
+	coresPerLane = 24
 )
 
 // Host returns the machine that a journal node runs on.

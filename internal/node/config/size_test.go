@@ -12,8 +12,9 @@ func TestLanesFollowTheMachines(t *testing.T) {
 	}{
 		{"127.0.0.1:%d", 3, 2, 1},
 		{"127.0.0.1:%d", 9, 8, 1},
-		{"localhost:%d", 3, 24, 2},
-		{"[::1]:%d", 3, 64, 3},
+		{"localhost:%d", 3, 32, 1},
+		{"localhost:%d", 3, 48, 2},
+		{"[::1]:%d", 3, 128, 3},
 		{"j%d.example.org:7401", 5, 64, 1},
 		{"j%d.example.org:7401", 48, 2, 16},
 		{"j.example.org:%d", 9, 64, 1},

@@ -149,6 +149,7 @@ func (c *Crew) Hello(from actor.Addr, m *meshpb.Hello) {
 	}
 	c.Placement.Hello(from.Node, m.Leaving, running)
 	c.Placement.Memory(from.Node, int64(m.RoomBytes), &sizes)
+	c.Placement.Cores(from.Node, int(m.Millicores))
 
 	now, followers := c.env.Uptime(), c.links.FeedersOf(from.Node)
 	c.Placement.NoteDelay(from.Node, c.timeHello(from.Node, m))

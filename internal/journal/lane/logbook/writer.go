@@ -8,7 +8,6 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
-	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -39,14 +38,10 @@ type Writer struct {
 	draft   *ledger.Draft
 	refused func(cause error)
 
-	entry      []byte
-	proposed   uint64
-	proposedAt time.Duration
-	// uncommitted are the entries on their way, and spare is the buffer of an earlier one.
-	uncommitted []wal.Entry
-	// proposedAts holds when each of those was proposed.
-	proposedAts []time.Duration
-	spare       []byte
+	entry       []byte
+	proposed    uint64
+	proposedAt  time.Duration
+	uncommitted []proposal
 	// answers wait for their entries to commit, in order; the last unproposed wait for entry.
 	answers    []Answer
 	unproposed int
@@ -55,6 +50,11 @@ type Writer struct {
 	riding    func()
 	pace      pace
 	busyUntil time.Duration
+}
+
+type proposal struct {
+	index uint64
+	at    time.Duration
 }
 
 // Answer is a message that waits for a commit.
@@ -96,18 +96,15 @@ func (w *Writer) Busy() bool { return w.env.Uptime() < w.busyUntil }
 // Proposed returns the index of the latest entry.
 func (w *Writer) Proposed() uint64 { return w.proposed }
 
-// Uncommitted returns the entries on their way, which are all of this term.
-func (w *Writer) Uncommitted() []wal.Entry { return w.uncommitted }
-
 // Unanswered returns the answers that wait, in order.
 func (w *Writer) Unanswered() []Answer { return w.answers }
 
 // CommitWait is how long the oldest open entry has waited.
 func (w *Writer) CommitWait() time.Duration {
-	if len(w.proposedAts) == 0 {
+	if len(w.uncommitted) == 0 {
 		return 0
 	}
-	return w.env.Uptime() - w.proposedAts[0]
+	return w.env.Uptime() - w.uncommitted[0].at
 }
 
 // OfferGap counts a node among the lane's producers, and returns how far apart its offers should be.
@@ -205,12 +202,10 @@ func (w *Writer) Propose() {
 		w.env.Fail(err)
 		return
 	}
-	w.uncommitted = append(w.uncommitted, wal.Entry{Index: index, Data: w.entry})
-	w.proposedAts = append(w.proposedAts, w.env.Uptime())
-	if w.spare == nil {
-		w.spare = make([]byte, 0, len(w.entry))
+	w.proposed, w.proposedAt, w.entry = index, w.env.Uptime(), w.entry[:0]
+	if w.uncommitted = append(w.uncommitted, proposal{index, w.proposedAt}); cap(w.entry) > 4*entryBytes {
+		w.entry = nil
 	}
-	w.proposed, w.proposedAt, w.entry, w.spare = index, w.env.Uptime(), w.spare, nil
 	for ; w.unproposed > 0; w.unproposed-- {
 		w.answers[len(w.answers)-w.unproposed].index = index
 	}
@@ -231,10 +226,9 @@ func (w *Writer) AnswerOnCommit(to actor.Addr, msg proto.Message) {
 
 // Committed takes the index of each entry of the term that commits.
 func (w *Writer) Committed(index uint64) {
-	if len(w.uncommitted) > 0 && w.uncommitted[0].Index == index {
-		w.spare, w.uncommitted = w.uncommitted[0].Data[:0], slices.Delete(w.uncommitted, 0, 1)
-		w.pace.committed(w.env.Uptime() - w.proposedAts[0])
-		w.proposedAts = slices.Delete(w.proposedAts, 0, 1)
+	if len(w.uncommitted) > 0 && w.uncommitted[0].index == index {
+		w.pace.committed(w.env.Uptime() - w.uncommitted[0].at)
+		w.uncommitted = slices.Delete(w.uncommitted, 0, 1)
 	}
 	n := 0
 	for ; n < len(w.answers)-w.unproposed && w.answers[n].index <= index; n++ {

@@ -1,12 +1,15 @@
 package live
 
 import (
+	"cmp"
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
 // choreTime is about the longest that one goroutine keeps running other actors before it shares them out.
-const choreTime = 500 * time.Microsecond
+const choreTime = 400 * time.Microsecond
 
 // chores are what a goroutine's sends have made ready. It does them itself when
 // its own work pauses, since waking another thread costs more time and CPU than
@@ -53,18 +56,53 @@ func (e *chores) run() {
 	e.peers = e.peers[:0]
 }
 
-// share keeps about a choreTime of the actors' usual work, and starts a goroutine for each further one.
+// share has a goroutine for each choreTime of the actors' usual work take them in turn, this one included.
 func (e *chores) share() {
 	var work time.Duration
-	for i := len(e.actors) - 1; i > 0; i-- {
-		p := e.actors[i]
-		if work += time.Duration(p.usualTurn.Load()); work >= choreTime {
-			others := &chores{actors: slices.Clone(e.actors[i:])}
-			if p.node.launch(others.run) {
-				e.actors, work = slices.Delete(e.actors, i, len(e.actors)), 0
-			}
+	for _, p := range e.actors {
+		work += time.Duration(p.usualTurn.Load())
+	}
+	helpers := min(int(work/choreTime), len(e.actors)-1)
+	if helpers == 0 {
+		return
+	}
+	r := &round{actors: slices.Clone(e.actors)}
+	// With the longest first, the goroutines end together.
+	slices.SortFunc(r.actors, func(a, b *process) int { return cmp.Compare(b.usualTurn.Load(), a.usualTurn.Load()) })
+	clear(e.actors)
+	e.actors = e.actors[:0]
+	r.enlist(min(helpers, runtime.GOMAXPROCS(0)-1))
+	r.work(e)
+}
+
+// round is some actors that several goroutines run, each taking the next that is left. A long turn then delays no other actor.
+type round struct {
+	actors []*process
+	taken  atomic.Int32
+}
+
+func (r *round) enlist(helpers int) {
+	for range min(helpers, len(r.actors)-int(r.taken.Load())) {
+		r.actors[0].node.launch(func() {
+			var e chores
+			r.work(&e)
+			e.run()
+		})
+	}
+}
+
+// work takes turns until none is left, or what they have sent has waited long enough. Two other goroutines then go on.
+func (r *round) work(e *chores) {
+	for began := time.Now(); time.Since(began) < 2*choreTime; {
+		next := int(r.taken.Add(1)) - 1
+		if next >= len(r.actors) {
+			return
+		}
+		if p := r.actors[next]; p.claim() && (!p.brief.Load() || p.turn(e)) {
+			p.handOver()
 		}
 	}
+	r.enlist(2)
 }
 
 func (e *chores) runActors() {

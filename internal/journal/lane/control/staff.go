@@ -67,10 +67,13 @@ func (s *staff) sendRoster(w *placement.Enlisted, topology *journalpb.Topology) 
 	s.env.Send(actor.Addr{Node: w.Node, Port: actor.PortMain}, &meshpb.Roster{Lanes: w.Lanes, TopologyVersion: topology.Version})
 }
 
-// staffNewLanes is for a leader that has yet to hear from every worker. Older lanes have theirs, heard or not.
+// staffNewLanes is for a leader that has yet to hear from every worker. Older lanes have theirs, heard or not,
+// unless they say otherwise.
 func (s *staff) staffNewLanes(topology *journalpb.Topology, epoch model.Epoch) {
 	for id, config := range topology.Lanes {
-		if id > 0 && config.AfterEpoch != 0 && config.AfterEpoch+newForEpochs > uint64(epoch) {
+		isNew := config.AfterEpoch != 0 && config.AfterEpoch+newForEpochs > uint64(epoch)
+		crew := s.standby.report(id).GetCrew()
+		if id > 0 && (isNew || crew != nil && len(crew.Sound) < placement.Quorum && s.roster.HasIdle()) {
 			for _, w := range s.roster.Staff(uint32(id), topology.Drained) {
 				s.sendRoster(w, topology)
 			}

@@ -19,3 +19,8 @@ func (r *Roster) Staff(lane uint32, drained []uint32) []*Enlisted {
 	}
 	return b.changed
 }
+
+// HasIdle reports whether some worker serves no lane, as after its restart.
+func (r *Roster) HasIdle() bool {
+	return slices.ContainsFunc(r.workers, func(w *Enlisted) bool { return len(w.Lanes) == 0 })
+}

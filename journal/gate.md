@@ -82,7 +82,7 @@ Reading found three more, each now fixed and tested. [One worker could withhold 
 And a copy whose state took two checkpoints to load started again for ever. A tie ends though a run is dead or slow to load, but names no loser if the load takes over 10 s.
 
 A stream's `through_epoch` could [pass replies that it had missed at a new journal node](bugs/replies-missed-at-a-new-relay.md), which is fixed.
-In the simulator, crossings go around a one-way cut between any two leaders, and no hash waits over a second for them. A lane's reports take no bypass, so hashes waited 3.4 s when the control lane's leader could not hear a data lane's.
+In the simulator, crossings go around a one-way cut between any two leaders, and no hash waits over a second for them. Hashes waited 3.4 s when the control lane's leader could not hear a data lane's, until [reports went round the cut too](one-feed.md#faults).
 
 | Changed test | Verdict |
 |---|---|

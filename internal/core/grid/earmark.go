@@ -74,7 +74,7 @@ func (g *Grid) givesWay(r *reservation) bool {
 		return false
 	}
 	w := g.firstFor(d, anyLength)
-	if w == nil || g.order.Against(&w.Request, g.userOf(r.part.job), d.spacing.booked[r.part.job.account]) > 0 {
+	if w == nil || g.order.Against(&w.Request, g.userOf(r.part.job), d.bookedBy(r.part.job.account)) > 0 {
 		return false
 	}
 	choices := [][]*device{{d}}

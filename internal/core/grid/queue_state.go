@@ -2,7 +2,6 @@ package grid
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -35,6 +34,7 @@ func (g *Grid) loadQueue(state *journalpb.GridState) error {
 		if d == nil {
 			return errors.New("a run of windows has an unknown device")
 		}
+		d.bookedBy(nil) // A run ends with its owner's last window, so those must be counted.
 		d.spacing.runs.Set(r.Owner, run{model.Time(r.Length), model.Time(r.End)})
 	}
 	return nil
@@ -60,10 +60,14 @@ func (p *part) saveWaiters() (all []*journalpb.GridWaiter) {
 
 func (g *Grid) loadWaiter(p *part, saved *journalpb.GridWaiter) error {
 	books := saved.Books
-	if !wellFormed(p, books) || slices.ContainsFunc(books, func(b *journalpb.Book) bool { return !mayWait(b, books) }) {
+	if !wellFormed(p, books) || !mayWait(books) {
 		return errors.New("a request in the queue is malformed")
 	}
-	w := g.addWaiter(p, books, g.lineFor(books, p.job.apart))
+	l := g.lineFor(books, p.job.apart)
+	if l.Len() == 0 && !l.servable() {
+		return errors.New("a request in the queue has no device")
+	}
+	w := g.addWaiter(p, books, l)
 	if len(saved.Earmarked) == 0 {
 		return nil
 	}

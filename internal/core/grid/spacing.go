@@ -48,6 +48,7 @@ func (g *Grid) kindOf(book *journalpb.Book) kind {
 
 // spacing is what owners have booked of a device's next free time. It is blind state.
 type spacing struct {
+	// booked is nil until bookedBy is first called. Most devices never need it.
 	booked map[*account]model.Time
 	// runs has, by owner, what those who are past their first minute have booked since their last gap.
 	runs btree.Map[string, run]
@@ -55,17 +56,27 @@ type spacing struct {
 
 type run struct{ length, end model.Time }
 
+// bookedBy returns the length of the windows that an owner has booked of a device's next free time.
+func (d *device) bookedBy(a *account) model.Time {
+	if d.spacing.booked == nil {
+		d.spacing.booked = map[*account]model.Time{}
+		for item := range d.held.From(0) {
+			if r := item.Value; r.kind == nextFree {
+				r.tally(1)
+			}
+		}
+	}
+	return d.spacing.booked[a]
+}
+
 // tally counts a window in with 1, or out with -1.
 func (r *reservation) tally(sign model.Time) {
 	a, s := r.part.job.account, &r.device.spacing
 	if r.kind == statedTime {
 		a.stated += sign * r.Length()
 	}
-	if r.kind != nextFree {
+	if r.kind != nextFree || s.booked == nil {
 		return
-	}
-	if s.booked == nil {
-		s.booked = map[*account]model.Time{}
 	}
 	if s.booked[a] += sign * r.Length(); sign < 0 && s.booked[a] == 0 {
 		if delete(s.booked, a); s.runs.Len() > 0 {
@@ -80,7 +91,7 @@ func (g *Grid) isFurther(r *reservation, d *device) bool {
 		return false
 	}
 	a := r.part.job.account
-	booked := d.spacing.booked[a]
+	booked := d.bookedBy(a)
 	if open := d.firstHeld(); booked >= firstMinute && open.kind == nextFree && open.part.job.account == a {
 		booked -= max(g.now()-open.Start, 0)
 	}

@@ -161,6 +161,6 @@ func (g *Grid) queueGoesFirst(r *reservation, gap spans.Span) bool {
 		return gap.After(g.now() + Lead).Length()
 	})
 	j := r.part.job
-	besides := max(d.spacing.booked[j.account]-r.Length(), 0)
+	besides := max(d.bookedBy(j.account)-r.Length(), 0)
 	return w != nil && cmp.Or(g.order.Against(&w.Request, g.userOf(j), besides), cmp.Compare(w.Cell, r.part.cell)) < 0
 }

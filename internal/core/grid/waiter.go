@@ -3,6 +3,8 @@ package grid
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -86,7 +88,7 @@ func (g *Grid) enqueue(in *input, p *part, books []*journalpb.Book) {
 
 func (g *Grid) checkWaiter(p *part, books []*journalpb.Book, l *line) reprisev1.Reason {
 	j := p.job
-	if slices.ContainsFunc(books, func(b *journalpb.Book) bool { return !mayWait(b, books) }) {
+	if !mayWait(books) {
 		return reprisev1.Reason_REASON_MALFORMED
 	}
 	if reason := g.check(&reservation{part: p}, books[0]); reason != accepted {
@@ -101,10 +103,24 @@ func (g *Grid) checkWaiter(p *part, books []*journalpb.Book, l *line) reprisev1.
 	return accepted
 }
 
-// mayWait reports whether one of a request's books asks for nothing that only the calendar gives.
-func mayWait(book *journalpb.Book, all []*journalpb.Book) bool {
-	return book.Queued != nil && book.At == 0 && !book.Movable && !book.Awaited && !book.MayAwait && book.Resume == nil &&
-		book.Duration == all[0].Duration && leastOf(book) > 0 && (len(all) == 1 || book.AtLeast == 0)
+// mayWait reports whether a request asks for nothing that only the calendar gives. Its books that name no device
+// must be equally particular, or the choice for one could leave another with none.
+func mayWait(books []*journalpb.Book) bool {
+	var unnamed *journalpb.Book
+	for _, book := range books {
+		forCalendar := book.Queued == nil || book.At != 0 || book.Movable || book.Awaited || book.MayAwait || book.Resume != nil
+		if forCalendar || book.Duration != books[0].Duration || leastOf(book) <= 0 || len(books) > 1 && book.AtLeast != 0 {
+			return false
+		}
+		if book.Device != "" {
+			continue
+		}
+		if unnamed != nil && (!slices.Equal(book.Avoid, unnamed.Avoid) || !proto.Equal(book.Needs, unnamed.Needs)) {
+			return false
+		}
+		unnamed = book
+	}
+	return true
 }
 
 func (g *Grid) addWaiter(p *part, books []*journalpb.Book, l *line) *waiter {

@@ -80,6 +80,16 @@ func (g *Grid) warmExpiries(devices []*device) {
 		parts = append(parts, r.part)
 	}
 	g.warmParts(parts)
+	for _, p := range parts {
+		if user := p.job.user; user != nil {
+			g.warmth += user.Lines()
+		}
+	}
+	for _, p := range parts {
+		if p.job.user.In(p.job.project) {
+			g.warmth++
+		}
+	}
 }
 
 func (g *Grid) warmHits(hits []*hit) {

@@ -50,6 +50,7 @@ Only that cell hears of the return. If it stalls, the device is idle for up to a
 
 A gap as long as the window leaves the queue half of a device that a hog has booked, with holes for long turns too. A gap after every window would be too short to use if the windows are, so short ones come in runs of a minute.
 A further window needs room for its own gap, or two hogs would fill each other's.
+The gap first had one second to spare, so it served only one turn that asked for a whole minute, however little that used. The last of 100 light users waited 3 min 53 s, so it now has a minute to spare.
 
 A booked window counts as used only once it is over, which keeps next month's plans from costing a place today. On a cluster, a hog with 1,000 fresh bookings therefore tied with a newcomer, and moved up into the first gap.
 What a booker holds on the device now counts in that comparison.

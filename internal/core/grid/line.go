@@ -11,7 +11,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-
 // line holds the requests in the queue that want the same. Like all of the queue, it is blind state.
 type line struct {
 	queue.Line

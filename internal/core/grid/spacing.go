@@ -17,8 +17,8 @@ import (
 const (
 	// An owner who holds firstMinute on a device gets further windows there in runs no longer than that, or singly, with a gap before each.
 	firstMinute = model.Time(time.Minute)
-	// gapSlack lets a turn as long as the window fit its gap, though an epoch is late.
-	gapSlack = model.Time(time.Second)
+	// gapSlack lets many turns that ask for the window's length, and use little of it, fit one gap.
+	gapSlack = model.Time(time.Minute)
 	// DefaultStated is how much an owner may hold at stated times, unless an allotment says otherwise.
 	DefaultStated = model.Time(24 * time.Hour)
 )

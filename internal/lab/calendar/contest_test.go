@@ -1,6 +1,7 @@
 package calendar_test
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -39,7 +40,10 @@ const (
 		"def main(args):\n  spawn(hold, args['windows'], domain='quantum', watch=True)\n  recv(kind='exit')\n  return 'done'\n"
 )
 
-var busyShares = []float64{1, 2, 4}
+var (
+	busyShares = []float64{1, 2, 4}
+	hogEvery   = flag.Duration("hog", 10*24*time.Hour, "how often the hog of TestFairness books")
+)
 
 // contest is a season in which unequal users compete. Its requests are the same under any rules.
 type contest struct {
@@ -71,12 +75,17 @@ type turn struct {
 	device *device
 }
 
-func newContest(t *testing.T, set rules.Set, queues bool) *contest {
-	c := &contest{season: newSeason(t, set), queues: queues, requests: map[uint64]*request{}, turns: map[*device][]turn{}}
+func newContest(t *testing.T, set rules.Set) *contest {
+	c := &contest{season: newSeason(t, set), queues: set.QueuesFairly(), requests: map[uint64]*request{}, turns: map[*device][]turn{}}
 	c.Endless, c.held = "endless", c.noteTurn
 	c.quantum = slices.DeleteFunc(slices.Clone(c.devices), func(d *device) bool { return d.domain != reprisev1.Domain_DOMAIN_QUANTUM })
+	return c
+}
+
+// crowd plans everyone's requests.
+func (c *contest) crowd() {
 	for i, share := range busyShares {
-		if queues {
+		if c.queues {
 			c.Control(&journalpb.Control{Kind: &journalpb.Control_Allotment{Allotment: &journalpb.Allotment{Name: busyName(i), Share: share}}})
 		}
 	}
@@ -90,13 +99,14 @@ func newContest(t *testing.T, set rules.Set, queues bool) *contest {
 	cycle := model.Time(min(*days, 10)) * day
 	for began := c.Now(); began+cycle <= c.end; began += cycle {
 		c.at(began+cycle/10, c.hogTheQueue)
-		c.at(began+cycle/5, c.hogTheCalendar)
 		for i := range busyShares {
 			c.at(began+cycle*2/5+model.Time(i)*second, func() { c.campaign(i, cycle) })
 		}
 		c.backlogs = append(c.backlogs, spans.Span{Start: began + cycle*2/5, End: began + cycle*2/5 + cycle/6})
 	}
-	return c
+	for at := c.Now() + cycle/5; at < c.end; at += model.Time(*hogEvery) {
+		c.at(at, c.hogTheCalendar)
+	}
 }
 
 func busyName(i int) string { return fmt.Sprint("busy", i) }
@@ -139,6 +149,8 @@ func (c *contest) ask(k kind, owner string, length model.Time) *request {
 	switch k {
 	case light:
 		work, named = time.Duration(c.between(second, 50*second)).Seconds(), c.random.IntN(5) == 0
+	case lightAnywhere:
+		work, d, named = 1, c.quantum[0], false
 	case busy, hogQueued, joint:
 		d, named = c.quantum[0], false
 	}

@@ -12,29 +12,83 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
-// TestFairness runs the same requests and faults as bookings under semantics 3, and through the queue.
 func TestFairness(t *testing.T) {
+	compareRules(t, func(booked, queued figures) map[string]bool {
+		noLonger := func(k kind) bool {
+			return queued.waits[k].mean() <= booked.waits[k].mean() && queued.waits[k].quantile(0.99) <= booked.waits[k].quantile(0.99)
+		}
+		return map[string]bool{
+			"a busy project gets within 5% of its share":     queued.shareError <= 0.05,
+			"a light run waits for two of the hog's turns":   queued.behindQueued.quantile(1) <= 2*time.Minute,
+			"and for a minute more of its bookings":          queued.behindAll.quantile(1) <= 3*time.Minute,
+			"long windows wait no longer":                    noLonger(long),
+			"joint bookings wait no longer":                  noLonger(joint),
+			"bookings miss the targets, so the measures can": booked.shareError > 0.05 && booked.behindAll.quantile(1) > time.Hour,
+		}
+	})
+}
+
+func TestLightUsersWaitATenthAsLongInACrowd(t *testing.T) {
+	knownbug.Fails(t, "missed: a tenth")
+	compareRules(t, func(booked, queued figures) map[string]bool {
+		return map[string]bool{"a tenth of the p99": 10*queued.waits[light].quantile(0.99) <= booked.waits[light].quantile(0.99)}
+	})
+}
+
+// Nobody else is there to leave gaps, or to hold a device for hours.
+func TestLightUsersPassAHog(t *testing.T) {
+	for name, hog := range map[string]struct {
+		acts   []func(*contest)
+		within time.Duration
+	}{
+		"that queues":    {[]func(*contest){(*contest).hogTheQueue}, 2 * time.Minute},
+		"that books":     {[]func(*contest){(*contest).hogTheCalendar}, 3 * time.Minute},
+		"that does both": {[]func(*contest){(*contest).hogTheCalendar, (*contest).hogTheQueue}, 3 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			waits := func(set rules.Set) (toStart, toResult sample) {
+				c := newContest(t, set)
+				c.end = c.Now() + 6*hour
+				for _, act := range hog.acts {
+					c.at(c.Now()+second, func() { act(c) })
+				}
+				var runs []*request
+				for n := range 100 {
+					c.at(c.Now()+c.between(2*second, hour), func() { runs = append(runs, c.ask(lightAnywhere, fmt.Sprint("user", n), minute)) })
+				}
+				c.run()
+				for _, r := range runs {
+					toStart, toResult = append(toStart, time.Duration(r.turns[0].Start-r.submitted)), append(toResult, time.Duration(r.turns[0].End-r.submitted))
+				}
+				return toStart, toResult
+			}
+			_, booked := waits(beforeTheQueue)
+			toStart, queued := waits(present)
+			t.Logf("to the result, booked: %v\nqueued: %v", booked, queued)
+			if toStart.quantile(1) > hog.within || name != "that queues" && 10*queued.quantile(0.99) > booked.quantile(0.99) {
+				t.Errorf("to the start, queued: %v", toStart)
+			}
+		})
+	}
+}
+
+var beforeTheQueue = rules.All()[2]
+
+// compareRules runs the same requests and faults as bookings under semantics 3, and through the queue. Either can be run alone, for its figures.
+func compareRules(t *testing.T, targets func(booked, queued figures) map[string]bool) {
 	var booked, queued figures
 	ran := t.Run("seasons", func(t *testing.T) {
-		t.Run("booked", func(t *testing.T) { booked = measure(t, rules.All()[2], false) })
-		t.Run("queued", func(t *testing.T) { queued = measure(t, present, true) })
+		t.Run("booked", func(t *testing.T) { booked = measure(t, beforeTheQueue) })
+		t.Run("queued", func(t *testing.T) { queued = measure(t, present) })
 	})
 	if !ran || booked.waits == nil || queued.waits == nil {
 		return
 	}
-	noLonger := func(k kind) bool {
-		return queued.waits[k].mean() <= booked.waits[k].mean() && queued.waits[k].quantile(0.99) <= booked.waits[k].quantile(0.99)
-	}
-	for target, met := range map[string]bool{
-		"a busy project gets within 5% of its share":     queued.shareError <= 0.05,
-		"a light run waits for two of the hog's turns":   queued.behindQueued.quantile(1) <= 2*time.Minute,
-		"and for a minute more of its bookings":          queued.behindAll.quantile(1) <= 3*time.Minute,
-		"long windows wait no longer":                    noLonger(long),
-		"joint bookings wait no longer":                  noLonger(joint),
-		"bookings miss the targets, so the measures can": booked.shareError > 0.05 && booked.behindAll.quantile(1) > time.Hour,
-	} {
+	for target, met := range targets(booked, queued) {
 		if !met {
 			t.Errorf("missed: %s", target)
 		}
@@ -53,9 +107,10 @@ type figures struct {
 	worked, workedInBacklogs float64
 }
 
-func measure(t *testing.T, set rules.Set, queues bool) figures {
+func measure(t *testing.T, set rules.Set) figures {
 	t.Parallel()
-	c := newContest(t, set, queues)
+	c := newContest(t, set)
+	c.crowd()
 	c.run()
 	for _, w := range c.windows {
 		c.close(w)

@@ -206,7 +206,8 @@ type Event struct {
 	Time  *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
 	// The name of a Record field; or "fault", "timer", "private", "script" or "link_down"; or an input:
 	// "submission", "client", "result", "cancel", "finish" or "devices_up".
-	// A wait has "queue", and for what came first, "ahead_projects", "ahead_colleagues", "ahead_own", "ahead_earmarked" or "ahead_fitted".
+	// A wait has "queue", and for what came first, "ahead_projects", "ahead_colleagues", "ahead_own", "ahead_express",
+	// "ahead_earmarked" or "ahead_fitted".
 	Kind string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	// One sentence for people, which a traceback may follow on further lines. Its wording can change.
 	Text string `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`

@@ -13,6 +13,7 @@ from reprise.qiskit import get_backend
 from reprise.qiskit.needs import needs_of, placement
 
 DEVICE = "alpha/q0"
+SECOND = timedelta(seconds=1)
 COIN = QuantumCircuit(1)
 COIN.h(0)
 COIN.measure_all()
@@ -149,7 +150,15 @@ def test_a_session_goes_only_to_a_device_that_it_can_use(client):
 
 @pytest.mark.parametrize(
     "wrong",
-    [{"priority": "high"}, {"priority": 1 << 40}, {"deadline": 5}, {"needs": {"qbits": 2}}, {"needs": {"gates": "cx"}}],
+    [
+        {"priority": "high"},
+        {"priority": 1 << 40},
+        {"deadline": 5},
+        {"deadline": datetime.max.replace(tzinfo=UTC)},
+        {"needs": {"gates": ["x" * 999]}},
+        {"needs": {"qbits": 2}},
+        {"needs": {"gates": "cx"}},
+    ],
 )
 def test_wrong_options_start_no_job(client, wrong):
     with pytest.raises((TypeError, ValueError)):
@@ -172,3 +181,19 @@ def test_a_batch_needs_what_its_circuits_use_if_some_device_has_it():
     able = dataclasses.replace(plain, name="a/able", gates=tuple(needs["gates"]))
     assert placement([needs], [small, plain, able])["unfit"] == ["a/small", "a/plain"]
     assert placement([needs], [small, plain]) == {"needs": {"qubits": 6, "gates": []}, "unfit": ["a/small"]}
+
+
+def test_a_session_fills_a_gap_until_a_command_is_too_long_for_it(client, other, admin):
+    admin.tune(DEVICE, shot_s=0.01)
+    try:
+        with client.session(DEVICE, 600) as session:
+            with other.book(DEVICE, 60, at=datetime.now(UTC) + timedelta(minutes=2)):
+                assert session.run(BELL, shots=1, timeout=60).ok
+                batch = session.submit([BELL], shots=20_000)
+                eventually(lambda: (place := session.job.status().queue) and datetime.now(UTC) - place.since > SECOND)
+                assert len(events(session.job, "booked")) == 1
+            whole = eventually(lambda: events(session.job, "booked")[1:])[0]
+            assert whole["end"] - whole["start"] == pytest.approx(600)
+            batch.cancel()
+    finally:
+        admin.tune(DEVICE, shot_s=0.000002)

@@ -48,8 +48,8 @@ var (
 // contest is a season in which unequal users compete. Its requests are the same under any rules.
 type contest struct {
 	*season
-	// queues says that requests without a stated time wait in the queue, and are not booked.
-	queues   bool
+	// how has the options of requests without a stated time. It is empty under rules without a queue.
+	how      map[string]any
 	quantum  []*device
 	requests map[uint64]*request
 	// turns holds the time that jobs have had on each device.
@@ -76,16 +76,19 @@ type turn struct {
 }
 
 func newContest(t *testing.T, set rules.Set) *contest {
-	c := &contest{season: newSeason(t, set), queues: set.QueuesFairly(), requests: map[uint64]*request{}, turns: map[*device][]turn{}}
+	c := &contest{season: newSeason(t, set), how: map[string]any{}, requests: map[uint64]*request{}, turns: map[*device][]turn{}}
 	c.Endless, c.held = "endless", c.noteTurn
 	c.quantum = slices.DeleteFunc(slices.Clone(c.devices), func(d *device) bool { return d.domain != reprisev1.Domain_DOMAIN_QUANTUM })
+	if set.QueuesFairly() {
+		c.how["queue"] = true
+	}
 	return c
 }
 
 // crowd plans everyone's requests.
 func (c *contest) crowd() {
 	for i, share := range busyShares {
-		if c.queues {
+		if c.Rules.QueuesFairly() {
 			c.Control(&journalpb.Control{Kind: &journalpb.Control_Allotment{Allotment: &journalpb.Allotment{Name: busyName(i), Share: share}}})
 		}
 	}
@@ -162,8 +165,8 @@ func (c *contest) ask(k kind, owner string, length model.Time) *request {
 	}
 	if k == stated {
 		args["at"] = time.Duration(c.Now() + minute + model.Time(c.random.Int64N(int64(min(30*day, model.Time(*days)*day/3))))).Seconds()
-	} else if c.queues {
-		args["how"] = map[string]bool{"queue": true}
+	} else {
+		args["how"] = c.how
 	}
 	r := c.note(k, owner, c.start(owner, seasonProgram, args, new(reprisev1.JobSpec), wish{stated: k == stated, anyDevice: !named && k != joint}))
 	r.named = named

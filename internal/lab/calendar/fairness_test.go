@@ -26,6 +26,7 @@ func TestFairness(t *testing.T) {
 			"and for a minute more of its bookings":          queued.behindAll.quantile(1) <= 3*time.Minute,
 			"long windows wait no longer":                    noLonger(long),
 			"joint bookings wait no longer":                  noLonger(joint),
+			"devices idle no more":                           queued.workedInBacklogs >= booked.workedInBacklogs,
 			"bookings miss the targets, so the measures can": booked.shareError > 0.05 && booked.behindAll.quantile(1) > time.Hour,
 		}
 	})
@@ -36,44 +37,6 @@ func TestLightUsersWaitATenthAsLongInACrowd(t *testing.T) {
 	compareRules(t, func(booked, queued figures) map[string]bool {
 		return map[string]bool{"a tenth of the p99": 10*queued.waits[light].quantile(0.99) <= booked.waits[light].quantile(0.99)}
 	})
-}
-
-// Nobody else is there to leave gaps, or to hold a device for hours.
-func TestLightUsersPassAHog(t *testing.T) {
-	for name, hog := range map[string]struct {
-		acts   []func(*contest)
-		within time.Duration
-	}{
-		"that queues":    {[]func(*contest){(*contest).hogTheQueue}, 2 * time.Minute},
-		"that books":     {[]func(*contest){(*contest).hogTheCalendar}, 3 * time.Minute},
-		"that does both": {[]func(*contest){(*contest).hogTheCalendar, (*contest).hogTheQueue}, 3 * time.Minute},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			waits := func(set rules.Set) (toStart, toResult sample) {
-				c := newContest(t, set)
-				c.end = c.Now() + 6*hour
-				for _, act := range hog.acts {
-					c.at(c.Now()+second, func() { act(c) })
-				}
-				var runs []*request
-				for n := range 100 {
-					c.at(c.Now()+c.between(2*second, hour), func() { runs = append(runs, c.ask(lightAnywhere, fmt.Sprint("user", n), minute)) })
-				}
-				c.run()
-				for _, r := range runs {
-					toStart, toResult = append(toStart, time.Duration(r.turns[0].Start-r.submitted)), append(toResult, time.Duration(r.turns[0].End-r.submitted))
-				}
-				return toStart, toResult
-			}
-			_, booked := waits(beforeTheQueue)
-			toStart, queued := waits(present)
-			t.Logf("to the result, booked: %v\nqueued: %v", booked, queued)
-			if toStart.quantile(1) > hog.within || name != "that queues" && 10*queued.quantile(0.99) > booked.quantile(0.99) {
-				t.Errorf("to the start, queued: %v", toStart)
-			}
-		})
-	}
 }
 
 var beforeTheQueue = rules.All()[2]

@@ -147,10 +147,10 @@ func (w *walk) throughQueue(job *reprisev1.Job, last queueEvent, now model.Epoch
 }
 
 func describeWait(job *reprisev1.Job, last queueEvent, waited time.Duration) string {
-	switch {
-	case last.Kind == reprisev1.QueueEvent_KIND_SERVED:
+	switch last.Kind {
+	case reprisev1.QueueEvent_KIND_SERVED:
 		return fmt.Sprintf("reservation %d got %s after %v in the queue", last.Id, strings.Join(last.Devices, ", "), waited)
-	case last.Kind == reprisev1.QueueEvent_KIND_LEFT:
+	case reprisev1.QueueEvent_KIND_LEFT:
 		return fmt.Sprintf("reservation %d left the queue after %v, without a device", last.Id, waited)
 	}
 	return with(fmt.Sprintf("reservation %d has been in the queue for %v", last.Id, waited), "; the job now waits for %s", job.WaitingFor)
@@ -163,10 +163,11 @@ var (
 	byProject   = precedence{"ahead_projects", "of projects that had used no more of their shares"}
 	byColleague = precedence{"ahead_colleagues", "of colleagues who had used no more of their shares"}
 	byOwnOrder  = precedence{"ahead_own", "of the same researcher, by priority, deadline and age"}
+	byExpress   = precedence{"ahead_express", "as short turns of researchers who had hardly used a device"}
 	byEarmark   = precedence{"ahead_earmarked", "in time that the queue had kept for them"}
 	byFit       = precedence{"ahead_fitted", "in time that this request could not take, for its length, its other devices or its quota"}
 
-	precedences = []precedence{byProject, byColleague, byOwnOrder, byEarmark, byFit}
+	precedences = []precedence{byProject, byColleague, byOwnOrder, byExpress, byEarmark, byFit}
 )
 
 // standing is the most that the owners of a waiting request can have used for their shares.
@@ -200,6 +201,8 @@ func (s standing) passedBy(e queueEvent) precedence {
 		return byEarmark
 	case rule == byColleague && e.Researcher == s.Researcher:
 		return byOwnOrder
+	case e.Express && !s.Express:
+		return byExpress
 	case theirs <= first || wouldFit && theirs <= most:
 		return rule
 	}

@@ -8,6 +8,9 @@ from typing import Any, TypedDict
 
 from ._wire import Json, in_utc
 
+# These keep within what ``book`` takes, also when a batch adds its own gates.
+_MOST_NAMES, _NAME_BYTES, _YEARS = 128, 128, range(1971, 2097)
+
 
 class Needs(TypedDict, total=False):
     """What a device must have: so many qubits, all of these gates, and one of these providers."""
@@ -33,6 +36,8 @@ def split_options(given: Mapping[str, Any]) -> tuple[Json, Any]:
         raise ValueError(f"the priority {priority} is too far from 0; give one of up to 31 bits")
     if not isinstance(deadline, datetime | None):
         raise TypeError(f"a deadline is a datetime, not a {type(deadline).__name__}")
+    if deadline and deadline.year not in _YEARS:
+        raise ValueError(f"the deadline {deadline} is too far off; leave it out")
     needs = _checked(options.pop("needs", None) or {})
     return {"priority": priority, "deadline": deadline and in_utc(deadline).timestamp(), "needs": needs}, options
 
@@ -50,6 +55,8 @@ def _checked(needs: Mapping[str, Any]) -> Json:
             checked[key] = sorted(value)
             if isinstance(value, str) or not all(isinstance(name, str) for name in checked[key]):
                 raise TypeError(f"the need {key} is {value!r}; give a list of names")
+            if len(checked[key]) > _MOST_NAMES or any(len(name.encode()) > _NAME_BYTES for name in checked[key]):
+                raise ValueError(f"the need {key} takes up to {_MOST_NAMES} names, of up to {_NAME_BYTES} bytes")
     return checked
 
 

@@ -388,9 +388,8 @@ def run_round(state, args, request, tasks):
                 note_open(state)
                 state["used"] = True
             error = "device_timeout" if m.kind == "timeout" else m.error
-            if is_remnant and error and "its window" in error:
-                error = "window_ended"
-            state["cramped"] = is_remnant and error == "window_ended" and not state["used"]
+            if is_remnant and error and ("its window" in error or (error == "window_ended" and not state["used"])):
+                error, state["cramped"] = "window_ended", True
 
             # The commands behind the one that met the window's end never began, and that one is not to blame if others had its time.
             spared = (lost and error in WINDOW_LOST) or (state["used"] and error == "window_ended")

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/rules"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // hogging is a hog and a hundred light users, half of whom come in its first 90 seconds. Nobody else leaves gaps, or holds a device for hours.
@@ -17,14 +16,9 @@ type hogging struct {
 }
 
 func TestLightUsersPassAHog(t *testing.T) {
-	for _, h := range []hogging{{queues: true}, {books: true}, {books: true, queues: true, sessions: true}} {
+	for _, h := range []hogging{{queues: true}, {books: true}, {books: true, queues: true}, {books: true, queues: true, sessions: true}} {
 		t.Run(fmt.Sprintf("%+v", h), h.check)
 	}
-}
-
-func TestWholeTurnsPassAHogThatBooksAndQueues(t *testing.T) {
-	knownbug.Fails(t, "a light run starts after")
-	hogging{books: true, queues: true}.check(t)
 }
 
 func (h hogging) check(t *testing.T) {

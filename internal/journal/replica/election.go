@@ -316,7 +316,7 @@ func (g *Group) checkElection() {
 	}
 	g.forgetLeader()
 	if g.canCampaign() {
-		g.vote.askedAt = g.now
+		g.vote.askedAt, g.fencing.votes = g.now, nil
 		g.command(raftpb.MsgHup)
 		g.restartElectionTimer()
 		g.wakeBy(g.vote.at)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -15,13 +16,16 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
-// A candidate asks the workers for their promises while it asks its peers for votes, and counts the votes only
+// A candidate asks the workers for their promises while it asks its peers for pre-votes, and counts those and the votes only
 // once it has the promises; see package fence. So the fence usually costs an election no time.
 
 const (
-	// fenceWait, and two commits' time, is the longest that votes wait. Only two silent workers of one shard make them wait so long.
-	fenceWait  = 100 * time.Millisecond
-	fenceAgain = 30 * time.Millisecond
+	// Votes wait for fenceWait only if two workers of one shard are silent. That shard
+	// stands still until they are back, and for much longer if they must then load checkpoints.
+	fenceWait = time.Second
+	// A replica that knows of no silent worker waits strangersWithin for others to show themselves.
+	strangersWithin = 100 * time.Millisecond
+	fenceAgain      = 30 * time.Millisecond
 	// A worker that serves the lane asks each replica who leads several times in workerMemory.
 	workerMemory = 5 * time.Second
 )
@@ -36,6 +40,8 @@ type fencing struct {
 	// handed is the end of a leader's whole log, which it sent before it handed over.
 	handed position
 	votes  []heldVote
+	// heldSince is when a vote first waited since the lane last had a leader, or 0.
+	heldSince time.Duration
 }
 
 type heldVote struct {
@@ -72,7 +78,11 @@ func (g *Group) standing() bool {
 }
 
 func (g *Group) fenceEnds() time.Duration {
-	return g.vote.standingSince + fenceWait + 2*min(g.commitCost(func(*peer) bool { return true }), baseGrace)
+	f := &g.fencing
+	if len(f.promises) >= len(f.workers) {
+		return f.heldSince + strangersWithin
+	}
+	return f.heldSince + fenceWait
 }
 
 func (g *Group) promised() bool {
@@ -82,16 +92,22 @@ func (g *Group) promised() bool {
 
 // holdsVote reports whether a vote has been kept for later.
 func (g *Group) holdsVote(from *peer, envelope *meshpb.ReplicaMessage) bool {
-	holds := g.role == raft.StateCandidate && !g.promised() && g.now < g.fenceEnds()
+	if !g.standing() || g.promised() {
+		return false
+	}
+	g.fencing.heldSince = cmp.Or(g.fencing.heldSince, g.now)
+	holds := g.now < g.fenceEnds()
 	if holds {
 		g.fencing.votes = append(g.fencing.votes, heldVote{from, envelope})
-		g.vote.at = max(g.vote.at, g.fenceEnds()+staggerStep)
 	}
 	return holds
 }
 
 func (g *Group) checkFence() {
 	f := &g.fencing
+	if g.leader != 0 {
+		f.heldSince = 0
+	}
 	if f.last != g.last {
 		f.last, f.askAt = g.last, 0
 		clear(f.promises)
@@ -104,7 +120,7 @@ func (g *Group) checkFence() {
 		f.askAt = g.now + fenceAgain
 		g.wakeBy(f.askAt)
 	}
-	if votes := f.votes; len(votes) > 0 && (g.role != raft.StateCandidate || g.promised() || g.reached(g.fenceEnds())) {
+	if votes := f.votes; len(votes) > 0 && (!g.standing() || g.promised() || g.reached(g.fenceEnds())) {
 		f.votes = nil
 		for _, vote := range votes {
 			g.receiveRaft(vote.from, vote.envelope)

@@ -207,7 +207,7 @@ func (g *Group) Receive(from actor.Addr, msg any) bool {
 		}
 		return false
 	case actor.Closed:
-		if from.Node.Role() == model.Journal {
+		if delete(g.fencing.workers, from.Node); from.Node.Role() == model.Journal {
 			g.now = g.env.Uptime()
 			g.noteClosed(from.Node)
 		}

@@ -229,6 +229,8 @@ func (g *Group) receiveRaft(p *peer, envelope *meshpb.ReplicaMessage) {
 	case raftpb.MsgPreVoteResp:
 		if m.GetReject() {
 			g.learnRemoval(p.node, position{envelope.GetCommittedTerm(), envelope.GetCommittedIndex()})
+		} else if g.holdsVote(p, envelope) {
+			return
 		}
 		g.step(m)
 	case raftpb.MsgVoteResp:

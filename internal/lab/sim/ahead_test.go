@@ -55,7 +55,7 @@ func orphan(seed uint64) *orphaning {
 	})
 	o.net.After(orphanedAt, func() {
 		o.net.Node(leader).Crash()
-		o.net.After(time.Second, o.net.Node(leader).Start)
+		o.net.After(2*time.Second, o.net.Node(leader).Start)
 	})
 	return o
 }
@@ -88,6 +88,15 @@ func TestASilentWorkerThatRanFurthestGoesBackAloneAndHoldsUpNobody(t *testing.T)
 	})
 	if mustKeepPromises(t, o.world); len(o.wentBack) != 1 || o.leaderless > 50*time.Millisecond {
 		t.Errorf("%v went back, and the election took %v", o.wentBack, o.leaderless)
+	}
+}
+
+func TestANewLeaderWaitsOutAStallOfAllWorkers(t *testing.T) {
+	t.Parallel()
+	o := orphan(1)
+	o.dropFences(func(model.NodeID) bool { return o.net.Now() < orphanedAt+800*time.Millisecond })
+	if mustKeepPromises(t, o.world); len(o.wentBack) > 0 {
+		t.Errorf("%v went back", o.wentBack)
 	}
 }
 

@@ -67,7 +67,7 @@ A leader's word can also outlive its disk, which the [review](review.md#the-shor
 What we did not foresee was a leader that is wiped while its word is still on the way. A follower could then commit an entry that the next
 leader never had. No seed found that, and a [close reading](review.md) did. A follower now believes only the leader's latest run.
 
-With five replicas a follower and the leader are no majority, and the leader feeds the first copy.
+With five replicas a follower and the leader are no majority. Since all copies [run ahead](fence.md), only the control lane commits early.
 
 `corvane` ×10 on 46 virtual machines, 24 s, one run each, unchecked but for the first:
 

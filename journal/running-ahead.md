@@ -1,6 +1,6 @@
 # Running ahead of the commit
 
-This was removed with [the gate](gate.md), which needs two copies to answer, and so two that run ahead.
+Here one copy ran ahead. [The gate](gate.md) needs two to answer, so now all do, behind [a fence](fence.md).
 
 ## The problem
 

@@ -23,8 +23,8 @@ const (
 	// Votes wait for fenceWait only if two workers of one shard are silent. That shard
 	// stands still until they are back, and for much longer if they must then load checkpoints.
 	fenceWait = time.Second
-	// A replica that knows of no silent worker waits strangersWithin for others to show themselves.
-	strangersWithin = 100 * time.Millisecond
+	// They wait shortFenceWait if a shard lacks two promises for another reason: a copy is loading, or the replica has just started.
+	shortFenceWait = 100 * time.Millisecond
 	fenceAgain      = 30 * time.Millisecond
 	// A worker that serves the lane asks each replica who leads several times in workerMemory.
 	workerMemory = 5 * time.Second
@@ -79,8 +79,8 @@ func (g *Group) standing() bool {
 
 func (g *Group) fenceEnds() time.Duration {
 	f := &g.fencing
-	if len(f.promises) >= len(f.workers) {
-		return f.heldSince + strangersWithin
+	if len(f.promises)+1 >= len(f.workers) {
+		return f.heldSince + shortFenceWait
 	}
 	return f.heldSince + fenceWait
 }

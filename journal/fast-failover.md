@@ -22,8 +22,8 @@ The grace still grows with the lateness of timers, and to 150 ms for 5 s after a
 
 | Simulated, from the fault to a leader that serves | Before | After |
 |---|---|---|
-| Killed | 82 ms | 5 ms |
-| Power loss, or 200 ms added to its sends | 82 ms | 46 ms |
+| Killed | 82 ms | 4 ms |
+| Power loss, or 200 ms added to its sends | 82 ms | 44 ms |
 
 Five replicas now exchange 8.8 frames for each entry, of which the entries and their answers are 8.
 

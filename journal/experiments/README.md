@@ -26,6 +26,7 @@ check out the commit beside one, and then `git apply` it.
 | [forks-by-recovery.patch](forks-by-recovery.patch) | Ordering an archive's forks by their recoveries' numbers. Run `buf generate` after it. | `3275a4b3` | [its bug](../bugs/a-repeated-recovery-ends-the-archive.md) |
 | [recall-outside-the-heap.patch](recall-outside-the-heap.patch) | Reading a spilled part back through memory that is returned at once | `3e946525` | [its bug](../bugs/a-worker-ran-out-of-address-space.md) |
 | [leeway-after-a-pause.patch](leeway-after-a-pause.patch) | Following fresh clock samples at once after a leader has started from old ones | The commit that added it | [its bug](../bugs/logical-time-lags-after-a-paused-start.md) |
+| [committed-entries-only.patch](committed-entries-only.patch) | Feeding copies only what is committed | `6a80dbba` | [fence](../fence.md) |
 | [notice-for-every-booking.patch](notice-for-every-booking.patch) | Giving every new movable window 260 ms of notice | `34d71784` | [its bug](../bugs/the-benchmark-misses-a-lost-window.md) |
 
 Forwarding a first copy's crossings through its own leader ([running-ahead](../running-ahead.md#forwarding-lost)) is commit `af6eb57` itself.

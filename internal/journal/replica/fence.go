@@ -25,7 +25,7 @@ const (
 	fenceWait = time.Second
 	// They wait shortFenceWait if a shard lacks two promises for another reason: a copy is loading, or the replica has just started.
 	shortFenceWait = 100 * time.Millisecond
-	fenceAgain      = 30 * time.Millisecond
+	fenceAgain     = 30 * time.Millisecond
 	// A worker that serves the lane asks each replica who leads several times in workerMemory.
 	workerMemory = 5 * time.Second
 )

@@ -70,4 +70,5 @@ The jobs take 1.26 and 1.34 s, beside 1.19 and 1.22 with `movable=True`, and 1.2
 | 2,000 | 1.07 ms | 2.1 ms |
 | 100,000 | 0.78 ms | 2.4 ms |
 
+A second run on two cores, with express requests, had medians of 0.88, 1.52 and 0.98 ms, and p99s of 1.8, 13.1 and 4.1 ms. We did not trace that tail.
 Counting what is ahead of a new request was 37 of its 42 µs, so only a part's first 16 waiting requests log that.

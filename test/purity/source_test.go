@@ -77,7 +77,7 @@ type inspector struct {
 func inspect(p *packages.Package) []finding {
 	in := &inspector{Package: p}
 	for _, name := range slices.Concat(p.IgnoredFiles, p.OtherFiles) {
-		if !strings.HasSuffix(name, "_test.go") {
+		if !strings.HasSuffix(name, "_test.go") && !isHint(p, name) {
 			in.findings = append(in.findings, finding{token.Position{Filename: name, Line: 1}, "code for only some platforms"})
 		}
 	}
@@ -97,6 +97,12 @@ func inspect(p *packages.Package) []finding {
 		}
 	}
 	return in.findings
+}
+
+// isHint reports whether a file holds the instruction that asks for memory in advance, which has no result.
+func isHint(p *packages.Package, file string) bool {
+	return strings.HasSuffix(p.PkgPath, "/core/prefetch") &&
+		slices.Contains([]string{"hint.go", "hint_other.go", "hint_amd64.s", "hint_arm64.s"}, filepath.Base(file))
 }
 
 func (in *inspector) report(node ast.Node, what string) {

@@ -44,7 +44,6 @@ type Env struct {
 	messages []*message
 	rares    []*rareEffect
 	blocks   [][]byte
-	warmed   uint64 // keeps the compiler from dropping reads that only fill the cache
 }
 
 const (
@@ -167,6 +166,7 @@ func (c *Cell) Apply(in *model.Input) {
 		c.decide(in)
 	} else if in.Kind != model.KindResults || !c.live || !c.agents.strange(model.SourceNode(in.Source)) {
 		c.input = *in
+		c.warmInput()
 	}
 }
 

@@ -89,13 +89,15 @@ func (k *codec) values(fields ...*vm.Value) {
 	}
 }
 
-func (k *codec) thread(field **vm.Thread) {
-	if k.loading() {
-		*field = k.decoder.Thread()
-	} else {
-		k.encoder.Thread(*field)
+func (k *codec) thread(field *vm.Thread) {
+	if !k.loading() {
+		k.encoder.Thread(field)
+		return
 	}
-	k.require(*field != nil)
+	thread := k.decoder.Thread()
+	if k.require(thread != nil); thread != nil {
+		thread.MoveTo(field)
+	}
 }
 
 func (k *codec) payload(field **reprisev1.Payload) {

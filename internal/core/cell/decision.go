@@ -114,7 +114,9 @@ func (c *Cell) start(s *journalpb.Start) {
 		return
 	}
 	pid := c.mainPID()
-	c.admit(&process{pid: pid, parent: pid, name: "main", thread: c.m.StartTopLevel(c.seedOf(pid))})
+	main := &process{pid: pid, parent: pid, name: "main"}
+	c.m.StartTopLevel(c.seedOf(pid)).MoveTo(&main.thread)
+	c.admit(main)
 }
 
 func clampLanes(lanes uint32) int { return int(max(1, min(lanes, model.MaxLanes))) }

@@ -98,9 +98,6 @@ func (c *Cell) intend(e effect) error {
 // commit ends the step, and does what it asked for, in order.
 func (c *Cell) commit() {
 	p := c.step.process
-	if len(c.step.effects) > 1 {
-		c.warmReceivers()
-	}
 	for i := range c.step.effects {
 		before := c.overhead
 		switch e := &c.step.effects[i]; e.kind {

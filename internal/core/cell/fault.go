@@ -142,7 +142,7 @@ func (c *Cell) rewind(p *process) error {
 		return err
 	}
 	call, _ := fresh.AsSlice()
-	return c.m.Restart(p.thread, call[0], call[1:]...)
+	return c.m.Restart(&p.thread, call[0], call[1:]...)
 }
 
 func (c *Cell) dispossess(victims []*process, reason reprisev1.Reason) {

@@ -157,9 +157,9 @@ func (c *Cell) terminate(p *process, e *ending) {
 func (c *Cell) runAtExit(p *process, e *ending) {
 	before := c.spent()
 	c.step.process = p
-	err := c.m.Restart(p.thread, p.atExit)
+	err := c.m.Restart(&p.thread, p.atExit)
 	if err == nil {
-		switch result := c.m.Run(p.thread, maxExitFuel); result.Status {
+		switch result := c.m.Run(&p.thread, maxExitFuel); result.Status {
 		case vm.Failed:
 			err = result.Err
 		case vm.Paused:

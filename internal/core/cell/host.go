@@ -154,7 +154,10 @@ func (c *Cell) prepare(p *process, call []vm.Value) error {
 		return err
 	}
 	call, _ = own.AsSlice()
-	p.thread, err = c.m.Start(c.seedOf(p.pid), call[0], call[1:]...)
+	thread, err := c.m.Start(c.seedOf(p.pid), call[0], call[1:]...)
+	if err == nil {
+		thread.MoveTo(&p.thread)
+	}
 	return err
 }
 
@@ -211,6 +214,7 @@ func hostSleep(c *Cell, a *arguments) (vm.Value, error) {
 
 func hostSend(c *Cell, a *arguments) (vm.Value, error) {
 	pid := uint64(a.int("pid", a.at(0)))
+	c.warmProcess(pid)
 	tag, key, origin := a.label("tag", 2), a.label("key", 3), a.label("origin", 4)
 	if a.err != nil {
 		return vm.None, a.err

@@ -86,7 +86,7 @@ func (c *Cell) Inspect() *View {
 
 func (p *process) view(machine *vm.Machine) ProcessView {
 	view := ProcessView{
-		PID: p.pid, Name: p.name, Domain: p.domain, Supervisor: p.supervisor, State: "runnable", Until: p.at, Stack: machine.Stack(p.thread),
+		PID: p.pid, Name: p.name, Domain: p.domain, Supervisor: p.supervisor, State: "runnable", Until: p.at, Stack: machine.Stack(&p.thread),
 	}
 	switch p.state {
 	case stateWaiting:

@@ -295,6 +295,7 @@ func (c *Cell) decode(content []byte, format encoding) (value vm.Value, size int
 
 // arrive posts a message from outside the cell, unless it is refused for a reason.
 func (c *Cell) arrive(pid uint64, m *message, content []byte, format encoding, refusal reprisev1.Reason) {
+	c.warmProcess(pid)
 	before, unasked := c.spent(), m.unasked()
 	if refusal == noReason {
 		refusal = c.fill(m, content, format)

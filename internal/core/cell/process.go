@@ -42,10 +42,9 @@ const anyKind reprisev1.MessageKind = -1
 
 type process struct {
 	pid    uint64
-	thread *vm.Thread
 	state  processState
 	wait   waitKind
-	warm   bool // see warmReady
+	warm   bool // see warmStep
 	filter reprisev1.MessageKind
 	// awaited is the reservation, call ticket or command that it waits for. In a recv, it counts the messages that were passed over.
 	awaited uint64
@@ -57,7 +56,9 @@ type process struct {
 	answer    vm.Value
 	nextReady *process
 	cause     *Cause
+	thread    vm.Thread
 
+	// A delivery needs none of the rest.
 	domain     reprisev1.Domain
 	name       string
 	parent     uint64
@@ -67,12 +68,9 @@ type process struct {
 	atExit     vm.Value
 }
 
-// touch reads both of the cache lines that a delivery needs.
-func (p *process) touch() uint64 { return p.pid + uint64(p.answer.Kind()) }
-
 func (p *process) count(census *vm.Census) {
 	census.Bytes(processBytes + int64(len(p.name)))
-	census.Thread(p.thread)
+	census.Thread(&p.thread)
 	census.Value(p.answer)
 	census.Value(p.recipe)
 	census.Value(p.atExit)
@@ -119,6 +117,7 @@ func (c *Cell) makeReady(p *process) {
 	if p.state != stateReady {
 		p.state = stateReady
 		c.ready.push(p)
+		p.thread.WarmRegisters()
 	}
 }
 

@@ -26,19 +26,16 @@ func (c *Cell) runnable() bool { return c.step.process != nil || c.ready.head !=
 func (c *Cell) advance(slice int64) {
 	p := c.step.process
 	if p == nil {
-		if !c.ready.head.warm {
-			c.warmReady()
-		}
 		p = c.ready.pop()
-		p.warm = false
 		c.wake(p)
+		c.warmStep(p)
 		if c.throttled() {
 			return
 		}
 	}
 	c.cause, c.m.Postmortem = c.step.cause, c.env.Observer != nil
 	stream := p.thread.Stream()
-	result := c.m.Run(p.thread, min(slice, c.fuelLimit()-c.spent(), MaxStepFuel-c.step.fuel))
+	result := c.m.Run(&p.thread, min(slice, c.fuelLimit()-c.spent(), MaxStepFuel-c.step.fuel))
 	if c.step.fuel += result.Fuel; p.thread.Stream() != stream {
 		c.noteDraw(p)
 	}
@@ -55,32 +52,8 @@ func (c *Cell) advance(slice int64) {
 		c.fail(p, c.endlessStep(p))
 	case result.Status == vm.Blocked:
 		p.wait = waitNothing
-		c.m.Resume(p.thread, vm.None)
+		c.m.Resume(&p.thread, vm.None)
 	}
-}
-
-// warmReady brings the next few processes into the cache together.
-func (c *Cell) warmReady() {
-	var threads [16]*vm.Thread
-	n := 0
-	for p := c.ready.head; p != nil && n < len(threads); p = p.nextReady {
-		threads[n], p.warm = p.thread, true
-		n++
-	}
-	c.m.Warm(threads[:n])
-}
-
-// warmReceivers does the same for those that a step has sent to.
-func (c *Cell) warmReceivers() {
-	var sum uint64
-	for i := range min(len(c.step.effects), keptEffects) {
-		if e := &c.step.effects[i]; e.kind == effectSend {
-			if p := c.processes.get(e.target); p != nil {
-				sum += p.touch()
-			}
-		}
-	}
-	c.env.warmed = sum
 }
 
 func (c *Cell) endlessStep(p *process) *vm.Error {
@@ -106,15 +79,15 @@ func (c *Cell) wake(p *process) {
 			c.noteTaker(m.origin, p)
 		}
 		if p.wait == waitMessage {
-			c.resumeWithMessage(p.thread, m)
+			c.resumeWithMessage(&p.thread, m)
 		} else if p.wait == waitOutcome && c.showsSettings() {
-			c.m.Resume(p.thread, c.ranValue(m))
+			c.m.Resume(&p.thread, c.ranValue(m))
 		} else {
-			c.m.Resume(p.thread, c.outcomeValue(m.reason, m.value, m.noisy))
+			c.m.Resume(&p.thread, c.outcomeValue(m.reason, m.value, m.noisy))
 		}
 		c.recycle(m)
 	} else if p.wait != waitNothing {
-		c.m.Resume(p.thread, p.answer)
+		c.m.Resume(&p.thread, p.answer)
 	}
 	p.state, p.wait, p.awaited, p.handed, p.answer, p.cause = stateRunning, waitNothing, 0, nil, vm.Value{}, nil
 	c.step.process, c.step.cause = p, c.cause
@@ -174,5 +147,5 @@ func (c *Cell) startMain(p *process) error {
 		return err
 	}
 	c.argsJSON = ""
-	return c.m.Restart(p.thread, cmp.Or(c.m.Global("main"), vm.None), args)
+	return c.m.Restart(&p.thread, cmp.Or(c.m.Global("main"), vm.None), args)
 }

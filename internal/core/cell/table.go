@@ -29,6 +29,14 @@ func (t *table[T]) search(id uint64) (int, bool) {
 	return slices.BinarySearchFunc(t.rows, id, func(r row[T], id uint64) int { return cmp.Compare(r.id, id) })
 }
 
+// guess returns the object with that id if no row before it has been dropped, and otherwise any or nil.
+func (t *table[T]) guess(id uint64) *T {
+	if len(t.rows) == 0 || id-t.rows[0].id >= uint64(len(t.rows)) {
+		return nil
+	}
+	return t.rows[id-t.rows[0].id].value
+}
+
 // get returns nil if the id is not in the table.
 func (t *table[T]) get(id uint64) *T {
 	if i, found := t.search(id); found {

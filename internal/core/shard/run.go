@@ -92,6 +92,9 @@ func (s *Set) busy() bool { return s.waiting() || s.canSave() }
 
 func (s *Set) runTurn(sl *slot, limit int64) {
 	s.turn, sl.queued, sl.chargedAt = sl, false, s.fuel
+	if sl.inputs.len() > 0 {
+		sl.cell.Warm()
+	}
 	sl.cell.Use(s.env)
 	if sl.weighDue && sl.saver == nil && sl.image == nil {
 		s.governed.weigh(sl)

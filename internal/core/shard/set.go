@@ -7,6 +7,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/prefetch"
 )
 
 // Sink takes what a Set produces. Its methods are called from within Run. They
@@ -111,6 +112,10 @@ func (s *Set) queueInput(next pending) *slot {
 	sl := s.byID[next.input.Cell]
 	if sl == nil {
 		sl = s.add(cell.New(next.input.Cell, s.env))
+	}
+	prefetch.Object(sl)
+	if !sl.queued {
+		prefetch.Object(sl.cell)
 	}
 	if next.input.Kind == model.KindDecision {
 		sl.decided = true

@@ -24,7 +24,7 @@ type Thread struct {
 	peak   int32 // the longest that stack has been: the memory paid for
 	status Status
 	top    bool // it runs the top level
-	// first holds frames while it can, which spares a cache miss. It fills the second of two aligned cache lines.
+	// first holds frames while it can, which spares a cache miss.
 	first [4]frame
 }
 
@@ -35,6 +35,14 @@ type frame struct {
 }
 
 func (t *Thread) last() *frame { return &t.frames[len(t.frames)-1] }
+
+// MoveTo moves a thread that is not running, so that a host can keep it within a record of its own. Nothing may use t afterwards.
+func (t *Thread) MoveTo(to *Thread) {
+	*to = *t
+	if len(t.frames) <= len(to.first) {
+		to.frames = append(to.first[:0], t.frames...)
+	}
+}
 
 // Status returns the state of t.
 func (t *Thread) Status() Status { return t.status }
@@ -158,23 +166,4 @@ func (m *Machine) Run(t *Thread, fuel int64) (result Result) {
 		result.Value = m.interpret(t, start+min(fuel, 1<<60))
 	}
 	return result
-}
-
-// warmRegisters is the most that Warm looks at in one thread.
-const warmRegisters = 64
-
-// Warm reads the start of what the threads will use when they next run, and changes nothing. Running them
-// would wait for one cache miss after another. Here the threads, and then their registers, each take one wait for all.
-func (m *Machine) Warm(threads []*Thread) {
-	var sum uint64
-	for _, t := range threads {
-		sum += uint64(t.status) + uint64(t.first[0].pc)
-	}
-	for _, t := range threads {
-		regs := t.stack[max(0, len(t.stack)-warmRegisters):]
-		for i := len(regs) - 1; i >= 0; i -= 4 {
-			sum += regs[i].n
-		}
-	}
-	m.warmed = sum
 }

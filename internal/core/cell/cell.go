@@ -21,8 +21,8 @@ type Sink interface {
 	Output(out *meshpb.Output)
 }
 
-// Env is what the cells of one goroutine share.
-type Env struct {
+// Surroundings are what the owner of some cells provides for them.
+type Surroundings struct {
 	Programs *Programs
 	Sink     Sink
 	// Observer and Follower may be nil.
@@ -34,6 +34,11 @@ type Env struct {
 	Long func(fuel int64)
 	// Paces has a cell hand over a command only when its agent can soon use it, and again as that changes. The caller must then poll AppendFlights.
 	Paces bool
+}
+
+// Env is what the cells of one goroutine share.
+type Env struct {
+	Surroundings
 
 	// Scratch space, which spares each of many idle cells its own.
 	machines vm.Scratch

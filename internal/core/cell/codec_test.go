@@ -13,7 +13,7 @@ func TestSavingAStateOutOfBoundsSaysSoAndChangesNothing(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := New(model.CellOf(1, 0, 1), &Env{Programs: new(Programs)})
+	c := New(model.CellOf(1, 0, 1), &Env{Surroundings: Surroundings{Programs: new(Programs)}})
 	c.Begin(1, 1, rules.Latest())
 	c.start(&journalpb.Start{Program: program})
 	for _, overhead := range []int64{0, -1} {

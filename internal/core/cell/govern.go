@@ -40,8 +40,11 @@ func (c *Cell) long(fuel int64) {
 	}
 }
 
-// Tidy drops what the last calls left in the scratch space, which no cell's Footprint would show.
-func (e *Env) Tidy() { e.machines.Forget() }
+// Vacate drops all that refers to cells or to their owner, so that others can have the Env. Each cell must Use one before it goes on.
+func (e *Env) Vacate() {
+	e.machines.Forget()
+	e.Surroundings, e.crossing.Body = Surroundings{}, nil
+}
 
 // TakeBlocks moves the spare buffers for records, which are of use only where epochs begin and end.
 func (e *Env) TakeBlocks(from *Env) { e.blocks, from.blocks = from.blocks, nil }

@@ -16,7 +16,7 @@ func TestAMessagesSizeDoesNotDependOnGarbage(t *testing.T) {
 		t.Fatal(err)
 	}
 	sizeWith := func(untilCensus int64) int64 {
-		c := New(model.CellOf(1, 0, 1), &Env{Programs: new(Programs)})
+		c := New(model.CellOf(1, 0, 1), &Env{Surroundings: Surroundings{Programs: new(Programs)}})
 		c.Begin(1, 1, rules.Latest())
 		c.start(&journalpb.Start{Program: program})
 		if err := c.m.Alloc(DefaultMemoryMiB<<20 - c.m.Memory() - untilCensus); err != nil {

@@ -45,7 +45,7 @@ func (c *Cell) Shelve(file stored.File) (err error) {
 	}
 	kept := &shelf{state: file, wake: c.Wake(), waits: slices.Collect(c.Waits(math.MaxInt64)), calls: c.bookingCalls()}
 	c.job = job{live: true, program: c.program, listeners: c.listeners, shelf: kept}
-	c.env.Tidy()
+	c.env.machines.Forget()
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/stored"
 )
@@ -16,7 +17,8 @@ type Governor interface {
 	Open(id model.CellID) Account
 	// Start runs a task on a stack of its own until it ends or calls pause. After
 	// a pause, resume carries on in the same way. Only one stack runs at a time.
-	Start(task func(pause func())) (resume func())
+	// The Env is the task's until it ends. Other Sets may have used it before, which keeps it in the processor's cache.
+	Start(task func(env *cell.Env, pause func())) (resume func())
 	// Away does an errand, on another thread if it can.
 	Away(Errand)
 	// Keep returns the most bytes that are worth keeping of the checkpoint of an epoch.
@@ -59,7 +61,8 @@ const (
 type Governed struct {
 	*Set
 	governor        Governor
-	departing       []*slot // they leave for another thread when Run ends
+	home            *cell.Env // the Set's own
+	departing       []*slot   // they leave for another thread when Run ends
 	held, throttled []*slot
 	computers       []*slot // for Loads
 }
@@ -67,7 +70,7 @@ type Governed struct {
 // Govern makes the Set suspend long operations and keep to the Governor's
 // limits. Call it before the first Run, and call Close in the end.
 func (s *Set) Govern(governor Governor) *Governed {
-	g := &Governed{Set: s, governor: governor}
+	g := &Governed{Set: s, governor: governor, home: s.env}
 	s.governed = g
 	for _, sl := range s.slots {
 		if sl.image == nil && g.accountOf(sl).Scarce(0) {

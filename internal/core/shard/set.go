@@ -46,8 +46,9 @@ type Set struct {
 
 // New returns an empty Set.
 func New(programs *cell.Programs, sink Sink) *Set {
+	env := &cell.Env{Surroundings: cell.Surroundings{Programs: programs, Sink: sink}}
 	return &Set{
-		sink: sink, table: table{byID: map[model.CellID]*slot{}}, thread: thread{env: &cell.Env{Programs: programs, Sink: sink}},
+		sink: sink, table: table{byID: map[model.CellID]*slot{}}, thread: thread{env: env},
 		kept: keptPrograms{programs: programs, bytecode: map[string]string{}}, bodies: bodies{},
 	}
 }
@@ -114,9 +115,6 @@ func (s *Set) queueInput(next pending) *slot {
 		sl = s.add(cell.New(next.input.Cell, s.env))
 	}
 	prefetch.Object(sl)
-	if !sl.queued {
-		prefetch.Object(sl.cell)
-	}
 	if next.input.Kind == model.KindDecision {
 		sl.decided = true
 	} else {
@@ -124,6 +122,9 @@ func (s *Set) queueInput(next pending) *slot {
 	}
 	sl.inputs.push(next)
 	s.backlog += next.size()
+	if !sl.queued {
+		prefetch.Object(sl.cell)
+	}
 	s.rouse(sl)
 	return sl
 }

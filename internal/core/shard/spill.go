@@ -77,7 +77,7 @@ func (g *Governed) spill(sl *slot) (left bool) {
 	if g.weigh(sl); !sl.leaving() {
 		return false
 	}
-	c, env, size := sl.cell, &cell.Env{Programs: g.env.Programs}, sl.weight
+	c, env, size := sl.cell, g.errandsEnv(), sl.weight
 	var saved *image
 	sl.away = true
 	g.governor.Away(Errand{Fuel: size, Rank: Short, Work: func() {
@@ -100,6 +100,11 @@ func (g *Governed) spill(sl *slot) (left bool) {
 		}
 	}})
 	return true
+}
+
+// errandsEnv returns an Env in which a cell can be saved or loaded on another thread.
+func (g *Governed) errandsEnv() *cell.Env {
+	return &cell.Env{Surroundings: cell.Surroundings{Programs: g.env.Programs}}
 }
 
 // write returns nil if the disk fails.
@@ -130,7 +135,7 @@ func (g *Governed) recall(sl *slot) {
 		g.hold(sl)
 		return
 	}
-	id, saved, env := sl.id, sl.image, &cell.Env{Programs: g.env.Programs}
+	id, saved, env := sl.id, sl.image, g.errandsEnv()
 	var c *cell.Cell
 	var err error
 	sl.away = true

@@ -4,11 +4,11 @@ import "github.com/reprise-grid/reprise/internal/core/cell"
 
 // thread is what a Set is doing at this moment. A cell that is suspended takes its part along.
 type thread struct {
-	env, spareEnv *cell.Env
-	stack         *stack // the one that is running
-	turn          *slot  // the cell whose turn it is
-	running       *slot  // the same, while it may be suspended by Yield
-	weighing      bool
+	env      *cell.Env // that of the running stack, or between runs, the Set's own
+	stack    *stack    // the one that is running
+	turn     *slot     // the cell whose turn it is
+	running  *slot     // the same, while it may be suspended by Yield
+	weighing bool
 	// closed has suspended cells unwind.
 	closed bool
 }
@@ -40,23 +40,33 @@ type stack struct {
 // runOnStack takes turns on a stack that can be left to a cell in mid-operation.
 func (g *Governed) runOnStack(fuel int64) {
 	st := new(stack)
-	resume := g.governor.Start(func(pause func()) {
-		st.pause, g.stack = pause, st
+	resume := g.governor.Start(func(env *cell.Env, pause func()) {
+		st.pause, env.Surroundings = pause, g.home.Surroundings
+		g.switchTo(st, env)
 		g.takeTurns(fuel)
+		g.switchTo(nil, g.home)
+		env.Vacate()
 	})
-	if g.stack = nil; st.owner != nil {
+	if st.owner != nil {
 		st.owner.resume = resume
 	}
-	g.env.Tidy()
 	g.sendAway()
+}
+
+// switchTo has the Set go on with another stack. It keeps its buffers for records, whose sizes count in the cells' footprints.
+func (g *Governed) switchTo(st *stack, env *cell.Env) {
+	if g.stack = st; env != g.env {
+		env.TakeBlocks(g.env)
+		g.env = env
+	}
 }
 
 // continueTurn gives a suspended cell a turn.
 func (g *Governed) continueTurn(sl *slot) {
 	sl.queued = false
-	own := g.stack
+	st, env := g.stack, g.env
 	sl.resume()
-	g.stack = own
+	g.switchTo(st, env)
 }
 
 // abandoned unwinds the stack of a cell that was suspended when its Set was closed.
@@ -104,10 +114,7 @@ type place struct {
 func (g *Governed) stepAside(sl *slot) place {
 	g.charge(sl, g.fuel-sl.chargedAt)
 	p := place{g.stack, g.env, g.running, g.weighing}
-	if g.env, g.spareEnv = g.spareEnv, nil; g.env == nil {
-		g.env = &cell.Env{Programs: p.env.Programs, Sink: g.sink, Observer: p.env.Observer, Yield: p.env.Yield, Long: p.env.Long, Paces: p.env.Paces}
-	}
-	g.env.TakeBlocks(p.env)
+	g.switchTo(nil, g.home)
 	p.stack.owner, g.turn, g.running, g.weighing = sl, nil, nil, false
 	return p
 }
@@ -117,11 +124,6 @@ func (g *Governed) stepBack(sl *slot, p place) {
 	if g.closed {
 		panic(abandoned{})
 	}
-	if g.spareEnv != nil {
-		*g.spareEnv = cell.Env{} // idle cells still point to it
-	}
-	g.env.Tidy()
-	p.env.TakeBlocks(g.env)
-	g.spareEnv, g.env, sl.chargedAt = g.env, p.env, g.fuel
-	g.stack, g.turn, g.running, g.weighing = p.stack, sl, p.running, p.weighing
+	g.switchTo(p.stack, p.env)
+	sl.chargedAt, g.turn, g.running, g.weighing = g.fuel, sl, p.running, p.weighing
 }

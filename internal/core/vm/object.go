@@ -87,7 +87,7 @@ func (v Value) constantIndex() (int, bool) {
 
 // header returns nil for a value that has no identity.
 func (v Value) header() *header {
-	if v.n&heapBit == 0 || v.isNumber() {
+	if v.isNumber() || v.n&heapBit == 0 { // in this order, no branch depends on a number's bits
 		return nil
 	}
 	return (*header)(v.p)

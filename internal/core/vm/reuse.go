@@ -124,12 +124,17 @@ func (m *Machine) ResumeWithStruct(t *Thread, shape *Shape, fields ...Value) {
 		r = recordValue(shape).record()
 	}
 	r.header, r.shape = soleBit, shape
+	elems := r.elems
 	for i, slot := range shape.slots {
-		v := fields[i].or(None)
-		if h := v.header(); h != nil && v.isArray() && !h.frozen() {
-			*h |= soleBit
+		v := fields[i]
+		switch {
+		case v.isInt():
+		case v.IsAbsent():
+			v = None
+		case v.isArray() && !v.header().frozen():
+			*v.header() |= soleBit
 		}
-		r.elems[slot].set(v)
+		elems[slot].set(v)
 	}
 	m.used += shape.structBytes()
 	m.fuel += fuelObject

@@ -70,11 +70,10 @@ func (m *Machine) copyGraph(v Value, thaw bool) Value {
 	return v
 }
 
+const changeableKinds uint32 = 1<<KindList | 1<<KindDict | 1<<KindSet | 1<<KindInts | 1<<KindFloats | 1<<KindWords
+
 // changeable reports whether a value is of a kind that a program can change, unless it is frozen.
-func (v Value) changeable() bool {
-	kind := v.Kind()
-	return kind == KindList || kind == KindDict || kind == KindSet || v.isArray()
-}
+func (v Value) changeable() bool { return changeableKinds>>v.Kind()&1 != 0 }
 
 func (m *Machine) copyObject(w walk, v Value, depth int, thaw bool) Value {
 	if v.immutable() && (!thaw || !v.changeable() && !v.Kind().hasElems()) {

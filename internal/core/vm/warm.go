@@ -25,10 +25,10 @@ func (t *Thread) WarmRegisters() {
 	}
 }
 
-// WarmObjects asks for what those registers refer to and can change. What is frozen is mostly shared, and so at hand.
+// WarmObjects asks for what those registers refer to and can change. Other objects are mostly shared, and so at hand.
 func (t *Thread) WarmObjects() {
 	for _, v := range t.latestRegisters() {
-		if !v.isNumber() && v.changeable() {
+		if !v.isInt() && v.n&heapBit != 0 && changeableKinds>>v.tag()&1 != 0 { // or it is a float that looks like one, which does no harm
 			prefetch.Bytes(v.p, warmObjectBytes)
 		}
 	}

@@ -13,6 +13,8 @@ const briefFuel = 16 << 20
 
 // errands runs the work of busy cells beside the shards, on whichever core is free.
 type errands struct {
+	envs idleEnvs // a cell takes one along
+
 	// post is Config.Post.
 	post        func(to actor.Addr, msg any)
 	brief, long places

@@ -38,6 +38,7 @@ type means struct {
 type governor struct {
 	pool  *budget.Pool
 	files *spill.Store
+	envs  *idleEnvs
 	// away and keep implement shard.Governor's.
 	away func(shard.Errand)
 	keep func(epoch model.Epoch) int
@@ -65,8 +66,6 @@ func (g *governor) Short() bool                             { return g.pool.Shor
 func (g *governor) Create(bytes int64) (stored.File, error) { return g.files.Create(bytes) }
 func (g *governor) Lost(id model.CellID, err error)         { g.lost = fmt.Errorf("%v: %w", id, err) }
 
-func (*governor) Start(task func(pause func())) (resume func()) { return startOnStack(task) }
-
 // shelve returns nil if the disk has no room.
 func (g *governor) shelve(data []byte) stored.Bytes {
 	file, err := g.files.CreateBrief(int64(len(data)))
@@ -82,7 +81,7 @@ func (g *governor) shelve(data []byte) stored.Bytes {
 // startGoverning must follow the making of the subscriber.
 func (c *shardCopy) startGoverning(m means) {
 	g := &c.governor
-	g.pool, g.files, c.errands = m.pool, m.files, m.errands
+	g.pool, g.files, g.envs, c.errands = m.pool, m.files, &m.errands.envs, m.errands
 	c.outbox = newOutbox(g)
 	g.keep = func(epoch model.Epoch) int { return c.subscriber.Keep(epoch, c.orders.uploader) }
 	g.away = func(e shard.Errand) {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"math"
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -61,7 +62,9 @@ func readHeap(began time.Time) heapState {
 type pacer struct {
 	// frugal gives no room for turnover.
 	frugal bool
-	last   heapState
+	// early, if set, returns the share of its headroom by which a cycle ends sooner.
+	early func() float64
+	last  heapState
 	// turnover is what would be allocated in collectEvery, at the rate of the last cycle.
 	turnover, goal uint64
 	// neededAt is when the goal was last not too high.
@@ -97,6 +100,9 @@ func (p *pacer) next(h heapState, extension uint64) (percent int, extend uint64)
 	// Setting it stops the world, so small changes are rounded away.
 	const step = 10
 	headroom := max(p.goal-min(p.goal, h.live), wanted/4)
+	if p.early != nil {
+		headroom -= uint64(float64(headroom) * p.early())
+	}
 	return int(max(1, min(100*headroom/max(h.live, 1), mostPercent)/step) * step), extend
 }
 
@@ -106,7 +112,12 @@ func PaceCollector(ctx context.Context) { pace(ctx, pacer{}) }
 // PaceNodesCollector is that for a node. Only a worker gets room for its turnover: a journal
 // node allocates most while it serves logs and replays, and one reader should not double its memory.
 func PaceNodesCollector(ctx context.Context, role model.Role) {
-	pace(ctx, pacer{frugal: role != model.Worker})
+	if role != model.Worker {
+		pace(ctx, pacer{frugal: true})
+		return
+	}
+	// The copies of a shard allocate alike, and a route waits whenever two of them collect together.
+	pace(ctx, pacer{early: func() float64 { return rand.Float64() / 4 }})
 }
 
 func pace(ctx context.Context, p pacer) {

@@ -69,4 +69,4 @@ It takes Raft as given, and leaves out the timeout, workers' restarts and change
 - A model of three real workers did not finish. Two suffice, since the property is about a pair.
 - We planted a bug that counted handed-back entries as a promise, and the model found nothing. It was right: the worker stops at the end of what it hands back.
 - A leader without a majority goes on feeding markers, so copies did not notice that their lane was down, and a queued command missed its window. Only committed markers now count.
-- The wait for silent workers was 100 ms at first. Two copies then went back in 4 of 900 simulated seeds, each during a partition. No promise was broken.
+- The wait for silent workers was 100 ms at first. Two copies then went back in 4 of 900 simulated seeds, each during a partition. Now they do in one, whose partition lasts 1.2 s. No result was wrong in any.

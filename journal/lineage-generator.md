@@ -29,6 +29,7 @@ The checker derives each lineage's last hash from its archived inputs.
 | The same 5,000, at c9b715ce | 0 | |
 | 10,000 from 620000000, at 09094ff7 | 1 | [A recovery cut a lane at a segment's end](bugs/a-lane-was-cut-at-a-segments-end.md) |
 | 10,000 from 730000000, at 3af02a59 | 1 | [A worker went back to a replaced lineage](bugs/a-worker-went-back-to-a-replaced-lineage.md) |
+| 10,000 from 2310008680, at 293f96b8 | 0 | |
 
 Its test plants three bugs: a recovery that keeps its parent's prefix, a lineage that inherits what it gave up, and one that forgets its grandparent. Two more were planted in the archive's code by hand, and each showed within 300 seeds.
 

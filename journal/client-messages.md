@@ -12,8 +12,7 @@ A session for each call would have needed no new address, but lanes remember ses
 ## Sending ahead
 
 The Go client kept one request in flight for each part, so a busy job's message waited out the one before. Now it never waits for an answer.
-Requests start 50 µs apart for each one under way, and a gateway holds one for up to 10 ms if it has overtaken another. A stream would have kept
-order for free, but cannot be hedged to another node a request at a time.
+Requests start 50 µs apart for each one under way, and a gateway holds one for up to 10 ms if it has overtaken another. A busy client's requests now share [a pipe](pipes.md), and are still hedged one by one.
 
 All the difficulty was in recovering from a gap:
 

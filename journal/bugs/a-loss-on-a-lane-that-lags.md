@@ -1,5 +1,7 @@
 # A stream was not told of a loss on a lane that lagged
 
+[A cursor](../replies.md) has since replaced the mechanism in which this bug lay. Its tests hold the same promise.
+
 **How it showed.** A `Replies` stream opened while its job's lane was behind, so its messages landed in epochs that were sealed before it opened. If their replies were lost with both copies,
 and the next copies started from a checkpoint between those epochs, the stream went on as if it had missed nothing.
 

@@ -1,5 +1,7 @@
 # A session's second stream missed replies in silence
 
+[A cursor](../replies.md) has since replaced the mechanism in which this bug lay. Its tests hold the same promise.
+
 **How it showed.** A session listened at several nodes, as the manual advises. The nodes that relayed both copies' replies restarted. Its older streams stayed open, and never had the replies of the next 0.3 s.
 
 **Found by.** A tester of the fix for replies that took effect on one copy's word, on the running system.

@@ -6,7 +6,7 @@ its leader, the wait passed 11 s, two sound workers were judged too slow, and st
 **Found by.** A tester, on the running system.
 
 **Cause.** Word of how far replies were delivered lived only in the memory of the relay beside the lane's leader. Without it, a new copy answers for its checkpoint's epoch, and reports no epoch past
-[that margin](../replies.md#when-every-holder-fails) until its notice of a loss has been held for 7.5 s. A checkpoint that was 8 to 15 s old had less than that left.
+[that margin](../replies.md) until its notice of a loss has been held for 7.5 s. A checkpoint that was 8 to 15 s old had less than that left.
 
 **Fix.** Copies report how far their replies are delivered, and the lane saves the least of its shards' epochs with its digests. A new copy gets it with its checkpoint, and takes it as it takes a relay's word.
 What a copy answers for is otherwise unchanged. The saved epoch trails the verified one by about 6 s at most, while a listener is deaf, which leaves a notice its time.

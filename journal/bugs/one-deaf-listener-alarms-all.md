@@ -1,5 +1,7 @@
 # One deaf listener alarmed all
 
+[A cursor](../replies.md) has since replaced the mechanism in which this bug lay. Its tests hold the same promise.
+
 **How it showed.** A listener had gone or heard nothing, so a reply to it waited for up to 6 s. If a checkpoint was taken meanwhile, and both of the shard's copies were then replaced,
 as in a quick rolling restart of the workers, every older `Replies` stream ended with word of a loss, and agents were told of one. They had missed nothing.
 

@@ -1,5 +1,7 @@
 # A stream passed replies that it had missed at a new journal node
 
+[A cursor](../replies.md) has since replaced the mechanism in which this bug lay. Its tests hold the same promise.
+
 **How it showed.** A journal node joins, and leads a lane before some gateway has reached its relay. That relay has no listener for the gateway's sessions, and lets go of their replies after 6 s.
 No open stream was told, and its `through_epoch` passed those replies, so its client would not look for them in the log.
 

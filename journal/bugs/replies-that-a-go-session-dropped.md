@@ -1,5 +1,7 @@
 # Replies that a Go session dropped
 
+[A cursor](../replies.md) has since replaced the mechanism in which this bug lay. Its tests hold the same promise.
+
 **How it showed.** A session with a slow callback missed up to a sixth of its replies across a restart of a node, with no error. So did one whose job had a part far behind.
 
 **Found by.** A tester of the second release.

@@ -1,5 +1,7 @@
 # Streams that ended after a power cut
 
+[A cursor](../replies.md) has since replaced the mechanism in which this bug lay. Its tests hold the same promise.
+
 **How it showed.** Two seconds after a restart of everything, every new `Replies` stream ended with word of a loss, though it had missed nothing.
 
 **Found by.** The outside checker, in [the promise check](../promise-check.md).

@@ -980,12 +980,14 @@ type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	Part  uint32                 `protobuf:"varint,2,opt,name=part,proto3" json:"part,omitempty"`
-	// Counts from 1 in its part. A reply may be pushed more than once.
+	// Counts from 1 in its part. A stream that goes on from a cursor may repeat a reply.
 	Number  uint64   `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	Epoch   uint64   `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Tag     int64    `protobuf:"varint,5,opt,name=tag,proto3" json:"tag,omitempty"`
 	Payload *Payload `protobuf:"bytes,6,opt,name=payload,proto3" json:"payload,omitempty"`
-	// Only on a stream: at least so many of the part's replies just before this one were to other addresses.
+	// It is always 0.
+	//
+	// Deprecated: Marked as deprecated in reprise/v1/api.proto.
 	OthersBefore  uint64 `protobuf:"varint,7,opt,name=others_before,json=othersBefore,proto3" json:"others_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1063,6 +1065,7 @@ func (x *Reply) GetPayload() *Payload {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in reprise/v1/api.proto.
 func (x *Reply) GetOthersBefore() uint64 {
 	if x != nil {
 		return x.OthersBefore
@@ -4392,15 +4395,15 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"Q\n" +
 	"\fSendResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
-	"\areplies\x18\x02 \x03(\v2\x11.reprise.v1.ReplyR\areplies\"\xc1\x01\n" +
+	"\areplies\x18\x02 \x03(\v2\x11.reprise.v1.ReplyR\areplies\"\xc5\x01\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03tag\x18\x05 \x01(\x03R\x03tag\x12-\n" +
-	"\apayload\x18\x06 \x01(\v2\x13.reprise.v1.PayloadR\apayload\x12#\n" +
-	"\rothers_before\x18\a \x01(\x04R\fothersBefore\"\x84\x02\n" +
+	"\apayload\x18\x06 \x01(\v2\x13.reprise.v1.PayloadR\apayload\x12'\n" +
+	"\rothers_before\x18\a \x01(\x04B\x02\x18\x01R\fothersBefore\"\x84\x02\n" +
 	"\x0eRepliesRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12'\n" +
 	"\rtell_withheld\x18\x02 \x01(\bB\x02\x18\x01R\ftellWithheld\x12\x12\n" +

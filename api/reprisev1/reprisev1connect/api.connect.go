@@ -163,7 +163,7 @@ type RepriseServiceClient interface {
 	Send(context.Context, *connect.Request[reprisev1.SendRequest]) (*connect.Response[reprisev1.SendResponse], error)
 	// Pushes the replies that a session hears: those of the jobs that it has written to or named, and of the services that those have called.
 	Replies(context.Context, *connect.Request[reprisev1.RepliesRequest]) (*connect.ServerStreamForClient[reprisev1.RepliesResponse], error)
-	// Reads the same replies from the logs, for a client whose streams have ended. Each part's come in order.
+	// Reads the same replies from the logs. Each part's come in order.
 	ReadReplies(context.Context, *connect.Request[reprisev1.ReadRepliesRequest]) (*connect.ServerStreamForClient[reprisev1.RepliesResponse], error)
 	// Lists verified records in their original order.
 	Logs(context.Context, *connect.Request[reprisev1.LogsRequest]) (*connect.ServerStreamForClient[reprisev1.LogsResponse], error)
@@ -779,7 +779,7 @@ type RepriseServiceHandler interface {
 	Send(context.Context, *connect.Request[reprisev1.SendRequest]) (*connect.Response[reprisev1.SendResponse], error)
 	// Pushes the replies that a session hears: those of the jobs that it has written to or named, and of the services that those have called.
 	Replies(context.Context, *connect.Request[reprisev1.RepliesRequest], *connect.ServerStream[reprisev1.RepliesResponse]) error
-	// Reads the same replies from the logs, for a client whose streams have ended. Each part's come in order.
+	// Reads the same replies from the logs. Each part's come in order.
 	ReadReplies(context.Context, *connect.Request[reprisev1.ReadRepliesRequest], *connect.ServerStream[reprisev1.RepliesResponse]) error
 	// Lists verified records in their original order.
 	Logs(context.Context, *connect.Request[reprisev1.LogsRequest], *connect.ServerStream[reprisev1.LogsResponse]) error

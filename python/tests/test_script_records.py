@@ -6,6 +6,7 @@ import subprocess
 import sys
 
 import pytest
+from cluster import ROOT
 
 import reprise
 
@@ -169,3 +170,13 @@ def test_only_a_rerun_runs_a_script_and_anothers_cannot_write_outside_its_folder
         assert "--no-sandbox" in cli("rerun", job.id, "--continue", status=1, REPRISE_CONFIG="reviewer.json").stderr
         assert not outside.exists()
         assert cli("rerun", evidence, "--no-sandbox").stdout == cli("rerun", job.id).stdout == "did\n" * 4
+
+
+def test_a_record_of_format_1_still_verifies_and_reruns(cli):
+    """Never make the file again. Its script crashed once, and used a module, an input, a pool, a step and the clock."""
+    folder = ROOT / "testdata" / "scripts"
+    evidence = reprise.Evidence(folder / "format1.evidence", key=(folder / "format1.pub").read_text().strip())
+    evidence.verify()
+    rerun = evidence.rerun()
+    assert (rerun.state, rerun.differs, rerun.commands_matched) == ("succeeded", None, 4)
+    assert rerun.output == (folder / "format1.txt").read_text()

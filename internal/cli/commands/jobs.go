@@ -183,7 +183,10 @@ func (p *printer) showOutcome(job *reprisev1.Job) error {
 	if job.Error != "" && p.json() {
 		message += ": " + job.Error
 	}
-	if record.ManifestOf(job.Spec) != nil {
+	if isScript := record.ManifestOf(job.Spec) != nil; isScript && strings.Contains(job.Error, "outcome_unknown") {
+		message += fmt.Sprintf("; an outage lost the outcome of a command that may have run. `reprise rerun %d --continue` runs its batch again "+
+			"and goes on, and `reprise run --retry-unknown` would have done so by itself", job.Id)
+	} else if isScript {
 		message += fmt.Sprintf("; `reprise why %d` shows where and after what", job.Id)
 	} else if len(job.Faults) > 0 {
 		message += fmt.Sprintf("; `reprise faults --job %d` shows what happened to each process", job.Id)

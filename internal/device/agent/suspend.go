@@ -20,9 +20,12 @@ func (a *Agent) suspendOrResume(now model.Time, w *window) {
 	}
 }
 
+// stoppedKey tells a suspension's timeout from a device's own, since the device may have finished the command. session.star reads it.
+const stoppedKey = 1
+
 // failSuspended ends the command that a suspension has abandoned, once the driver has told all that it produced before.
 func (a *Agent) failSuspended(w *window, through model.Time) {
 	if w != nil && w.suspended && w.running != nil && through >= w.suspendedAt {
-		reporter{a}.Answer(w.running, &Result{At: w.suspendedAt, Flags: model.FlagLast | model.FlagTimeout})
+		reporter{a}.Answer(w.running, &Result{At: w.suspendedAt, Flags: model.FlagLast | model.FlagTimeout, Key: stoppedKey})
 	}
 }

@@ -51,6 +51,9 @@ WINDOW_LOST = ("revoked", "window_ended", "window_missed", "outcome_unknown")
 # These say that another try may work.
 TRANSIENT = WINDOW_LOST + ("device_timeout", "mailbox_full")
 
+# A timeout with this key is not the device's own, so the command may have run.
+STOPPED_BY_AGENT = 1
+
 # A device that refuses a command as too long or too large ends its error with this, and a number.
 SHOTS_THAT_FIT = "shots that fit: "
 
@@ -292,8 +295,8 @@ def take_outcome(args, request, task, m, error, counts):
         return True
 
     flush_shots(request, task)  # each command that is to run again would otherwise keep some
-    if error == "outcome_unknown" and args.get("once"):  # it may have run
-        answer(request, task, error = error)
+    if args.get("once") and (error == "outcome_unknown" or (m.kind == "timeout" and m.key == STOPPED_BY_AGENT)):
+        answer(request, task, error = "outcome_unknown")
         return False
     if error == "limit" and request.value["stream"]:
         error = TOO_HEAVY

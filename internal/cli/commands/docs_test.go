@@ -18,7 +18,8 @@ var shownCommand = regexp.MustCompile("(?m)(?:^ *(?:\\$ |\\./)?|`)reprise ([a-z]
 // unknownWords returns the subcommands and flags that a page shows and reprise lacks.
 func unknownWords(page string) (unknown []string) {
 	for _, match := range shownCommand.FindAllStringSubmatch(page, -1) {
-		words := strings.Fields(match[1])
+		own, _, _ := strings.Cut(match[1], " -- ") // The rest is a script's.
+		words := strings.Fields(own)
 		command, rest, err := newRootCommand().Find(words)
 		if err != nil || !command.HasParent() {
 			unknown = append(unknown, words[0])

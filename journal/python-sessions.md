@@ -29,7 +29,7 @@ the doubtful request is repeated first.
 
 ## What failed: waiting out one's own window
 
-The first version booked a fresh window after a crash. A test on a named device then waited a full minute with the device
+Sessions now [take turns from the queue](the-queue-for-its-users.md), so this holds only for `client.book`. The first version booked a fresh window after a crash. A test on a named device then waited a full minute with the device
 idle. The calendar is blind to faults, so it still held the revoked window, and a claim for 60 s does not fit in the 59.9 s
 that were voided. A session now claims exactly the remainder, at a stated time, and asks again each time that is missed.
 A session that starts on a device that is down first books one millisecond, so that only that is lost. If the device

@@ -78,3 +78,10 @@ func TestGarbageLeavesRoomForALargeArray(t *testing.T) {
 		}
 	}
 }
+
+func TestACycleThatEndsEarlyLeavesTheGoalAlone(t *testing.T) {
+	p := pacer{early: func() float64 { return 0.25 }}
+	if percent, _ := p.next(heapState{live: 1000 * mib, scanned: 700 * mib}, 0); percent != 150 || p.goal != 3000*mib {
+		t.Errorf("the heap may grow by %d%%, with a goal of %d MiB", percent, p.goal/mib)
+	}
+}

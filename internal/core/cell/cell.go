@@ -49,10 +49,12 @@ type Env struct {
 	messages []*message
 	rares    []*rareEffect
 	blocks   [][]byte
+	bodies   [][]byte
 }
 
 const (
 	pooledMessages = 1024
+	pooledBodies   = 64
 	pooledBlocks   = 256
 	pooledBytes    = 256 << 10 // the largest buffer worth keeping
 	// ReusedBlockBytes is the longest block whose memory is used again after Close.

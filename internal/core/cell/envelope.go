@@ -21,9 +21,6 @@ type envelope struct {
 	content          []byte
 }
 
-// envelopeBytes is the most that an envelope takes besides its content.
-const envelopeBytes = 2 + 6*binary.MaxVarintLen64
-
 func (e *envelope) append(body []byte) []byte {
 	for _, v := range [...]uint64{
 		uint64(e.kind), uint64(e.reason), e.to, e.sender,

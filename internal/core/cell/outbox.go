@@ -41,7 +41,7 @@ func (c *Cell) mail(to model.CellID, e *envelope) {
 	i := slices.IndexFunc(c.parcels, func(p parcel) bool { return p.to == to })
 	if i < 0 {
 		i = len(c.parcels)
-		c.parcels = append(c.parcels, parcel{to: to, body: make([]byte, 0, len(e.content)+envelopeBytes)})
+		c.parcels = append(c.parcels, parcel{to: to, body: c.env.blankBody()})
 	}
 	p := &c.parcels[i]
 	before := len(p.body)
@@ -53,6 +53,23 @@ func (c *Cell) mail(to model.CellID, e *envelope) {
 	if len(p.body) >= maxCrossingBytes || len(c.parcels) > maxOpenCrossings {
 		c.flushParcels()
 	}
+}
+
+// blankBody returns a buffer in which a crossing can grow without an allocation for each envelope.
+func (e *Env) blankBody() (body []byte) {
+	if last := len(e.bodies) - 1; last >= 0 {
+		body, e.bodies[last], e.bodies = e.bodies[last], nil, e.bodies[:last]
+	}
+	return body
+}
+
+// finishBody returns a body that the sink may keep, and takes back a small buffer.
+func (e *Env) finishBody(body []byte) []byte {
+	if cap(body) > pooledDataBytes || len(e.bodies) == pooledBodies {
+		return body
+	}
+	e.bodies = append(e.bodies, body[:0])
+	return slices.Clone(body)
 }
 
 // tell adds a request to the next crossing to the grid.
@@ -73,7 +90,7 @@ func (c *Cell) flush() {
 func (c *Cell) flushParcels() {
 	for _, p := range c.parcels {
 		c.detail.Contents = p.causes
-		c.cross(p.to, p.body, false)
+		c.cross(p.to, c.env.finishBody(p.body), false)
 	}
 	clear(c.parcels)
 	c.parcels = c.parcels[:0]

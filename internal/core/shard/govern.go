@@ -62,6 +62,7 @@ type Governed struct {
 	*Set
 	governor        Governor
 	home            *cell.Env // the Set's own
+	spareStack      *stack    // one that no cell has taken
 	departing       []*slot   // they leave for another thread when Run ends
 	held, throttled []*slot
 	computers       []*slot // for Loads

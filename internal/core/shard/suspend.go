@@ -32,6 +32,8 @@ func (t *thread) endTurns() {
 
 // stack is one run of turns under Governor.Start.
 type stack struct {
+	task  func(env *cell.Env, pause func())
+	fuel  int64
 	pause func()
 	// owner is the cell that was suspended on it. The stack ends with that cell's turn.
 	owner *slot
@@ -39,18 +41,27 @@ type stack struct {
 
 // runOnStack takes turns on a stack that can be left to a cell in mid-operation.
 func (g *Governed) runOnStack(fuel int64) {
-	st := new(stack)
-	resume := g.governor.Start(func(env *cell.Env, pause func()) {
-		st.pause, env.Surroundings = pause, g.home.Surroundings
-		g.switchTo(st, env)
-		g.takeTurns(fuel)
-		g.switchTo(nil, g.home)
-		env.Vacate()
-	})
-	if st.owner != nil {
-		st.owner.resume = resume
+	if g.spareStack == nil {
+		g.spareStack = g.newStack()
+	}
+	st := g.spareStack
+	st.fuel = fuel
+	if resume := g.governor.Start(st.task); st.owner != nil {
+		st.owner.resume, g.spareStack = resume, nil
 	}
 	g.sendAway()
+}
+
+func (g *Governed) newStack() *stack {
+	st := new(stack)
+	st.task = func(env *cell.Env, pause func()) {
+		st.pause, env.Surroundings = pause, g.home.Surroundings
+		g.switchTo(st, env)
+		g.takeTurns(st.fuel)
+		g.switchTo(nil, g.home)
+		env.Vacate()
+	}
+	return st
 }
 
 // switchTo has the Set go on with another stack. It keeps its buffers for records, whose sizes count in the cells' footprints.

@@ -35,12 +35,3 @@ func (e *idleEnvs) put(env *cell.Env) {
 		*env = cell.Env{} // idle cells still point to it
 	}
 }
-
-// Start implements shard.Governor.
-func (g *governor) Start(task func(env *cell.Env, pause func())) (resume func()) {
-	return startOnStack(func(pause func()) {
-		env := g.envs.take()
-		task(env, pause)
-		g.envs.put(env)
-	})
-}

@@ -5,6 +5,8 @@ import (
 	"iter"
 	"runtime/debug"
 	"sync"
+
+	"github.com/reprise-grid/reprise/internal/core/cell"
 )
 
 // keptStacks is the most coroutines that wait for a task.
@@ -19,13 +21,17 @@ var idleStacks struct {
 
 // stack is a coroutine that runs one task after another.
 type stack struct {
-	task func(pause func())
-	next func() (ended, ok bool)
-	stop func()
+	task func(env *cell.Env, pause func())
+	envs *idleEnvs
+	// resume is carryOn, bound once.
+	resume func()
+	next   func() (ended, ok bool)
+	stop   func()
 }
 
 func newStack() *stack {
 	s := new(stack)
+	s.resume = s.carryOn
 	s.next, s.stop = iter.Pull(func(yield func(ended bool) bool) {
 		defer func() {
 			// The panic goes on in the caller, whose trace would not show where it began.
@@ -35,15 +41,17 @@ func newStack() *stack {
 		}()
 		pause := func() { yield(false) }
 		for more := true; more; more = yield(true) {
-			s.task(pause)
-			s.task = nil
+			env := s.envs.take()
+			s.task(env, pause)
+			s.envs.put(env)
+			s.task, s.envs = nil, nil
 		}
 	})
 	return s
 }
 
-// startOnStack implements shard.Governor's Start.
-func startOnStack(task func(pause func())) (resume func()) {
+// Start implements shard.Governor.
+func (g *governor) Start(task func(env *cell.Env, pause func())) (resume func()) {
 	var s *stack
 	idleStacks.Lock()
 	if last := len(idleStacks.list) - 1; last >= 0 {
@@ -53,12 +61,12 @@ func startOnStack(task func(pause func())) (resume func()) {
 	if s == nil {
 		s = newStack()
 	}
-	s.task = task
+	s.task, s.envs = task, g.envs
 	s.resume()
 	return s.resume
 }
 
-func (s *stack) resume() {
+func (s *stack) carryOn() {
 	if ended, _ := s.next(); !ended {
 		return
 	}

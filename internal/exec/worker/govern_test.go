@@ -137,6 +137,7 @@ func openBench(t testing.TB, memory int64, state stored.Bytes) *bench {
 	}
 	if memory > 0 {
 		b.governor = &governor{
+			envs: new(idleEnvs),
 			pool: budget.New(memory, nil), files: spill.New(tempDisk(t), 0, quiet), keep: func(model.Epoch) int { return b.keep },
 			away: func(e shard.Errand) { b.away = append(b.away, e) },
 		}

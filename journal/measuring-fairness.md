@@ -51,5 +51,5 @@ In the queue, every one starts within 65 s of a hog that queues, and within thre
 | A light user waited 11 minutes behind the hog. | Their colleague was heavy. Express requests came of that. |
 | A newcomer waited out the hog's second minute, on a real cluster. | An open booking did not count as use. |
 | Behind a hog that books and queues, the last light user started after 3 min 53 s. | A gap of 61 s served only one request for a whole minute. Gaps now have a minute to spare. |
-| The first containment test failed on day 21. | No fault had leaked. After use was halved, the live queue hid a request that had become express, and one loaded from a checkpoint served it. |
+| The first containment test failed on day 21. | [A halving of use hid a request](bugs/a-halving-hid-a-request.md). |
 | The queue seemed to idle 1.2% more. | The season had skipped an epoch that a cluster would seal. |

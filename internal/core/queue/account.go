@@ -151,7 +151,8 @@ func (q *Queue) Advance(now model.Time) {
 		}
 	}
 	for _, project := range q.projects.Values() {
-		if project.members.Len() == 0 {
+		// Its seats count express requests, which its members may just have gained.
+		if q.reorder(project); project.members.Len() == 0 {
 			q.projects.Delete(project.name)
 		}
 	}

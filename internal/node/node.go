@@ -165,6 +165,7 @@ func runWorker(ctx context.Context, o Options, credentials *pki.Credentials, mem
 	mesh.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
 		return worker.New(env, worker.Config{
 			Topology: members.Topology(), Disk: fs, TelemetryBytes: o.Cluster.TelemetryMiB << 20,
+			Threads:     runtime.GOMAXPROCS(0),
 			Cores:       busyCores(o.Cluster, runtime.NumCPU(), runtime.GOMAXPROCS(0)),
 			MemoryBytes: MemoryBudget(o.Cluster), Heap: new(processHeap), Post: mesh.Post,
 		})

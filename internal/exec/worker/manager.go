@@ -44,6 +44,8 @@ type Config struct {
 	Heap        budget.Heap
 	// Cores is how many busy cells may run at once, beside the shards' own threads; 0 means 1.
 	Cores int
+	// Threads is how many goroutines may run at once; 0 means as many as Cores.
+	Threads int
 	// Post sends a message from any goroutine. If it is nil, cells never leave their shard's thread.
 	Post func(to actor.Addr, msg any)
 }
@@ -57,6 +59,8 @@ type Manager struct {
 	means     means
 	overload  overload
 	holdings  holdings
+	// millicores is what its lanes share. They spread once they use half, which must be before busy cells are slowed.
+	millicores int
 
 	lanes []*servedLane
 	// closing holds the ports of dismissed copies until they have given back their memory.
@@ -112,11 +116,12 @@ type CountCopies struct{}
 func New(env actor.Env, cfg Config) *Manager {
 	env.Send(env.Self(), helloTick{})
 	m := &Manager{
-		env:       env,
-		producer:  producer.New(env, cfg.Topology),
-		programs:  new(cell.Programs),
-		telemetry: cache.Start(env, cfg.Disk, cfg.TelemetryBytes),
-		overload:  overload{planner: shares.New(max(1, cfg.Cores))},
+		env:        env,
+		producer:   producer.New(env, cfg.Topology),
+		programs:   new(cell.Programs),
+		millicores: min(1000*max(1, cfg.Threads, cfg.Cores), 1500*max(1, cfg.Cores)),
+		telemetry:  cache.Start(env, cfg.Disk, cfg.TelemetryBytes),
+		overload:   overload{planner: shares.New(max(1, cfg.Cores))},
 		means: means{
 			pool: budget.New(cmp.Or(cfg.MemoryBytes, math.MaxInt64), cfg.Heap), errands: newErrands(cfg.Post, max(1, cfg.Cores)),
 			files: spill.New(cfg.Disk, min(cfg.MemoryBytes, diskReserve), env.Log()),
@@ -251,7 +256,7 @@ func (m *Manager) tick() {
 
 func (m *Manager) hello(lane *servedLane) {
 	hello := &meshpb.Hello{Leaving: lane.leaving, RoomBytes: uint64(m.roomFor(lane)), Unanswered: int64(m.env.Uptime() - lane.answeredAt)}
-	hello.Millicores = uint32(1000 * m.overload.planner.Cores() / len(m.lanes))
+	hello.Millicores = uint32(m.millicores / len(m.lanes))
 	for shard, c := range lane.copies {
 		if c != nil {
 			hello.Running = append(hello.Running, &meshpb.Running{

@@ -24,16 +24,16 @@ These are from one seed. Times run from submission to result.
 | | Semantics 3 | The queue | Target |
 |---|---|---|---|
 | A busy project is off its share by | 102% | 0.1% | 5% |
-| Light users' p99 | 3 h 37 min | 3 h 2 min | A tenth: **missed** |
-| The same, of runs for any device; their mean | 94 s; 246 s | 63 s; 19 s | |
-| The hog's time on a light run's device while that waited: p99; most | 0; 2 h 56 min | 0; 2 h 10 min | 3 min: **missed** at worst |
+| Light users' p99 | 3 h 37 min | 3 h 0 min | A tenth: **missed** |
+| The same, of runs for any device; their mean | 94 s; 246 s | 64 s; 18 s | |
+| The hog's time on a light run's device while that waited: p99; most | 0; 2 h 56 min | 0; 2 h 0 min | 3 min: **missed** at worst |
 | Windows of 1 to 8 hours: mean; p99 | 11.7 h; 84 h | 9.1 h; 68 h | No longer |
-| Two devices together: mean; p99 | 6.0 h; 67 h | 1.5 h; 7.4 h | No longer |
+| Two devices together: mean; p99 | 6.0 h; 67 h | 1.5 h; 6.9 h | No longer |
 | Busy projects' mean | 32 h | 41 h | |
 | Devices at work while the busy projects have a backlog | 97.4% | 97.6% | No less |
 
 Over the whole season, devices work 51.6% of the time under both, since nearly all demand is met in the end. The worst long window waited 80 days in the queue, and 47 under bookings.
-We suspect its project's quota, and have not checked.
+We suspect its project's quota, and have not checked. Nor have we traced the worst wait behind the hog, for which the test fails at this size; it passes at its default of five days on 12 devices.
 
 ## Why the tenth is missed
 

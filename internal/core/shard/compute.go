@@ -15,6 +15,8 @@ const (
 	awayFuel = 4_000_000
 	// What it sends waits for up to sendFuel there.
 	sendFuel = 500_000
+	// But a cell that is hurriedLag behind stays for all of awayFuel. It would lose half its time in coming back.
+	hurriedLag = model.Time(15 * time.Millisecond)
 	// While memory is not scarce, it may allocate awayBytes without coming back to ask.
 	awayBytes = 4 << 20
 	// awayInputs go along on one trip.
@@ -116,7 +118,7 @@ func (g *Governed) computeAway(sl *slot) (used int64) {
 	if !g.accountOf(sl).Scarce(awayBytes) {
 		sl.granted = sl.cell.Footprint() + awayBytes
 	}
-	taken, settled := 0, false
+	taken, settled, hurried := 0, false, g.lag(sl) >= hurriedLag
 	g.depart(sl, awayFuel, true)
 	for most := int64(awayFuel); used < most && sl.cell.Footprint() <= sl.granted; {
 		if settled && taken == len(inputs) {
@@ -127,7 +129,7 @@ func (g *Governed) computeAway(sl *slot) (used int64) {
 		}
 		var fuel int64
 		fuel, settled = sl.cell.Run(min(sendFuel, most-used))
-		if used += fuel + turnFuel; sl.trip == nil || len(sl.trip.sent) > 0 {
+		if used += fuel + turnFuel; sl.trip == nil || len(sl.trip.sent) > 0 && !hurried {
 			most = min(most, sendFuel)
 		}
 	}

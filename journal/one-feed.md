@@ -32,6 +32,39 @@ The tap gathers the copies' vouches and digests into an **account**, and deals o
 
 Packing has a price. A sudden heavy load lands on three workers, and spreads only once it is measured, 2 s later. A dead worker's 16 copies all start again on one other.
 
+## Measured
+
+`reprise bench workloads/corvane.json --journals 5 --replicas 5 --duration 10` on 32 virtual cores that ran nothing else. Each figure is one run, and all passed every check.
+Every row has [running ahead](fence.md), so the feed's gain by itself was not timed. Rows marked † had probes that timed every turn, which cost some processor time.
+The host took up to 70 s of processor time from some runs, and the worst figures are from those.
+
+| Variant | Route p99, ms | Cores | Frames, packets a second |
+|---|---|---|---|
+| Fixed groups of shards, three lanes † | 137 | 16.5 | 58,000, 36,000 |
+| The same with a 2 ms beat and longer turns † | 24 | 16.2 | 59,000, 41,000 |
+| Fixed groups, one lane † | 25 | 13.6 | 40,000, 28,000 |
+| The same with a fixed beat of 1 ms; of 0.5 ms † | 25; 25 | 13.9; 13.8 | 42,000, 29,000; 46,000, 30,000 |
+| Shards taken in turn, one lane, with both changes that [lost](#what-lost) | 25, 18; and 58 † | 15.1, 13.5; 13.4 | 45,000, 31,000 |
+| The same without one of them; without the other | 20; 20 | 13.8; 13.7 | 44,000, 30,000; 46,000, 31,000 |
+| With both, a goroutine for each 200 µs, and a fixed beat | 18 | 14.3 | 49,000, 35,000 |
+| With both, a 1.5 ms beat, and one offer a beat from each agent | 24 | 13.7 | 40,000, 29,000 |
+
+`09fbddb7` has 32 to 90 ms on 17 cores. One lane saves nearly three cores, and it also won at `--scale 2.5`, with 92 ms against 273 †. So a single machine now gets a lane for every 24 cores.
+`bench-loops --jobs 90` has a p99 of 5.4 ms.
+
+### What limits it
+
+- **At the usual load, commits and wake-ups.** A commit takes 3 ms, and 7 at the p99. A linked route also visits the workers three times, for about 2.5 ms each. No beat changed that by more than the noise.
+- **At `--scale 2.5`, one cell and the cores.** The `wide` job is a single cell that needs most of a core. In a run on a contended host it fell 3 s behind. It came back from another thread after every
+  half millisecond, so a cell that is 15 ms behind now stays for 4 ms. With such a job on 8 busy cores, that took its p99 from 849 and 2,100 ms to 403 and 445.
+- **For `stream`, the cores.** `--scale 4` had 228 ms on 22 cores. `--scale 6` on three lanes † took 26 cores, fell 5 s behind and failed two checks.
+- **Copies still save a checkpoint together.** A cell must be saved before it enters the next epoch, so staggering that needs a copy of its state.
+
+### What lost
+
+[The patch](experiments/punctual-rounds.patch) has both. Go's timers wait whole milliseconds in an idle process, and a kernel timer took a wait of 300 µs from 1,107 µs to 360.
+But a loaded node is woken by packets anyway, and no route gained. Letting only a round's last goroutine send the account saved about 3% of the packets, which was not worth having shards wait for each other.
+
 ## Faults
 
 `internal/exec/copies/window_test.go` runs real feeders, a tap and copies through losses, stuck copies and restarts. The simulator's faults see each part of an account as if it travelled alone,

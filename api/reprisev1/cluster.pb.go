@@ -58,8 +58,11 @@ type NodeStatus struct {
 	CredentialsExpireAt *timestamppb.Timestamp `protobuf:"bytes,22,opt,name=credentials_expire_at,json=credentialsExpireAt,proto3" json:"credentials_expire_at,omitempty"`
 	// When the certificate that it shows to other nodes expires. A renewed one always ends later.
 	CertificateEndsAt *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=certificate_ends_at,json=certificateEndsAt,proto3" json:"certificate_ends_at,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Of a runner: how many scripts it runs, and in words, what it offers.
+	Scripts       uint32 `protobuf:"varint,110,opt,name=scripts,proto3" json:"scripts,omitempty"`
+	Offers        string `protobuf:"bytes,111,opt,name=offers,proto3" json:"offers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -237,6 +240,20 @@ func (x *NodeStatus) GetCertificateEndsAt() *timestamppb.Timestamp {
 		return x.CertificateEndsAt
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetScripts() uint32 {
+	if x != nil {
+		return x.Scripts
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetOffers() string {
+	if x != nil {
+		return x.Offers
+	}
+	return ""
 }
 
 // One replica of a lane, as its own node sees it.
@@ -1171,7 +1188,7 @@ var File_reprise_v1_cluster_proto protoreflect.FileDescriptor
 const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18reprise/v1/cluster.proto\x12\n" +
-	"reprise.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbb\x06\n" +
+	"reprise.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xed\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -1197,7 +1214,9 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\x13trusted_authorities\x18\x14 \x03(\tR\x12trustedAuthorities\x12/\n" +
 	"\x13issuing_authorities\x18\x15 \x03(\tR\x12issuingAuthorities\x12N\n" +
 	"\x15credentials_expire_at\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\x13credentialsExpireAt\x12J\n" +
-	"\x13certificate_ends_at\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\x11certificateEndsAt\"\xfa\x02\n" +
+	"\x13certificate_ends_at\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\x11certificateEndsAt\x12\x18\n" +
+	"\ascripts\x18n \x01(\rR\ascripts\x12\x16\n" +
+	"\x06offers\x18o \x01(\tR\x06offers\"\xfa\x02\n" +
 	"\fLocalReplica\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +

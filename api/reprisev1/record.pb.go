@@ -1558,7 +1558,9 @@ type Act struct {
 	Subject string  `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
 	Author  *Author `protobuf:"bytes,3,opt,name=author,proto3" json:"author,omitempty"`
 	// The input's place in the control lane, which is the tag of its rejection.
-	Input         uint64 `protobuf:"varint,4,opt,name=input,proto3" json:"input,omitempty"`
+	Input uint64 `protobuf:"varint,4,opt,name=input,proto3" json:"input,omitempty"`
+	// Set if the kind is "placement", which is the grid's own act, and has no author or input.
+	Placement     *Placement `protobuf:"bytes,5,opt,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1621,6 +1623,84 @@ func (x *Act) GetInput() uint64 {
 	return 0
 }
 
+func (x *Act) GetPlacement() *Placement {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
+}
+
+// The grid has given a submitted script a turn on a runner, or ended one.
+type Placement struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Job    uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Runner string                 `protobuf:"bytes,2,opt,name=runner,proto3" json:"runner,omitempty"`
+	// A job's turns count from 1.
+	Turn uint32 `protobuf:"varint,3,opt,name=turn,proto3" json:"turn,omitempty"`
+	// Why the turn has ended. It is empty at its start.
+	Ended         string `protobuf:"bytes,4,opt,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Placement) Reset() {
+	*x = Placement{}
+	mi := &file_reprise_v1_record_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Placement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Placement) ProtoMessage() {}
+
+func (x *Placement) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_record_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Placement.ProtoReflect.Descriptor instead.
+func (*Placement) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Placement) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Placement) GetRunner() string {
+	if x != nil {
+		return x.Runner
+	}
+	return ""
+}
+
+func (x *Placement) GetTurn() uint32 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+func (x *Placement) GetEnded() string {
+	if x != nil {
+		return x.Ended
+	}
+	return ""
+}
+
 // A job entered a fault's scope after the fault.
 type ScopeChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1637,7 +1717,7 @@ type ScopeChange struct {
 
 func (x *ScopeChange) Reset() {
 	*x = ScopeChange{}
-	mi := &file_reprise_v1_record_proto_msgTypes[11]
+	mi := &file_reprise_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1729,7 @@ func (x *ScopeChange) String() string {
 func (*ScopeChange) ProtoMessage() {}
 
 func (x *ScopeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_record_proto_msgTypes[11]
+	mi := &file_reprise_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1742,7 @@ func (x *ScopeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopeChange.ProtoReflect.Descriptor instead.
 func (*ScopeChange) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ScopeChange) GetFault() uint64 {
@@ -1711,7 +1791,7 @@ type DeviceEvent struct {
 
 func (x *DeviceEvent) Reset() {
 	*x = DeviceEvent{}
-	mi := &file_reprise_v1_record_proto_msgTypes[12]
+	mi := &file_reprise_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1803,7 @@ func (x *DeviceEvent) String() string {
 func (*DeviceEvent) ProtoMessage() {}
 
 func (x *DeviceEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_record_proto_msgTypes[12]
+	mi := &file_reprise_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1816,7 @@ func (x *DeviceEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceEvent.ProtoReflect.Descriptor instead.
 func (*DeviceEvent) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeviceEvent) GetDevice() string {
@@ -1772,7 +1852,7 @@ type DeviceSettings struct {
 
 func (x *DeviceSettings) Reset() {
 	*x = DeviceSettings{}
-	mi := &file_reprise_v1_record_proto_msgTypes[13]
+	mi := &file_reprise_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1864,7 @@ func (x *DeviceSettings) String() string {
 func (*DeviceSettings) ProtoMessage() {}
 
 func (x *DeviceSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_record_proto_msgTypes[13]
+	mi := &file_reprise_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1877,7 @@ func (x *DeviceSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceSettings.ProtoReflect.Descriptor instead.
 func (*DeviceSettings) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeviceSettings) GetReservation() uint64 {
@@ -1839,7 +1919,7 @@ type Borrowed struct {
 
 func (x *Borrowed) Reset() {
 	*x = Borrowed{}
-	mi := &file_reprise_v1_record_proto_msgTypes[14]
+	mi := &file_reprise_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1931,7 @@ func (x *Borrowed) String() string {
 func (*Borrowed) ProtoMessage() {}
 
 func (x *Borrowed) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_record_proto_msgTypes[14]
+	mi := &file_reprise_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1944,7 @@ func (x *Borrowed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Borrowed.ProtoReflect.Descriptor instead.
 func (*Borrowed) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_reprise_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Borrowed) GetProcess() uint64 {
@@ -1937,7 +2017,7 @@ type QueueEvent_Want struct {
 
 func (x *QueueEvent_Want) Reset() {
 	*x = QueueEvent_Want{}
-	mi := &file_reprise_v1_record_proto_msgTypes[15]
+	mi := &file_reprise_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2029,7 @@ func (x *QueueEvent_Want) String() string {
 func (*QueueEvent_Want) ProtoMessage() {}
 
 func (x *QueueEvent_Want) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_record_proto_msgTypes[15]
+	mi := &file_reprise_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,12 +2224,18 @@ const file_reprise_v1_record_proto_rawDesc = "" +
 	"\x06result\x18\x04 \x01(\v2\x13.reprise.v1.PayloadR\x06result\x12\x14\n" +
 	"\x05fault\x18\x05 \x01(\x04R\x05fault\x12*\n" +
 	"\x06author\x18\n" +
-	" \x01(\v2\x12.reprise.v1.AuthorR\x06author\"u\n" +
+	" \x01(\v2\x12.reprise.v1.AuthorR\x06author\"\xaa\x01\n" +
 	"\x03Act\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12*\n" +
 	"\x06author\x18\x03 \x01(\v2\x12.reprise.v1.AuthorR\x06author\x12\x14\n" +
-	"\x05input\x18\x04 \x01(\x04R\x05input\"\x93\x01\n" +
+	"\x05input\x18\x04 \x01(\x04R\x05input\x123\n" +
+	"\tplacement\x18\x05 \x01(\v2\x15.reprise.v1.PlacementR\tplacement\"_\n" +
+	"\tPlacement\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
+	"\x06runner\x18\x02 \x01(\tR\x06runner\x12\x12\n" +
+	"\x04turn\x18\x03 \x01(\rR\x04turn\x12\x14\n" +
+	"\x05ended\x18\x04 \x01(\tR\x05ended\"\x93\x01\n" +
 	"\vScopeChange\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x12\n" +
@@ -2198,7 +2284,7 @@ func file_reprise_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_reprise_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_reprise_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_reprise_v1_record_proto_goTypes = []any{
 	(MessageKind)(0),           // 0: reprise.v1.MessageKind
 	(ReservationEvent_Kind)(0), // 1: reprise.v1.ReservationEvent.Kind
@@ -2215,21 +2301,22 @@ var file_reprise_v1_record_proto_goTypes = []any{
 	(*ProcessEvent)(nil),       // 12: reprise.v1.ProcessEvent
 	(*JobEvent)(nil),           // 13: reprise.v1.JobEvent
 	(*Act)(nil),                // 14: reprise.v1.Act
-	(*ScopeChange)(nil),        // 15: reprise.v1.ScopeChange
-	(*DeviceEvent)(nil),        // 16: reprise.v1.DeviceEvent
-	(*DeviceSettings)(nil),     // 17: reprise.v1.DeviceSettings
-	(*Borrowed)(nil),           // 18: reprise.v1.Borrowed
-	(*QueueEvent_Want)(nil),    // 19: reprise.v1.QueueEvent.Want
-	(*Fault)(nil),              // 20: reprise.v1.Fault
-	(Reason)(0),                // 21: reprise.v1.Reason
-	(*Payload)(nil),            // 22: reprise.v1.Payload
-	(*QueueAhead)(nil),         // 23: reprise.v1.QueueAhead
-	(Action)(0),                // 24: reprise.v1.Action
-	(Domain)(0),                // 25: reprise.v1.Domain
-	(JobState)(0),              // 26: reprise.v1.JobState
-	(*Author)(nil),             // 27: reprise.v1.Author
-	(*Affected)(nil),           // 28: reprise.v1.Affected
-	(*Needs)(nil),              // 29: reprise.v1.Needs
+	(*Placement)(nil),          // 15: reprise.v1.Placement
+	(*ScopeChange)(nil),        // 16: reprise.v1.ScopeChange
+	(*DeviceEvent)(nil),        // 17: reprise.v1.DeviceEvent
+	(*DeviceSettings)(nil),     // 18: reprise.v1.DeviceSettings
+	(*Borrowed)(nil),           // 19: reprise.v1.Borrowed
+	(*QueueEvent_Want)(nil),    // 20: reprise.v1.QueueEvent.Want
+	(*Fault)(nil),              // 21: reprise.v1.Fault
+	(Reason)(0),                // 22: reprise.v1.Reason
+	(*Payload)(nil),            // 23: reprise.v1.Payload
+	(*QueueAhead)(nil),         // 24: reprise.v1.QueueAhead
+	(Action)(0),                // 25: reprise.v1.Action
+	(Domain)(0),                // 26: reprise.v1.Domain
+	(JobState)(0),              // 27: reprise.v1.JobState
+	(*Author)(nil),             // 28: reprise.v1.Author
+	(*Affected)(nil),           // 29: reprise.v1.Affected
+	(*Needs)(nil),              // 30: reprise.v1.Needs
 }
 var file_reprise_v1_record_proto_depIdxs = []int32{
 	5,  // 0: reprise.v1.Record.delivery:type_name -> reprise.v1.Delivery
@@ -2240,44 +2327,45 @@ var file_reprise_v1_record_proto_depIdxs = []int32{
 	11, // 5: reprise.v1.Record.escalation:type_name -> reprise.v1.Escalation
 	12, // 6: reprise.v1.Record.process:type_name -> reprise.v1.ProcessEvent
 	13, // 7: reprise.v1.Record.job:type_name -> reprise.v1.JobEvent
-	20, // 8: reprise.v1.Record.fault:type_name -> reprise.v1.Fault
-	15, // 9: reprise.v1.Record.scope:type_name -> reprise.v1.ScopeChange
-	16, // 10: reprise.v1.Record.device:type_name -> reprise.v1.DeviceEvent
-	17, // 11: reprise.v1.Record.settings:type_name -> reprise.v1.DeviceSettings
-	18, // 12: reprise.v1.Record.borrowed:type_name -> reprise.v1.Borrowed
+	21, // 8: reprise.v1.Record.fault:type_name -> reprise.v1.Fault
+	16, // 9: reprise.v1.Record.scope:type_name -> reprise.v1.ScopeChange
+	17, // 10: reprise.v1.Record.device:type_name -> reprise.v1.DeviceEvent
+	18, // 11: reprise.v1.Record.settings:type_name -> reprise.v1.DeviceSettings
+	19, // 12: reprise.v1.Record.borrowed:type_name -> reprise.v1.Borrowed
 	14, // 13: reprise.v1.Record.act:type_name -> reprise.v1.Act
 	10, // 14: reprise.v1.Record.queue:type_name -> reprise.v1.QueueEvent
 	0,  // 15: reprise.v1.Delivery.kind:type_name -> reprise.v1.MessageKind
-	21, // 16: reprise.v1.Delivery.error:type_name -> reprise.v1.Reason
-	22, // 17: reprise.v1.Telemetry.value:type_name -> reprise.v1.Payload
+	22, // 16: reprise.v1.Delivery.error:type_name -> reprise.v1.Reason
+	23, // 17: reprise.v1.Telemetry.value:type_name -> reprise.v1.Payload
 	0,  // 18: reprise.v1.Rejection.kind:type_name -> reprise.v1.MessageKind
-	21, // 19: reprise.v1.Rejection.reason:type_name -> reprise.v1.Reason
-	22, // 20: reprise.v1.Sent.payload:type_name -> reprise.v1.Payload
+	22, // 19: reprise.v1.Rejection.reason:type_name -> reprise.v1.Reason
+	23, // 20: reprise.v1.Sent.payload:type_name -> reprise.v1.Payload
 	1,  // 21: reprise.v1.ReservationEvent.kind:type_name -> reprise.v1.ReservationEvent.Kind
-	21, // 22: reprise.v1.ReservationEvent.reason:type_name -> reprise.v1.Reason
+	22, // 22: reprise.v1.ReservationEvent.reason:type_name -> reprise.v1.Reason
 	2,  // 23: reprise.v1.QueueEvent.kind:type_name -> reprise.v1.QueueEvent.Kind
-	19, // 24: reprise.v1.QueueEvent.wants:type_name -> reprise.v1.QueueEvent.Want
-	23, // 25: reprise.v1.QueueEvent.ahead:type_name -> reprise.v1.QueueAhead
-	24, // 26: reprise.v1.Escalation.action:type_name -> reprise.v1.Action
-	21, // 27: reprise.v1.Escalation.reason:type_name -> reprise.v1.Reason
+	20, // 24: reprise.v1.QueueEvent.wants:type_name -> reprise.v1.QueueEvent.Want
+	24, // 25: reprise.v1.QueueEvent.ahead:type_name -> reprise.v1.QueueAhead
+	25, // 26: reprise.v1.Escalation.action:type_name -> reprise.v1.Action
+	22, // 27: reprise.v1.Escalation.reason:type_name -> reprise.v1.Reason
 	3,  // 28: reprise.v1.ProcessEvent.kind:type_name -> reprise.v1.ProcessEvent.Kind
-	25, // 29: reprise.v1.ProcessEvent.domain:type_name -> reprise.v1.Domain
-	26, // 30: reprise.v1.JobEvent.state:type_name -> reprise.v1.JobState
-	21, // 31: reprise.v1.JobEvent.reason:type_name -> reprise.v1.Reason
-	22, // 32: reprise.v1.JobEvent.result:type_name -> reprise.v1.Payload
-	27, // 33: reprise.v1.JobEvent.author:type_name -> reprise.v1.Author
-	27, // 34: reprise.v1.Act.author:type_name -> reprise.v1.Author
-	28, // 35: reprise.v1.ScopeChange.affected:type_name -> reprise.v1.Affected
-	22, // 36: reprise.v1.DeviceSettings.value:type_name -> reprise.v1.Payload
-	22, // 37: reprise.v1.Borrowed.request:type_name -> reprise.v1.Payload
-	22, // 38: reprise.v1.Borrowed.settings:type_name -> reprise.v1.Payload
-	25, // 39: reprise.v1.QueueEvent.Want.domain:type_name -> reprise.v1.Domain
-	29, // 40: reprise.v1.QueueEvent.Want.needs:type_name -> reprise.v1.Needs
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	26, // 29: reprise.v1.ProcessEvent.domain:type_name -> reprise.v1.Domain
+	27, // 30: reprise.v1.JobEvent.state:type_name -> reprise.v1.JobState
+	22, // 31: reprise.v1.JobEvent.reason:type_name -> reprise.v1.Reason
+	23, // 32: reprise.v1.JobEvent.result:type_name -> reprise.v1.Payload
+	28, // 33: reprise.v1.JobEvent.author:type_name -> reprise.v1.Author
+	28, // 34: reprise.v1.Act.author:type_name -> reprise.v1.Author
+	15, // 35: reprise.v1.Act.placement:type_name -> reprise.v1.Placement
+	29, // 36: reprise.v1.ScopeChange.affected:type_name -> reprise.v1.Affected
+	23, // 37: reprise.v1.DeviceSettings.value:type_name -> reprise.v1.Payload
+	23, // 38: reprise.v1.Borrowed.request:type_name -> reprise.v1.Payload
+	23, // 39: reprise.v1.Borrowed.settings:type_name -> reprise.v1.Payload
+	26, // 40: reprise.v1.QueueEvent.Want.domain:type_name -> reprise.v1.Domain
+	30, // 41: reprise.v1.QueueEvent.Want.needs:type_name -> reprise.v1.Needs
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_record_proto_init() }
@@ -2314,7 +2402,7 @@ func file_reprise_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_record_proto_rawDesc), len(file_reprise_v1_record_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

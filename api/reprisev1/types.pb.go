@@ -505,8 +505,10 @@ type JobSpec struct {
 	Continues uint64 `protobuf:"varint,20,opt,name=continues,proto3" json:"continues,omitempty"`
 	// If that job was still running, the last epoch that was read of it. Only Continue sets it.
 	ContinuesThrough uint64 `protobuf:"varint,31,opt,name=continues_through,json=continuesThrough,proto3" json:"continues_through,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set for a Python script that a runner is to run.
+	Hosting       *Hosting `protobuf:"bytes,110,opt,name=hosting,proto3" json:"hosting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobSpec) Reset() {
@@ -665,6 +667,84 @@ func (x *JobSpec) GetContinuesThrough() uint64 {
 	return 0
 }
 
+func (x *JobSpec) GetHosting() *Hosting {
+	if x != nil {
+		return x.Hosting
+	}
+	return nil
+}
+
+// What a submitted script needs of a runner.
+type Hosting struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of a Python environment.
+	Environment string `protobuf:"bytes,1,opt,name=environment,proto3" json:"environment,omitempty"`
+	Cores       uint32 `protobuf:"varint,2,opt,name=cores,proto3" json:"cores,omitempty"`
+	MemoryMib   uint32 `protobuf:"varint,3,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	// How long it may hold a runner, over all its starts.
+	Seconds       uint32 `protobuf:"varint,4,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hosting) Reset() {
+	*x = Hosting{}
+	mi := &file_reprise_v1_types_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hosting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hosting) ProtoMessage() {}
+
+func (x *Hosting) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_types_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hosting.ProtoReflect.Descriptor instead.
+func (*Hosting) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Hosting) GetEnvironment() string {
+	if x != nil {
+		return x.Environment
+	}
+	return ""
+}
+
+func (x *Hosting) GetCores() uint32 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
+func (x *Hosting) GetMemoryMib() uint32 {
+	if x != nil {
+		return x.MemoryMib
+	}
+	return 0
+}
+
+func (x *Hosting) GetSeconds() uint32 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
 type Job struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -715,7 +795,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_reprise_v1_types_proto_msgTypes[2]
+	mi := &file_reprise_v1_types_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +807,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[2]
+	mi := &file_reprise_v1_types_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +820,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{2}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Job) GetId() uint64 {
@@ -951,7 +1031,7 @@ type QueuePlace struct {
 
 func (x *QueuePlace) Reset() {
 	*x = QueuePlace{}
-	mi := &file_reprise_v1_types_proto_msgTypes[3]
+	mi := &file_reprise_v1_types_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1043,7 @@ func (x *QueuePlace) String() string {
 func (*QueuePlace) ProtoMessage() {}
 
 func (x *QueuePlace) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[3]
+	mi := &file_reprise_v1_types_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1056,7 @@ func (x *QueuePlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuePlace.ProtoReflect.Descriptor instead.
 func (*QueuePlace) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *QueuePlace) GetPlace() uint32 {
@@ -1036,7 +1116,7 @@ type QueueAhead struct {
 
 func (x *QueueAhead) Reset() {
 	*x = QueueAhead{}
-	mi := &file_reprise_v1_types_proto_msgTypes[4]
+	mi := &file_reprise_v1_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1128,7 @@ func (x *QueueAhead) String() string {
 func (*QueueAhead) ProtoMessage() {}
 
 func (x *QueueAhead) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[4]
+	mi := &file_reprise_v1_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1141,7 @@ func (x *QueueAhead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueAhead.ProtoReflect.Descriptor instead.
 func (*QueueAhead) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *QueueAhead) GetOtherProjects() uint32 {
@@ -1099,7 +1179,7 @@ type Needs struct {
 
 func (x *Needs) Reset() {
 	*x = Needs{}
-	mi := &file_reprise_v1_types_proto_msgTypes[5]
+	mi := &file_reprise_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1191,7 @@ func (x *Needs) String() string {
 func (*Needs) ProtoMessage() {}
 
 func (x *Needs) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[5]
+	mi := &file_reprise_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1204,7 @@ func (x *Needs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Needs.ProtoReflect.Descriptor instead.
 func (*Needs) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Needs) GetQubits() uint32 {
@@ -1165,7 +1245,7 @@ type ShareUse struct {
 
 func (x *ShareUse) Reset() {
 	*x = ShareUse{}
-	mi := &file_reprise_v1_types_proto_msgTypes[6]
+	mi := &file_reprise_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1257,7 @@ func (x *ShareUse) String() string {
 func (*ShareUse) ProtoMessage() {}
 
 func (x *ShareUse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[6]
+	mi := &file_reprise_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1270,7 @@ func (x *ShareUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareUse.ProtoReflect.Descriptor instead.
 func (*ShareUse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShareUse) GetProject() string {
@@ -1245,7 +1325,7 @@ type Author struct {
 
 func (x *Author) Reset() {
 	*x = Author{}
-	mi := &file_reprise_v1_types_proto_msgTypes[7]
+	mi := &file_reprise_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1337,7 @@ func (x *Author) String() string {
 func (*Author) ProtoMessage() {}
 
 func (x *Author) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[7]
+	mi := &file_reprise_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1350,7 @@ func (x *Author) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Author.ProtoReflect.Descriptor instead.
 func (*Author) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Author) GetUser() string {
@@ -1320,7 +1400,7 @@ type Mismatch struct {
 
 func (x *Mismatch) Reset() {
 	*x = Mismatch{}
-	mi := &file_reprise_v1_types_proto_msgTypes[8]
+	mi := &file_reprise_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1412,7 @@ func (x *Mismatch) String() string {
 func (*Mismatch) ProtoMessage() {}
 
 func (x *Mismatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[8]
+	mi := &file_reprise_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1425,7 @@ func (x *Mismatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mismatch.ProtoReflect.Descriptor instead.
 func (*Mismatch) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Mismatch) GetFault() uint64 {
@@ -1385,7 +1465,7 @@ type Device struct {
 
 func (x *Device) Reset() {
 	*x = Device{}
-	mi := &file_reprise_v1_types_proto_msgTypes[9]
+	mi := &file_reprise_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1477,7 @@ func (x *Device) String() string {
 func (*Device) ProtoMessage() {}
 
 func (x *Device) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[9]
+	mi := &file_reprise_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1490,7 @@ func (x *Device) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Device.ProtoReflect.Descriptor instead.
 func (*Device) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Device) GetName() string {
@@ -1503,7 +1583,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_reprise_v1_types_proto_msgTypes[10]
+	mi := &file_reprise_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1595,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[10]
+	mi := &file_reprise_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1608,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{10}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reservation) GetJob() uint64 {
@@ -1618,7 +1698,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_reprise_v1_types_proto_msgTypes[11]
+	mi := &file_reprise_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1710,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[11]
+	mi := &file_reprise_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1723,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{11}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fault) GetId() uint64 {
@@ -1771,7 +1851,7 @@ type Affected struct {
 
 func (x *Affected) Reset() {
 	*x = Affected{}
-	mi := &file_reprise_v1_types_proto_msgTypes[12]
+	mi := &file_reprise_v1_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1863,7 @@ func (x *Affected) String() string {
 func (*Affected) ProtoMessage() {}
 
 func (x *Affected) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[12]
+	mi := &file_reprise_v1_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1876,7 @@ func (x *Affected) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Affected.ProtoReflect.Descriptor instead.
 func (*Affected) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{12}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Affected) GetJob() uint64 {
@@ -1836,7 +1916,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x03raw\x18\x01 \x01(\fH\x00R\x03raw\x12\x14\n" +
 	"\x04json\x18\x02 \x01(\tH\x00R\x04jsonB\a\n" +
-	"\x05value\"\x92\x04\n" +
+	"\x05value\"\xc1\x04\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\targs_json\x18\x02 \x01(\tR\bargsJson\x12\x14\n" +
@@ -1861,7 +1941,14 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"memory_mib\x18\x0f \x01(\rR\tmemoryMib\x12\"\n" +
 	"\rno_freed_time\x18\x10 \x01(\bR\vnoFreedTime\x12\x1c\n" +
 	"\tcontinues\x18\x14 \x01(\x04R\tcontinues\x12+\n" +
-	"\x11continues_through\x18\x1f \x01(\x04R\x10continuesThrough\"\xef\a\n" +
+	"\x11continues_through\x18\x1f \x01(\x04R\x10continuesThrough\x12-\n" +
+	"\ahosting\x18n \x01(\v2\x13.reprise.v1.HostingR\ahosting\"z\n" +
+	"\aHosting\x12 \n" +
+	"\venvironment\x18\x01 \x01(\tR\venvironment\x12\x14\n" +
+	"\x05cores\x18\x02 \x01(\rR\x05cores\x12\x1d\n" +
+	"\n" +
+	"memory_mib\x18\x03 \x01(\rR\tmemoryMib\x12\x18\n" +
+	"\aseconds\x18\x04 \x01(\rR\aseconds\"\xef\a\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12'\n" +
@@ -2049,7 +2136,7 @@ func file_reprise_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_reprise_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_reprise_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_reprise_v1_types_proto_goTypes = []any{
 	(Domain)(0),                   // 0: reprise.v1.Domain
 	(OnFault)(0),                  // 1: reprise.v1.OnFault
@@ -2058,52 +2145,54 @@ var file_reprise_v1_types_proto_goTypes = []any{
 	(Action)(0),                   // 4: reprise.v1.Action
 	(*Payload)(nil),               // 5: reprise.v1.Payload
 	(*JobSpec)(nil),               // 6: reprise.v1.JobSpec
-	(*Job)(nil),                   // 7: reprise.v1.Job
-	(*QueuePlace)(nil),            // 8: reprise.v1.QueuePlace
-	(*QueueAhead)(nil),            // 9: reprise.v1.QueueAhead
-	(*Needs)(nil),                 // 10: reprise.v1.Needs
-	(*ShareUse)(nil),              // 11: reprise.v1.ShareUse
-	(*Author)(nil),                // 12: reprise.v1.Author
-	(*Mismatch)(nil),              // 13: reprise.v1.Mismatch
-	(*Device)(nil),                // 14: reprise.v1.Device
-	(*Reservation)(nil),           // 15: reprise.v1.Reservation
-	(*Fault)(nil),                 // 16: reprise.v1.Fault
-	(*Affected)(nil),              // 17: reprise.v1.Affected
-	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 19: google.protobuf.Duration
+	(*Hosting)(nil),               // 7: reprise.v1.Hosting
+	(*Job)(nil),                   // 8: reprise.v1.Job
+	(*QueuePlace)(nil),            // 9: reprise.v1.QueuePlace
+	(*QueueAhead)(nil),            // 10: reprise.v1.QueueAhead
+	(*Needs)(nil),                 // 11: reprise.v1.Needs
+	(*ShareUse)(nil),              // 12: reprise.v1.ShareUse
+	(*Author)(nil),                // 13: reprise.v1.Author
+	(*Mismatch)(nil),              // 14: reprise.v1.Mismatch
+	(*Device)(nil),                // 15: reprise.v1.Device
+	(*Reservation)(nil),           // 16: reprise.v1.Reservation
+	(*Fault)(nil),                 // 17: reprise.v1.Fault
+	(*Affected)(nil),              // 18: reprise.v1.Affected
+	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 20: google.protobuf.Duration
 }
 var file_reprise_v1_types_proto_depIdxs = []int32{
 	1,  // 0: reprise.v1.JobSpec.on_fault:type_name -> reprise.v1.OnFault
-	6,  // 1: reprise.v1.Job.spec:type_name -> reprise.v1.JobSpec
-	2,  // 2: reprise.v1.Job.state:type_name -> reprise.v1.JobState
-	5,  // 3: reprise.v1.Job.result:type_name -> reprise.v1.Payload
-	3,  // 4: reprise.v1.Job.reason:type_name -> reprise.v1.Reason
-	18, // 5: reprise.v1.Job.submitted_at:type_name -> google.protobuf.Timestamp
-	18, // 6: reprise.v1.Job.ended_at:type_name -> google.protobuf.Timestamp
-	13, // 7: reprise.v1.Job.mismatch:type_name -> reprise.v1.Mismatch
-	12, // 8: reprise.v1.Job.submitted_by:type_name -> reprise.v1.Author
-	12, // 9: reprise.v1.Job.cancelled_by:type_name -> reprise.v1.Author
-	8,  // 10: reprise.v1.Job.queue:type_name -> reprise.v1.QueuePlace
-	18, // 11: reprise.v1.QueuePlace.likely_start:type_name -> google.protobuf.Timestamp
-	18, // 12: reprise.v1.QueuePlace.since:type_name -> google.protobuf.Timestamp
-	9,  // 13: reprise.v1.QueuePlace.ahead:type_name -> reprise.v1.QueueAhead
-	19, // 14: reprise.v1.ShareUse.recent_use:type_name -> google.protobuf.Duration
-	0,  // 15: reprise.v1.Device.domain:type_name -> reprise.v1.Domain
-	18, // 16: reprise.v1.Device.booked_until:type_name -> google.protobuf.Timestamp
-	18, // 17: reprise.v1.Device.down_until:type_name -> google.protobuf.Timestamp
-	18, // 18: reprise.v1.Reservation.start:type_name -> google.protobuf.Timestamp
-	18, // 19: reprise.v1.Reservation.end:type_name -> google.protobuf.Timestamp
-	18, // 20: reprise.v1.Fault.at:type_name -> google.protobuf.Timestamp
-	3,  // 21: reprise.v1.Fault.reason:type_name -> reprise.v1.Reason
-	17, // 22: reprise.v1.Fault.affected:type_name -> reprise.v1.Affected
-	18, // 23: reprise.v1.Fault.expected_end:type_name -> google.protobuf.Timestamp
-	18, // 24: reprise.v1.Fault.ended_at:type_name -> google.protobuf.Timestamp
-	4,  // 25: reprise.v1.Affected.action:type_name -> reprise.v1.Action
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	7,  // 1: reprise.v1.JobSpec.hosting:type_name -> reprise.v1.Hosting
+	6,  // 2: reprise.v1.Job.spec:type_name -> reprise.v1.JobSpec
+	2,  // 3: reprise.v1.Job.state:type_name -> reprise.v1.JobState
+	5,  // 4: reprise.v1.Job.result:type_name -> reprise.v1.Payload
+	3,  // 5: reprise.v1.Job.reason:type_name -> reprise.v1.Reason
+	19, // 6: reprise.v1.Job.submitted_at:type_name -> google.protobuf.Timestamp
+	19, // 7: reprise.v1.Job.ended_at:type_name -> google.protobuf.Timestamp
+	14, // 8: reprise.v1.Job.mismatch:type_name -> reprise.v1.Mismatch
+	13, // 9: reprise.v1.Job.submitted_by:type_name -> reprise.v1.Author
+	13, // 10: reprise.v1.Job.cancelled_by:type_name -> reprise.v1.Author
+	9,  // 11: reprise.v1.Job.queue:type_name -> reprise.v1.QueuePlace
+	19, // 12: reprise.v1.QueuePlace.likely_start:type_name -> google.protobuf.Timestamp
+	19, // 13: reprise.v1.QueuePlace.since:type_name -> google.protobuf.Timestamp
+	10, // 14: reprise.v1.QueuePlace.ahead:type_name -> reprise.v1.QueueAhead
+	20, // 15: reprise.v1.ShareUse.recent_use:type_name -> google.protobuf.Duration
+	0,  // 16: reprise.v1.Device.domain:type_name -> reprise.v1.Domain
+	19, // 17: reprise.v1.Device.booked_until:type_name -> google.protobuf.Timestamp
+	19, // 18: reprise.v1.Device.down_until:type_name -> google.protobuf.Timestamp
+	19, // 19: reprise.v1.Reservation.start:type_name -> google.protobuf.Timestamp
+	19, // 20: reprise.v1.Reservation.end:type_name -> google.protobuf.Timestamp
+	19, // 21: reprise.v1.Fault.at:type_name -> google.protobuf.Timestamp
+	3,  // 22: reprise.v1.Fault.reason:type_name -> reprise.v1.Reason
+	18, // 23: reprise.v1.Fault.affected:type_name -> reprise.v1.Affected
+	19, // 24: reprise.v1.Fault.expected_end:type_name -> google.protobuf.Timestamp
+	19, // 25: reprise.v1.Fault.ended_at:type_name -> google.protobuf.Timestamp
+	4,  // 26: reprise.v1.Affected.action:type_name -> reprise.v1.Action
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_types_proto_init() }
@@ -2121,7 +2210,7 @@ func file_reprise_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_types_proto_rawDesc), len(file_reprise_v1_types_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -71,7 +71,8 @@ func (f *fixture) call(path, token string, actFor ...string) string {
 		r.Header.Set(UserHeader, user)
 	}
 	f.Authenticate(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		if seen = fmt.Sprint(CallerOf(r.Context())); path == "/stream" {
+		caller := CallerOf(r.Context())
+		if seen = fmt.Sprintf("{%s %t}", caller.User, caller.Operator); path == "/stream" {
 			<-r.Context().Done()
 			seen = context.Cause(r.Context()).Error()
 		}

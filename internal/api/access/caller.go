@@ -19,6 +19,8 @@ const MaxNameBytes = 255
 type Caller struct {
 	User     string
 	Operator bool
+	// Job, unless it is 0, is the only one of the researcher's that the caller may use. The caller is then that job's runner.
+	Job uint64
 }
 
 // Viewer returns the name by which the grid filters its answers. An operator's is empty.
@@ -33,6 +35,10 @@ type (
 	callerKey struct{}
 	authorKey struct{}
 )
+
+func withCaller(ctx context.Context, caller Caller, author *reprisev1.Author) context.Context {
+	return context.WithValue(context.WithValue(ctx, callerKey{}, caller), authorKey{}, author)
+}
 
 // AuthorOf returns who really sent a request, and for whom. Like CallerOf, it panics without a token. The result must not change.
 func AuthorOf(ctx context.Context) *reprisev1.Author {

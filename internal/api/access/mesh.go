@@ -18,6 +18,13 @@ import (
 // providers, outside the cluster, so each is held to the agent protocol and to the
 // provider in its certificate.
 func MeshPolicy(from pki.Identity, to actor.Port, msg proto.Message) error {
+	if from.Node.Role() == model.Runner {
+		switch msg.(type) {
+		case *reprisev1.NodeStatus, *meshpb.ClockSample:
+			return nil
+		}
+		return fmt.Errorf("a runner may not send %s", proto.MessageName(msg))
+	}
 	if from.Node.Role() != model.Agent {
 		return nil
 	}

@@ -57,6 +57,7 @@ type Tokens struct {
 	bootstrap pki.TokenHash
 	load      Load
 	wake      chan struct{}
+	jobs      *jobTokens
 
 	mu     sync.Mutex
 	grants map[pki.TokenHash]*grant
@@ -353,6 +354,10 @@ func (t *Tokens) Authenticate(next http.Handler, lastKnownPaths ...string) http.
 			return
 		}
 		defer done()
+		if !CallerOf(ctx).mayCall(r.URL.Path) {
+			_ = failures.Write(w, r, RefuseToJob(r.URL.Path)) // The caller has gone.
+			return
+		}
 		next.ServeHTTP(w, r.WithContext(ctx))
 	})
 }
@@ -367,6 +372,9 @@ func (t *Tokens) identify(ctx context.Context, header http.Header, lastKnown, fo
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil, nil, connect.NewError(connect.CodeUnauthenticated, errors.New(`no token; send "Authorization: Bearer TOKEN", with the token from client.json`))
 	}
+	if job, secret := pki.ParseJobToken(token); job != 0 && t.jobs != nil {
+		return t.jobs.identify(ctx, header, job, secret)
+	}
 	g, confirmed, err := t.find(ctx, pki.HashToken(strings.TrimSpace(token)), lastKnown, forStatus)
 	if err != nil {
 		return nil, nil, err
@@ -379,7 +387,7 @@ func (t *Tokens) identify(ctx context.Context, header http.Header, lastKnown, fo
 	if caller != g.caller {
 		author.ActingFor = caller.User
 	}
-	ctx, cancel := context.WithCancelCause(context.WithValue(context.WithValue(ctx, callerKey{}, caller), authorKey{}, author))
+	ctx, cancel := context.WithCancelCause(withCaller(ctx, caller, author))
 	stop, stopWatching := context.AfterFunc(g.valid, func() { cancel(ErrRevoked) }), func() bool { return false }
 	if !lastKnown {
 		stopWatching = t.watch(ctx, cancel, confirmed)

@@ -15,7 +15,7 @@ import (
 
 // nodesOwn are the kinds of control input that no request causes. Their source names the node that sent them.
 var nodesOwn = []protoreflect.Name{
-	"agent_start", "devices_down", "devices_up", "heard", "divergence", "shed", "overload", "steer", "room", "removed_agents", "loss",
+	"agent_start", "runner", "devices_down", "devices_up", "heard", "divergence", "shed", "overload", "steer", "room", "removed_agents", "loss",
 }
 
 func TestEveryControlInputNamesWhoSentItAndForWhom(t *testing.T) {

@@ -200,6 +200,9 @@ func (b batches) callAs(ctx context.Context, call *reprisev1.JobCall, sources []
 	if procedure == "" {
 		return nil, invalid("the call is empty; set one of submit, finish, cancel and send")
 	}
+	if caller.Job != 0 && call.GetSend() == nil {
+		return nil, access.RefuseToJob(procedure)
+	}
 	if err := g.door.hold(caller, openRequests, 1); err != nil {
 		return nil, err
 	}

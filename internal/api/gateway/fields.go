@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -9,9 +11,9 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
-// checkKnownFields keeps out of the journal what only a later release could read. A spec holds no other message.
+// checkKnownFields keeps out of the journal what only a later release could read.
 func checkKnownFields(spec *reprisev1.JobSpec) error {
-	if unknown := spec.ProtoReflect().GetUnknown(); len(unknown) > 0 {
+	if unknown := slices.Concat(spec.ProtoReflect().GetUnknown(), spec.Hosting.ProtoReflect().GetUnknown()); len(unknown) > 0 {
 		number, _, _ := protowire.ConsumeTag(unknown)
 		return invalid("the spec has a field with the number %d, which this release does not know; leave it out, or ask an operator to upgrade", number)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
@@ -34,12 +35,19 @@ func TestARetryIsComparedAsTheRulesOfItsJobReadIt(t *testing.T) {
 	}
 }
 
-// checkKnownFields would have to look inside one.
-func TestASpecHoldsNoOtherMessage(t *testing.T) {
-	fields := new(reprisev1.JobSpec).ProtoReflect().Descriptor().Fields()
-	for i := range fields.Len() {
-		if fields.Get(i).Message() != nil {
-			t.Errorf("%s is a message", fields.Get(i).Name())
+func TestUnknownFieldsAreRefusedInEveryMessageOfASpec(t *testing.T) {
+	spec := new(reprisev1.JobSpec)
+	var try func(protoreflect.Message)
+	try = func(m protoreflect.Message) {
+		if m.SetUnknown([]byte{0xf8, 0x7f, 0}); checkKnownFields(spec) == nil {
+			t.Errorf("one in %s passes", m.Descriptor().Name())
+		}
+		m.SetUnknown(nil)
+		for i := range m.Descriptor().Fields().Len() {
+			if field := m.Descriptor().Fields().Get(i); field.Message() != nil {
+				try(m.Mutable(field).Message())
+			}
 		}
 	}
+	try(spec.ProtoReflect())
 }

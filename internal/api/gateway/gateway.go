@@ -124,6 +124,7 @@ func Start(config Config) *Gateway {
 	g.mux.Handle(PipePath, g.tokens.Authenticate(g.advertise(g.door.guard(pipeHandler{batches{g}, codecs}))))
 	path, summaries := reprisev1connect.NewViewServiceHandler(newViews(g), options...)
 	g.mux.Handle(path, g.Authenticated(summaries))
+	g.serveRunners()
 	g.mux.Handle("/", web.Page())
 
 	g.server = &http.Server{

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"context"
 	"time"
 
@@ -37,6 +38,9 @@ func (g *Gateway) catalog(ctx context.Context, query *journalpb.Query, present *
 func (g *Gateway) job(ctx context.Context, id uint64) (*reprisev1.Job, error) {
 	if id == 0 {
 		return nil, invalid("job is missing; `reprise jobs` lists the ids")
+	}
+	if own := access.CallerOf(ctx).Job; own != 0 && own != id {
+		return nil, access.RefuseToJob(fmt.Sprint("on job ", id))
 	}
 	query := &journalpb.Query{Kind: &journalpb.Query_Job{Job: id}}
 	answer, err := g.query(ctx, query)

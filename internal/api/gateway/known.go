@@ -80,7 +80,7 @@ func (k *knownJobs) get(caller access.Caller, id uint64) *outline {
 		o, ok = k.ended.Get(id)
 	}
 	k.mu.Unlock()
-	if !ok || !o.visibleTo(caller) {
+	if !ok || !o.visibleTo(caller) || caller.Job != 0 && caller.Job != id {
 		return nil
 	}
 	return o

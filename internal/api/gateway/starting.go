@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
+	"github.com/reprise-grid/reprise/internal/core/hosting"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/history/records"
@@ -55,9 +57,16 @@ func (g *Gateway) showStates(ctx context.Context, jobs []*reprisev1.Job) {
 			continue
 		}
 		looks.Go(func() error {
-			if awaited := g.interruption(ctx, job); awaited != "" {
+			state, awaited := record.Interrupted, g.interruption(ctx, job)
+			if awaited == "" {
+				state = "starting"
+			}
+			if strings.HasPrefix(job.WaitingFor, hosting.Awaited) {
+				awaited = job.WaitingFor
+			}
+			if awaited != "" {
 				jobs[i] = proto.CloneOf(job)
-				jobs[i].ShownState, jobs[i].WaitingFor = record.Interrupted, awaited
+				jobs[i].ShownState, jobs[i].WaitingFor = state, awaited
 			}
 			return nil
 		})

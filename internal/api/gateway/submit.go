@@ -39,7 +39,7 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 	req.Filename = cmp.Or(req.Filename, "main.star")
 	req.Spec = cmp.Or(req.Spec, &reprisev1.JobSpec{})
 	req.Spec.ArgsJson = strings.TrimPrefix(req.Spec.ArgsJson, "\uFEFF")
-	if err := cmp.Or(checkKnownFields(req.Spec), checkSubmission(req)); err != nil {
+	if err := cmp.Or(checkKnownFields(req.Spec), checkSubmission(req), checkHosting(req.Spec)); err != nil {
 		return nil, err
 	}
 	if most := g.largestPartMiB; req.Spec.MemoryMib > most {

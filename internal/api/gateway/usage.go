@@ -37,7 +37,7 @@ func (g *Gateway) ListNodeUsage(ctx context.Context, _ *connect.Request[reprisev
 	var asking sync.WaitGroup
 	for i, node := range status.Msg.Nodes {
 		id, err := model.ParseNode(node.Node)
-		if err != nil || id.Role() == model.Agent {
+		if err != nil || id.Role() == model.Agent || id.Role() == model.Runner {
 			continue
 		}
 		to, question := id, &meshpb.GetUsage{}

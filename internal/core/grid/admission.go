@@ -108,6 +108,9 @@ func (g *Grid) submit(s *journalpb.Submit) {
 	g.drawFreed(j)
 	g.start(j, start, g.sharedProgram(start, seenBefore))
 	g.easeIn(j)
+	if s.Spec.Hosting != nil {
+		g.pool.Add(uint64(id), s.Owner, s.Spec.Hosting)
+	}
 }
 
 func (g *Grid) listServices(j *job) {

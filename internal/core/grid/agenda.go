@@ -22,7 +22,7 @@ const maxDescribed = 256
 func (g *Grid) describeWait(j *job, info *reprisev1.Job) {
 	if w := j.firstWaiter(); w != nil {
 		info.Queue, info.WaitingFor = g.forecast(w)
-	} else {
+	} else if info.WaitingFor = g.pool.WaitingFor(uint64(j.id), hosted{g}); info.WaitingFor == "" {
 		info.WaitingFor = g.waitingFor(j)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/hosting"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/queue"
 	"github.com/reprise-grid/reprise/internal/core/rules"
@@ -53,6 +54,9 @@ type Grid struct {
 	order      queue.Queue
 	lines      btree.Map[string, *line]
 	allotments btree.Map[string, *journalpb.Allotment]
+
+	// pool has the runners, and the scripts that were submitted for them.
+	pool hosting.Pool
 
 	tokens btree.Map[string, *journalpb.Token]
 	// tokenChanges serves only queries, and is not saved.
@@ -165,6 +169,7 @@ func (g *Grid) Decide(seal model.Seal) []model.Input {
 	g.restoreWindows()
 	g.closeGaps()
 	g.serveQueue()
+	g.pool.EndEpoch(before, g.now(), hosted{g})
 	g.announceDue()
 	g.announceDrained()
 	if sweeps || retires {
@@ -256,6 +261,8 @@ func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 		return replace(g, in.control, kind.Maintenance.Device, kind.Maintenance.RequestId, kind.Maintenance, g.setMaintenance)
 	case *journalpb.Control_Allotment:
 		return replace(g, in.control, "", AllotmentName(kind.Allotment.Name), kind.Allotment, g.setAllotment)
+	case *journalpb.Control_Runner:
+		g.pool.Hear(kind.Runner, hosted{g})
 	case *journalpb.Control_Room:
 		return g.setRoom(kind.Room)
 	case *journalpb.Control_Loss:

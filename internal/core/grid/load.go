@@ -73,6 +73,9 @@ func (g *Grid) load(state *journalpb.GridState) error {
 	if err := g.loadQueue(state); err != nil {
 		return err
 	}
+	if !g.pool.Load(state) {
+		return errors.New("a runner or its script is malformed")
+	}
 	if err := g.loadSpentRequests(state.SpentRequests); err != nil {
 		return err
 	}

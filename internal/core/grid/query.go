@@ -62,6 +62,8 @@ func (g *Grid) Query(q *journalpb.Query) *journalpb.Answer {
 		answer.Usage = g.listUsage(viewer)
 	case *journalpb.Query_Shares:
 		answer.Shares, answer.Allotments = g.listShares(viewer)
+	case *journalpb.Query_PlacementsOf:
+		answer.Placements = g.pool.Placements(kind.PlacementsOf)
 	case *journalpb.Query_WaitingAmong:
 		for _, id := range kind.WaitingAmong.GetJobs() {
 			if j := g.job(model.JobID(id)); j != nil && j.info.State == reprisev1.JobState_JOB_STATE_RUNNING && Visible(j.info, viewer) {

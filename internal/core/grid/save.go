@@ -73,6 +73,7 @@ func (g *Grid) piecesButJobs() (pieces []func() []byte) {
 		tail.Semantics = g.Rules().Version()
 	}
 	g.saveQueue(tail)
+	g.pool.Save(tail)
 	now(tail)
 	return pieces
 }

@@ -91,9 +91,10 @@ const (
 	Journal Role = iota + 1
 	Worker
 	Agent
+	Runner
 )
 
-var roleNames = []string{"none", "journal", "worker", "agent"}
+var roleNames = []string{"none", "journal", "worker", "agent", "runner"}
 
 func (r Role) String() string {
 	if int(r) >= len(roleNames) {
@@ -116,7 +117,7 @@ func ParseNode(name string) (NodeID, error) {
 	role := slices.Index(roleNames, roleName)
 	number, err := strconv.ParseUint(digits, 10, nodeNumberBits)
 	if role < 1 || err != nil || number == 0 {
-		return 0, fmt.Errorf("%q is not a node name; use journal-N, worker-N or agent-N, with N from 1", name)
+		return 0, fmt.Errorf("%q is not a node name; use journal-N, worker-N, agent-N or runner-N, with N from 1", name)
 	}
 	return NodeOf(Role(role), int(number)), nil
 }

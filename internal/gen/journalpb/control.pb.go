@@ -99,6 +99,7 @@ type Control struct {
 	//	*Control_ChangeTopology
 	//	*Control_ControlDevice
 	//	*Control_Allotment
+	//	*Control_Runner
 	Kind isControl_Kind `protobuf_oneof:"kind"`
 	// Set by an agent that keeps the rule of leases, in each of its inputs. Since semantics 3.
 	Leased bool `protobuf:"varint,50,opt,name=leased,proto3" json:"leased,omitempty"`
@@ -347,6 +348,15 @@ func (x *Control) GetAllotment() *Allotment {
 	return nil
 }
 
+func (x *Control) GetRunner() *RunnerReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Runner); ok {
+			return x.Runner
+		}
+	}
+	return nil
+}
+
 func (x *Control) GetLeased() bool {
 	if x != nil {
 		return x.Leased
@@ -473,6 +483,10 @@ type Control_Allotment struct {
 	Allotment *Allotment `protobuf:"bytes,95,opt,name=allotment,proto3,oneof"`
 }
 
+type Control_Runner struct {
+	Runner *RunnerReport `protobuf:"bytes,110,opt,name=runner,proto3,oneof"`
+}
+
 func (*Control_Submit) isControl_Kind() {}
 
 func (*Control_Cancel) isControl_Kind() {}
@@ -516,6 +530,8 @@ func (*Control_ChangeTopology) isControl_Kind() {}
 func (*Control_ControlDevice) isControl_Kind() {}
 
 func (*Control_Allotment) isControl_Kind() {}
+
+func (*Control_Runner) isControl_Kind() {}
 
 // The cores cannot keep up with these cells, which should spend their fuel more slowly. Workers say so to the cells' leader,
 // which journals the pace that two copies can keep. Before semantics 4, each worker journaled its own.
@@ -1942,7 +1958,7 @@ var File_reprise_journal_v1_control_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a\x16reprise/v1/types.proto\"\x8a\n" +
+	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a reprise/journal/v1/hosting.proto\x1a\x16reprise/v1/types.proto\"\xc6\n" +
 	"\n" +
 	"\aControl\x124\n" +
 	"\x06submit\x18\x01 \x01(\v2\x1a.reprise.journal.v1.SubmitH\x00R\x06submit\x12\x18\n" +
@@ -1972,7 +1988,8 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x04loss\x18< \x01(\v2\x18.reprise.journal.v1.LossH\x00R\x04loss\x12)\n" +
 	"\x0fchange_topology\x18H \x01(\tH\x00R\x0echangeTopology\x12'\n" +
 	"\x0econtrol_device\x18I \x01(\tH\x00R\rcontrolDevice\x12=\n" +
-	"\tallotment\x18_ \x01(\v2\x1d.reprise.journal.v1.AllotmentH\x00R\tallotment\x12\x16\n" +
+	"\tallotment\x18_ \x01(\v2\x1d.reprise.journal.v1.AllotmentH\x00R\tallotment\x12:\n" +
+	"\x06runner\x18n \x01(\v2 .reprise.journal.v1.RunnerReportH\x00R\x06runner\x12\x16\n" +
 	"\x06leased\x182 \x01(\bR\x06leased\x12\x1d\n" +
 	"\n" +
 	"seen_epoch\x183 \x01(\x04R\tseenEpoch\x12\x1a\n" +
@@ -2134,11 +2151,12 @@ var file_reprise_journal_v1_control_proto_goTypes = []any{
 	(*Overload_Ceiling)(nil),  // 20: reprise.journal.v1.Overload.Ceiling
 	(*Loan_Outcome)(nil),      // 21: reprise.journal.v1.Loan.Outcome
 	(*Heard)(nil),             // 22: reprise.journal.v1.Heard
-	(*reprisev1.Author)(nil),  // 23: reprise.v1.Author
-	(*reprisev1.JobSpec)(nil), // 24: reprise.v1.JobSpec
-	(*reprisev1.Device)(nil),  // 25: reprise.v1.Device
-	(reprisev1.Reason)(0),     // 26: reprise.v1.Reason
-	(reprisev1.Domain)(0),     // 27: reprise.v1.Domain
+	(*RunnerReport)(nil),      // 23: reprise.journal.v1.RunnerReport
+	(*reprisev1.Author)(nil),  // 24: reprise.v1.Author
+	(*reprisev1.JobSpec)(nil), // 25: reprise.v1.JobSpec
+	(*reprisev1.Device)(nil),  // 26: reprise.v1.Device
+	(reprisev1.Reason)(0),     // 27: reprise.v1.Reason
+	(reprisev1.Domain)(0),     // 28: reprise.v1.Domain
 }
 var file_reprise_journal_v1_control_proto_depIdxs = []int32{
 	7,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
@@ -2157,24 +2175,25 @@ var file_reprise_journal_v1_control_proto_depIdxs = []int32{
 	4,  // 13: reprise.journal.v1.Control.steer:type_name -> reprise.journal.v1.Steer
 	3,  // 14: reprise.journal.v1.Control.loss:type_name -> reprise.journal.v1.Loss
 	18, // 15: reprise.journal.v1.Control.allotment:type_name -> reprise.journal.v1.Allotment
-	23, // 16: reprise.journal.v1.Control.author:type_name -> reprise.v1.Author
-	20, // 17: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
-	24, // 18: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
-	6,  // 19: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
-	8,  // 20: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
-	23, // 21: reprise.journal.v1.Submit.author:type_name -> reprise.v1.Author
-	21, // 22: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
-	25, // 23: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
-	26, // 24: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
-	15, // 25: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
-	0,  // 26: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
-	27, // 27: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
-	26, // 28: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	23, // 16: reprise.journal.v1.Control.runner:type_name -> reprise.journal.v1.RunnerReport
+	24, // 17: reprise.journal.v1.Control.author:type_name -> reprise.v1.Author
+	20, // 18: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
+	25, // 19: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
+	6,  // 20: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
+	8,  // 21: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
+	24, // 22: reprise.journal.v1.Submit.author:type_name -> reprise.v1.Author
+	21, // 23: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
+	26, // 24: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
+	27, // 25: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
+	15, // 26: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
+	0,  // 27: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
+	28, // 28: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
+	27, // 29: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_control_proto_init() }
@@ -2183,6 +2202,7 @@ func file_reprise_journal_v1_control_proto_init() {
 		return
 	}
 	file_reprise_journal_v1_agent_proto_init()
+	file_reprise_journal_v1_hosting_proto_init()
 	file_reprise_journal_v1_control_proto_msgTypes[0].OneofWrappers = []any{
 		(*Control_Submit)(nil),
 		(*Control_Cancel)(nil),
@@ -2206,6 +2226,7 @@ func file_reprise_journal_v1_control_proto_init() {
 		(*Control_ChangeTopology)(nil),
 		(*Control_ControlDevice)(nil),
 		(*Control_Allotment)(nil),
+		(*Control_Runner)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -51,9 +51,13 @@ type GridState struct {
 	Pressure *GridPressure  `protobuf:"bytes,41,opt,name=pressure,proto3" json:"pressure,omitempty"`
 	Bounds   *GridBounds    `protobuf:"bytes,60,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	// Since semantics 4, like the next two. All are in order of name.
-	Allotments    []*Allotment `protobuf:"bytes,95,rep,name=allotments,proto3" json:"allotments,omitempty"`
-	Uses          []*GridUse   `protobuf:"bytes,96,rep,name=uses,proto3" json:"uses,omitempty"`
-	Runs          []*GridRun   `protobuf:"bytes,97,rep,name=runs,proto3" json:"runs,omitempty"`
+	Allotments []*Allotment     `protobuf:"bytes,95,rep,name=allotments,proto3" json:"allotments,omitempty"`
+	Uses       []*GridUse       `protobuf:"bytes,96,rep,name=uses,proto3" json:"uses,omitempty"`
+	Runs       []*GridRun       `protobuf:"bytes,97,rep,name=runs,proto3" json:"runs,omitempty"`
+	Runners    []*HostingRunner `protobuf:"bytes,110,rep,name=runners,proto3" json:"runners,omitempty"`
+	Scripts    []*HostedScript  `protobuf:"bytes,111,rep,name=scripts,proto3" json:"scripts,omitempty"`
+	// Researchers' recent use of the runners' cores.
+	CoreUses      []*GridUse `protobuf:"bytes,112,rep,name=core_uses,json=coreUses,proto3" json:"core_uses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +242,27 @@ func (x *GridState) GetUses() []*GridUse {
 func (x *GridState) GetRuns() []*GridRun {
 	if x != nil {
 		return x.Runs
+	}
+	return nil
+}
+
+func (x *GridState) GetRunners() []*HostingRunner {
+	if x != nil {
+		return x.Runners
+	}
+	return nil
+}
+
+func (x *GridState) GetScripts() []*HostedScript {
+	if x != nil {
+		return x.Scripts
+	}
+	return nil
+}
+
+func (x *GridState) GetCoreUses() []*GridUse {
+	if x != nil {
+		return x.CoreUses
 	}
 	return nil
 }
@@ -2031,7 +2056,7 @@ var File_reprise_journal_v1_grid_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/journal/v1/grid.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/decision.proto\x1a\x16reprise/v1/types.proto\"\xf8\a\n" +
+	"\x1dreprise/journal/v1/grid.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/decision.proto\x1a reprise/journal/v1/hosting.proto\x1a\x16reprise/v1/types.proto\"\xab\t\n" +
 	"\tGridState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -2060,7 +2085,10 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"allotments\x18_ \x03(\v2\x1d.reprise.journal.v1.AllotmentR\n" +
 	"allotments\x12/\n" +
 	"\x04uses\x18` \x03(\v2\x1b.reprise.journal.v1.GridUseR\x04uses\x12/\n" +
-	"\x04runs\x18a \x03(\v2\x1b.reprise.journal.v1.GridRunR\x04runs\"k\n" +
+	"\x04runs\x18a \x03(\v2\x1b.reprise.journal.v1.GridRunR\x04runs\x12;\n" +
+	"\arunners\x18n \x03(\v2!.reprise.journal.v1.HostingRunnerR\arunners\x12:\n" +
+	"\ascripts\x18o \x03(\v2 .reprise.journal.v1.HostedScriptR\ascripts\x128\n" +
+	"\tcore_uses\x18p \x03(\v2\x1b.reprise.journal.v1.GridUseR\bcoreUses\"k\n" +
 	"\aGridUse\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x1e\n" +
 	"\n" +
@@ -2264,18 +2292,20 @@ var file_reprise_journal_v1_grid_proto_goTypes = []any{
 	(*Submit)(nil),             // 22: reprise.journal.v1.Submit
 	(*GridBounds)(nil),         // 23: reprise.journal.v1.GridBounds
 	(*Allotment)(nil),          // 24: reprise.journal.v1.Allotment
-	(*Book)(nil),               // 25: reprise.journal.v1.Book
-	(reprisev1.Domain)(0),      // 26: reprise.v1.Domain
-	(*Maintenance)(nil),        // 27: reprise.journal.v1.Maintenance
-	(reprisev1.JobState)(0),    // 28: reprise.v1.JobState
-	(reprisev1.Reason)(0),      // 29: reprise.v1.Reason
-	(*Idle)(nil),               // 30: reprise.journal.v1.Idle
-	(*Paused)(nil),             // 31: reprise.journal.v1.Paused
-	(*Ended)(nil),              // 32: reprise.journal.v1.Ended
-	(*reprisev1.Fault)(nil),    // 33: reprise.v1.Fault
-	(*Program)(nil),            // 34: reprise.journal.v1.Program
-	(*StartRef)(nil),           // 35: reprise.journal.v1.StartRef
-	(*Quota)(nil),              // 36: reprise.journal.v1.Quota
+	(*HostingRunner)(nil),      // 25: reprise.journal.v1.HostingRunner
+	(*HostedScript)(nil),       // 26: reprise.journal.v1.HostedScript
+	(*Book)(nil),               // 27: reprise.journal.v1.Book
+	(reprisev1.Domain)(0),      // 28: reprise.v1.Domain
+	(*Maintenance)(nil),        // 29: reprise.journal.v1.Maintenance
+	(reprisev1.JobState)(0),    // 30: reprise.v1.JobState
+	(reprisev1.Reason)(0),      // 31: reprise.v1.Reason
+	(*Idle)(nil),               // 32: reprise.journal.v1.Idle
+	(*Paused)(nil),             // 33: reprise.journal.v1.Paused
+	(*Ended)(nil),              // 34: reprise.journal.v1.Ended
+	(*reprisev1.Fault)(nil),    // 35: reprise.v1.Fault
+	(*Program)(nil),            // 36: reprise.journal.v1.Program
+	(*StartRef)(nil),           // 37: reprise.journal.v1.StartRef
+	(*Quota)(nil),              // 38: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
 	6,  // 0: reprise.journal.v1.GridState.agents:type_name -> reprise.journal.v1.GridAgent
@@ -2292,34 +2322,37 @@ var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
 	24, // 11: reprise.journal.v1.GridState.allotments:type_name -> reprise.journal.v1.Allotment
 	1,  // 12: reprise.journal.v1.GridState.uses:type_name -> reprise.journal.v1.GridUse
 	2,  // 13: reprise.journal.v1.GridState.runs:type_name -> reprise.journal.v1.GridRun
-	25, // 14: reprise.journal.v1.GridWaiter.books:type_name -> reprise.journal.v1.Book
-	20, // 15: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
-	26, // 16: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
-	27, // 17: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
-	11, // 18: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
-	9,  // 19: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
-	10, // 20: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
-	27, // 21: reprise.journal.v1.GridClosure.maintenance:type_name -> reprise.journal.v1.Maintenance
-	13, // 22: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
-	28, // 23: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
-	29, // 24: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
-	30, // 25: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
-	15, // 26: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
-	14, // 27: reprise.journal.v1.GridPart.bills:type_name -> reprise.journal.v1.GridBill
-	31, // 28: reprise.journal.v1.GridPart.late_pauses:type_name -> reprise.journal.v1.Paused
-	3,  // 29: reprise.journal.v1.GridPart.waiters:type_name -> reprise.journal.v1.GridWaiter
-	32, // 30: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
-	33, // 31: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
-	34, // 32: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
-	35, // 33: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
-	36, // 34: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
-	19, // 35: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
-	4,  // 36: reprise.journal.v1.GridProject.advances:type_name -> reprise.journal.v1.GridAdvance
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	25, // 14: reprise.journal.v1.GridState.runners:type_name -> reprise.journal.v1.HostingRunner
+	26, // 15: reprise.journal.v1.GridState.scripts:type_name -> reprise.journal.v1.HostedScript
+	1,  // 16: reprise.journal.v1.GridState.core_uses:type_name -> reprise.journal.v1.GridUse
+	27, // 17: reprise.journal.v1.GridWaiter.books:type_name -> reprise.journal.v1.Book
+	20, // 18: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
+	28, // 19: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
+	29, // 20: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
+	11, // 21: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
+	9,  // 22: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
+	10, // 23: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
+	29, // 24: reprise.journal.v1.GridClosure.maintenance:type_name -> reprise.journal.v1.Maintenance
+	13, // 25: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
+	30, // 26: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
+	31, // 27: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
+	32, // 28: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
+	15, // 29: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
+	14, // 30: reprise.journal.v1.GridPart.bills:type_name -> reprise.journal.v1.GridBill
+	33, // 31: reprise.journal.v1.GridPart.late_pauses:type_name -> reprise.journal.v1.Paused
+	3,  // 32: reprise.journal.v1.GridPart.waiters:type_name -> reprise.journal.v1.GridWaiter
+	34, // 33: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
+	35, // 34: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
+	36, // 35: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
+	37, // 36: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
+	38, // 37: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
+	19, // 38: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
+	4,  // 39: reprise.journal.v1.GridProject.advances:type_name -> reprise.journal.v1.GridAdvance
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_grid_proto_init() }
@@ -2330,6 +2363,7 @@ func file_reprise_journal_v1_grid_proto_init() {
 	file_reprise_journal_v1_bounds_proto_init()
 	file_reprise_journal_v1_control_proto_init()
 	file_reprise_journal_v1_decision_proto_init()
+	file_reprise_journal_v1_hosting_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

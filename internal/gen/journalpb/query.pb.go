@@ -46,6 +46,7 @@ type Query struct {
 	//	*Query_Agents
 	//	*Query_Standing
 	//	*Query_Shares
+	//	*Query_PlacementsOf
 	Kind isQuery_Kind `protobuf_oneof:"kind"`
 	// With tokens: an earlier answer's tokens_mark, for only those that have changed since. A host may give all the same.
 	TokensSince uint64 `protobuf:"fixed64,20,opt,name=tokens_since,json=tokensSince,proto3" json:"tokens_since,omitempty"`
@@ -252,6 +253,15 @@ func (x *Query) GetShares() bool {
 	return false
 }
 
+func (x *Query) GetPlacementsOf() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_PlacementsOf); ok {
+			return x.PlacementsOf
+		}
+	}
+	return 0
+}
+
 func (x *Query) GetTokensSince() uint64 {
 	if x != nil {
 		return x.TokensSince
@@ -349,6 +359,11 @@ type Query_Shares struct {
 	Shares bool `protobuf:"varint,95,opt,name=shares,proto3,oneof"`
 }
 
+type Query_PlacementsOf struct {
+	// Those of a runner, or with 0, of all.
+	PlacementsOf uint32 `protobuf:"varint,110,opt,name=placements_of,json=placementsOf,proto3,oneof"`
+}
+
 func (*Query_Job) isQuery_Kind() {}
 
 func (*Query_RequestId) isQuery_Kind() {}
@@ -382,6 +397,8 @@ func (*Query_Agents) isQuery_Kind() {}
 func (*Query_Standing) isQuery_Kind() {}
 
 func (*Query_Shares) isQuery_Kind() {}
+
+func (*Query_PlacementsOf) isQuery_Kind() {}
 
 type RequestNames struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -550,6 +567,7 @@ type Answer struct {
 	// By project, each followed by its researchers.
 	Shares        []*reprisev1.ShareUse `protobuf:"bytes,95,rep,name=shares,proto3" json:"shares,omitempty"`
 	Allotments    []*Allotment          `protobuf:"bytes,96,rep,name=allotments,proto3" json:"allotments,omitempty"`
+	Placements    *Placements           `protobuf:"bytes,110,opt,name=placements,proto3" json:"placements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +728,13 @@ func (x *Answer) GetAllotments() []*Allotment {
 	return nil
 }
 
+func (x *Answer) GetPlacements() *Placements {
+	if x != nil {
+		return x.Placements
+	}
+	return nil
+}
+
 type Usage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Quota         *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
@@ -774,7 +799,7 @@ var File_reprise_journal_v1_query_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\xf3\x06\n" +
+	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a reprise/journal/v1/hosting.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\x9a\a\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06viewer\x18\x01 \x01(\tR\x06viewer\x12\x12\n" +
 	"\x03job\x18\x02 \x01(\x04H\x00R\x03job\x12\x1f\n" +
@@ -799,7 +824,8 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"cancelling\x12\x18\n" +
 	"\x06agents\x18< \x01(\bH\x00R\x06agents\x12:\n" +
 	"\bstanding\x18F \x01(\v2\x1c.reprise.journal.v1.VersionsH\x00R\bstanding\x12\x18\n" +
-	"\x06shares\x18_ \x01(\bH\x00R\x06shares\x12!\n" +
+	"\x06shares\x18_ \x01(\bH\x00R\x06shares\x12%\n" +
+	"\rplacements_of\x18n \x01(\rH\x00R\fplacementsOf\x12!\n" +
 	"\ftokens_since\x18\x14 \x01(\x06R\vtokensSince\x12\x19\n" +
 	"\btoken_id\x18\x15 \x01(\tR\atokenIdB\x06\n" +
 	"\x04kind\"E\n" +
@@ -810,7 +836,7 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\"\x1d\n" +
 	"\aJobList\x12\x12\n" +
-	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\xbf\x06\n" +
+	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\xff\x06\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\blast_job\x18\x02 \x01(\x04R\alastJob\x12#\n" +
@@ -835,7 +861,10 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\x06shares\x18_ \x03(\v2\x14.reprise.v1.ShareUseR\x06shares\x12=\n" +
 	"\n" +
 	"allotments\x18` \x03(\v2\x1d.reprise.journal.v1.AllotmentR\n" +
-	"allotments\x1a9\n" +
+	"allotments\x12>\n" +
+	"\n" +
+	"placements\x18n \x01(\v2\x1e.reprise.journal.v1.PlacementsR\n" +
+	"placements\x1a9\n" +
 	"\vAgentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"k\n" +
@@ -879,7 +908,8 @@ var file_reprise_journal_v1_query_proto_goTypes = []any{
 	(*Standing)(nil),                          // 17: reprise.journal.v1.Standing
 	(*reprisev1.ShareUse)(nil),                // 18: reprise.v1.ShareUse
 	(*Allotment)(nil),                         // 19: reprise.journal.v1.Allotment
-	(*Quota)(nil),                             // 20: reprise.journal.v1.Quota
+	(*Placements)(nil),                        // 20: reprise.journal.v1.Placements
+	(*Quota)(nil),                             // 21: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_query_proto_depIdxs = []int32{
 	7,  // 0: reprise.journal.v1.Query.jobs:type_name -> reprise.v1.ListJobsRequest
@@ -903,12 +933,13 @@ var file_reprise_journal_v1_query_proto_depIdxs = []int32{
 	17, // 18: reprise.journal.v1.Answer.standing:type_name -> reprise.journal.v1.Standing
 	18, // 19: reprise.journal.v1.Answer.shares:type_name -> reprise.v1.ShareUse
 	19, // 20: reprise.journal.v1.Answer.allotments:type_name -> reprise.journal.v1.Allotment
-	20, // 21: reprise.journal.v1.Usage.quota:type_name -> reprise.journal.v1.Quota
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	20, // 21: reprise.journal.v1.Answer.placements:type_name -> reprise.journal.v1.Placements
+	21, // 22: reprise.journal.v1.Usage.quota:type_name -> reprise.journal.v1.Quota
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_query_proto_init() }
@@ -918,6 +949,7 @@ func file_reprise_journal_v1_query_proto_init() {
 	}
 	file_reprise_journal_v1_bounds_proto_init()
 	file_reprise_journal_v1_control_proto_init()
+	file_reprise_journal_v1_hosting_proto_init()
 	file_reprise_journal_v1_query_proto_msgTypes[0].OneofWrappers = []any{
 		(*Query_Job)(nil),
 		(*Query_RequestId)(nil),
@@ -936,6 +968,7 @@ func file_reprise_journal_v1_query_proto_init() {
 		(*Query_Agents)(nil),
 		(*Query_Standing)(nil),
 		(*Query_Shares)(nil),
+		(*Query_PlacementsOf)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

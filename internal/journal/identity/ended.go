@@ -39,7 +39,7 @@ func (r *Record) noteEnded(ended []string) {
 
 // hearOfEnded takes no agent's word, since a provider must not be able to stop a cluster.
 func (r *Record) hearOfEnded(from model.NodeID, said *journalpb.Identity) {
-	if from.Role() != model.Agent && said.GetName().GetId() == r.ID {
+	if from.Role() != model.Agent && from.Role() != model.Runner && said.GetName().GetId() == r.ID {
 		r.noteEnded(said.Ended)
 	}
 }

@@ -108,7 +108,8 @@ func laneProblems(lane *reprisev1.LaneStatus, ignored string) (problems []string
 
 // NodeProblems lists what is wrong with a node. A drained one may be stopped.
 func NodeProblems(node *reprisev1.NodeStatus) (problems []string) {
-	if !node.Up && !node.Drained {
+	// Runners come and go, as under Slurm, and a script that lacks one says so.
+	if !node.Up && !node.Drained && roleOf(node) != model.Runner {
 		return []string{node.Node + " is down or cut off; start it, or remove it with `reprise cluster remove`"}
 	}
 	if !node.Up {

@@ -153,6 +153,10 @@ func (p *plan) drain(drain *reprisev1.DrainNode) error {
 		err = p.drainJournal(uint32(id), drain.Successor)
 	case model.Worker:
 		err = p.drainWorker(id)
+	case model.Runner:
+		if node := findNode(p.status, drain.Node); node.GetUp() && node.Scripts > 0 {
+			p.await("%s still runs %d scripts", id, node.Scripts)
+		}
 	default:
 		return fmt.Errorf("%s runs devices, which cannot move; keep bookings off them with `reprise maintenance`", id)
 	}

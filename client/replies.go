@@ -60,8 +60,10 @@ type follower struct {
 	// The present stream began then, with the jobs of written from one index to the other.
 	began            time.Time
 	listFrom, listTo int
-	leave            context.CancelFunc
-	silence          *time.Timer
+	// Through that epoch, it has yet to bring replies from the logs of those jobs.
+	loggedThrough uint64
+	leave         context.CancelFunc
+	silence       *time.Timer
 	// It follows a change of the preference, but only once it has passed an epoch, or one that moved often would bring nothing.
 	preference  context.Context
 	stayThrough uint64
@@ -135,7 +137,7 @@ func (f *follower) request() *reprisev1.RepliesRequest {
 
 func (f *follower) open(api API, ctx context.Context, r *connect.Request[reprisev1.RepliesRequest]) (*connect.ServerStreamForClient[reprisev1.RepliesResponse], error) {
 	ctx, f.leave = context.WithCancel(ctx)
-	f.began, f.silence, f.stayThrough = time.Now(), time.AfterFunc(f.patience, f.leave), 0
+	f.began, f.silence, f.stayThrough, f.loggedThrough = time.Now(), time.AfterFunc(f.patience, f.leave), 0, 0
 	if plain := f.client.endpoints.Load().plain; f.plain {
 		api = plain[f.endpoint%len(plain)]
 	}
@@ -143,9 +145,12 @@ func (f *follower) open(api API, ctx context.Context, r *connect.Request[reprise
 }
 
 func (f *follower) take(response *reprisev1.RepliesResponse) error {
-	if f.listsAll = f.listsAll || f.hasUnlisted(response.LoggedThroughEpoch); f.listsAll {
+	f.loggedThrough = cmp.Or(response.LoggedThroughEpoch, f.loggedThrough)
+	if f.listsAll = f.listsAll || f.hasUnlisted(f.loggedThrough); f.listsAll {
 		f.leave()
 		return nil
+	} else if response.ThroughEpoch >= f.loggedThrough {
+		f.loggedThrough = 0
 	}
 	if f.cursor == nil {
 		f.replies.state.Lock()

@@ -148,3 +148,39 @@ func TestASessionEndsIfMissedRepliesCannotBeRead(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A gap may end in an epoch that is still open.
+func TestAJobThatIsFirstAskedWhileAGapIsFilledIsListed(t *testing.T) {
+	filling, asked, got := make(chan struct{}), make(chan struct{}), make(chan *reprisev1.Reply, 1)
+	n := &node{send: func(*reprisev1.SendRequest) error { return nil }}
+	n.replies = func(ctx context.Context, r *reprisev1.RepliesRequest, send sendReplies) error {
+		if r.Cursor == nil {
+			return send(&reprisev1.RepliesResponse{Cursor: []byte("before")})
+		}
+		_ = send(&reprisev1.RepliesResponse{Cursor: r.Cursor, LoggedThroughEpoch: firstEpoch + 1000})
+		filled := &reprisev1.RepliesResponse{Cursor: []byte("after"), ThroughEpoch: firstEpoch + 1000}
+		if len(r.Written) == 0 {
+			time.Sleep(50 * time.Millisecond)
+			close(filling)
+			<-asked
+		} else if string(r.Cursor) == "before" {
+			filled.Replies = []*reprisev1.Reply{{Job: 1, Number: 1, Epoch: filled.ThroughEpoch}}
+		}
+		_ = send(filled)
+		<-ctx.Done()
+		return nil
+	}
+	client, _ := serve(t, n)
+	s, err := client.OpenSession(t.Context(), func(r *reprisev1.Reply) { got <- r })
+	if err == nil {
+		defer s.Close()
+		<-filling
+		err = s.Send(t.Context(), Message{Job: 1, WantReply: true})
+	}
+	close(asked)
+	select {
+	case <-got:
+	case <-time.After(10 * time.Second):
+		t.Errorf("the reply is lost: %v", err)
+	}
+}

@@ -114,7 +114,7 @@ func TestWhatTheTailLacksComesFromTheLogsInOrder(t *testing.T) {
 	eventually(t, "the second node to lack them", func() bool {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
-		_, gaps := f.gateways[1].uplink.Replies.Read(ctx, []uint64{address}, must(tail.DecodeCursor(from)), true, exchangeOf(ctx))
+		_, gaps := f.gateways[1].uplink.Replies.Read(ctx, []uint64{address}, must(tail.DecodeCursor(from, 0)), true, exchangeOf(ctx))
 		return len(gaps) > 0
 	})
 	if f.cursor, f.got = from, 0; !f.listen(1) {
@@ -122,6 +122,21 @@ func TestWhatTheTailLacksComesFromTheLogsInOrder(t *testing.T) {
 	}
 	f.ask(3, 10)
 	f.expectAll()
+
+	// The cursor passes the gap at once, since a stream may end right there if the tail has moved on.
+	ctx, stop := context.WithTimeout(t.Context(), 20*time.Second)
+	defer stop()
+	request := &reprisev1.RepliesRequest{Session: "s", Cursor: from, Written: []uint64{f.job}}
+	stream, logged := must(f.client(f.token, f.endpoints[1]).API().Replies(ctx, connect.NewRequest(request))), uint64(0)
+	for stream.Receive() {
+		m := stream.Msg()
+		if logged = max(logged, m.LoggedThroughEpoch); len(m.Replies) > 0 && m.Replies[0].Epoch > logged {
+			break
+		} else if m.Cursor != nil && uint64(must(tail.DecodeCursor(m.Cursor, 0))[f.lane()-1]) >= logged {
+			return
+		}
+	}
+	t.Errorf("the cursor waits for the tail: %v", stream.Err())
 }
 
 func TestAStreamEndsAtANodeThatIsCutOffFromALeader(t *testing.T) {
@@ -150,7 +165,7 @@ func TestAStreamIsOwedTheEpochsThatALaneHasYetToReach(t *testing.T) {
 	eventually(t, "the lane to lag", func() bool { return f.gateways[0].uplink.Jobs.Epoch() > f.status(f.lane()).Epoch+20 })
 	f.cursor = nil
 	f.listen(0)
-	if at, open := must(tail.DecodeCursor(f.cursor))[f.lane()-1], f.status(f.lane()).Epoch; uint64(at) >= open {
+	if at, open := must(tail.DecodeCursor(f.cursor, 0))[f.lane()-1], f.status(f.lane()).Epoch; uint64(at) >= open {
 		t.Errorf("the stream begins after epoch %d, and the lane is in %d", at, open)
 	}
 	f.ask(1, 10)
@@ -161,7 +176,7 @@ func TestADamagedCursorIsRefused(t *testing.T) {
 	f := newFollower(t)
 	f.listen(0)
 	f.cursor[0] ^= 1
-	for _, cursor := range [][]byte{f.cursor, {1}, tail.Cursor{}.Encode(), make(tail.Cursor, model.MaxLanes+1).Encode()} {
+	for _, cursor := range [][]byte{f.cursor, {1}, tail.Cursor{}.Encode(0), make(tail.Cursor, model.MaxLanes+1).Encode(0)} {
 		stream := must(f.operator.API().Replies(t.Context(), connect.NewRequest(&reprisev1.RepliesRequest{Session: "s", Cursor: cursor})))
 		if stream.Receive() || connect.CodeOf(stream.Err()) != connect.CodeInvalidArgument {
 			t.Errorf("%x: %v", cursor, stream.Err())
@@ -169,12 +184,24 @@ func TestADamagedCursorIsRefused(t *testing.T) {
 	}
 }
 
+func TestAForeignCursorAndAnEndlessListOfJobsAreRefused(t *testing.T) {
+	f := newFollower(t)
+	for want, request := range map[connect.Code]*reprisev1.RepliesRequest{
+		connect.CodeDataLoss:        {Session: "s", Cursor: tail.Cursor{1 << 30, 1 << 30}.Encode(7)},
+		connect.CodeInvalidArgument: {Session: "s", Written: make([]uint64, maxWritten+1)},
+	} {
+		if stream := must(f.operator.API().Replies(t.Context(), connect.NewRequest(request))); stream.Receive() || connect.CodeOf(stream.Err()) != want {
+			t.Errorf("got %v, want %v", stream.Err(), want)
+		}
+	}
+}
+
 func TestACursorOfMoreLanesHoldsBackNoOtherStream(t *testing.T) {
 	f := newFollower(t)
-	f.cursor = make(tail.Cursor, 9).Encode()
+	f.cursor = make(tail.Cursor, 9).Encode(0)
 	f.listen(0)
 	f.cursor = nil
-	if f.listen(0); len(must(tail.DecodeCursor(f.cursor))) != 2 {
+	if f.listen(0); len(must(tail.DecodeCursor(f.cursor, 0))) != 2 {
 		t.Errorf("the next cursor is %x", f.cursor)
 	}
 }

@@ -83,6 +83,8 @@ type Gateway struct {
 	scripts  *scriptStates
 	// unfit, if set, reports whether new requests are refused or held, as this node's history may not be the cluster's.
 	unfit func() bool
+	// growth, if set, returns the value of GrowthHeader.
+	growth func() string
 	// begun is the latest epoch that a lane or the grid is known to have begun.
 	begun highest
 

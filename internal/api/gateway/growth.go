@@ -53,6 +53,11 @@ func (g *Gateway) Witness(record *identity.Record, unfit func() error) (stop fun
 	guard := &growthGuard{Gateway: g, record: record, unfit: unfit}
 	g.lineage = record.Lineage
 	g.unfit = func() bool { return record.Outnumbered() != nil || unfit() != nil || guard.inDoubt() }
+	g.growth = func() string {
+		guard.mu.Lock()
+		defer guard.mu.Unlock()
+		return guard.text
+	}
 	record.Listen(func(from model.NodeID, growth *journalpb.Growth) {
 		if (g.removed == nil || !g.removed(from)) && guard.genuine(growth) {
 			guard.hear(growth)

@@ -19,6 +19,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/records"
 )
 
@@ -43,18 +44,25 @@ func (g *Gateway) ReadReplies(ctx context.Context, r *connect.Request[reprisev1.
 	return reading.run(ctx, addresses, req.Jobs)
 }
 
-// fillGaps reads the replies that a stream is owed, and that the tail lacks.
+// fillGaps reads the replies that a stream is owed, and that the tail lacks. Each response says through which epoch it has read.
 func (g *Gateway) fillGaps(ctx context.Context, req *reprisev1.RepliesRequest, addresses []uint64, gaps map[model.LaneID]tail.Gap, found chan<- *reprisev1.RepliesResponse) error {
 	reading, after := &replyReading{g: g, gaps: gaps}, uint64(math.MaxUint64)
-	for _, gap := range gaps {
+	for lane, gap := range gaps {
 		after, reading.through = min(after, uint64(gap.After)), max(reading.through, uint64(gap.Through))
+		// While the gap's last epoch is open, a job that is not listed may yet be asked in it.
+		for now, _ := g.uplink.Replies.Now(0); now[lane-1] < gap.Through && ctx.Err() == nil; now, _ = g.uplink.Replies.Now(0) {
+			history.Sleep(ctx, epochPoll)
+		}
 	}
+	account, held := exchangeOf(ctx), len(req.Written)*writtenBytes
+	if err := account.Hold(held); err != nil {
+		return err
+	}
+	defer account.Release(held)
 	reading.send = func(response *reprisev1.RepliesResponse) error {
-		if response.ThroughEpoch = 0; len(response.Replies) > 0 {
-			select {
-			case found <- response:
-			case <-ctx.Done():
-			}
+		select {
+		case found <- response:
+		case <-ctx.Done():
 		}
 		return ctx.Err()
 	}
@@ -63,6 +71,7 @@ func (g *Gateway) fillGaps(ctx context.Context, req *reprisev1.RepliesRequest, a
 	for _, id := range slices.Backward(slices.Concat(req.Written, req.Jobs)) {
 		jobs = append(jobs, &reprisev1.ReadRepliesRequest_Job{Id: id, AfterEpoch: max(after, req.AfterEpoch)})
 	}
+	req.Written = nil
 	if s, _ := g.door.shareOf(ctx, connect.Spec{}); s != nil {
 		turn, err := s.takeTurn(ctx, s.heavy, workLease)
 		defer turn.end()
@@ -70,7 +79,10 @@ func (g *Gateway) fillGaps(ctx context.Context, req *reprisev1.RepliesRequest, a
 			return err
 		}
 	}
-	return reading.run(ctx, addresses, jobs)
+	if err := reading.run(ctx, addresses, jobs); err != nil {
+		return err
+	}
+	return reading.send(&reprisev1.RepliesResponse{ThroughEpoch: reading.through})
 }
 
 func (r *replyReading) run(ctx context.Context, addresses []uint64, jobs []*reprisev1.ReadRepliesRequest_Job) error {

@@ -46,11 +46,12 @@ func (p pipeHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if strings.Contains(r.Header.Get("Content-Type"), "json") {
 		codec = p.json
 	}
+	told := p.g.news()
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		defer cancel()
 		// Requests are counted one by one, since the body has no end.
-		for body := bufio.NewReader(r.Body.(*countedBody).ReadCloser); p.take(body, codec, calls) == nil; {
+		for body := bufio.NewReader(r.Body.(*countedBody).ReadCloser); p.take(body, codec, calls, told) == nil; {
 			if wait := p.g.door.refusedFor(access.CallerOf(ctx)); wait > 0 {
 				history.Sleep(ctx, wait)
 			}
@@ -68,8 +69,22 @@ func (p pipeHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	reader.Wait()
 }
 
+// news is what a client learns only from the headers of a response, and so not through a pipe.
+type news struct {
+	topology uint64
+	growth   string
+}
+
+func (g *Gateway) news() news {
+	n := news{topology: g.uplink.Topology().Version}
+	if g.growth != nil {
+		n.growth = g.growth()
+	}
+	return n
+}
+
 // take starts the calls of the next request.
-func (p pipeHandler) take(body *bufio.Reader, codec codec, calls *openCalls) error {
+func (p pipeHandler) take(body *bufio.Reader, codec codec, calls *openCalls, told news) error {
 	size, err := binary.ReadUvarint(body)
 	if err != nil {
 		return err
@@ -94,8 +109,8 @@ func (p pipeHandler) take(body *bufio.Reader, codec codec, calls *openCalls) err
 		return err
 	} else if err := codec.Unmarshal(data, request); err != nil {
 		return err
-	} else if p.g.unfit != nil && p.g.unfit() {
-		return errors.New("this node takes no new requests")
+	} else if calls.ctx.Err() != nil || p.g.unfit != nil && p.g.unfit() || p.g.news() != told {
+		return errors.New("a new request would be answered differently")
 	} else if len(request.Calls) > maxBatch {
 		return invalid("a request has %d calls", len(request.Calls))
 	} else if err := door.hold(caller, requestBytes, len(request.Calls)*callBytes); err != nil {

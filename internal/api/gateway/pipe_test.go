@@ -5,8 +5,11 @@ import (
 	"encoding/binary"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strconv"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -78,6 +81,78 @@ func TestAPipeTakesNoCallOnceItsNodeIsUnfit(t *testing.T) {
 	must(protodelim.MarshalTo(requests, &reprisev1.ChangeJobsRequest{Calls: []*reprisev1.JobCall{{Kind: &reprisev1.JobCall_Send{Send: message(1, 1)}}}}))
 	if _, err := responses.ReadByte(); err == nil {
 		t.Error("the call was answered")
+	}
+}
+
+// unreadPipe is the answer of a pipe whose client has stopped reading.
+type unreadPipe struct {
+	httptest.ResponseRecorder
+	stuck, freed chan struct{}
+}
+
+func (*unreadPipe) EnableFullDuplex() error { return nil }
+
+func (p *unreadPipe) Write([]byte) (int, error) {
+	close(p.stuck)
+	<-p.freed
+	return 0, io.ErrClosedPipe
+}
+
+func TestAPipeThatIsNotReadTakesNoCallOnceItsTokenIsRevoked(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	g, job := c.gateways[0], submit(t, c.operator, echoProgram).Id
+	token := call(t, c.operator, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: "eve", Operator: true})
+	body, requests := io.Pipe()
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, PipePath, body)
+	request.Header.Set("Authorization", "Bearer "+token.Token)
+	answer := &unreadPipe{stuck: make(chan struct{}), freed: make(chan struct{})}
+	defer close(answer.freed)
+	defer requests.Close()
+	go g.mux.ServeHTTP(answer, request)
+	send := func(seq uint64) error {
+		_, err := protodelim.MarshalTo(requests, &reprisev1.ChangeJobsRequest{Calls: []*reprisev1.JobCall{{Kind: &reprisev1.JobCall_Send{Send: message(job, seq)}}}})
+		return err
+	}
+	must(0, send(1))
+	<-answer.stuck
+	valid, done, _ := g.tokens.Identify(t.Context(), request.Header, false)
+	defer done()
+	call(t, c.operator, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: token.Info.Id})
+	<-valid.Done()
+	time.Sleep(100 * time.Millisecond)
+	time.AfterFunc(time.Second, func() { requests.Close() })
+	taken := 0
+	for send(2) == nil {
+		taken++
+	}
+	call(t, c.operator, client.API.Finish, &reprisev1.FinishRequest{Job: job})
+	if got := must(c.operator.Wait(t.Context(), job)).Result.GetJson(); got != "1" || taken > 1 {
+		t.Errorf("the job got %s messages, and %d requests were read after the revocation", got, taken)
+	}
+}
+
+func TestAPipeEndsOnceItsClientHasNewsToFetch(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	var grown atomic.Bool
+	c.gateways[0].growth = func() string { return strconv.FormatBool(grown.Load()) }
+	for news, cause := range map[string]func(){
+		"growth": func() { grown.Store(true) },
+		"a topology": func() {
+			claim := &reprisev1.ChangeTopologyRequest_Claim{Claim: &reprisev1.ClaimNames{First: "worker-9", Last: "worker-9", Ticket: 1}}
+			call(t, c.operator, client.API.ChangeTopology, &reprisev1.ChangeTopologyRequest{Change: claim})
+			eventually(t, "the topology", func() bool { return c.gateways[0].uplink.Topology().Version > 1 })
+		},
+	} {
+		requests, responses := c.openPipe(c.operator)
+		must(requests.Write([]byte{0}))
+		must(responses.ReadByte())
+		cause()
+		must(requests.Write([]byte{0}))
+		if _, err := responses.ReadByte(); err == nil {
+			t.Errorf("the pipe goes on after %s", news)
+		}
 	}
 }
 

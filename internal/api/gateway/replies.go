@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -20,6 +21,8 @@ const (
 	lanePatience = 2 * time.Second
 	// A stream looks after itself at its heartbeat, or else every longestRest.
 	leastHeartbeat, longestRest = 50 * time.Millisecond, time.Second
+	// A request lists up to maxWritten jobs, and its caller holds writtenBytes for each while their logs are read.
+	maxWritten, writtenBytes = 1 << 19, 128
 )
 
 // Replies streams the replies that a session hears, from a cursor on. What the tail lacks when the stream opens comes from the logs.
@@ -29,12 +32,12 @@ func (g *Gateway) Replies(ctx context.Context, r *connect.Request[reprisev1.Repl
 	addresses, err := sessionAddresses(ctx, append([]string{req.Session}, req.OtherSessions...))
 	if err != nil {
 		return err
-	} else if err := firstInvalid(atMost("the number of jobs", len(req.Jobs), maxNames)); err != nil {
+	} else if err := firstInvalid(atMost("the number of jobs", len(req.Jobs), maxNames), atMost("the number of written jobs", len(req.Written), maxWritten)); err != nil {
 		return err
 	} else if err := g.lookUp(ctx, req.Jobs, map[uint64]*outline{}); err != nil {
 		return err
 	}
-	s := &replyStream{g: g, send: stream.Send, hearing: g.newHearing(req.Jobs), sieves: map[uint64]*sieve{}}
+	s := &replyStream{g: g, lineage: g.lineageNumber(), send: stream.Send, hearing: g.newHearing(req.Jobs), sieves: map[uint64]*sieve{}}
 	if s.taken, err = g.cursorOf(ctx, req); err != nil {
 		return err
 	}
@@ -44,17 +47,20 @@ func (g *Gateway) Replies(ctx context.Context, r *connect.Request[reprisev1.Repl
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	var gaps map[model.LaneID]tail.Gap
-	s.reader, gaps = g.uplink.Replies.Read(ctx, addresses, s.taken, len(req.Cursor) > 0, exchangeOf(ctx))
+	s.reader, s.gaps = g.uplink.Replies.Read(ctx, addresses, s.taken, len(req.Cursor) > 0, exchangeOf(ctx))
 	g.uplink.Hasten(addresses...)
+	now, _ := g.uplink.Replies.Now(0)
+	s.taken = s.taken.Widened(len(now))
 
-	first := &reprisev1.RepliesResponse{Address: addresses[0], Cursor: s.taken.Encode()}
-	if s.told = slices.Clone(s.taken); len(gaps) > 0 {
-		for _, gap := range gaps {
+	first := &reprisev1.RepliesResponse{Address: addresses[0], Cursor: s.taken.Encode(s.lineage)}
+	if s.told = slices.Clone(s.taken); len(s.gaps) == 0 {
+		req.Written = nil // The stream may last for days.
+	} else {
+		for _, gap := range s.gaps {
 			first.LoggedThroughEpoch = max(first.LoggedThroughEpoch, uint64(gap.Through))
 		}
 		s.logged, s.filled = make(chan *reprisev1.RepliesResponse), make(chan error, 1)
-		go func() { s.filled <- g.fillGaps(ctx, req, addresses, gaps, s.logged) }()
+		go func() { s.filled <- g.fillGaps(ctx, req, addresses, s.gaps, s.logged) }()
 	}
 	if err := s.send(first); err != nil {
 		return err
@@ -78,7 +84,10 @@ func (g *Gateway) cursorOf(ctx context.Context, req *reprisev1.RepliesRequest) (
 		case len(req.Cursor) == 0:
 			return now, nil
 		default:
-			cursor, err := tail.DecodeCursor(req.Cursor)
+			cursor, err := tail.DecodeCursor(req.Cursor, g.lineageNumber())
+			if errors.Is(err, tail.ErrForeign) {
+				return nil, connect.NewError(connect.CodeDataLoss, err)
+			}
 			return cursor, firstInvalid(err)
 		}
 	}
@@ -88,6 +97,7 @@ func (g *Gateway) cursorOf(ctx context.Context, req *reprisev1.RepliesRequest) (
 // replyStream is one call of Replies.
 type replyStream struct {
 	g       *Gateway
+	lineage uint64
 	send    func(*reprisev1.RepliesResponse) error
 	reader  *tail.Reader
 	hearing *hearing
@@ -95,6 +105,7 @@ type replyStream struct {
 	// The reader has come to one cursor, and the client has been told the other.
 	taken, told tail.Cursor
 	// logged brings the replies of the gaps, and filled then says whether that was all.
+	gaps   map[model.LaneID]tail.Gap
 	logged chan *reprisev1.RepliesResponse
 	filled chan error
 }
@@ -114,7 +125,11 @@ func (s *replyStream) run(ctx context.Context, heartbeat time.Duration) (err err
 				ticker.Reset(rest)
 			}
 		case response := <-s.logged:
-			err = s.send(response)
+			// If the tail moves on meanwhile, the next stream need not read these epochs again.
+			for lane, gap := range s.gaps {
+				s.taken[lane-1] = min(gap.Through, model.Epoch(response.ThroughEpoch))
+			}
+			err = s.sendWithCursor(response)
 		case err = <-s.filled:
 			s.reader.Filled()
 		case <-ticker.C:
@@ -137,7 +152,7 @@ func (s *replyStream) pass(ctx context.Context, evenIfEmpty bool) (sent bool, _ 
 	} else if len(fresh) > 0 && s.sieves[address] == nil {
 		s.sieves[address] = newSieve(ctx, s.hearing, address, exchangeOf(ctx), s.reader.Ready)
 	}
-	last, unheld := new(reprisev1.RepliesResponse), uint64(math.MaxUint64)
+	last := new(reprisev1.RepliesResponse)
 	for session, sieve := range s.sieves {
 		var heard []*reprisev1.Reply
 		if session == address {
@@ -152,27 +167,30 @@ func (s *replyStream) pass(ctx context.Context, evenIfEmpty bool) (sent bool, _ 
 				return err
 			})
 		}
-		if unheld = sieve.vouch(unheld); err != nil {
+		if err != nil {
 			return sent, err
 		}
 	}
 	if !sent && !evenIfEmpty {
 		return false, nil
 	}
-	if s.advance(model.Epoch(unheld)) {
-		last.Cursor = s.told.Encode()
-	}
-	last.ThroughEpoch = uint64(slices.Min(s.told))
-	return sent, s.send(last)
+	return sent, s.sendWithCursor(last)
 }
 
-// advance moves the client's cursor after the reader's, but not past an epoch. It reports whether the cursor has moved.
-func (s *replyStream) advance(limit model.Epoch) (moved bool) {
-	s.told = append(s.told, make(tail.Cursor, len(s.taken)-len(s.told))...)
+// sendWithCursor moves the client's cursor after the reader's, but past no reply that waits in a sieve.
+func (s *replyStream) sendWithCursor(response *reprisev1.RepliesResponse) error {
+	unheld, moved := uint64(math.MaxUint64), false
+	for _, sieve := range s.sieves {
+		unheld = sieve.vouch(unheld)
+	}
+	s.told = s.told.Widened(len(s.taken))
 	for lane, epoch := range s.taken {
-		if epoch = min(epoch, limit); epoch > s.told[lane] {
+		if epoch = min(epoch, model.Epoch(unheld)); epoch > s.told[lane] {
 			s.told[lane], moved = epoch, true
 		}
 	}
-	return moved
+	if response.ThroughEpoch = uint64(slices.Min(s.told)); moved {
+		response.Cursor = s.told.Encode(s.lineage)
+	}
+	return s.send(response)
 }

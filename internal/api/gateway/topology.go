@@ -103,10 +103,7 @@ func (g *Gateway) sameLineage(response http.Header, r *http.Request) error {
 	if !needsMajority(r) {
 		return nil
 	}
-	own := "0"
-	if g.lineage != nil && g.lineage() != "" {
-		own = fmt.Sprint(model.Checksum([]byte(g.lineage())))
-	}
+	own := fmt.Sprint(g.lineageNumber())
 	response.Set(RecoveryHeader, own)
 	switch named := r.Header.Get(RecoveryHeader); {
 	case named == "" || named == own:
@@ -115,6 +112,14 @@ func (g *Gateway) sameLineage(response http.Header, r *http.Request) error {
 		return invalid("%s must be the number that a response gave", RecoveryHeader)
 	}
 	return refuse(connect.CodeDataLoss, "the cluster was recovered, and may have lost its latest inputs; open a new session")
+}
+
+// lineageNumber stands for the node's lineage wherever a client keeps it.
+func (g *Gateway) lineageNumber() uint64 {
+	if g.lineage == nil || g.lineage() == "" {
+		return 0
+	}
+	return model.Checksum([]byte(g.lineage()))
 }
 
 // needsMajority is false for the calls that change no lane, and that are most wanted when a majority is lost.

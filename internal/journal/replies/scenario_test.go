@@ -216,3 +216,26 @@ func TestAGatewayIsSparedAFloodThatNobodyListensFor(t *testing.T) {
 		t.Errorf("%d of %d payloads were sent: %v", s.whole, s.epoch, err)
 	}
 }
+
+func TestAnAgentGetsOnlyItsOwnRepliesWhateverItAsksFor(t *testing.T) {
+	own := model.AgentAddress(agent.Node)
+	addresses := []uint64{session, model.AgentAddress(model.NodeOf(model.Agent, 2)), own}
+	for listener, want := range map[model.NodeID][]uint64{agent.Node: {own}, gateway.Node: {session}, model.NodeOf(model.Worker, 1): nil} {
+		env, passed := actortest.NewEnv(actor.Addr{}), Passed{Progress: Progress{Lane: 1, Term: 1}, Tick: true}
+		relay := NewRelay(env)
+		relay.Receive(actor.Addr{Node: listener, Port: actor.PortGateway}, &meshpb.Listen{Addresses: addresses})
+		for _, address := range addresses {
+			passed.Replies = append(passed.Replies, Pack(&meshpb.Output{Address: address}))
+		}
+		relay.Receive(actor.Addr{}, passed)
+		var got []uint64
+		for _, m := range actortest.Take[*meshpb.Replies](env) {
+			for r := range All(m.Packed) {
+				got = append(got, r.Address)
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("%v gets the replies to %x", listener, got)
+		}
+	}
+}

@@ -38,11 +38,9 @@ class _Looks:
 
     def __init__(self) -> None:
         self._silence_s, self.due_at = _FIRST_LOOK_S, 0.0
-        self._silent_since = time.monotonic()
 
     def soon(self) -> None:
-        self._silent_since = time.monotonic()
-        self._silence_s, self.due_at = _FIRST_LOOK_S, self._silent_since + _FIRST_LOOK_S
+        self._silence_s, self.due_at = _FIRST_LOOK_S, time.monotonic() + _FIRST_LOOK_S
 
     def later(self) -> None:
         self._silence_s = min(2 * self._silence_s, _LAST_LOOK_S)
@@ -51,10 +49,6 @@ class _Looks:
     @property
     def due(self) -> bool:
         return time.monotonic() >= self.due_at
-
-    @property
-    def silent_s(self) -> float:
-        return time.monotonic() - self._silent_since
 
 
 class Posted:

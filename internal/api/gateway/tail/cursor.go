@@ -12,10 +12,17 @@ import (
 // With one epoch for all, a lane that is down would send the others' listeners to the logs.
 type Cursor []model.Epoch
 
+// Widened returns the cursor with at least so many lanes. It is owed all of a lane that has been added since.
+func (c Cursor) Widened(lanes int) Cursor { return append(c, make(Cursor, max(0, lanes-len(c)))...) }
+
+// ErrForeign is the error of a cursor whose epochs are another history's.
+var ErrForeign = errors.New("the cursor is of another cluster, or from before a recovery; open a new session")
+
 var errCursor = errors.New("the cursor is damaged; give it as the last response did")
 
-// Encode ends with a checksum, since a changed cursor would skip replies in silence.
-func (c Cursor) Encode() (encoded []byte) {
+// Encode begins with the lineage and ends with a checksum, since a foreign or changed cursor would skip replies in silence.
+func (c Cursor) Encode(lineage uint64) []byte {
+	encoded := binary.AppendUvarint(nil, lineage)
 	for _, epoch := range c {
 		encoded = binary.AppendUvarint(encoded, uint64(epoch))
 	}
@@ -23,12 +30,18 @@ func (c Cursor) Encode() (encoded []byte) {
 }
 
 // DecodeCursor reads what Encode wrote.
-func DecodeCursor(encoded []byte) (c Cursor, _ error) {
+func DecodeCursor(encoded []byte, lineage uint64) (c Cursor, _ error) {
 	end := len(encoded) - crc32.Size
 	if end <= 0 || binary.LittleEndian.Uint32(encoded[end:]) != crc32.ChecksumIEEE(encoded[:end]) {
 		return nil, errCursor
 	}
-	for rest := encoded[:end]; len(rest) > 0; {
+	of, start := binary.Uvarint(encoded[:end])
+	if start <= 0 || start == end {
+		return nil, errCursor
+	} else if of != lineage {
+		return nil, ErrForeign
+	}
+	for rest := encoded[start:end]; len(rest) > 0; {
 		epoch, n := binary.Uvarint(rest)
 		if n <= 0 || len(c) == model.MaxLanes {
 			return nil, errCursor

@@ -162,7 +162,7 @@ func (r *Reader) Take(bytes int, cursor *Cursor) (address uint64, taken []*repri
 }
 
 func (r *Reader) move(cursor *Cursor) {
-	*cursor = append(*cursor, make(Cursor, max(0, len(r.tail.lanes)-len(*cursor)))...)
+	*cursor = cursor.Widened(len(r.tail.lanes))
 	for at, l := range r.tail.lanes {
 		p := r.place(at)
 		if !p.behind {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/records"
 )
@@ -24,47 +25,65 @@ const (
 )
 
 // saveAndAnswer saves messages, and waits for the reply to each question.
-func (g *Gateway) saveAndAnswer(ctx context.Context, req *reprisev1.SendRequest, inputs pieces, questions []uplink.Question) (*reprisev1.SendResponse, error) {
+func (g *Gateway) saveAndAnswer(ctx context.Context, req *reprisev1.SendRequest, jobs map[uint64]*outline, inputs pieces, questions []uplink.Question) (*reprisev1.SendResponse, error) {
 	awaited := g.uplink.Await(questions, exchangeOf(ctx), uplink.PushedOrLogged)
 	saved, err := g.save(ctx, inputs)
-	if err == nil && saved.Repeated {
-		// A job may reply again and again, and only its log says which reply was the first.
-		_, _ = awaited.Close()
-		awaited = g.uplink.Await(questions, exchangeOf(ctx), uplink.Logged)
-	}
-	if err == nil {
-		err = g.awaitReplies(ctx, req, questions, awaited, saved)
+	savedAt := time.Now()
+	if err == nil && !saved.Repeated {
+		err = g.awaitReplies(ctx, req, questions, awaited, saved, savedAt, lookAfter)
 	}
 	replies, overflow := awaited.Close()
+	if err == nil && (saved.Repeated || !g.uplink.PushedAllFrom(saved.First) || !surelyFirst(replies, req, jobs, saved.First)) {
+		// A job may reply again and again, and only its log says which reply was the first.
+		awaited = g.uplink.Await(questions, exchangeOf(ctx), uplink.Logged)
+		err = g.awaitReplies(ctx, req, questions, awaited, saved, savedAt, 0)
+		replies, overflow = awaited.Close()
+	}
 	if errors.Is(overflow, uplink.ErrTooMuch) {
 		overflow = connect.NewError(connect.CodeFailedPrecondition, overflow)
 	}
 	return &reprisev1.SendResponse{Epoch: uint64(saved.Last), Replies: replies}, cmp.Or(err, overflow)
 }
 
-func (g *Gateway) awaitReplies(ctx context.Context, req *reprisev1.SendRequest, questions []uplink.Question, awaited *uplink.Awaited, saved uplink.Saved) error {
+// surelyFirst judges the first pushes for new messages, none of which was saved before an epoch. Within an epoch, the part that was asked
+// comes first. After the message's, another part may have learnt the address: from a message, a service, a device or a client.
+func surelyFirst(replies []*reprisev1.Reply, req *reprisev1.SendRequest, jobs map[uint64]*outline, saved model.Epoch) bool {
+	for _, m := range req.Messages {
+		if !m.WantReply || len(replies) == 0 {
+			continue
+		}
+		if epoch := model.Epoch(replies[0].Epoch); replies[0].Part != m.Part || epoch < saved || epoch > saved && jobs[m.Job].parts > 1 {
+			return false
+		}
+		replies = replies[1:]
+	}
+	return true
+}
+
+// awaitReplies also reads the log, once it has been quiet for so long.
+func (g *Gateway) awaitReplies(ctx context.Context, req *reprisev1.SendRequest, questions []uplink.Question, awaited *uplink.Awaited,
+	saved uplink.Saved, savedAt time.Time, quiet time.Duration,
+) error {
 	done := awaited.Done
 	wait, from := min(time.Duration(req.WaitMs)*time.Millisecond, maxJobWait), uint64(saved.First)
-	deadline, quiet := time.Now().Add(wait), min(wait, lookAfter)
 	if saved.Repeated {
 		// The reply may have been sent long ago.
-		from, quiet = req.AfterEpoch, 0
+		from = req.AfterEpoch
 		for _, m := range req.Messages {
 			from = min(from, cmp.Or(m.AfterEpoch, from))
 		}
 	}
-	timer := time.NewTimer(quiet)
+	timer := time.NewTimer(min(wait, quiet))
 	defer timer.Stop()
 	select {
 	case <-done:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
-	case <-awaited.Doubted:
 	case <-timer.C:
 	}
 
-	looking, stop := context.WithDeadline(ctx, deadline)
+	looking, stop := context.WithDeadline(ctx, savedAt.Add(wait))
 	ended := make(chan error, 1)
 	var looker sync.WaitGroup
 	looker.Go(func() { ended <- g.findReplies(looking, req, questions, from) })

@@ -25,6 +25,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
+	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/journal/server"
 	"github.com/reprise-grid/reprise/internal/journal/witness"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -54,6 +55,8 @@ type testCluster struct {
 	lagging atomic.Uint32
 	// deaf is a node that gets no replies from the others.
 	deaf atomic.Uint32
+	// forgetful has the relays lose the first reply of each cell, and say so.
+	forgetful atomic.Bool
 	// errands, while it is locked, keeps busy cells from coming back to their shards.
 	errands  sync.RWMutex
 	operator *client.Client
@@ -111,8 +114,19 @@ func (c *testCluster) startNode(id pki.Identity, listener net.Listener) (*live.N
 			if _, markers := msg.(*meshpb.Markers); markers && to == actor.LanePort(model.LaneID(c.lagging.Load())) {
 				return errors.New("lagging")
 			}
-			if _, replies := msg.(*meshpb.Replies); replies && id.Node == model.NodeID(c.deaf.Load()) {
+			if _, ok := msg.(*meshpb.Replies); ok && id.Node == model.NodeID(c.deaf.Load()) {
 				return errors.New("deaf")
+			}
+			if m, ok := msg.(*meshpb.Replies); ok && c.forgetful.Load() {
+				all := replies.All(m.Packed)
+				m.Packed = nil
+				for r := range all {
+					if r.Number == 1 {
+						m.Lacks = uint64(r.Epoch)
+					} else {
+						m.Packed = r.Append(m.Packed)
+					}
+				}
 			}
 			return access.MeshPolicy(from, to, msg)
 		},

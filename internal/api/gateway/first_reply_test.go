@@ -60,3 +60,39 @@ func TestACallAndItsRetryAgreeThoughAServicePassedTheAddressOn(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAReplyThatMustBeTheFirstIsSure(t *testing.T) {
+	const askedIn = 10
+	request := &reprisev1.SendRequest{Messages: []*reprisev1.ClientMessage{{Job: 2, Part: 1}, {Job: 1, WantReply: true}}}
+	for name, c := range map[string]struct {
+		epoch uint64
+		part  uint32
+		parts int
+		sure  bool
+	}{
+		"later, from the only part":     {12, 0, 1, true},
+		"at once, from one of several":  {10, 0, 2, true},
+		"later, from one of several":    {11, 0, 2, false},
+		"from another part":             {10, 1, 2, false},
+		"earlier, or without a payload": {0, 0, 1, false},
+	} {
+		if surelyFirst([]*reprisev1.Reply{{Epoch: c.epoch, Part: c.part}}, request, map[uint64]*outline{1: {parts: c.parts}}, askedIn) != c.sure {
+			t.Errorf("%s: sure is %t", name, !c.sure)
+		}
+	}
+}
+
+func TestACallTakesNoLaterReplyForOneThatWasLost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.forgetful.Store(true)
+	for _, endpoint := range c.endpoints { // A leader's own gateway loses nothing.
+		for range 2 {
+			job := submit(t, c.operator, "def main(args):\n    origin = recv().origin\n    reply(origin, 1)\n    reply(origin, 2)\n").Id
+			request := &reprisev1.SendRequest{Session: "s", Messages: []*reprisev1.ClientMessage{{Job: job, Seq: 1, WantReply: true}}, WaitMs: 60_000}
+			if got := must(c.client(c.token, endpoint).API().Send(t.Context(), connect.NewRequest(request))).Msg.Replies[0]; got.Number != 1 {
+				t.Errorf("the call returns %v", got)
+			}
+		}
+	}
+}

@@ -86,7 +86,7 @@ func (g *Gateway) Send(ctx context.Context, r *connect.Request[reprisev1.SendReq
 		g.heard.note(source, id, 0) // A reply can come before the lane has said that the message is saved.
 	}
 	if len(questions) > 0 {
-		return respond(g.saveAndAnswer(ctx, req, inputs, questions))
+		return respond(g.saveAndAnswer(ctx, req, jobs, inputs, questions))
 	} else if req.WaitMs > 0 {
 		return nil, invalid("wait_ms is set, but no message has want_reply")
 	}

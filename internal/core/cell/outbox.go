@@ -129,7 +129,7 @@ func (c *Cell) reply(address uint64, tag int64, payload *reprisev1.Payload) {
 	c.spend(fuelOutput)
 	c.logSent(&reprisev1.Sent{To: &reprisev1.Sent_Address{Address: address}, Number: c.replies, Tag: tag, Payload: payload})
 	c.env.Sink.Output(&meshpb.Output{
-		Address: address, Cell: uint64(c.id), Epoch: uint64(c.epoch), Number: c.replies, Tag: tag, Payload: payload, Siblings: c.parts > 1,
+		Address: address, Cell: uint64(c.id), Epoch: uint64(c.epoch), Number: c.replies, Tag: tag, Payload: payload,
 	})
 }
 

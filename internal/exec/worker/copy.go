@@ -57,9 +57,8 @@ type shardCopy struct {
 	errands  *errands
 	governor governor
 
-	outputs   outputs
-	commands  commandSender
-	questions questions
+	outputs  outputs
+	commands commandSender
 	// running and reviewing say that a runMore or a reviewOutputs is to come.
 	running, reviewing, leaving, hasRun bool
 
@@ -216,7 +215,6 @@ func (c *shardCopy) RestoreStaged(state, outboxed stored.Bytes) (err error) {
 	}
 	c.hasRun = true
 	c.closeCells()
-	c.questions = questions{}
 	news := c.subscriber.News
 	c.outputs = outputs{book: vouch.New(c.outbox.purse, c.orders.term, news.Origin)}
 	c.outputs.book.Forget(news.Settled, news.Delivered)
@@ -236,13 +234,11 @@ func (c *shardCopy) RestoreStaged(state, outboxed stored.Bytes) (err error) {
 
 func (c *shardCopy) Advance(marker model.Seal, in *model.Input) error {
 	c.outbox.advance(marker)
-	c.questions.epoch = marker.Epoch
 	c.commands.markedAt, c.commands.freshAt = marker.Time, c.env.Uptime()
 	return c.cells.Push(in)
 }
 
 func (c *shardCopy) Push(in *model.Input) error {
-	c.questions.note(in, c.subscriber.News.VerifiedAtStart)
 	if c.cells.Unfinished() > farBehind {
 		in.Body = bytes.Clone(in.Body) // or an input that waits would keep its whole message, which no backlog counts
 	}

@@ -44,7 +44,6 @@ func (c *shardCopy) Crossing(in *model.Input, last bool) {
 // Output implements shard.Sink.
 func (c *shardCopy) Output(out *meshpb.Output) {
 	if out.Reservation == 0 {
-		c.questions.mark(out)
 		c.outputs.book.AddReply(out)
 	} else if model.Epoch(out.Epoch) > c.subscriber.News.VerifiedAtStart {
 		c.commands.note(out, c.env.Uptime())

@@ -1051,13 +1051,9 @@ type Output struct {
 	// A command in this reservation, or if 0, a reply.
 	Reservation uint64 `protobuf:"varint,4,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	// Counts from 1: commands in their reservation, replies in their cell.
-	Number  uint64             `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
-	Tag     int64              `protobuf:"varint,6,opt,name=tag,proto3" json:"tag,omitempty"`
-	Payload *reprisev1.Payload `protobuf:"bytes,7,opt,name=payload,proto3" json:"payload,omitempty"`
-	// A reply to a message's own address may not be the first. The log says which is.
-	Doubtful bool `protobuf:"varint,8,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
-	// The job of a reply has other parts, which may reply too.
-	Siblings      bool `protobuf:"varint,20,opt,name=siblings,proto3" json:"siblings,omitempty"`
+	Number        uint64             `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	Tag           int64              `protobuf:"varint,6,opt,name=tag,proto3" json:"tag,omitempty"`
+	Payload       *reprisev1.Payload `protobuf:"bytes,7,opt,name=payload,proto3" json:"payload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1139,20 +1135,6 @@ func (x *Output) GetPayload() *reprisev1.Payload {
 		return x.Payload
 	}
 	return nil
-}
-
-func (x *Output) GetDoubtful() bool {
-	if x != nil {
-		return x.Doubtful
-	}
-	return false
-}
-
-func (x *Output) GetSiblings() bool {
-	if x != nil {
-		return x.Siblings
-	}
-	return false
 }
 
 // To the grid host of every control replica, four times a second. It is the agent's heartbeat too.
@@ -2132,7 +2114,7 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x03tag\x18\x06 \x01(\x03R\x03tag\x12-\n" +
 	"\apayload\x18\a \x01(\v2\x13.reprise.v1.PayloadR\apayload\"H\n" +
 	"\aOutputs\x121\n" +
-	"\aoutputs\x18\x01 \x03(\v2\x17.reprise.mesh.v1.OutputR\aoutputsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x85\x02\n" +
+	"\aoutputs\x18\x01 \x03(\v2\x17.reprise.mesh.v1.OutputR\aoutputsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xd9\x01\n" +
 	"\x06Output\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +
@@ -2140,9 +2122,7 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\vreservation\x18\x04 \x01(\x04R\vreservation\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03tag\x18\x06 \x01(\x03R\x03tag\x12-\n" +
-	"\apayload\x18\a \x01(\v2\x13.reprise.v1.PayloadR\apayload\x12\x1a\n" +
-	"\bdoubtful\x18\b \x01(\bR\bdoubtful\x12\x1a\n" +
-	"\bsiblings\x18\x14 \x01(\bR\bsiblingsJ\x04\b\x15\x10\x16\"%\n" +
+	"\apayload\x18\a \x01(\v2\x13.reprise.v1.PayloadR\apayloadJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16\"%\n" +
 	"\rWatchSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xba\x01\n" +
 	"\x0eScheduleUpdate\x12\x14\n" +

@@ -186,10 +186,8 @@ type Run struct {
 	Epoch uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The gate.Mark of each output's body.
 	Marks []uint64 `protobuf:"fixed64,6,rep,packed,name=marks,proto3" json:"marks,omitempty"`
-	// The bodies of the first so many: packed inputs, or encoded Outputs.
-	Bodies [][]byte `protobuf:"bytes,7,rep,name=bodies,proto3" json:"bodies,omitempty"`
-	// The gate.Assurance of each reply.
-	Assurances    []uint64 `protobuf:"varint,8,rep,packed,name=assurances,proto3" json:"assurances,omitempty"`
+	// The bodies of the first so many: packed inputs, or packed replies.
+	Bodies        [][]byte `protobuf:"bytes,7,rep,name=bodies,proto3" json:"bodies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,13 +267,6 @@ func (x *Run) GetMarks() []uint64 {
 func (x *Run) GetBodies() [][]byte {
 	if x != nil {
 		return x.Bodies
-	}
-	return nil
-}
-
-func (x *Run) GetAssurances() []uint64 {
-	if x != nil {
-		return x.Assurances
 	}
 	return nil
 }
@@ -572,7 +563,7 @@ const file_reprise_mesh_v1_gate_proto_rawDesc = "" +
 	"\bCoverage\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x04R\athrough\"\xc3\x01\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\"\xa3\x01\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\rR\achannel\x12\x14\n" +
@@ -580,10 +571,7 @@ const file_reprise_mesh_v1_gate_proto_rawDesc = "" +
 	"\x05first\x18\x04 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05marks\x18\x06 \x03(\x06R\x05marks\x12\x16\n" +
-	"\x06bodies\x18\a \x03(\fR\x06bodies\x12\x1e\n" +
-	"\n" +
-	"assurances\x18\b \x03(\x04R\n" +
-	"assurances\"\xcc\x02\n" +
+	"\x06bodies\x18\a \x03(\fR\x06bodies\"\xcc\x02\n" +
 	"\x06Passed\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x128\n" +
 	"\astreams\x18\x02 \x03(\v2\x1e.reprise.mesh.v1.Passed.StreamR\astreams\x12\x18\n" +

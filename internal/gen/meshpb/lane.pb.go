@@ -1506,8 +1506,6 @@ type LaneReport struct {
 	Cells      uint32 `protobuf:"varint,43,opt,name=cells,proto3" json:"cells,omitempty"`
 	// Unset while the leader is too new to know.
 	Crew *Crew `protobuf:"bytes,44,opt,name=crew,proto3" json:"crew,omitempty"`
-	// As in Feed.
-	DeliveredEpoch uint64 `protobuf:"varint,45,opt,name=delivered_epoch,json=deliveredEpoch,proto3" json:"delivered_epoch,omitempty"`
 	// The latest epoch that it has begun.
 	Epoch         uint64 `protobuf:"varint,50,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1633,13 +1631,6 @@ func (x *LaneReport) GetCrew() *Crew {
 		return x.Crew
 	}
 	return nil
-}
-
-func (x *LaneReport) GetDeliveredEpoch() uint64 {
-	if x != nil {
-		return x.DeliveredEpoch
-	}
-	return 0
 }
 
 func (x *LaneReport) GetEpoch() uint64 {
@@ -1862,7 +1853,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\aMarkers\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12\x1b\n" +
-	"\tfrom_cell\x18\x03 \x01(\x04R\bfromCell\"\xe9\x03\n" +
+	"\tfrom_cell\x18\x03 \x01(\x04R\bfromCell\"\xc0\x03\n" +
 	"\n" +
 	"LaneReport\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
@@ -1880,8 +1871,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"millicores\x18* \x01(\rR\n" +
 	"millicores\x12\x14\n" +
 	"\x05cells\x18+ \x01(\rR\x05cells\x12)\n" +
-	"\x04crew\x18, \x01(\v2\x15.reprise.mesh.v1.CrewR\x04crew\x12'\n" +
-	"\x0fdelivered_epoch\x18- \x01(\x04R\x0edeliveredEpoch\x12\x14\n" +
+	"\x04crew\x18, \x01(\v2\x15.reprise.mesh.v1.CrewR\x04crew\x12\x14\n" +
 	"\x05epoch\x182 \x01(\x04R\x05epoch\"\x9c\x01\n" +
 	"\vClockSample\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x18\n" +

@@ -25,8 +25,6 @@ type Flags uint64
 const (
 	raw Flags = 1 << iota
 	json
-	// Doubtful is as in meshpb.Output.
-	Doubtful
 	// Omitted says that the payload was left out, since nobody listened for it at that gateway.
 	Omitted
 )
@@ -50,9 +48,6 @@ func Pack(out *meshpb.Output) []byte {
 		r.Flags = raw
 	case *reprisev1.Payload_Json:
 		r.Flags = json
-	}
-	if out.Doubtful {
-		r.Flags |= Doubtful
 	}
 	const usualHead = 32
 	packed := make([]byte, 0, usualHead+sizeOf(out.Payload))

@@ -47,7 +47,7 @@ var rotInOutputs = rot{
 	name:  "outputs",
 	after: reportsOrVouches,
 	held: func(field string, v reflect.Value) verdict {
-		if v.Type() == reflect.TypeFor[meshpb.Output]() || field == "Input" || field == "reply" || field == "mark" || field == "assurance" {
+		if v.Type() == reflect.TypeFor[meshpb.Output]() || field == "Input" || field == "reply" || field == "mark" {
 			return take
 		}
 		return asAbove

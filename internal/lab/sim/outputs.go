@@ -53,9 +53,7 @@ func (w *world) notePassed(msg any) {
 func (w *world) checkOutputs(p *past) {
 	for _, out := range w.outputs {
 		derived := p.outputs[idOf(out)]
-		plain := proto.CloneOf(out)
-		plain.Siblings, plain.Doubtful = derived.GetSiblings(), false // No listener is told of siblings.
-		if derived == nil || !bytes.Equal(model.Marshal(derived), model.Marshal(plain)) {
+		if derived == nil || !bytes.Equal(model.Marshal(derived), model.Marshal(out)) {
 			w.violated(Saved, "%s sent out %v, but the journal gives %v", model.CellID(out.Cell), out, derived)
 		}
 	}

@@ -18,7 +18,7 @@ from ._wire import Json
 
 # Pipes are used after so many calls that each came within _IDLE_S of the last. A node ends one that is idle for longer.
 _BUSY_CALLS, _IDLE_S = 16, 5.0
-# A load balancer may not carry one. After one that never worked, the next is tried only so much later.
+# A load balancer may not carry one. To find that out delays a call, so the pause before each try doubles.
 _RETRY_S = 60.0
 _OPENING_S = 1.0
 _MAX_IDLE = 32
@@ -69,6 +69,7 @@ class Pipes:
         self._tls, self._headers = tls, headers
         self._idle: deque[_Pipe] = deque(maxlen=_MAX_IDLE)
         self._calls, self._called_at, self._retry_at = 0, 0.0, 0.0
+        self._retry_s = _RETRY_S
 
     def close(self) -> None:
         self._idle.clear()
@@ -105,7 +106,8 @@ class Pipes:
             return None
         if time.monotonic() < self._retry_at:
             return None
-        url, self._retry_at = httpx.URL(endpoint), time.monotonic() + _RETRY_S
+        url, self._retry_at = httpx.URL(endpoint), time.monotonic() + self._retry_s
+        self._retry_s *= 2
         address = url.host, url.port or http.client.HTTPS_PORT
         if proxy_for(*address) or url.path != "/":
             return None
@@ -115,6 +117,6 @@ class Pipes:
                 pipe = _Pipe((endpoint, recovery), self._tls.wrap_socket(plain, server_hostname=url.host))
             lineage = {b"Reprise-Recovery": b"%d" % recovery, b"Reprise-Growth": growth.encode()}
             pipe.open(url.netloc, self._headers | lineage)
-            self._retry_at = 0.0
+            self._retry_at, self._retry_s = 0.0, _RETRY_S
             return pipe
         return None

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/gateway/tail"
@@ -23,8 +24,6 @@ type Question struct {
 type Awaited struct {
 	// Done is closed once all have their replies, or there is no room for them.
 	Done chan struct{}
-	// Doubted has a value once a push has come that may not be the first reply.
-	Doubted chan struct{}
 
 	all       *awaiting
 	questions []Question
@@ -59,6 +58,8 @@ type awaiting struct {
 	mu        sync.Mutex
 	questions map[Question][]awaitedAt
 	mailboxes map[uint64]*mailbox
+	// gap is the latest epoch of which some lane's pushes may be missing.
+	gap atomic.Uint64
 }
 
 type mailbox struct{ open, idleRenewals int }
@@ -68,7 +69,7 @@ func (u *Uplink) Await(questions []Question, account tail.Account, origin Origin
 	all, address := &u.awaiting, model.Mailbox(questions[0].Address)
 	a := &Awaited{
 		Done: make(chan struct{}), all: all, questions: questions, replies: make([]*reprisev1.Reply, len(questions)), missing: len(questions),
-		Doubted: make(chan struct{}, 1), origin: origin, account: account,
+		origin: origin, account: account,
 	}
 	all.mu.Lock()
 	if all.questions == nil {
@@ -131,17 +132,8 @@ func (all *awaiting) has(q Question) bool {
 	return all.questions[q] != nil
 }
 
-// doubt sends those who wait for a reply to the log.
-func (all *awaiting) doubt(q Question) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	for _, at := range all.questions[q] {
-		select {
-		case at.Doubted <- struct{}{}:
-		default:
-		}
-	}
-}
+// PushedAllFrom reports whether no part's pushes have skipped a reply of an epoch, or of a later one.
+func (u *Uplink) PushedAllFrom(epoch model.Epoch) bool { return u.awaiting.gap.Load() < uint64(epoch) }
 
 func (a *Awaited) put(index int, reply *reprisev1.Reply) {
 	if a.bytes += tail.Size(reply); a.bytes > tail.ReaderBytes {

@@ -3,6 +3,7 @@ package uplink
 import (
 	"time"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/gateway/tail"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -78,12 +79,15 @@ func (l *listening) take(from actor.Addr, m *meshpb.Replies) {
 	}
 	l.silences[model.LaneID(m.Lane)] = silence{since: l.env.Uptime()}
 	l.tail.Add(m, step)
+	if gap := uint64(step.Gap); gap > l.awaiting.gap.Load() {
+		l.awaiting.gap.Store(gap)
+	}
 	for r := range replies.All(step.Packed) {
 		switch q := (Question{uint64(r.Cell.Job()), r.Address}); {
-		case !model.IsOwnAddress(r.Address):
-		case r.Flags&(replies.Doubtful|replies.Omitted) != 0:
-			l.awaiting.doubt(q)
-		case l.awaiting.has(q):
+		case !model.IsOwnAddress(r.Address) || !l.awaiting.has(q):
+		case r.Flags&replies.Omitted != 0:
+			l.awaiting.replied(q, new(reprisev1.Reply), PushedOrLogged) // It has no epoch, so its call reads the log.
+		default:
 			l.awaiting.replied(q, tail.Public(&r), PushedOrLogged)
 		}
 	}

@@ -72,12 +72,12 @@ func (b *Book) AddCrossing(c Crossing) {
 	b.add(gate.StreamID{Cell: model.CellID(c.Source), Channel: uint32(c.Cell.Lane())}, c.Seq, o)
 }
 
-// AddReply takes a reply, which it changes.
+// AddReply takes a reply.
 func (b *Book) AddReply(reply *meshpb.Output) {
 	if model.Epoch(reply.Epoch) <= b.after {
 		return
 	}
-	o := output{epoch: model.Epoch(reply.Epoch), assurance: gate.Assurance(reply), weight: replies.Size(reply)}
+	o := output{epoch: model.Epoch(reply.Epoch), weight: replies.Size(reply)}
 	o.reply = replies.Pack(reply)
 	o.mark = gate.Mark(o.reply)
 	b.replyBytes += markBytes + len(o.reply)

@@ -123,7 +123,7 @@ func (t *trial) turnOfLeader() {
 	passed := t.gate.Drain()
 	t.offered = append(t.offered, passed.Crossings...)
 	for reply := range replies.All(slices.Concat(passed.Replies...)) {
-		if reply.Flags &^= replies.Doubtful; reply.Epoch > epochs || !slices.Equal(reply.Append(nil), replies.Pack(replyOf(reply.Epoch))) {
+		if reply.Epoch > epochs || !slices.Equal(reply.Append(nil), replies.Pack(replyOf(reply.Epoch))) {
 			t.wrong = fmt.Errorf("a wrong reply has passed: %v", reply)
 			return
 		}

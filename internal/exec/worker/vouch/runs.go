@@ -7,7 +7,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 )
 
 // A run takes no more bodies once it has runBytes of them. The gate asks for the rest.
@@ -62,9 +61,7 @@ func (s *stream) run(from, end int, bodies [][]byte) *meshpb.Run {
 		Epoch: uint64(s.outputs[end-1].epoch), Bodies: bodies,
 	}
 	for _, o := range s.outputs[from:end] {
-		if run.Marks = append(run.Marks, o.mark); s.Channel == gate.Replies {
-			run.Assurances = append(run.Assurances, o.assurance)
-		}
+		run.Marks = append(run.Marks, o.mark)
 	}
 	return run
 }

@@ -14,9 +14,9 @@ import (
 const markBytes = 80
 
 type output struct {
-	epoch           model.Epoch
-	mark, assurance uint64
-	weight          int
+	epoch  model.Epoch
+	mark   uint64
+	weight int
 	// It has one of these until it is done.
 	crossing *Crossing
 	reply    []byte

@@ -124,9 +124,6 @@ func (g *Gate) count(worker model.NodeID, s *stream, run *meshpb.Run) {
 		if i < len(run.Bodies) {
 			v.mark, v.body = Mark(run.Bodies[i]), run.Bodies[i]
 		}
-		if i < len(run.Assurances) {
-			v.assurance = run.Assurances[i]
-		}
 		b := s.ballot(number)
 		g.waitingBytes += b.cast(v)
 		if g.advance(s); number > s.passed && g.waitingBytes > maxWaitingBytes && v.body != nil {
@@ -139,7 +136,7 @@ func (g *Gate) count(worker model.NodeID, s *stream, run *meshpb.Run) {
 func (g *Gate) advance(s *stream) {
 	g.announce(s)
 	for !s.blocked {
-		body, assurance, agreed := s.next().outcome()
+		body, agreed := s.next().outcome()
 		if !agreed {
 			return
 		}
@@ -150,7 +147,7 @@ func (g *Gate) advance(s *stream) {
 			return
 		}
 		if g.waitingBytes -= s.skipTo(s.passed + 1); s.Channel == Replies {
-			g.passReply(body, assurance)
+			g.out.Replies = append(g.out.Replies, body)
 		} else {
 			g.passCrossing(s, body)
 		}

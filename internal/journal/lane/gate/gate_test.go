@@ -6,14 +6,12 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/journal/replies"
 )
 
 const term = 7
 
 var (
-	cell    = model.CellOf(1, 0, 1)
-	session = model.SessionAddress(1 << 40)
+	cell = model.CellOf(1, 0, 1)
 )
 
 // runOf has some bodies of a cell's crossings to lane 1.
@@ -70,20 +68,6 @@ func TestOnlyWhatTwoWorkersVouchForPassesAndInOrder(t *testing.T) {
 		got := fmt.Sprintf("%s", tell(g, c.words...).Crossings)
 		if s := g.Answer(cell.Shard()).Streams[0]; got != c.want || s.LacksBody != c.lacks || s.Disputed != c.disputed {
 			t.Errorf("%s: %s passed, and the answer is %v", name, got, s)
-		}
-	}
-}
-
-func TestAReplyPromisesNoMoreThanBothVotersDo(t *testing.T) {
-	reply := func(out *meshpb.Output) *meshpb.Run {
-		assurance := Assurance(out)
-		return with(runOf(1, string(replies.Pack(out))), func(r *meshpb.Run) { r.Channel, r.Assurances = Replies, []uint64{assurance} })
-	}
-	own := model.OwnAddress(session, 0, 1)
-	for _, doubtful := range []bool{false, true} {
-		out := tell(New(term, 0), word{1, reply(&meshpb.Output{Address: own})}, word{2, reply(&meshpb.Output{Address: own, Doubtful: doubtful})})
-		if len(out.Replies) != 1 || string(out.Replies[0]) != string(replies.Pack(&meshpb.Output{Address: own, Doubtful: doubtful})) {
-			t.Errorf("with one copy in doubt (%t), got %v", doubtful, out.Replies)
 		}
 	}
 }

@@ -5,31 +5,10 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/journal/replies"
 )
 
 // A copy that has said nothing through silentCalls of Abandon is not waited for, nor are two whose replies have stood still through stillCalls.
 const silentCalls, stillCalls = 20, 50
-
-// Assurance removes from a reply what its copy has added, and returns it as a number, of which a lower one promises less.
-// Sound copies that began at different checkpoints differ in it, so the gate passes on only as much as both voters assure.
-func Assurance(reply *meshpb.Output) uint64 {
-	doubtful := reply.Doubtful
-	if reply.Doubtful = false; doubtful {
-		return 0
-	}
-	return 1
-}
-
-func (g *Gate) passReply(body []byte, assurance uint64) {
-	if assurance == 0 {
-		for reply := range replies.All(body) {
-			reply.Flags |= replies.Doubtful
-			body = reply.Append(nil)
-		}
-	}
-	g.out.Replies = append(g.out.Replies, body)
-}
 
 // delivery is how far one shard's replies have come.
 type delivery struct {

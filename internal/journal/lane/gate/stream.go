@@ -88,7 +88,7 @@ func (s *stream) next() votes {
 }
 
 func (s *stream) describe() *meshpb.Passed_Stream {
-	_, _, agreed := s.next().outcome()
+	_, agreed := s.next().outcome()
 	return &meshpb.Passed_Stream{
 		Cell: uint64(s.Cell), Channel: s.Channel, Passed: s.passed, Stamped: s.stamped,
 		LacksBody: agreed && !s.blocked, Disputed: !agreed && len(s.next()) > 1,
@@ -104,8 +104,8 @@ type ballot struct {
 type votes []vote
 
 type vote struct {
-	worker          model.NodeID
-	mark, assurance uint64
+	worker model.NodeID
+	mark   uint64
 	// body is nil, or the gate itself has found it to have that mark.
 	body []byte
 }
@@ -132,17 +132,17 @@ func (b *ballot) dropBodies() (freed int) {
 	return freed
 }
 
-// outcome reports whether two workers have the same mark. If either has brought the body, it returns that, and the lesser of their assurances.
-func (all votes) outcome() (body []byte, assurance uint64, agreed bool) {
+// outcome reports whether two workers have the same mark. If either has brought the body, it returns that.
+func (all votes) outcome() (body []byte, agreed bool) {
 	for _, a := range all {
 		for _, b := range all {
 			if a.worker == b.worker || a.mark != b.mark {
 				continue
 			}
 			if agreed = true; a.body != nil {
-				return a.body, min(a.assurance, b.assurance), true
+				return a.body, true
 			}
 		}
 	}
-	return nil, 0, agreed
+	return nil, agreed
 }

@@ -47,9 +47,11 @@ type jobPart struct {
 // follower keeps one Replies stream open, at the node that the client prefers.
 type follower struct {
 	*Session
+	// An earlier release gives no cursor. A stream then goes on from afterEpoch, once the cluster is upgraded.
 	cursor     []byte
 	afterEpoch uint64
-	opened     func()
+	opened     bool
+	listening  chan struct{}
 	// listsAll says that the next request needs every job.
 	listsAll bool
 	next     func() int
@@ -62,8 +64,10 @@ type follower struct {
 	listFrom, listTo int
 	// Through that epoch, it has yet to bring replies from the logs of those jobs.
 	loggedThrough uint64
-	leave         context.CancelFunc
-	silence       *time.Timer
+	// whole says that it began where the last one ended.
+	whole   bool
+	leave   context.CancelFunc
+	silence *time.Timer
 	// It follows a change of the preference, but only once it has passed an epoch, or one that moved often would bring nothing.
 	preference  context.Context
 	stayThrough uint64
@@ -72,23 +76,24 @@ type follower struct {
 
 func (s *Session) listen(ctx context.Context, onReply func(*reprisev1.Reply)) error {
 	s.replies = &inbox{onReply: onReply, seen: map[jobPart]seenReplies{}, firstEpochs: map[uint64]uint64{}}
-	listening := make(chan struct{})
-	f := &follower{Session: s, opened: sync.OnceFunc(func() { close(listening) })}
+	f := &follower{Session: s, listening: make(chan struct{})}
 	s.tasks.Go(func() {
 		defer f.rest()
 		defer s.client.listening.Add(-1)
 		f.plain = s.client.listening.Add(1) <= plainStreams
 		err := subscription[reprisev1.RepliesRequest, reprisev1.RepliesResponse]{
-			method: f.open, pick: f.pick, resume: f.request, yield: f.take, endless: true,
+			method: f.open, pick: f.pick, resume: f.request, yield: f.take, advances: f.follows, endless: true,
 			patient: true, // A node ends every stream while it has no majority, and jobs may go on replying.
 		}.run(s.ctx, s.client)
 		if f.cursor != nil {
 			err = fmt.Errorf("replies may have been missed: %w", err)
+		} else if f.opened {
+			err = fmt.Errorf("replies may have been missed, as the cluster runs an earlier release; upgrade it: %w", err)
 		}
 		s.close(err)
 	})
 	select {
-	case <-listening:
+	case <-f.listening:
 		s.readEarlier(s.named...)
 		return nil
 	case <-s.ctx.Done():
@@ -131,33 +136,42 @@ func (f *follower) request() *reprisev1.RepliesRequest {
 	}
 	f.listsAll = false
 	return &reprisev1.RepliesRequest{
-		Session: f.name, Jobs: f.named, Cursor: f.cursor, Written: b.written[f.listFrom:], AfterEpoch: f.afterEpoch, HeartbeatMs: uint32(heartbeat.Milliseconds()),
+		Session: f.name, Jobs: f.named, Cursor: f.cursor, Written: b.written[f.listFrom:], AfterEpoch: f.afterEpoch,
+		Resume: f.opened, HeartbeatMs: uint32(heartbeat.Milliseconds()),
 	}
 }
 
 func (f *follower) open(api API, ctx context.Context, r *connect.Request[reprisev1.RepliesRequest]) (*connect.ServerStreamForClient[reprisev1.RepliesResponse], error) {
 	ctx, f.leave = context.WithCancel(ctx)
 	f.began, f.silence, f.stayThrough, f.loggedThrough = time.Now(), time.AfterFunc(f.patience, f.leave), 0, 0
+	f.whole = !f.opened
 	if plain := f.client.endpoints.Load().plain; f.plain {
 		api = plain[f.endpoint%len(plain)]
 	}
 	return api.Replies(ctx, r)
 }
 
+// follows reports whether a response's stream leaves out no reply.
+func (f *follower) follows(response *reprisev1.RepliesResponse) bool {
+	f.whole = f.whole || response.Cursor != nil
+	return f.whole
+}
+
 func (f *follower) take(response *reprisev1.RepliesResponse) error {
 	f.loggedThrough = cmp.Or(response.LoggedThroughEpoch, f.loggedThrough)
-	if f.listsAll = f.listsAll || f.hasUnlisted(f.loggedThrough); f.listsAll {
+	if f.listsAll = f.listsAll || f.hasUnlisted(f.loggedThrough); f.listsAll || !f.whole {
 		f.leave()
 		return nil
 	} else if response.ThroughEpoch >= f.loggedThrough {
 		f.loggedThrough = 0
 	}
-	if f.cursor == nil {
+	if !f.opened {
 		f.replies.state.Lock()
 		f.replies.address, f.afterEpoch = response.Address, f.epochAt(f.client.now.Load())-1
 		f.replies.state.Unlock()
 		raise(&f.epoch, f.afterEpoch+1)
-		f.opened()
+		f.opened = true
+		close(f.listening)
 	}
 	if f.silence.Stop() {
 		defer f.silence.Reset(f.patience)
@@ -167,6 +181,8 @@ func (f *follower) take(response *reprisev1.RepliesResponse) error {
 	}
 	if response.Cursor != nil {
 		f.cursor = response.Cursor
+	} else if f.cursor == nil {
+		f.afterEpoch = max(f.afterEpoch, response.ThroughEpoch)
 	}
 	if f.stayThrough = cmp.Or(f.stayThrough, response.LoggedThroughEpoch, response.ThroughEpoch); f.unfollow == nil && response.ThroughEpoch > f.stayThrough {
 		f.unfollow = context.AfterFunc(f.preference, f.leave)

@@ -184,3 +184,33 @@ func TestAJobThatIsFirstAskedWhileAGapIsFilledIsListed(t *testing.T) {
 		t.Errorf("the reply is lost: %v", err)
 	}
 }
+
+func TestASessionOutlastsAnEarlierReleasesStreamOnlyThroughAnUpgrade(t *testing.T) {
+	for _, upgrades := range []bool{true, false} {
+		var streams atomic.Uint64
+		client, _ := serve(t, &node{replies: func(ctx context.Context, r *reprisev1.RepliesRequest, send sendReplies) error {
+			if n := streams.Add(1); n < 3 || !upgrades {
+				return send(&reprisev1.RepliesResponse{Address: 77, ThroughEpoch: firstEpoch + n})
+			} else if r.Resume && r.AfterEpoch == firstEpoch+1 {
+				_ = send(&reprisev1.RepliesResponse{Cursor: []byte{1}, Replies: []*reprisev1.Reply{{Job: 1, Number: 1, Epoch: firstEpoch + 2}}})
+			}
+			<-ctx.Done()
+			return nil
+		}})
+		got := make(chan *reprisev1.Reply, 1)
+		s, err := client.RetryingFor(time.Second).OpenSession(t.Context(), func(r *reprisev1.Reply) { got <- r })
+		if err != nil {
+			t.Fatal(err)
+		}
+		select {
+		case <-got:
+		case <-s.Done():
+			if upgrades || !strings.Contains(s.Err().Error(), "earlier release") {
+				t.Error(s.Err())
+			}
+		case <-time.After(20 * time.Second):
+			t.Errorf("a reply is lost in silence; upgraded: %t", upgrades)
+		}
+		s.Close()
+	}
+}

@@ -1092,6 +1092,9 @@ type RepliesRequest struct {
 	HeartbeatMs uint32 `protobuf:"varint,7,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
 	// More sessions to listen for, which have written to the same jobs.
 	OtherSessions []string `protobuf:"bytes,8,rep,name=other_sessions,json=otherSessions,proto3" json:"other_sessions,omitempty"`
+	// Without a cursor, go on as if from one at after_epoch. It is off, so that a new session reads no log: set it if the last stream
+	// was an earlier release's (journal/bugs/a-session-lost-replies-across-an-upgrade.md).
+	Resume        bool `protobuf:"varint,9,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1181,6 +1184,13 @@ func (x *RepliesRequest) GetOtherSessions() []string {
 		return x.OtherSessions
 	}
 	return nil
+}
+
+func (x *RepliesRequest) GetResume() bool {
+	if x != nil {
+		return x.Resume
+	}
+	return false
 }
 
 type ReadRepliesRequest struct {
@@ -4403,7 +4413,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03tag\x18\x05 \x01(\x03R\x03tag\x12-\n" +
 	"\apayload\x18\x06 \x01(\v2\x13.reprise.v1.PayloadR\apayload\x12'\n" +
-	"\rothers_before\x18\a \x01(\x04B\x02\x18\x01R\fothersBefore\"\x84\x02\n" +
+	"\rothers_before\x18\a \x01(\x04B\x02\x18\x01R\fothersBefore\"\x9c\x02\n" +
 	"\x0eRepliesRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12'\n" +
 	"\rtell_withheld\x18\x02 \x01(\bB\x02\x18\x01R\ftellWithheld\x12\x12\n" +
@@ -4413,7 +4423,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\vafter_epoch\x18\x06 \x01(\x04R\n" +
 	"afterEpoch\x12!\n" +
 	"\fheartbeat_ms\x18\a \x01(\rR\vheartbeatMs\x12%\n" +
-	"\x0eother_sessions\x18\b \x03(\tR\rotherSessions\"\xe6\x01\n" +
+	"\x0eother_sessions\x18\b \x03(\tR\rotherSessions\x12\x16\n" +
+	"\x06resume\x18\t \x01(\bR\x06resume\"\xe6\x01\n" +
 	"\x12ReadRepliesRequest\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\tR\bsessions\x126\n" +
 	"\x04jobs\x18\x02 \x03(\v2\".reprise.v1.ReadRepliesRequest.JobR\x04jobs\x12#\n" +

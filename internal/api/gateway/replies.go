@@ -47,7 +47,7 @@ func (g *Gateway) Replies(ctx context.Context, r *connect.Request[reprisev1.Repl
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	s.reader, s.gaps = g.uplink.Replies.Read(ctx, addresses, s.taken, len(req.Cursor) > 0, exchangeOf(ctx))
+	s.reader, s.gaps = g.uplink.Replies.Read(ctx, addresses, s.taken, len(req.Cursor) > 0 || req.Resume, exchangeOf(ctx))
 	g.uplink.Hasten(addresses...)
 	now, _ := g.uplink.Replies.Now(0)
 	s.taken = s.taken.Widened(len(now))
@@ -81,6 +81,8 @@ func (g *Gateway) cursorOf(ctx context.Context, req *reprisev1.RepliesRequest) (
 	for ; ctx.Err() == nil; history.Sleep(ctx, lookupPatience) {
 		switch now, whole := g.uplink.Replies.Now(len(g.uplink.Topology().Lanes) - 1); {
 		case !whole && g.uplink.Uptime() < lanePatience:
+		case len(req.Cursor) == 0 && req.Resume:
+			return slices.Repeat(tail.Cursor{model.Epoch(req.AfterEpoch)}, len(now)), nil
 		case len(req.Cursor) == 0:
 			return now, nil
 		default:

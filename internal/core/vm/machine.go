@@ -62,7 +62,6 @@ type Machine struct {
 	paced      int64  // see Pace
 	garbage    int64  // the part of used that Weigh found dead
 	nextMark   header // above every mark in every object
-	warmed     uint64 // keeps the compiler from dropping the reads of Warm
 	*Scratch
 }
 

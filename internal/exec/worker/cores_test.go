@@ -83,7 +83,7 @@ func TestABusyCellsBacklogLeavesTheFeedOpenWhileMemoryIsPlentiful(t *testing.T) 
 		if err := b.Push(&model.Input{Kind: model.KindClient, Cell: cellOf(1), Body: make([]byte, 8<<20)}); err != nil {
 			t.Fatal(err)
 		}
-		c := &shardCopy{cells: b.managed, governor: governor{envs: new(idleEnvs), pool: budget.New(memory, fullHeap{}), errands: len(b.away)}}
+		c := &shardCopy{cells: b.managed, governor: governor{pool: budget.New(memory, fullHeap{}), errands: len(b.away)}}
 		c.outbox = newOutbox(&c.governor)
 		if backlog := c.Backlog(); open != (backlog == 0) {
 			t.Errorf("with %d bytes of memory and %d cells away, %d bytes count against the feed", memory, len(b.away), backlog)

@@ -27,7 +27,7 @@ func meansOf(t *testing.T, memory int64) means {
 
 func outboxOf(t *testing.T, memory int64, sent ...model.Input) *outbox {
 	m := meansOf(t, memory)
-	o := newOutbox(&governor{envs: new(idleEnvs), pool: m.pool, files: m.files})
+	o := newOutbox(&governor{pool: m.pool, files: m.files})
 	for i := range sent {
 		o.add(&sent[i])
 	}

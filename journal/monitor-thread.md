@@ -45,3 +45,7 @@ Workers seldom block, so they are left as they were.
 
 In the same nodes, decoding frames takes 5% of the processor time and 16% of the allocations, and measuring and encoding them about 3%. Indexes take 2%. Generated codecs might save half of
 the first two, for thousands of generated lines, and would still allocate each message. Letting messages point into their frame would allocate as many bytes, since each replica keeps its entries. Neither was built.
+
+## Still open
+
+With the whole of `corvane` on 32 idle cores, the cluster still switches 81,000 to 86,000 times a second. The route changed at the same time, and that load was not run without the slack.

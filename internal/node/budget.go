@@ -27,13 +27,17 @@ func MemoryBudget(cluster *config.Cluster) int64 {
 	if cluster.NodeMemoryMiB > 0 {
 		return cluster.NodeMemoryMiB << 20
 	}
+	return defaultBudget(cluster, machineMemory())
+}
+
+func machineMemory() int64 {
 	total := uint64(math.MaxInt64)
 	for _, limit := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
 		if bytes, err := limit(); err == nil { // an error means that there is no such limit
 			total = min(total, bytes)
 		}
 	}
-	return defaultBudget(cluster, int64(total))
+	return int64(total)
 }
 
 func defaultBudget(cluster *config.Cluster, total int64) int64 {

@@ -27,6 +27,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/internal/script/runner"
 )
 
 // Options say which node to run, and what only this node needs to know.
@@ -56,6 +57,8 @@ type Options struct {
 	Metrics string
 	// Driver, if set, makes an agent's devices, in place of the simulated ones in the configuration.
 	Driver func(provider string) (agent.Driver, error)
+	// Runner is what a runner offers. A zero field takes its default.
+	Runner runner.Settings
 	// Release names the build.
 	Release string
 	Log     *slog.Logger
@@ -114,6 +117,8 @@ func runRole(ctx context.Context, o Options, credentials *pki.Credentials, fs di
 		err = runJournal(ctx, o, credentials, members, fs)
 	case model.Worker:
 		err = runWorker(ctx, o, credentials, members, fs)
+	case model.Runner:
+		err = runRunner(ctx, o, credentials, members, fs)
 	default:
 		err = runAgent(ctx, o, credentials, members, fs)
 	}

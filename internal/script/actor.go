@@ -41,6 +41,8 @@ type actor struct {
 	playback *playback
 	outside  *outside
 	lender   *lender
+	// progress is as in Hosted, or nil.
+	progress func()
 	// polled has the time of each batch's last fruitless poll.
 	polled sync.Map
 	// shared has this incarnation's answers in shared strands, by place.
@@ -49,7 +51,7 @@ type actor struct {
 }
 
 func newActor(ctx context.Context, l *link, h *host) (a *actor, err error) {
-	a = &actor{link: l, batches: h.batches, playback: h.playback, outside: newOutside(l, h.record)}
+	a = &actor{link: l, batches: h.batches, playback: h.playback, outside: newOutside(l, h.record), progress: h.options.Hosted.Progress}
 	if old := h.record.Manifest.Continues; old != 0 {
 		a.lender, err = newLender(ctx, l.api, old, h.record.Entries)
 	}
@@ -100,6 +102,9 @@ func (a *actor) actOnce(ctx context.Context, asked *request) (answer []byte, err
 	last := &effects[len(effects)-1]
 	last.Log = append(last.Log, [2]any{record.EntryName, entry})
 	a.link.post(effects...)
+	if a.progress != nil {
+		a.progress()
+	}
 	return answer, nil
 }
 

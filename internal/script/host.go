@@ -32,6 +32,7 @@ type Options struct {
 	Note func(text string)
 	// Sandbox is as in process.Script.
 	Sandbox bool
+	Hosted  Hosted
 }
 
 func (o Options) note(format string, args ...any) {
@@ -120,7 +121,7 @@ func (h *host) run(ctx context.Context, python *process.Python, manifest *record
 	defer func() { h.finishLines(err == nil) }()
 	ending, err := python.Run(ctx, process.Script{
 		Path: filepath.Join(at.folder, manifest.Main), Dir: at.working, Args: manifest.Args, Threads: manifest.Threads, Sandbox: h.options.Sandbox,
-		Setting: settingOf(h.record.Job),
+		Setting: settingOf(h.record.Job), Isolation: h.options.Hosted.Isolation, MemoryMiB: h.options.Hosted.MemoryMiB,
 	}, h)
 	switch {
 	case ctx.Err() != nil:

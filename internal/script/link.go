@@ -29,6 +29,7 @@ const (
 // message is what script.star takes. That file says what each field does.
 type message struct {
 	Begin     bool            `json:"begin,omitempty"`
+	Turn      uint32          `json:"turn,omitempty"`
 	Log       [][2]any        `json:"log,omitempty"`
 	Open      json.RawMessage `json:"open,omitempty"`
 	Session   int64           `json:"session,omitempty"`
@@ -63,6 +64,9 @@ type confirmation struct {
 
 // errDismissed says that the job takes nothing more from this incarnation.
 var errDismissed = errors.New("this run of the script was stopped")
+
+// ErrResumedElsewhere says that another incarnation has the job. Its text is as in script.star.
+var ErrResumedElsewhere = errors.New("the job was resumed elsewhere")
 
 // link is one incarnation's ordered stream to its job.
 type link struct {
@@ -100,6 +104,8 @@ func (l *link) confirmed(reply *reprisev1.Reply) {
 	word := confirmation{epoch: reply.Epoch}
 	if err := json.Unmarshal([]byte(reply.Payload.GetJson()), &word); err != nil {
 		l.fail(fmt.Errorf("job %d does not answer as a script's job does: %w", l.job, err))
+	} else if word.Dismissed == ErrResumedElsewhere.Error() {
+		l.fail(fmt.Errorf("%w, since %w", errDismissed, ErrResumedElsewhere))
 	} else if word.Dismissed != "" {
 		l.fail(fmt.Errorf("%w, since %s", errDismissed, word.Dismissed))
 	} else if waiter, found := l.waiting.LoadAndDelete(word.Serial); found {

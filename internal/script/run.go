@@ -31,8 +31,9 @@ const (
 // programFiles make up the program of a script's job.
 var programFiles = []string{"script.star", "session.star", "windows.star"}
 
-// Submit starts a job for a script, with the given options. Run then runs the script.
-func Submit(ctx context.Context, api *client.Client, b *Bundle, spec *reprisev1.JobSpec) (*reprisev1.Job, error) {
+// Submission returns the request for a script's job. If the spec asks for a runner, Upload must follow it.
+func Submission(b *Bundle, spec *reprisev1.JobSpec) (*reprisev1.SubmitRequest, error) {
+	b.Manifest.Hosted = spec.GetHosting() != nil
 	var source strings.Builder
 	for _, name := range programFiles {
 		text, err := python.Source.ReadFile("src/reprise/" + name)
@@ -44,9 +45,18 @@ func Submit(ctx context.Context, api *client.Client, b *Bundle, spec *reprisev1.
 	whole := &reprisev1.JobSpec{Name: strings.TrimSuffix(b.Manifest.Main, ".py")}
 	proto.Merge(whole, spec)
 	whole.ArgsJson = string(encode(record.Args{Script: &b.Manifest}))
-	job, err := api.Submit(ctx, &reprisev1.SubmitRequest{Filename: programFiles[0], Source: source.String(), Spec: whole})
+	return &reprisev1.SubmitRequest{Filename: programFiles[0], Source: source.String(), Spec: whole}, nil
+}
+
+// Submit starts a job for a script, with the given options. Run then runs the script.
+func Submit(ctx context.Context, api *client.Client, b *Bundle, spec *reprisev1.JobSpec) (*reprisev1.Job, error) {
+	request, err := Submission(b, spec)
+	if err != nil {
+		return nil, err
+	}
+	job, err := api.Submit(ctx, request)
 	if job.GetArgsOmitted() {
-		job.Spec.ArgsJson, job.ArgsOmitted = whole.ArgsJson, false
+		job.Spec.ArgsJson, job.ArgsOmitted = request.Spec.ArgsJson, false
 	}
 	return job, err
 }
@@ -130,13 +140,13 @@ type incarnation struct {
 
 // run returns nil once the job has been told of the script's end.
 func (in *incarnation) run(ctx context.Context, b *Bundle) error {
-	begun, err := in.link.confirm(ctx, message{Begin: true})
+	begun, err := in.link.confirm(ctx, message{Begin: true, Turn: in.options.Hosted.Turn})
 	if err != nil {
 		return err
 	}
 	in.tasks.Go(func() { in.link.keepAlive(ctx, in.options) })
 	r, err := record.New(in.job)
-	if begun.Incarnation > 1 {
+	if begun.Incarnation > 1 || b == nil {
 		r, err = record.Read(ctx, in.api, in.job, begun.epoch)
 	}
 	if err != nil {
@@ -154,20 +164,12 @@ func (in *incarnation) run(ctx context.Context, b *Bundle) error {
 	}
 	h.act, h.greet = actor.act, func(here record.Environment) { in.link.post(logged(record.EnvironmentName, here)) }
 
-	working, err := os.Getwd()
-	if err != nil {
-		return err
+	limited, cancel := in.options.Hosted.limit(ctx)
+	defer cancel()
+	end, err := in.runAtSite(limited, h, b)
+	if passed, isOver := errors.AsType[process.Exceeded](err); isOver {
+		end, err = record.End{Error: string(passed)}, nil
 	}
-	at, found := b.siteHere(working)
-	if !found {
-		folder := filepath.Join(working, fmt.Sprintf("reprise-job-%d", in.job.Id))
-		in.options.note("It runs from a copy of its recorded files in %s, where any that it writes will stay.", folder)
-		defer b.clear(folder)
-		if at, err = b.unpack(folder); err != nil {
-			return err
-		}
-	}
-	end, err := h.run(ctx, in.python, r.Manifest, at)
 	if err != nil {
 		return err
 	}
@@ -181,6 +183,34 @@ func (in *incarnation) run(ctx context.Context, b *Bundle) error {
 	return nil
 }
 
+// runAtSite runs the script in a runner's folder, among the user's own files, or from a copy beside those.
+func (in *incarnation) runAtSite(ctx context.Context, h *host, b *Bundle) (end record.End, _ error) {
+	if ctx.Err() != nil {
+		return end, context.Cause(ctx)
+	}
+	if folder := in.options.Hosted.Folder; folder != "" {
+		at, err := b.unpack(folder)
+		if err != nil {
+			return end, err
+		}
+		return h.run(ctx, in.python, &b.Manifest, at)
+	}
+	working, err := os.Getwd()
+	if err != nil {
+		return end, err
+	}
+	at, found := b.siteHere(working)
+	if !found {
+		folder := filepath.Join(working, fmt.Sprintf("reprise-job-%d", in.job.Id))
+		in.options.note("It runs from a copy of its recorded files in %s, where any that it writes will stay.", folder)
+		defer b.clear(folder)
+		if at, err = b.unpack(folder); err != nil {
+			return end, err
+		}
+	}
+	return h.run(ctx, in.python, &b.Manifest, at)
+}
+
 // saved returns the script's files once the job has them.
 func (in *incarnation) saved(ctx context.Context, r *record.Record, b *Bundle) (*Bundle, error) {
 	if b == nil {
@@ -191,11 +221,8 @@ func (in *incarnation) saved(ctx context.Context, r *record.Record, b *Bundle) (
 		in.options.note("Job %d goes on from its record. Commands so far: %d.", in.job.Id, commands)
 		return bundleOf(r)
 	}
-	stored := map[string]bool{}
-	for _, file := range b.Manifest.Files {
-		if !stored[file.SHA256] {
-			stored[in.link.store(b.Files[file.SHA256])] = true
-		}
+	for _, content := range b.contents() {
+		in.link.store(content)
 	}
 	_, err := in.link.confirm(ctx, message{})
 	if err == nil {

@@ -62,7 +62,7 @@ def nothing_verified(client: reprise.Client) -> Iterator[None]:
 
 
 class Cluster:
-    def __init__(self, binary: Path, folder: Path) -> None:
+    def __init__(self, binary: Path, folder: Path, runners: int = 0) -> None:
         self.binary, self.folder = binary, folder
         self.config_path = folder / "client.json"
         self.environment = os.environ | {
@@ -71,7 +71,7 @@ class Cluster:
         }
         # `up` founds the cluster on free ports. Its nodes then become our children, which end with us.
         try:
-            self.cli("up", "--dir", folder, "--detach")
+            self.cli("up", "--dir", folder, "--detach", "--runners", runners)
             # Other clusters pass over a port whose UDP twin is held, and so cannot take that of a node which is down.
             self._claims = []
             for port in set(re.findall(r"127\.0\.0\.1:(\d+)", (folder / "reprise.toml").read_text(encoding="utf-8"))):
@@ -184,6 +184,32 @@ class Cluster:
         self._kill(NODES)
         for claim in self._claims:
             claim.close()
+
+
+class Runner:
+    """A runner that has credentials, as a child of the tests."""
+
+    def __init__(self, cluster, name, *flags, **environment):
+        self.cluster, self.name, self.flags, self.environment = cluster, name, flags, cluster.environment | environment
+        self.start()
+
+    def start(self):
+        folder = self.cluster.folder
+        command = [self.cluster.binary, "node", self.name, "--cluster", folder / "reprise.toml", "--stop-with-stdin"]
+        with (folder / "logs" / f"{self.name}.log").open("ab") as log:
+            self.process = subprocess.Popen(
+                [*command, *self.flags], env=self.environment, stdin=subprocess.PIPE, stdout=log, stderr=log
+            )
+
+    def stop(self):
+        self.process.kill()
+        self.process.communicate()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.stop()
 
 
 class Provider:

@@ -14,9 +14,10 @@ from contextlib import ExitStack, chdir, suppress
 from datetime import UTC, datetime, timedelta
 
 import psutil
-from cluster import NODES, PATIENCE_S, ROOT, Cluster, Provider, eventually
+from cluster import NODES, PATIENCE_S, ROOT, Cluster, Provider, Runner, eventually
 
 EXAMPLE = ROOT / "examples" / "hydrogen.py"
+# So many jobs are run here, and as many are submitted.
 MOMENTS = 100
 FAULTS = ["kill_script", "pause_script", "kill_host", "pause_host", "kill_cluster", "pause_cluster"]
 # A job takes its script for dead after 4 s, so some pauses pass unnoticed and some do not.
@@ -148,11 +149,68 @@ class Trial:
         return status.state
 
 
+class SubmittedTrial(Trial):
+    """The same, where the host is one of two runners, and nobody resumes the job."""
+
+    def __init__(self, runners, *rest):
+        super().__init__(*rest)
+        self.runners = runners
+
+    def find_script(self):
+        with suppress(psutil.Error):
+            for runner in self.runners:
+                for each in psutil.Process(runner.process.pid).children(recursive=True):
+                    if any(f"/job-{self.submitted.id}-" in word for word in each.cmdline()[2:3]):
+                        self.runner = runner
+                        return each
+        return None
+
+    def await_moment(self):
+        """Its output lags, so a moment is drawn as one of the device's commands and a delay."""
+        self.script = eventually(self.find_script)
+        lines = self.random.randint(0, LINES)
+        eventually(lambda: len(self.device.runs()) - self.earlier_runs >= 5 * lines - 4)
+        time.sleep(self.random.uniform(0, 0.08 if lines else 1))
+
+    def kill_host(self):
+        self.runner.stop()
+        self.rest()
+        self.runner.start()
+
+    def pause_host(self):
+        """Half of the time, it wakes at some moment of the script's turn on the other runner."""
+        paused, everyone = self.runner, self.runners
+        paused.process.send_signal(signal.SIGSTOP)
+        if self.random.random() < 0.5:
+            self.runners = [each for each in everyone if each is not paused]
+            eventually(self.find_script)
+            time.sleep(self.random.uniform(0, 3))
+        else:
+            self.rest()
+        paused.process.send_signal(signal.SIGCONT)
+
+    def kill_cluster(self):
+        """Half of the time, its runner dies too."""
+        if self.random.random() < 0.5:
+            self.runner.stop()
+            super().kill_cluster()
+            self.runner.start()
+        else:
+            super().kill_cluster()
+
+    def run(self):
+        self.submitted = job = self.grid.operator.job(self.grid.cli_json("submit", EXAMPLE, "--name", self.name)["job"])
+        self.cleanup.callback(job.cancel)
+        self.await_moment()
+        getattr(self, self.fault)()
+        return self.check(job, job.wait(2 * PATIENCE_S))
+
+
 def run_trials(binary, folder, numbers):
     """Takes trials from a shared iterator, and runs them in turn on a cluster of its own."""
     results = {}
     with ExitStack() as whole:
-        grid = Cluster(binary, folder / "grid")
+        grid = Cluster(binary, folder / "grid", runners=2)
         whole.callback(grid.stop)
         now = datetime.now(UTC)
         for other in grid.operator.devices():
@@ -161,9 +219,11 @@ def run_trials(binary, folder, numbers):
         device = Provider(grid, "tally", folder)
         whole.callback(device.stop)
         device.await_up()
+        runners = [whole.enter_context(Runner(grid, name)) for name in ("runner-1", "runner-2")]
         for number in numbers:
             with ExitStack() as cleanup:
-                trial = Trial(grid, device, number, cleanup)
+                setting = grid, device, number, cleanup
+                trial = Trial(*setting) if number < MOMENTS else SubmittedTrial(runners, *setting)
                 try:
                     results[number] = trial.run()
                 except Exception as error:
@@ -174,14 +234,14 @@ def run_trials(binary, folder, numbers):
 
 
 def test_a_script_survives_a_fault_at_any_moment(cluster, tmp_path_factory):
-    numbers = iter(range(MOMENTS))
+    numbers = iter(range(2 * MOMENTS))
     folders = [
         tmp_path_factory.mktemp("crashes") for _ in range(min(10, max(2, len(psutil.Process().cpu_affinity()) // 3)))
     ]
     with ThreadPoolExecutor(len(folders)) as pool:
         shares = pool.map(lambda folder: run_trials(cluster.binary, folder, numbers), folders)
         results = [result for share in shares for result in share.values()]
-    assert len(results) == MOMENTS
+    assert len(results) == 2 * MOMENTS
     wrong = [result for result in results if result not in ("succeeded", "failed")]
     assert not wrong, "\n".join(wrong)
 

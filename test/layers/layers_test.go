@@ -22,10 +22,10 @@ var mayImport = map[string][]string{
 	"exec":     {"core", "platform", "history", "journal"},
 	"device":   {"core", "platform", "journal/producer", "journal/replies"},
 	"api":      {"core", "platform", "history", "journal", "replay", "script/record", "cli/format"},
-	"node":     {"core", "platform", "history", "journal", "replay", "exec", "device", "api", "cli/operator"},
+	"node":     {"core", "platform", "history", "journal", "replay", "exec", "device", "api", "script/runner", "cli/operator"},
 	"lab":      {"core", "platform", "history", "journal", "replay", "exec", "device", "api", "node", "cli/operator"},
 	"cli":      {"core", "platform", "history", "journal", "replay", "exec", "device", "api", "node", "lab", "script"},
-	"script":   {"platform"},
+	"script":   {"core/hosting", "platform"},
 }
 
 func allowed(importer, imported string) bool {

@@ -53,6 +53,9 @@ func showCluster(ctx context.Context, r remote, _ []string) error {
 		sections = append(sections, "Submissions wait: "+format.Text(status.Shortage)+".\n")
 	}
 	for _, node := range status.Nodes {
+		if node.Offers != "" && node.Up {
+			sections = append(sections, node.Node+" offers "+format.Text(node.Offers)+".\n")
+		}
 		if warning := reshape.DiskWarning(node); warning != "" {
 			sections = append(sections, "Warning: "+format.Text(warning)+".\n")
 		}
@@ -120,6 +123,8 @@ func nodeTable(status *reprisev1.GetClusterResponse) *table {
 		}
 		if len(node.Replicas) > 0 {
 			runs = fmt.Sprintf("%d lanes", len(node.Replicas))
+		} else if node.Offers != "" {
+			runs = fmt.Sprintf("%d scripts", node.Scripts)
 		} else if node.Copies > 0 {
 			runs = fmt.Sprintf("%d copies", node.Copies)
 		}

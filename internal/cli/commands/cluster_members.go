@@ -196,21 +196,22 @@ func (f folder) remove(ctx context.Context, id, successor model.NodeID) error {
 	return nil
 }
 
-func newAddWorkerCommand() *cobra.Command {
+// newAddCommand adds workers or runners.
+func newAddCommand(role model.Role) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "add-worker [COUNT]",
-		Short: "Issue credentials for more workers",
-		Long:  "Issue credentials for one more worker, or COUNT. In a cluster from `reprise up`, start them too.",
+		Use:   fmt.Sprintf("add-%s [COUNT]", role),
+		Short: fmt.Sprintf("Issue credentials for more %ss", role),
+		Long:  fmt.Sprintf("Issue credentials for one more %s, or COUNT. In a cluster from `reprise up`, start them too.", role),
 		Args:  cobra.MaximumNArgs(1),
 	}
 	offline := offlineFlag(command)
 	return withFolder(command, func(ctx context.Context, f folder, args []string) (string, error) {
-		count, err := parseCount("number of workers", append(args, "1")[0])
+		count, err := parseCount(fmt.Sprintf("number of %ss", role), append(args, "1")[0])
 		if err != nil {
 			return "", err
 		}
 		var names []string
-		id, _, err := f.newNames(ctx, model.Worker, count, *offline)
+		id, _, err := f.newNames(ctx, role, count, *offline)
 		for ; count > 0 && err == nil; id, count = id+1, count-1 {
 			names, err = append(names, id.String()), f.addWorker(ctx, id, false)
 		}
@@ -308,7 +309,7 @@ func newMemberCommands() []*cobra.Command {
 		return fmt.Sprintf("The cluster serves without %s. Next, run `reprise cluster replace %s HOST`.", strings.Join(args, ", "), args[0]),
 			cluster.DeclareLost(ctx, args)
 	})
-	return []*cobra.Command{newAddWorkerCommand(), newAddAgentCommand(), addJournal, drain, resume, remove, lost, replace}
+	return []*cobra.Command{newAddCommand(model.Worker), newAddCommand(model.Runner), newAddAgentCommand(), addJournal, drain, resume, remove, lost, replace}
 }
 
 func replaceNode(ctx context.Context, f folder, args []string) (string, error) {
@@ -325,8 +326,8 @@ func replaceNode(ctx context.Context, f folder, args []string) (string, error) {
 	case err != nil:
 	case old.Role() == model.Journal:
 		added, err = f.addJournal(ctx, args[1:], old)
-	case old.Role() == model.Worker:
-		if added, _, err = f.newNames(ctx, model.Worker, 1, false); err == nil {
+	case old.Role() == model.Worker || old.Role() == model.Runner:
+		if added, _, err = f.newNames(ctx, old.Role(), 1, false); err == nil {
 			err = f.addWorker(ctx, added, true)
 		}
 	default:

@@ -54,6 +54,7 @@ func newInitCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&dir, "dir", ".", "where to write them")
 	command.Flags().AddFlagSet(shapeFlags(&shape))
+	command.Flags().IntVar(&shape.Runners, "runners", 0, "runners of Python scripts")
 	command.Flags().Lookup("replicas").Usage = "replicas of each lane (default: 5 with five hosts or more, and otherwise up to 3)"
 	return command
 }

@@ -23,7 +23,7 @@ func newNodeCommand() *cobra.Command {
 	)
 	command := &cobra.Command{
 		Use:     "node NAME",
-		Short:   "Run one node: journal-N, worker-N or agent-N",
+		Short:   "Run one node: journal-N, worker-N, agent-N or runner-N",
 		Example: "  reprise node journal-1 --cluster /etc/reprise/reprise.toml --listen 0.0.0.0\n  reprise node worker-17 --data /var/lib/reprise",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) (err error) {
@@ -77,6 +77,10 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&options.DataDir, "data", "", "the node's data folder (default: as in the configuration)")
 	flags.StringVar(&options.ListenHost, "listen", "", "the host that a journal node listens on (default: that of its address)")
 	flags.StringVar(&options.Metrics, "metrics", "", "serve metrics and health checks at `HOST:PORT` (default: as in the configuration)")
+	flags.Uint32Var(&options.Runner.Cores, "cores", 0, "the cores that a runner offers (default: all that it may use)")
+	flags.Var((*mebibytes)(&options.Runner.MemoryMiB), "memory", "the memory that a runner offers, such as 64G (default: three quarters, or half beside a local cluster)")
+	flags.StringToStringVar(&options.Runner.Environments, "env", nil, "a runner's Python environment, as `NAME=INTERPRETER`; default is python3 unless it is named")
+	flags.StringVar(&options.Runner.Owner, "owner", "", "the only `researcher` whose scripts a runner takes if it has no sandbox (default: operator)")
 	flags.StringToStringVar(&dial, "dial", nil, "reach a journal node through a proxy, as `NAME=HOST:PORT`")
 	// Brings back a cluster whose majority of disks is gone. Off, as it may lose confirmed inputs: set it for one start, when those disks
 	// cannot return. Gain not measured (journal/recovery.md).

@@ -57,6 +57,7 @@ func newRestoreCommand() *cobra.Command {
 	// dropped: set it once you know that nothing more can be found. Gain not measured (journal/bugs/missing-receipt-cut-the-archive.md).
 	flags.BoolVar(&r.partial, "partial", false, "restore even if some lane's archive ends minutes before the others")
 	flags.AddFlagSet(shapeFlags(&r.shape))
+	flags.IntVar(&r.shape.Runners, "runners", 1, "runners of Python scripts")
 	flags.Lookup("lanes").Usage = "data lanes (default: as many as the old cluster had)"
 	providers := flags.Lookup("providers")
 	providers.Usage, providers.DefValue = "providers to simulate (default: those of alpha and beta that the old cluster had)", "[]"

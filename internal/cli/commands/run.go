@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/cli/format"
@@ -16,13 +17,46 @@ import (
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
-type runOptions struct {
-	spec    reprisev1.JobSpec
+// bundleOptions go into a script's record, wherever it runs.
+type bundleOptions struct {
 	inputs  []string
-	python  string
 	threads uint16
 	retry   bool
-	resume  uint64
+}
+
+func (o *bundleOptions) addFlags(flags *pflag.FlagSet) {
+	flags.StringArrayVar(&o.inputs, "input", nil, "record the file or folder at this `PATH`, and put it beside the script")
+	flags.Uint16Var(&o.threads, "threads", 1, "threads for BLAS, OpenMP and Qiskit; with more than 1, their sums may not repeat")
+	// Lets a script outlive a restart of its device's agent. Off, as a command may then run twice: set it for a long run that nobody
+	// watches. journal/bugs/a-scripts-command-ran-twice.md has how often that matters.
+	flags.BoolVar(&o.retry, "retry-unknown", false, "run a command again if its agent restarts and loses the outcome")
+}
+
+func (o *bundleOptions) checkScript(command *cobra.Command, args []string) error {
+	switch dash := command.ArgsLenAtDash(); {
+	case dash != 1 && (dash >= 0 || len(args) != 1):
+		return errors.New("name one script, and put its own arguments after --")
+	case strings.HasSuffix(args[0], ".star"):
+		return errors.New("a Starlark program runs in the cluster; start it with `reprise submit`")
+	case o.threads == 0:
+		return errors.New("--threads must be 1 or more")
+	}
+	return nil
+}
+
+func (o *bundleOptions) pack(args []string) (*script.Bundle, error) {
+	bundle, err := script.Pack(args[0], o.inputs, args[1:])
+	if err == nil {
+		bundle.Manifest.RetryUnknown, bundle.Manifest.Threads = o.retry, int(o.threads)
+	}
+	return bundle, err
+}
+
+type runOptions struct {
+	bundleOptions
+	spec   reprisev1.JobSpec
+	python string
+	resume uint64
 }
 
 func newRunCommand() *cobra.Command {
@@ -39,14 +73,10 @@ func newRunCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.Uint64Var(&o.resume, "resume", 0, "go on with this `job`, from its record")
 	flags.StringVar(&o.python, "python", "python3", "the `interpreter`")
-	flags.StringArrayVar(&o.inputs, "input", nil, "record the file or folder at this `PATH`, and put it beside the script")
-	flags.Uint16Var(&o.threads, "threads", 1, "threads for BLAS, OpenMP and Qiskit; with more than 1, their sums may not repeat")
+	o.addFlags(flags)
 	flags.StringVar(&o.spec.Name, "name", "", "a name to show in lists (default: the script's)")
 	flags.StringVar(&o.spec.Project, "project", "", "the project that pays for the script's sessions")
 	flags.Uint64Var(&o.spec.Seed, "seed", 0, "seed the generators that the script leaves unseeded (default: the job's number)")
-	// Lets a script outlive a restart of its device's agent. Off, as a command may then run twice: set it for a long run that nobody
-	// watches. journal/bugs/a-scripts-command-ran-twice.md has how often that matters.
-	flags.BoolVar(&o.retry, "retry-unknown", false, "run a command again if its agent restarts and loses the outcome")
 	for _, recorded := range []string{"retry-unknown", "input", "threads", "name", "project", "seed"} {
 		command.MarkFlagsMutuallyExclusive("resume", recorded)
 	}
@@ -54,19 +84,13 @@ func newRunCommand() *cobra.Command {
 }
 
 func (o *runOptions) checkArguments(command *cobra.Command, args []string) error {
-	switch dash := command.ArgsLenAtDash(); {
+	switch {
 	case command.Flags().Changed("resume") && len(args) > 0:
 		return errors.New("--resume takes the script and its arguments from the job's record")
 	case command.Flags().Changed("resume"):
 		return nil
-	case dash != 1 && (dash >= 0 || len(args) != 1):
-		return errors.New("name one script, and put its own arguments after --")
-	case strings.HasSuffix(args[0], ".star"):
-		return errors.New("a Starlark program runs in the cluster; start it with `reprise submit`")
-	case o.threads == 0:
-		return errors.New("--threads must be 1 or more")
 	}
-	return nil
+	return o.checkScript(command, args)
 }
 
 func (o *runOptions) run(ctx context.Context, r remote, args []string) error {
@@ -80,12 +104,11 @@ func (o *runOptions) run(ctx context.Context, r remote, args []string) error {
 		}
 		return r.runScript(ctx, job, nil, o.python)
 	}
-	bundle, err := script.Pack(args[0], o.inputs, args[1:])
+	bundle, err := o.pack(args)
 	if err != nil {
 		return err
 	}
-	bundle.Manifest.RetryUnknown = o.retry
-	if bundle.Manifest.Threads = int(o.threads); r.command.Flags().Changed("seed") && o.spec.Seed == 0 {
+	if r.command.Flags().Changed("seed") && o.spec.Seed == 0 {
 		o.spec.Seed = zeroSeed
 	}
 	job, err := script.Submit(ctx, r.patient(), bundle, &o.spec)

@@ -17,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/cli/format"
+	"github.com/reprise-grid/reprise/internal/script"
 )
 
 // zeroSeed stands for --seed 0, since the API takes 0 for the job's number. The Python client sends the same.
@@ -29,19 +30,22 @@ type submitOptions struct {
 	onFault   string
 	requestID string
 	wait      bool
+	script    hostingOptions
 }
 
 func newSubmitCommand() *cobra.Command {
 	o := new(submitOptions)
 	command := connected(&cobra.Command{
-		Use:   "submit FILE",
-		Short: "Start a job from a Starlark program",
-		Long: "Start a job from a Starlark program, or with -, from standard input.\n\n" +
+		Use:   "submit FILE [-- ARGS]",
+		Short: "Start a job from a Starlark program, or from a Python script on a runner",
+		Long: "Start a job from a Starlark program, or with -, from standard input. A FILE.py runs on a runner, and starts again after any crash.\n\n" +
 			"The exit code is 1 if the job is refused or, with --wait, ends in any state but succeeded.",
 		Example: "  reprise submit examples/vqe_h2.star --wait\n" +
+			"  reprise submit fit.py --input data.csv --memory 8G -- --rounds 20\n" +
 			"  reprise submit examples/maxcut.star --arg rounds=20 --arg 'edges=[[0,1],[1,2]]' --json",
-		Args: cobra.ExactArgs(1),
+		Args: o.script.checkArguments,
 	}, o.run)
+	o.script.addTo(command)
 	flags := command.Flags()
 	// Gives the result in the same command. Off, as a window may be days away: set it when the next step needs the result. Gain not
 	// measured (journal/cli.md).
@@ -73,11 +77,11 @@ func newSubmitCommand() *cobra.Command {
 }
 
 func (o *submitOptions) run(ctx context.Context, r remote, args []string) error {
-	request, err := o.request(r.command, args[0])
+	request, bundle, err := o.submission(r.command, args)
 	if err != nil {
 		return err
 	}
-	job, err := r.patient().Submit(ctx, request)
+	job, err := r.submit(ctx, request, bundle)
 	if err != nil {
 		if code := connect.CodeOf(err); code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded || ctx.Err() != nil {
 			r.note("The job may have been saved. To be sure of one job, submit again with --request-id %s", request.RequestId)
@@ -101,12 +105,28 @@ func (r remote) patient() *client.Client {
 	})
 }
 
-func (o *submitOptions) request(command *cobra.Command, path string) (*reprisev1.SubmitRequest, error) {
+// submission returns a bundle if the file is a script.
+func (o *submitOptions) submission(command *cobra.Command, args []string) (request *reprisev1.SubmitRequest, bundle *script.Bundle, err error) {
 	policy, known := reprisev1.OnFault_value["ON_FAULT_"+strings.ToUpper(strings.ReplaceAll(o.onFault, "-", "_"))]
 	if !known {
-		return nil, fmt.Errorf("--on-fault %q is not retry, abort or abort_owner", o.onFault)
+		return nil, nil, fmt.Errorf("--on-fault %q is not retry, abort or abort_owner", o.onFault)
 	}
 	o.spec.OnFault = reprisev1.OnFault(policy)
+	if command.Flags().Changed("seed") && o.spec.Seed == 0 {
+		o.spec.Seed = zeroSeed
+	}
+	if isScript(args[0]) {
+		request, bundle, err = o.script.request(command, args, &o.spec)
+	} else {
+		request, err = o.request(command, args[0])
+	}
+	if err == nil {
+		request.RequestId = o.requestID
+	}
+	return request, bundle, err
+}
+
+func (o *submitOptions) request(command *cobra.Command, path string) (*reprisev1.SubmitRequest, error) {
 	source, err := readText(command, path)
 	if err != nil {
 		return nil, err
@@ -121,10 +141,7 @@ func (o *submitOptions) request(command *cobra.Command, path string) (*reprisev1
 	if !command.Flags().Changed("name") {
 		o.spec.Name = strings.TrimSuffix(filename, filepath.Ext(filename))
 	}
-	if command.Flags().Changed("seed") && o.spec.Seed == 0 {
-		o.spec.Seed = zeroSeed
-	}
-	return &reprisev1.SubmitRequest{RequestId: o.requestID, Filename: filename, Source: source, Spec: &o.spec}, nil
+	return &reprisev1.SubmitRequest{Filename: filename, Source: source, Spec: &o.spec}, nil
 }
 
 // arguments joins --args and --arg. Values stay as they were written, so 1.0 remains a float.

@@ -43,6 +43,7 @@ func newUpCommand() *cobra.Command {
 	)
 	sizing := shapeFlags(&shape)
 	sizing.IntVar(&shape.Journals, "journals", 0, "journal nodes (default 3)")
+	sizing.IntVar(&shape.Runners, "runners", 1, "runners of Python scripts")
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Start a cluster on this machine",
@@ -85,6 +86,9 @@ func up(command *cobra.Command, cluster *local.Cluster) error {
 		return err
 	}
 	if err := cluster.CheckRelease(ctx); err != nil {
+		return err
+	}
+	if err := cluster.AddFirstRunner(); err != nil {
 		return err
 	}
 	if err := cluster.Start(ctx); err != nil {

@@ -60,6 +60,9 @@ type Cluster struct {
 	Journals []Journal `toml:"journal"`
 	Agents   []Agent   `toml:"agent,omitempty"`
 
+	// FirstRunners is how many get credentials from Create. The file does not list runners, since any with a certificate can join.
+	FirstRunners int `toml:"-"`
+
 	// dir is the folder of the file, and file its name if that is not the usual one.
 	dir, file string
 }

@@ -178,9 +178,11 @@ func (c *Cluster) issueAll(providers []string) error {
 			return err
 		}
 	}
-	for i := range c.Workers {
-		if err := c.issue(pki.Identity{Node: model.NodeOf(model.Worker, i+1)}); err != nil {
-			return err
+	for role, count := range map[model.Role]int{model.Worker: c.Workers, model.Runner: c.FirstRunners} {
+		for i := range count {
+			if err := c.issue(pki.Identity{Node: model.NodeOf(role, i+1)}); err != nil {
+				return err
+			}
 		}
 	}
 	for i, a := range c.Agents {

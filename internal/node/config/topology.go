@@ -66,7 +66,7 @@ func (c *Cluster) issued(endings ...string) (nodes []model.NodeID) {
 	return slices.Compact(nodes)
 }
 
-// Nodes lists the nodes that the file names and the workers added since, less
+// Nodes lists the nodes that the file names, the workers added since and the runners, less
 // those removed, journal nodes first.
 func (c *Cluster) Nodes() (nodes []model.NodeID) {
 	for _, j := range c.Journals {
@@ -76,7 +76,7 @@ func (c *Cluster) Nodes() (nodes []model.NodeID) {
 		nodes = append(nodes, model.NodeOf(model.Worker, i+1))
 	}
 	for _, id := range c.issued("crt") {
-		if id.Role() == model.Worker && id.Number() > c.Workers {
+		if id.Role() == model.Worker && id.Number() > c.Workers || id.Role() == model.Runner {
 			nodes = append(nodes, id)
 		}
 	}

@@ -64,7 +64,7 @@ func (r *Right) note(id model.NodeID) {
 
 // lastNames leaves out the journal nodes, which every topology lists.
 func (r *Right) lastNames() (names []uint32) {
-	for _, role := range []model.Role{model.Worker, model.Agent} {
+	for _, role := range []model.Role{model.Worker, model.Agent, model.Runner} {
 		if last := r.Names[role.String()]; last > 0 {
 			names = append(names, uint32(model.NodeOf(role, last)))
 		}

@@ -14,6 +14,8 @@ import (
 // Shape sizes a new cluster. A zero field takes its default.
 type Shape struct {
 	Journals, Replicas, Lanes, Workers int
+	// Runners has no default.
+	Runners int
 	// Providers names the providers of simulated devices. Each gets two quantum devices and an analog one.
 	Providers              []string
 	Epoch, CheckpointEvery time.Duration
@@ -35,7 +37,8 @@ func (s Shape) Config(journals []config.Journal) *config.Cluster {
 	}
 	c := &config.Cluster{
 		Journals: journals, Lanes: cmp.Or(s.Lanes, lanes), Replicas: cmp.Or(s.Replicas, min(3, len(journals))), Workers: cmp.Or(s.Workers, 3),
-		Epoch: config.Duration{Duration: s.Epoch}, CheckpointEvery: config.Duration{Duration: s.CheckpointEvery}, Archive: s.Archive,
+		FirstRunners: s.Runners,
+		Epoch:        config.Duration{Duration: s.Epoch}, CheckpointEvery: config.Duration{Duration: s.CheckpointEvery}, Archive: s.Archive,
 	}
 	for i, provider := range s.Providers {
 		agent := config.Agent{Name: model.NodeOf(model.Agent, i+1).String(), Quantum: 2, Analog: 1}

@@ -73,6 +73,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		return
 	}
 	s.gauge("disk_free_bytes", "Free space in the data folder.", status.DiskFreeBytes)
+	if role == model.Runner {
+		s.gauge("runner_scripts", "Scripts that the runner runs.", uint64(status.Scripts))
+		return
+	}
 	if role == model.Worker {
 		s.gauge("worker_copies", "Copies of shards that the worker runs.", uint64(status.Copies))
 	} else {

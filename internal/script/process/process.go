@@ -27,6 +27,10 @@ type Script struct {
 	Setting any
 	// Sandbox takes away the network, and lets the script write only in Dir. The error is ErrNoSandbox if that cannot be done.
 	Sandbox bool
+	// Isolation, if set, is a stricter sandbox.
+	Isolation *Isolation
+	// MemoryMiB, unless it is 0, bounds its processes together, and none of them outlives it. Past that, the error is Exceeded.
+	MemoryMiB int64
 }
 
 // Host is told all that a script does.
@@ -90,6 +94,8 @@ func (p *Python) Run(ctx context.Context, script Script, host Host) (Ending, err
 		}
 		// Under a relative LD_LIBRARY_PATH, the sandbox's own program would load libraries from the script's folder.
 		words, script.Dir = append(prefix, words...), "/"
+	} else if script.Isolation != nil {
+		words, script.Dir = append(script.Isolation.prefix(p, script.Dir, requests.folder), words...), "/"
 	}
 	command := exec.CommandContext(ctx, words[0], words[1:]...)
 	command.Dir, command.Stdout, command.Stderr = script.Dir, output.pipes[0].writer, output.pipes[1].writer
@@ -98,15 +104,44 @@ func (p *Python) Run(ctx context.Context, script Script, host Host) (Ending, err
 	if err != nil {
 		return Ending{}, err
 	}
+	if script.Isolation != nil {
+		command.Env = script.Isolation.environment(p)
+	} else if script.MemoryMiB > 0 {
+		defer endStrays(socketSetting + requests.path())
+	}
 	command.Env = append(command.Environ(), settings...)
-	if err := command.Run(); command.ProcessState == nil {
-		return Ending{}, fmt.Errorf("cannot start %s: %w", p.executable, err)
-	}
-	if status := command.ProcessState.Sys().(syscall.WaitStatus); status.Signaled() {
-		return Ending{Signal: status.Signal()}, nil
-	}
-	return Ending{Status: command.ProcessState.ExitCode()}, nil
+	return script.supervise(ctx, command)
 }
+
+// supervise runs a script's command, and holds it to its limits.
+func (s *Script) supervise(ctx context.Context, command *exec.Cmd) (Ending, error) {
+	if err := command.Start(); err != nil {
+		return Ending{}, fmt.Errorf("cannot start %s: %w", command.Path, err)
+	}
+	running, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	if s.MemoryMiB > 0 {
+		go func() {
+			stop(watch(running, command.Process.Pid, s.MemoryMiB))
+			_ = command.Process.Kill() // It may have ended.
+		}()
+	}
+	if err := command.Wait(); command.ProcessState == nil || running.Err() != nil {
+		return Ending{}, cmp.Or(context.Cause(running), err)
+	}
+	// Like a shell, bubblewrap reports a signal as a status.
+	const signalled, lastSignal = 128, 31
+	switch status := command.ProcessState.Sys().(syscall.WaitStatus); {
+	case status.Signaled():
+		return Ending{Signal: status.Signal()}, nil
+	case s.Isolation != nil && status.ExitStatus() > signalled && status.ExitStatus() <= signalled+lastSignal:
+		return Ending{Signal: syscall.Signal(status.ExitStatus() - signalled)}, nil
+	default:
+		return Ending{Status: status.ExitStatus()}, nil
+	}
+}
+
+const socketSetting = "REPRISE_SCRIPT_SOCKET="
 
 // threadSettings are read by the libraries whose sums depend on their number of threads.
 var threadSettings = []string{
@@ -118,7 +153,7 @@ func (p *Python) environment(script Script, socket string) ([]string, error) {
 	setting, err := json.Marshal(script.Setting)
 	path := strings.TrimSuffix(p.library+string(os.PathListSeparator)+os.Getenv("PYTHONPATH"), string(os.PathListSeparator))
 	settings := []string{
-		"REPRISE_SCRIPT=" + string(setting), "REPRISE_SCRIPT_SOCKET=" + socket,
+		"REPRISE_SCRIPT=" + string(setting), socketSetting + socket,
 		"PYTHONPATH=" + path, "PYTHONHASHSEED=0", "PYTHONUTF8=1", "PYTHONUNBUFFERED=1",
 	}
 	for _, name := range threadSettings {

@@ -3,10 +3,8 @@ package process
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,15 +14,15 @@ import (
 var ErrNoSandbox = errors.New("another's script runs in a sandbox, which needs bubblewrap")
 
 // confined are the options of bubblewrap under which a script can read what its user can, and change nothing.
-var confined = []string{
-	"--ro-bind", "/", "/", "--dev", "/dev", "--proc", "/proc", "--remount-ro", "/proc", "--tmpfs", "/run",
-	"--unshare-all", "--cap-drop", "ALL", "--new-session", "--die-with-parent",
-}
+var confined = append([]string{"--ro-bind", "/", "/", "--dev", "/dev", "--proc", "/proc", "--remount-ro", "/proc", "--tmpfs", "/run"}, apart...)
+
+// apart are those under which it has no network, sees no other process, and ends with its caller.
+var apart = []string{"--unshare-all", "--cap-drop", "ALL", "--new-session", "--die-with-parent"}
 
 // sandbox returns what to put before a command, so that it has no network, and writes only in its working and its scratch folder.
 func sandbox(ctx context.Context, working, scratch string) ([]string, error) {
-	if said, err := exec.CommandContext(ctx, "bwrap", append(slices.Clip(confined), "true")...).CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("%w (%s)", ErrNoSandbox, strings.TrimSpace(fmt.Sprintf("%v %s", err, said)))
+	if err := CheckSandbox(ctx); err != nil {
+		return nil, err
 	}
 	prefix := slices.Concat([]string{"bwrap"}, confined, []string{
 		"--bind", working, working, "--bind", scratch, scratch, "--chdir", working, "--setenv", "TMPDIR", scratch, "--setenv", "XDG_CACHE_HOME", scratch,

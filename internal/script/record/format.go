@@ -45,6 +45,8 @@ type Manifest struct {
 	Threads int `json:"threads"`
 	// RetryUnknown has its sessions run a command again if an agent has lost the outcome.
 	RetryUnknown bool `json:"retry_unknown,omitempty"`
+	// Hosted says that the files come from whoever submitted the job, ahead of the first incarnation, which is a runner's.
+	Hosted bool `json:"hosted,omitempty"`
 	// Continues is the job whose answers this one borrows for as long as it asks the same.
 	Continues uint64 `json:"continues,omitempty"`
 }

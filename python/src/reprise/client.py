@@ -17,6 +17,7 @@ from ._pickling import Portable, Recipe
 from ._replays import result_of
 from ._script import host
 from ._shapes import fill
+from ._submitting import ScriptOptions, submit_script
 from ._text import read_program
 from ._transport import Transport
 from ._wire import Json, Seconds, encode_json, seconds_of
@@ -124,6 +125,15 @@ class Client(Portable):
         """
         filename, source = read_program(path, source)
         return self._submit(filename, source, args or {}, request_id, options)
+
+    def submit_script(
+        self, path: str | os.PathLike[str], args: Sequence[object] = (), **options: Unpack[ScriptOptions]
+    ) -> Job:
+        """Starts a Python script on a runner, with ``args`` as its ``sys.argv[1:]``. It needs the reprise command."""
+        job = self.job(submit_script(self._transport, path, args, options))
+        if (status := job.status()).state == State.REFUSED:
+            raise JobFailed(status)
+        return job
 
     def _submit(
         self, filename: str, source: str, args: Mapping[str, object], request_id: str | None, options: JobOptions

@@ -3,7 +3,7 @@
 # One incarnation of the script holds the job at a time, and numbers its messages in their keys. Bytes are a piece of a file.
 # Any other message is a dict, which is empty for a heartbeat:
 #
-#   "begin"                       makes the sender the next incarnation
+#   "begin", "turn": number       makes the sender the next incarnation, unless a later turn has begun. Only a runner has a turn.
 #   "log": [[name, value], ...]   is emitted
 #   "open": args, "session": id   opens a session, or several that are booked together
 #   "request", "session", "key"   goes to a session under the message's tag
@@ -20,6 +20,9 @@ DOOR_TAG = -1
 # A script is interrupted after so many silent beats. They are counted, so that an outage of the cluster is only one.
 BEAT, SILENT_BEATS = 1.0, 4
 
+# A submitted job fails if no piece of its files comes for so many.
+UPLOAD_BEATS = 60
+
 def set_state(script, state, why = None):
     script["state"] = state
     emit("script.state", dict(state = state, incarnation = script["incarnation"], **({"why": why} if why else {})))
@@ -32,7 +35,12 @@ def dismiss(script, why):
     script.update(holder = None, kept = [])
 
 def begin(script, m):
-    dismiss(script, "the job was resumed elsewhere")
+    why, turn = "the job was resumed elsewhere", m.value.get("turn", math.inf)
+    if turn < script["turn"]:
+        reply(m.origin, {"dismissed": why}, tag = DOOR_TAG)
+        return
+    script["turn"] = turn
+    dismiss(script, why)
     script.update(holder = m.sender, origin = m.origin, serial = m.key - 1, incarnation = script["incarnation"] + 1)
     set_state(script, "running")
 
@@ -127,10 +135,32 @@ def take_exit(script, m):
     if not any([each in script["served"] for each in script["sessions"][id]["pids"]]):
         script["sessions"].pop(id)
 
+def receive_files(files):
+    """Logs a submitted script's files, whose pieces are numbered in their keys. Returns the other messages that came meanwhile."""
+    early, serial, silent = [], 0, 0
+    for sha256, size in {each["sha256"]: each["size"] for each in files}.items():
+        left = size
+        while left > 0:
+            m = recv(BEAT)
+            if m == None:
+                silent += 1
+                if silent >= UPLOAD_BEATS:
+                    fail("its submission was cut off before its files had arrived; submit the script again")
+            elif type(m.value) != "bytes":
+                early.append(m)
+            elif m.key == serial + 1:
+                emit("script.blob", m.value)
+                left, serial, silent = left - len(m.value), m.key, 0
+        emit("script.file", dict(sha256 = sha256, size = size))
+    return early
+
 def main(args):
-    script = dict(once = not args["script"].get("retry_unknown"), state = None, incarnation = 0, holder = None, origin = 0, serial = 0, silent = 0, beat = now() + BEAT, kept = [], sessions = {}, served = {}, booking = {})
+    script = dict(once = not args["script"].get("retry_unknown"), state = None, incarnation = 0, turn = 0, holder = None, origin = 0, serial = 0, silent = 0, beat = now() + BEAT, kept = [], sessions = {}, served = {}, booking = {})
+    hosted = args["script"].get("hosted")
+    early = receive_files(args["script"]["files"]) if hosted else []
     while True:
-        m = recv() if script["state"] == "interrupted" else recv_until(script["beat"])
+        absent = script["state"] == "interrupted" or (hosted and not script["state"])
+        m = early.pop(0) if early else recv() if absent else recv_until(script["beat"])
         if m == None:
             script.update(silent = script["silent"] + 1, beat = now() + BEAT)
             if script["silent"] >= SILENT_BEATS:

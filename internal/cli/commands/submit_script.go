@@ -1,0 +1,114 @@
+package commands
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/script"
+	"github.com/reprise-grid/reprise/internal/script/runner"
+)
+
+// programFlags mean nothing for a script.
+var programFlags = []string{"arg", "args", "parts", "serves", "allow", "link", "millicores", "memory-mib"}
+
+// hostingOptions are those of a script that is submitted.
+type hostingOptions struct {
+	bundleOptions
+	flags *pflag.FlagSet
+	needs reprisev1.Hosting
+	limit time.Duration
+}
+
+func (o *hostingOptions) addTo(command *cobra.Command) {
+	o.flags, o.needs.MemoryMib = pflag.NewFlagSet("script", pflag.ContinueOnError), 2<<10
+	o.addFlags(o.flags)
+	o.flags.StringVar(&o.needs.Environment, "env", runner.DefaultEnvironment, "the `name` of the runners' Python environment for the script")
+	o.flags.Uint32Var(&o.needs.Cores, "cores", 0, "the cores to set aside for the script (default: as --threads)")
+	o.flags.Var((*mebibytes)(&o.needs.MemoryMib), "memory", "what the script's processes may use together, such as 500M or 8G")
+	o.flags.DurationVar(&o.limit, "time", 24*time.Hour, "how long the script may hold a runner, waits for devices included")
+	command.Flags().AddFlagSet(o.flags)
+}
+
+func isScript(path string) bool { return strings.EqualFold(filepath.Ext(path), ".py") }
+
+func (o *hostingOptions) checkArguments(command *cobra.Command, args []string) (err error) {
+	python := len(args) > 0 && isScript(args[0])
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if python && slices.Contains(programFlags, flag.Name) {
+			err = fmt.Errorf("--%s is for a Starlark program, and not for a Python script", flag.Name)
+		} else if !python && o.flags.Lookup(flag.Name) != nil {
+			err = fmt.Errorf("--%s is for a Python script, whose name ends in .py", flag.Name)
+		}
+	})
+	switch {
+	case err != nil:
+		return err
+	case !python:
+		return cobra.ExactArgs(1)(command, args)
+	case o.limit < time.Second || o.limit.Seconds() > math.MaxUint32:
+		return errors.New("--time must be from 1s to 100 years")
+	}
+	return o.checkScript(command, args)
+}
+
+func (o *hostingOptions) request(command *cobra.Command, args []string, spec *reprisev1.JobSpec) (*reprisev1.SubmitRequest, *script.Bundle, error) {
+	bundle, err := o.pack(args)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !command.Flags().Changed("cores") {
+		o.needs.Cores = uint32(o.threads)
+	}
+	o.needs.Seconds, spec.Hosting = uint32(math.Ceil(o.limit.Seconds())), &o.needs
+	request, err := script.Submission(bundle, spec)
+	return request, bundle, err
+}
+
+// submit also gives the job a script's files, unless the bundle is nil.
+func (r remote) submit(ctx context.Context, request *reprisev1.SubmitRequest, bundle *script.Bundle) (*reprisev1.Job, error) {
+	job, err := r.patient().Submit(ctx, request)
+	if err != nil || bundle == nil || client.Final(job.State) {
+		return job, err
+	}
+	if job.Spec.GetHosting() == nil {
+		_, err := r.api.Cancel(ctx, job.Id)
+		return nil, errors.Join(errors.New("this cluster has no runners until its upgrade is complete; use `reprise run` meanwhile"), err)
+	}
+	return job, script.Upload(ctx, r.api, job.Id, bundle)
+}
+
+// mebibytes is a flag for a size. As in Slurm, a bare number is in MiB, and all units are binary.
+type mebibytes uint32
+
+func (m *mebibytes) Type() string { return "size" }
+
+func (m *mebibytes) String() string {
+	if *m == 0 {
+		return "0"
+	}
+	return fmt.Sprintf("%dM", *m)
+}
+
+func (m *mebibytes) Set(text string) error {
+	upper := strings.ToUpper(text)
+	digits := strings.TrimRight(upper, "MGTIB ")
+	units := map[string]float64{"": 1, "M": 1, "MB": 1, "MIB": 1, "G": 1 << 10, "GB": 1 << 10, "GIB": 1 << 10, "T": 1 << 20, "TB": 1 << 20, "TIB": 1 << 20}
+	number, err := strconv.ParseFloat(digits, 64)
+	if size := number * units[strings.TrimSpace(upper[len(digits):])]; err == nil && size >= 1 && size <= math.MaxUint32 {
+		*m = mebibytes(size)
+		return nil
+	}
+	return errors.New("write a size such as 500M or 8G")
+}

@@ -1,0 +1,117 @@
+package process
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// Isolation is the sandbox of a shared runner. A script sees the system's programs, its Python and its own folders, and has no network.
+type Isolation struct {
+	// Shown are the folders of its Python. Hidden ones stay empty even if they lie in one that it sees.
+	Shown, Hidden []string
+	// Scratch becomes its /tmp.
+	Scratch string
+}
+
+// system is what programs need in order to start.
+var system = []string{
+	"/usr", "/bin", "/sbin", "/lib", "/lib64", "/sys/devices/system/cpu",
+	"/etc/alternatives", "/etc/ld.so.cache", "/etc/localtime", "/etc/fonts", "/etc/passwd", "/etc/group",
+}
+
+// CheckSandbox returns ErrNoSandbox unless this machine can confine a script.
+func CheckSandbox(ctx context.Context) error {
+	if said, err := exec.CommandContext(ctx, "bwrap", append(slices.Clip(confined), "true")...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w (%s)", ErrNoSandbox, strings.TrimSpace(fmt.Sprintf("%v %s", err, said)))
+	}
+	return nil
+}
+
+// prefix returns what to put before a command.
+func (i *Isolation) prefix(p *Python, working, sockets string) []string {
+	var mounts [][]string
+	for _, shown := range slices.Concat(system, i.Shown, []string{p.library, sockets}) {
+		mounts = append(mounts, []string{"--ro-bind-try", shown, shown})
+		for _, hidden := range i.Hidden {
+			if below, err := filepath.Rel(resolved(shown), resolved(hidden)); err == nil && filepath.IsLocal(below) {
+				mounts = append(mounts, []string{"--size", "4096", "--tmpfs", filepath.Join(shown, below)})
+			}
+		}
+	}
+	// A folder is mounted before those in it.
+	slices.SortStableFunc(mounts, func(a, b []string) int { return cmp.Compare(len(a[len(a)-1]), len(b[len(b)-1])) })
+	return slices.Concat(
+		[]string{"bwrap", "--dev", "/dev", "--proc", "/proc", "--bind", i.Scratch, "/tmp", "--bind", i.Scratch, "/dev/shm"},
+		apart, slices.Concat(mounts...),
+		[]string{"--bind", working, working, "--chdir", working, "--remount-ro", "/proc", "--remount-ro", "/dev", "--remount-ro", "/", "--"})
+}
+
+func resolved(path string) string {
+	path, _ = filepath.Abs(path) // It fails only without a working folder.
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		return target
+	}
+	return path
+}
+
+// environment has none of the runner's own variables, which may hold secrets, but for those by which Python finds its libraries.
+func (*Isolation) environment(p *Python) []string {
+	settings := []string{"HOME=/tmp", "LANG=C.UTF-8", "PATH=" + filepath.Dir(p.executable) + ":/usr/local/bin:/usr/bin:/bin"}
+	if libraries := os.Getenv("LD_LIBRARY_PATH"); libraries != "" {
+		settings = append(settings, "LD_LIBRARY_PATH="+libraries)
+	}
+	return append(settings, "PYTHONUSERBASE="+cmp.Or(os.Getenv("PYTHONUSERBASE"), filepath.Join(os.Getenv("HOME"), ".local")))
+}
+
+// Installation describes an interpreter.
+type Installation struct {
+	// Kind is the same for two that have the same version, architecture and packages.
+	Kind    string   `json:"kind"`
+	Folders []string `json:"folders"`
+}
+
+const describe = `import hashlib, json, os, sys
+if sys.version_info < (3, 11):
+    sys.exit("a script needs Python 3.11 or later")
+paths = [p for p in sys.path[1:] if os.path.isabs(p) and p != "/" and os.path.isdir(p)]
+packages = sorted(n for p in paths for n in os.listdir(p) if n.endswith(("dist-info", "egg-info")))
+mark = hashlib.sha256(repr(packages).encode()).hexdigest()[:8]
+kind = "Python %s on %s, packages %s" % (sys.version.split()[0], os.uname().machine, mark)
+folders = [sys.prefix, sys.base_prefix, os.path.dirname(sys.executable)] + paths
+print(json.dumps(dict(kind=kind, folders=sorted(set(folders)), executable=sys.executable)))
+`
+
+// Describe asks the interpreter about itself. If that was a wrapper, p is the real one afterwards.
+func (p *Python) Describe(ctx context.Context) (Installation, error) {
+	var said struct {
+		Installation
+		Executable string `json:"executable"`
+	}
+	var complaint strings.Builder
+	command := exec.CommandContext(ctx, p.executable, "-c", describe)
+	command.Dir, command.Stderr = "/", &complaint
+	text, err := command.Output()
+	if err == nil {
+		err = json.Unmarshal(text, &said)
+	}
+	if err != nil {
+		return Installation{}, fmt.Errorf("%s: %w: %.200s", p.executable, err, strings.TrimSpace(complaint.String()))
+	}
+	p.executable = said.Executable
+	return said.Installation, nil
+}
+
+// Executable returns the interpreter's path.
+func (p *Python) Executable() string { return p.executable }
+
+// Precompile saves the client's bytecode, which an isolated script cannot.
+func (p *Python) Precompile(ctx context.Context) {
+	_ = exec.CommandContext(ctx, p.executable, "-I", "-m", "compileall", "-q", p.library).Run() // Without it, scripts only start later.
+}

@@ -1,0 +1,102 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const (
+	watchEvery   = 100 * time.Millisecond
+	maxProcesses = 1024
+	// A script that has been stopped for longestStop is taken for dead.
+	longestStop = 10 * time.Second
+	// niceness keeps scripts from delaying nodes on the same machine.
+	niceness = 10
+)
+
+// Exceeded is the error of a script that has passed a limit, and so would again.
+type Exceeded string
+
+func (e Exceeded) Error() string { return string(e) }
+
+// watch returns why the processes below root must end, or nil once the context has.
+func watch(ctx context.Context, root int, memoryMiB int64) error {
+	_ = syscall.Setpriority(syscall.PRIO_PROCESS, root, niceness) // It may be lower already.
+	for ticks, stoppedFor := time.Tick(watchEvery), 0; ; stoppedFor++ {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return nil
+		}
+		all := family(root)
+		resident, stopped := kilobytes(all, "status", "VmRSS:")
+		if !stopped {
+			stoppedFor = 0
+		}
+		if resident>>10 > memoryMiB {
+			// This is slower to read, but counts a page once however many processes share it.
+			resident, _ = kilobytes(all, "smaps_rollup", "Pss:")
+		}
+		switch {
+		case len(all) > maxProcesses:
+			return Exceeded(fmt.Sprintf("the script passed the limit of %d processes", maxProcesses))
+		case resident>>10 > memoryMiB:
+			return Exceeded(fmt.Sprintf("the script passed its memory limit of %d MiB; submit it with a higher --memory", memoryMiB))
+		case time.Duration(stoppedFor)*watchEvery > longestStop:
+			return errors.New("its script was stopped by a signal")
+		}
+	}
+}
+
+// family lists a process and those below it, until they are too many.
+func family(root int) []string {
+	all := []string{strconv.Itoa(root)}
+	for i := 0; i < len(all) && len(all) <= maxProcesses; i++ {
+		threads, _ := os.ReadDir(filepath.Join("/proc", all[i], "task")) // Any process may have ended.
+		for _, thread := range threads {
+			all = append(all, strings.Fields(procFile(all[i], "task", thread.Name(), "children"))...)
+		}
+	}
+	return all
+}
+
+func procFile(names ...string) string {
+	text, _ := os.ReadFile(filepath.Join("/proc", filepath.Join(names...))) // Any process may have ended.
+	return string(text)
+}
+
+// kilobytes sums a field of a file of each process, and says whether such a file shows one as stopped.
+func kilobytes(processes []string, file, field string) (sum int64, stopped bool) {
+	for _, pid := range processes {
+		text := procFile(pid, file)
+		_, rest, found := strings.Cut(text, "\n"+field)
+		if !found { // A process can hide its maps, but not its status.
+			_, rest, _ = strings.Cut(procFile(pid, "status"), "\nVmRSS:")
+		}
+		var size int64
+		_, _ = fmt.Sscan(rest, &size) // One that has ended has none.
+		sum, stopped = sum+size, stopped || strings.Contains(text, "\nState:\tT")
+	}
+	return sum, stopped
+}
+
+// endStrays kills the processes that were started with a setting in their environment. It stands in for a sandbox, whose end takes all with it.
+func endStrays(setting string) {
+	killed := map[int]bool{}
+	for before := -1; len(killed) > before; {
+		before = len(killed)
+		entries, _ := os.ReadDir("/proc") // Without it, only the group ends.
+		for _, entry := range entries {
+			if pid, err := strconv.Atoi(entry.Name()); err == nil && strings.Contains(procFile(entry.Name(), "environ"), setting+"\x00") {
+				killed[pid] = syscall.Kill(pid, syscall.SIGKILL) == nil
+			}
+		}
+	}
+}

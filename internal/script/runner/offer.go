@@ -1,0 +1,73 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/internal/script/process"
+)
+
+// DefaultEnvironment is the one that a script gets unless it names another. Unless a runner is told otherwise, it is the python3 on the PATH.
+const DefaultEnvironment = "default"
+
+// Settings are what an operator chooses for a runner.
+type Settings struct {
+	Cores, MemoryMiB uint32
+	// Environments has the interpreter of each, by name.
+	Environments map[string]string
+	// Owner is the one researcher whose scripts it takes if it has no sandbox.
+	Owner string
+}
+
+type environment struct {
+	process.Installation
+	python *process.Python
+}
+
+// survey finds out what this machine can offer. Only an environment that was asked for by name has to work.
+func (r *Runner) survey(ctx context.Context) error {
+	hash := pki.HashToken(r.secret)
+	r.offer = &journalpb.RunnerOffer{Node: r.Node, Started: time.Now().UnixNano(), SecretHash: hash[:], Cores: r.Cores, MemoryMib: r.MemoryMiB}
+	interpreters := map[string]string{DefaultEnvironment: ""}
+	maps.Copy(interpreters, r.Environments)
+	for _, name := range slices.Sorted(maps.Keys(interpreters)) {
+		var found environment
+		var err error
+		if found.python, err = process.FindPython(interpreters[name]); err == nil {
+			found.Installation, err = found.python.Describe(ctx)
+		}
+		switch {
+		case err == nil:
+			r.environments[name] = found
+			r.offer.Environments = append(r.offer.Environments, &journalpb.RunnerEnvironment{Name: name, Kind: found.Kind})
+		case interpreters[name] != "":
+			return fmt.Errorf("the environment %q: %w", name, err)
+		default:
+			r.Log.Warn("there is no default environment", "error", err)
+		}
+	}
+	if err := process.CheckSandbox(ctx); err != nil {
+		r.offer.OnlyFor = r.Owner
+		r.Log.Warn("without a sandbox, this runner takes only the scripts of "+r.Owner, "error", err)
+	}
+	return nil
+}
+
+// Offers puts what the runner offers into words.
+func (r *Runner) Offers() string {
+	names := strings.Join(slices.Sorted(maps.Keys(r.environments)), ", ")
+	if names == "" {
+		names = "none, as it found no Python 3.11"
+	}
+	text := fmt.Sprintf("%d cores, %d MiB; environments: %s", r.Cores, r.MemoryMiB, names)
+	if r.offer.OnlyFor != "" {
+		text += "; no sandbox, so only for " + r.offer.OnlyFor
+	}
+	return text
+}

@@ -1,0 +1,42 @@
+# Runners
+
+## Problem
+
+`reprise run` needs its owner's machine for as long as the script runs, and a person to resume it after a crash.
+
+## Who places scripts
+
+| Option | Against |
+|---|---|
+| Runners race for waiting jobs | No order among researchers, and nothing to replay |
+| A Starlark service as the scheduler | Someone has to start, upgrade and never cancel it |
+| Runners as devices, with windows | A script states no length, and several share one runner |
+| **A small pool inside the grid** | New rules to keep for ever |
+
+Only the last was built, in `core/hosting`. It takes the fair queue's accounts of recent use, but not its lines, which assume that a turn has a whole device.
+Use alone would give every free core to whoever has used least, so the cores that a researcher holds come first.
+
+A runner reports its whole state, so a lost or repeated report does no harm. An idle one journals nothing: if it has died, the next script that it gets finds that out, and loses 6 s.
+Cores are freed by that report and not by the job's end, since the processes live on until then. Time is counted in ticks, because a deadline would end every turn after an outage.
+
+## One incarnation at a time
+
+A runner may be paused between hearing of a turn and beginning it. It would then take the job from its successor. So `begin` carries the turn, and the job refuses an earlier one.
+A resume by hand counts as later than all turns.
+
+## Files
+
+The submitter could have been a first incarnation that stores the files and then asks for a runner. One that died between the two would leave a job that nobody runs.
+Instead the job's spec asks for the runner, and the job keeps the runner's `begin` waiting until it has the files. Pieces are numbered, so a retry completes the upload.
+
+## Authority
+
+The script has no token, and no network. Its runner makes one for each job, from the job's number and a secret whose hash is in its offer. A gateway takes it while the grid has
+that job on that runner. A journaled token for each job would have cost a round trip, and would have stayed in the grid for ever.
+
+## Limits
+
+Control groups need a delegation that laptops and Slurm jobs often lack. A limit on address space breaks BLAS, which reserves far more than it uses.
+So the runner reads its scripts' resident memory ten times a second, and their proportional share only once that is over the limit. A script can overshoot for that tenth of a second.
+
+A crash counts against a script until its record next grows. A runner's death counts too, since the script may have caused it.

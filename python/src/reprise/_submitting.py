@@ -1,0 +1,74 @@
+"""Submits a Python script by way of the reprise command, which alone knows how to pack one."""
+
+import dataclasses
+import json
+import os
+import subprocess
+import tempfile
+from collections.abc import Sequence
+from pathlib import Path
+from typing import TypedDict
+
+from ._script import host
+from ._transport import Transport
+from ._wire import Seconds, seconds_of
+from .errors import RepriseError
+
+
+class ScriptOptions(TypedDict, total=False):
+    """The flags of ``reprise submit FILE.py``. ``memory`` is in MiB, or like ``"8G"``."""
+
+    inputs: Sequence[str | os.PathLike[str]]
+    env: str
+    cores: int
+    threads: int
+    memory: int | str
+    time: Seconds
+    retry_unknown: bool
+    name: str
+    project: str
+    seed: int
+    request_id: str
+
+
+def _flags(options: ScriptOptions) -> list[str]:
+    if unknown := options.keys() - ScriptOptions.__optional_keys__:
+        raise TypeError(f"submit_script() got an unexpected keyword argument {min(unknown)!r}")
+    inputs: Sequence[object] = options.get("inputs", ())
+    named = {name: value for name, value in options.items() if name != "inputs"}
+    if "time" in options:
+        named["time"] = f"{seconds_of(options['time']):f}s"
+    paths = [inputs] if isinstance(inputs, str | os.PathLike) else inputs
+    return [f"--input={path}" for path in paths] + [
+        f"--{name.replace('_', '-')}={value}" for name, value in named.items()
+    ]
+
+
+def submit_script(
+    transport: Transport, path: str | os.PathLike[str], args: Sequence[object], options: ScriptOptions
+) -> int:
+    """Returns the job's id."""
+    if host.JOB:
+        raise RepriseError("a script that is itself a job cannot submit another script")
+    binary = os.environ.get("REPRISE_BINARY") or "reprise"
+    user = [] if transport._user is None else [f"--as={transport._user}"]
+    with tempfile.NamedTemporaryFile("w", suffix=".json", encoding="utf-8") as config:
+        json.dump(dataclasses.asdict(transport._config) | {"endpoints": transport.endpoints}, config)
+        config.flush()
+        command = [
+            binary,
+            "submit",
+            str(Path(path).absolute()),
+            "--json",
+            f"--config={config.name}",
+            *user,
+            *_flags(options),
+        ]
+        try:
+            done = subprocess.run([*command, "--", *map(str, args)], capture_output=True, encoding="utf-8", check=False)
+        except OSError as error:
+            advice = "put it on the PATH, or name it in REPRISE_BINARY"
+            raise RepriseError(f"submitting a script needs the reprise command ({error}); {advice}") from error
+    if not (job := json.loads(done.stdout or "{}").get("job")):
+        raise RepriseError(done.stderr.strip())
+    return int(job)

@@ -1,0 +1,169 @@
+"""Scripts that are submitted to runners."""
+
+import os
+import shutil
+import sys
+from contextlib import suppress
+
+import psutil
+import pytest
+from cluster import PATIENCE_S, Cluster, Runner, eventually
+
+import reprise
+
+STRAY = """
+import os, sys, time
+if os.fork() == 0:
+    os.setsid()
+    if os.fork() == 0:
+        print("stray", flush=True)
+        time.sleep(600)
+    os._exit(0)
+time.sleep(600)
+"""
+
+COUNTING = """
+import reprise, sys
+with reprise.connect().session("analog") as session:
+    for i in range(int(sys.argv[1])):
+        session.run({"omega": [0], "duration": 0.1}, shots=1)
+        print(i)
+        reprise.sleep(0.1)
+"""
+
+
+@pytest.fixture(scope="module")
+def grid(cluster, tmp_path_factory):
+    own = Cluster(cluster.binary, tmp_path_factory.mktemp("runners") / "grid", runners=1)
+    yield own
+    own.stop()
+
+
+@pytest.fixture(scope="module")
+def runner(grid):
+    # The cluster's folder lies in one that scripts may read.
+    with Runner(grid, "runner-1", "--cores=4", "--memory=16G", PYTHONPATH=str(grid.folder.parent)) as started:
+        yield started
+
+
+@pytest.fixture
+def submit(grid, runner, tmp_path, monkeypatch):
+    monkeypatch.setenv("REPRISE_BINARY", str(grid.binary))
+
+    def submit(source, *args, client=grid.operator, **options):
+        (tmp_path / "trial.py").write_text(source)
+        return client.submit_script(tmp_path / "trial.py", args, **options)
+
+    return submit
+
+
+def another_runner(grid, *flags, **environment):
+    name = grid.cli("cluster", "add-runner", "--dir", grid.folder).split()[1].rstrip(".")
+    (started,) = [each for each in processes_with(str(grid.folder / "reprise.toml")) if name in each.cmdline()]
+    started.terminate()
+    eventually(lambda: not started.is_running() or started.status() == "zombie")
+    return Runner(grid, name, *flags, **environment)
+
+
+def researcher(grid, name):
+    return reprise.connect(grid.config, user=name)
+
+
+def processes_with(argument):
+    found = []
+    for each in psutil.process_iter():
+        with suppress(psutil.Error):
+            found += [each] * (argument in each.cmdline())
+    return found
+
+
+def test_a_script_gets_its_modules_inputs_and_arguments_and_replays(grid, submit, tmp_path):
+    (tmp_path / "helper.py").write_text("TWO = 2")
+    (tmp_path / "large, é.bin").write_bytes(os.urandom(1_500_000))
+    (tmp_path / "empty").touch()
+    source = COUNTING + "import helper, os\nreprise.set_result([helper.TWO, *map(os.path.getsize, sys.argv[2:])])"
+    names = ["large, é.bin", "empty"]
+    job, again = (submit(source, 2, *names, inputs=[tmp_path / each for each in names], request_id="r") for _ in "ab")
+    assert (job.id, job.result(PATIENCE_S), job.output()) == (again.id, [2, 1_500_000, 0], "0\n1\n")
+    assert grid.cli("rerun", job.id).startswith("0\n1\n")
+    assert not grid.cli_json("replay")["divergences"]
+
+
+def test_a_script_sees_no_keys_and_has_authority_over_its_own_job_alone(grid, submit, tmp_path):
+    other = submit("import os, time\nprint(os.path.abspath(__file__))\ntime.sleep(600)")
+    (tmp_path / "private").touch()
+    paths = [
+        eventually(other.output).strip(),
+        grid.config_path,
+        grid.folder / "credentials/ca.key",
+        tmp_path / "private",
+    ]
+    assert all(map(os.path.exists, paths))
+    source = f"""
+import os, socket, sys, reprise
+assert not any(map(os.path.exists, sys.argv[1:])) and "REPRISE_CONFIG" not in os.environ
+assert not [name for _, name in socket.if_nameindex() if name.startswith(("eth", "en", "wl"))]
+client = reprise.connect()
+assert client.devices()
+for method, request in [
+    ("GetJob", dict(job={other.id})), ("Cancel", dict(job={other.id})), ("Logs", dict(job={other.id})),
+    ("Logs", {{}}), ("Send", dict(session="s", messages=[dict(job={other.id}, seq=1, payload=dict(json='1'))])),
+    ("ListJobs", {{}}), ("CreateToken", dict(user="x")), ("Submit", dict(source="def main(args): pass")),
+]:
+    try:
+        client._transport.call(method, request)
+    except reprise.ApiError as error:
+        print(error.code)
+"""
+    job = submit(source, *paths)
+    job.result(PATIENCE_S)
+    other.cancel()
+    assert job.output() == "permission_denied\n" * 8
+
+
+@pytest.mark.parametrize(
+    ("source", "options", "error"),
+    [
+        ("import os, time\nos.fork()\nheld = b'x' * (80 << 20)\ntime.sleep(600)", {"memory": 150}, "memory limit"),
+        ("import time\ntime.sleep(600)", {"time": 1}, "time limit of 1s"),
+        ("import os\nos.kill(os.getpid(), 9)", {}, "5 times in a row"),
+        ("raise ValueError('no')", {}, "ValueError: no"),
+    ],
+)
+def test_a_script_that_cannot_finish_fails_and_says_why(submit, source, options, error):
+    status = submit(source, **options).wait(PATIENCE_S)
+    assert status.state == "failed" and error in status.error
+
+
+def cancel_with_its_stray(job, mark):
+    eventually(job.output)
+    assert len(processes_with(mark)) >= 2
+    job.cancel()
+    eventually(lambda: not processes_with(mark))
+
+
+def test_cancelling_ends_a_process_that_has_left_its_group(submit, tmp_path):
+    cancel_with_its_stray(submit(STRAY, tmp_path), str(tmp_path))
+
+
+def test_a_runner_without_a_sandbox_takes_only_its_owners_scripts(grid, submit, tmp_path):
+    others = submit("", env="bare", client=researcher(grid, "bob"))
+    eventually(lambda: 'environment "bare"' in others.status().waiting_for)
+    (tmp_path / "rm").symlink_to(shutil.which("rm"))
+    with another_runner(grid, "--owner=ada", f"--env=bare={sys.executable}", PATH=str(tmp_path)):
+        cancel_with_its_stray(submit(STRAY, tmp_path, env="bare", client=researcher(grid, "ada")), str(tmp_path))
+        assert others.status().state == "starting" and "sandbox" in others.status().waiting_for
+        assert "environments: bare; no sandbox, so only for ada" in grid.cli("cluster")
+    others.cancel()
+
+
+def test_a_runner_that_is_removed_hands_its_script_to_another(grid, submit):
+    flag = f"--env=pair={sys.executable}"
+    with another_runner(grid, flag) as first:
+        job = submit(COUNTING, 50, env="pair")
+        eventually(job.output)
+        grid.cli("cluster", "remove", first.name, "--dir", grid.folder)
+        eventually(lambda: job.status().state == "interrupted" and "a runner" in job.status().waiting_for)
+        with another_runner(grid, flag):
+            job.result(PATIENCE_S)
+    assert job.output().split() == [str(i) for i in range(50)]

@@ -93,7 +93,8 @@ func (w *Window) read(shard int, index uint64, last *entry) reading {
 	case index >= w.end():
 		return reading{ahead: index > w.end(), news: w.news}
 	case index < w.first || !w.entries[index-w.first].holds.Has(shard):
-		return reading{behind: true}
+		// A feed of the copy's own follows the committed entries, so the copy must not take one before its last is among those.
+		return reading{behind: last == nil || last.fate.Load() == committed}
 	}
 	return reading{entry: w.entries[index-w.first], news: w.news}
 }

@@ -27,13 +27,15 @@ func TestANewLeaderGoesOnBetweenTwoPiecesOfAnEpoch(t *testing.T) {
 	env := actortest.NewEnv(actor.Addr{})
 	log := &logbook.Log{Env: env, Lane: 1, Topology: topology, Ledger: books, Raft: new(replica.Group)}
 	writer := logbook.NewWriter(env, log, 1, model.Semantics, nil)
-	if s := newMarkerSources(log, writer, nil); s.taken != 6 || writer.Undecided != next {
+	s := newMarkerSources(log, writer, nil)
+	if s.taken != 6 || writer.Undecided != next {
 		t.Fatalf("it asks for what follows epoch %d, from %v on", s.taken, writer.Undecided)
 	}
 	if writer.Admitting() {
 		t.Fatal("a message does not wait for the last piece")
 	}
-	if writer.ContinueEpoch((&model.Input{Kind: model.KindPiece}).Append(nil)); !writer.Admitting() {
+	writer.ContinueEpoch((&model.Input{Kind: model.KindPiece}).Append(nil))
+	if s.pass(); s.taken != 7 || !writer.Admitting() {
 		t.Errorf("the last piece did not end the epoch's decisions")
 	}
 	if books.Apply(2, (&model.Input{Kind: model.KindClient, Cell: next, Seq: 1}).Append(nil)) == nil {

@@ -167,6 +167,19 @@ func TestOffersInFlightAreBounded(t *testing.T) {
 	}
 }
 
+func TestSmallOffersInFlightAreBounded(t *testing.T) {
+	env := actortest.NewEnv(actor.Addr{Node: agent})
+	p := New(env, topology(1, 1))
+	for seq := range uint64(2 * maxOffers) {
+		env.Clock += time.Second
+		p.Add(&model.Input{Kind: model.KindControl, Seq: seq + 1})
+		p.Flush()
+	}
+	if offers := actortest.Take[*meshpb.Offer](env); len(offers) != maxOffers {
+		t.Fatalf("%d offers are in flight", len(offers))
+	}
+}
+
 func TestAnInputWaitsOneGapHoweverLongTheRoundTrip(t *testing.T) {
 	for _, named := range []time.Duration{0, 250 * time.Microsecond, 5 * time.Millisecond} {
 		t.Run(named.String(), func(t *testing.T) {

@@ -77,9 +77,7 @@ func TestAnUpgradeOutlivesItsLeaderBetweenTheClosingSealAndTheSwitch(t *testing.
 					return true
 				}
 				at := slices.IndexFunc(sent.GetEntries(), switchesRules)
-				// A leader that has only inherited the switch can commit nothing while it is withheld, and so would never die.
-				canDie := at >= 0 && (!committed || sent.Entries[at].Term == sent.Term)
-				if canDie && !slices.Contains(dying, sent.Term) && len(dying) <= int(seed%2) {
+				if at >= 0 && !slices.Contains(dying, sent.Term) && len(dying) <= int(seed%2) {
 					dying, closing = append(dying, sent.Term), sent.Entries[at].Index-1
 				}
 				// A leader that found the switch in its log can commit nothing before that has arrived, so it would never die.

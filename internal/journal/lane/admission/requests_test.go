@@ -56,6 +56,20 @@ func (l *pacedLane) epoch(gridAt model.Epoch) [2]int {
 	return [2]int{l.work.taken[requests], l.work.taken[crossings]}
 }
 
+func TestAMessageWaitsForTheLastPieceOfAnEpochsDecisions(t *testing.T) {
+	books := ledger.New(1)
+	books.Undecided = model.CellOf(2, 0, 1)
+	d := newDesk(books, 1)
+	message := model.Input{Kind: model.KindClient, Cell: books.Undecided, Seq: 1}
+	if d.admitOrHold(heldOffer{offer: &meshpb.Offer{Inputs: message.Append(nil)}, queue: unpaced}); len(d.held.offers) != 1 {
+		t.Fatal("it does not wait")
+	}
+	d.writer.Undecided = 0
+	if d.retryHeld(); len(d.writer.Unanswered()) != 1 {
+		t.Error("it is not admitted afterwards")
+	}
+}
+
 func TestABurstGoesAtTheGridsPaceAndLetsOthersPass(t *testing.T) {
 	const bystander = 1 << 20
 	l := newPacedLane()

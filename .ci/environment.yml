@@ -5,6 +5,8 @@ dependencies:
   - golangci-lint=2.12
   - ruff=0.16
   - mypy
+  # The sandbox of scripts.
+  - bubblewrap
   # Real peers for the tests of the archive and of the metrics.
   - seaweedfs
   - prometheus

@@ -34,6 +34,9 @@ Instead the job's spec asks for the runner, and the job keeps the runner's `begi
 The script has no token, and no network. Its runner makes one for each job, from the job's number and a secret whose hash is in its offer. A gateway takes it while the grid has
 that job on that runner. A journaled token for each job would have cost a round trip, and would have stayed in the grid for ever.
 
+The sandbox first cleared the whole environment. The crash test then found reruns that differed in the last digit of an angle, because the runner's `OPENBLAS_CORETYPE` had not reached
+the script. Such variables now pass, and two runners are alike only if they agree in them.
+
 ## Limits
 
 Control groups need a delegation that laptops and Slurm jobs often lack. A limit on address space breaks BLAS, which reserves far more than it uses.

@@ -61,18 +61,30 @@ func resolved(path string) string {
 	return path
 }
 
-// environment has none of the runner's own variables, which may hold secrets, but for those by which Python finds its libraries.
+// environment has none of the runner's own variables, which may hold secrets, but for those that find and tune its libraries.
 func (*Isolation) environment(p *Python) []string {
 	settings := []string{"HOME=/tmp", "LANG=C.UTF-8", "PATH=" + filepath.Dir(p.executable) + ":/usr/local/bin:/usr/bin:/bin"}
 	if libraries := os.Getenv("LD_LIBRARY_PATH"); libraries != "" {
 		settings = append(settings, "LD_LIBRARY_PATH="+libraries)
 	}
-	return append(settings, "PYTHONUSERBASE="+cmp.Or(os.Getenv("PYTHONUSERBASE"), filepath.Join(os.Getenv("HOME"), ".local")))
+	return append(append(settings, tuning()...), "PYTHONUSERBASE="+cmp.Or(os.Getenv("PYTHONUSERBASE"), filepath.Join(os.Getenv("HOME"), ".local")))
+}
+
+// tunedLibraries begin the names of variables that choose among numerical kernels, and so change the last digits of results.
+var tunedLibraries = []string{"OPENBLAS", "MKL", "BLIS", "NPY", "OMP", "GLIBC"}
+
+// tuning returns this process's settings of those, less the ones that every script gets anew.
+func tuning() []string {
+	return slices.DeleteFunc(slices.Sorted(slices.Values(os.Environ())), func(setting string) bool {
+		name, _, _ := strings.Cut(setting, "=")
+		library, _, _ := strings.Cut(name, "_")
+		return !slices.Contains(tunedLibraries, library) || slices.Contains(threadSettings, name)
+	})
 }
 
 // Installation describes an interpreter.
 type Installation struct {
-	// Kind is the same for two that have the same version, architecture and packages.
+	// Kind is the same for two that have the same version, architecture, packages and tuning.
 	Kind    string   `json:"kind"`
 	Folders []string `json:"folders"`
 }
@@ -82,7 +94,7 @@ if sys.version_info < (3, 11):
     sys.exit("a script needs Python 3.11 or later")
 paths = [p for p in sys.path[1:] if os.path.isabs(p) and p != "/" and os.path.isdir(p)]
 packages = sorted(n for p in paths for n in os.listdir(p) if n.endswith(("dist-info", "egg-info")))
-mark = hashlib.sha256(repr(packages).encode()).hexdigest()[:8]
+mark = hashlib.sha256(repr(packages + sys.argv[1:]).encode()).hexdigest()[:8]
 kind = "Python %s on %s, packages %s" % (sys.version.split()[0], os.uname().machine, mark)
 folders = [sys.prefix, sys.base_prefix, os.path.dirname(sys.executable)] + paths
 print(json.dumps(dict(kind=kind, folders=sorted(set(folders)), executable=sys.executable)))
@@ -95,7 +107,7 @@ func (p *Python) Describe(ctx context.Context) (Installation, error) {
 		Executable string `json:"executable"`
 	}
 	var complaint strings.Builder
-	command := exec.CommandContext(ctx, p.executable, "-c", describe)
+	command := exec.CommandContext(ctx, p.executable, append([]string{"-c", describe}, tuning()...)...)
 	command.Dir, command.Stderr = "/", &complaint
 	text, err := command.Output()
 	if err == nil {

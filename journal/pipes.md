@@ -46,3 +46,11 @@ On four cores of a busy machine, Python's `ask` went from a median of 3.1, 3.2 a
 The client's own processor time for each fell from 1.5 ms to 0.55. Messages of 1 MB took about 60 ms either way, and `send_all` was no faster.
 
 The gain in cores is modest. The frames between nodes did not fall, and stay at 200,000 a second in `short-jobs`. Each request is still one offer to each lane.
+
+## Second reading
+
+[A revoked token could write through a pipe](bugs/a-revoked-token-wrote-through-a-pipe.md). A client that used only its pipe also saw no more headers, and so learnt of no new node. A pipe now ends when the topology or the word of growth changes.
+
+Go and Python clients got every reply behind two HTTP/1.1 proxies, of which one buffered whole requests. There, Python's try at a pipe delays one call by a second, so the pause between tries now doubles from a minute.
+
+On four shared cores, `short-jobs` passed every check at scales 0.1 and 0.25. At 0.4 it failed the check of containment with 14 violations. The five that it printed were agents' lapses of 51 to 60 ms, which the check takes for faults without a cause.

@@ -48,3 +48,18 @@ Six sessions, four in Go and two in Python, asked jobs that replied from two par
 - A Go session that only listens, at a node that hangs, waits 600 ms. A second stream used to hide that.
 - `others_before` is always 0. Earlier Python clients therefore read the log whenever a job has replied to someone else in between.
 - A resumed Go session still reads its old replies beside its stream, since it learns its jobs one by one.
+
+## Second reading
+
+Five clients asked one job, which replied from two parts and by a service. Two were 09fbddb7's Go and Python clients, and one Go session also asked 1,118 other jobs.
+Meanwhile two lanes were added, and five journal nodes were killed or paused in turn and all at once. The clients were paused, and another job tried to send 60,000 small replies a second.
+In two runs, no client missed or repeated a reply. Only the released Go client got any out of order: five, as it reads logs beside its streams. The released Python client made a third as many round trips as the new one.
+
+Reading found [two ways to skip a reply](bugs/a-reply-fell-between-the-log-and-the-tail.md), and the tests of upgrades [a third](bugs/a-session-lost-replies-across-an-upgrade.md). Three more things changed:
+
+- A cursor now moves while a gap is filled. If the tail had moved on meanwhile, the next stream used to read the whole gap again. A flood on a real cluster did not show that.
+- `written` had no bound. It now takes 524,288 jobs, which count against their caller while their logs are read. A session with more ends with an error at its first gap.
+- The copies no longer remember questions, since the gateway can [tell a call's first reply](bugs/a-later-reply-for-a-lost-one.md) by itself.
+
+The scenarios are as strict as the tests of single messages, but for three promises, which are under test again. A call takes no later reply for a lost one, an agent gets only its own replies
+whatever it asks for, and a new term claims no needless loss. No test says that a gap's latest jobs are read first, which affects only a delay.

@@ -45,17 +45,20 @@ func TestNoLossIsToldOfEpochsAfterAPowerCut(t *testing.T) {
 			w.drop(func(_, _ actor.Addr, msg any) bool { return deaf && bringsReplies(msg) })
 			w.net.Run(4 * time.Second)
 			deaf = false
-			var told uint64
-			lacks := map[[2]uint64]uint64{}
+			var told, skipped uint64
+			lacks, sent := map[[2]uint64]uint64{}, map[uint32]uint64{}
 			w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
 				// What a term lacks from its start was delivered before it. Whatever it comes to lack later has been given up.
 				if m, ok := msg.(*meshpb.Replies); ok {
 					term := [2]uint64{uint64(m.Lane), m.Term}
 					if first, met := lacks[term]; !met {
-						lacks[term] = m.Lacks
+						if lacks[term] = m.Lacks; m.Lacks > sent[m.Lane] {
+							skipped = max(skipped, m.Lacks)
+						}
 					} else if m.Lacks > first {
 						told = max(told, m.Lacks)
 					}
+					sent[m.Lane] = max(sent[m.Lane], m.Through)
 				}
 				return true
 			})
@@ -66,8 +69,8 @@ func TestNoLossIsToldOfEpochsAfterAPowerCut(t *testing.T) {
 			w.workers[0].Kill()
 			w.workers[0].Start()
 			w.net.Run(20 * time.Second)
-			if told == 0 || told > cutAt || len(w.result.Violations) > 0 {
-				t.Errorf("the power was cut in epoch %d, and a loss is told through %d; violations: %v", cutAt, told, w.result.Violations)
+			if told == 0 || max(told, skipped) > cutAt || len(w.result.Violations) > 0 {
+				t.Errorf("the power was cut in epoch %d, and a loss is told through %d; violations: %v", cutAt, max(told, skipped), w.result.Violations)
 			}
 		})
 	}

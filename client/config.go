@@ -23,6 +23,8 @@ type Config struct {
 	CA string `json:"ca"`
 	// Token identifies a researcher or an operator.
 	Token string `json:"token"`
+	// User is whose the token is, if that is known. By it, a rerun knows its user's own evidence without the cluster.
+	User string `json:"user,omitempty"`
 	// ClusterKey verifies the cluster's signed hashes. It is base64 in the file.
 	ClusterKey ed25519.PublicKey `json:"cluster_key"`
 	// FormerClusterKeys verify what the cluster signed before its key was replaced, the latest first.

@@ -159,8 +159,6 @@ def test_only_a_rerun_runs_a_script_and_anothers_cannot_write_outside_its_folder
             assert "printed" in last_json(cli(*command, "--json"))["basis"]["read"]
         with pytest.raises(reprise.ApiError, match="no journal node runs"):
             job.continue_with(source="def main(args): pass")
-        assert cli("rerun", evidence).stdout == "did\n" + "refused\n" * 3
-        assert "--no-sandbox" in cli("rerun", evidence, "--python", sys.executable, status=1, PATH="").stderr
         cli("rerun", evidence, "--unpack=source")
         assert (tmp_path / "source" / "reach.py").read_text() == REACHES_OUT
 
@@ -168,8 +166,16 @@ def test_only_a_rerun_runs_a_script_and_anothers_cannot_write_outside_its_folder
         job.share("reviewer")
         assert cli("rerun", job.id, REPRISE_CONFIG="reviewer.json").stdout == "did\n" + "refused\n" * 3
         assert "--no-sandbox" in cli("rerun", job.id, "--continue", status=1, REPRISE_CONFIG="reviewer.json").stderr
+        # The same name on another cluster is another person.
+        namesake = json.loads(cluster.config_path.read_text()) | {"cluster_key": "A" * 43 + "="}
+        (tmp_path / "namesake.json").write_text(json.dumps(namesake))
+        offline = "rerun", evidence, "--key", cluster.config.cluster_key, "--python", sys.executable
+        for other in "reviewer.json", "namesake.json", "":
+            assert cli(*offline, REPRISE_CONFIG=other).stdout == "did\n" + "refused\n" * 3
+            assert "--no-sandbox" in cli(*offline, status=1, PATH="", REPRISE_CONFIG=other).stderr
         assert not outside.exists()
-        assert cli("rerun", evidence, "--no-sandbox").stdout == cli("rerun", job.id).stdout == "did\n" * 4
+        assert cli(*offline, PATH="").stdout == "did\n" * 4
+        assert cli(*offline, "--no-sandbox", REPRISE_CONFIG="").stdout == cli("rerun", job.id).stdout == "did\n" * 4
 
 
 def test_a_record_of_format_1_still_verifies_and_reruns(cli):

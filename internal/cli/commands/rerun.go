@@ -37,7 +37,7 @@ func newRerunCommand() *cobra.Command {
 			"No device is touched and no job is made. It goes on while the program asks for the commands that the job\n" +
 			"sent. At the first that differs, or has no recorded outcome, it stops and shows both. It has the job's seed\n" +
 			"and, unless you change them, its arguments. Given an evidence file, it contacts no cluster.\n\n" +
-			"A Python script runs here, and needs no --program. One from evidence, or from another's job, runs in a sandbox.\n\n" +
+			"A Python script runs here, and needs no --program. Unless it is your own, it runs in a sandbox.\n\n" +
 			"With --continue, it starts a new job, which borrows the outcomes that match and then books real time.\n\n" +
 			"The exit code is 1 unless the program succeeds.",
 		Example: "  reprise rerun 6\n  reprise rerun 7 --program vqe_h2.star\n  reprise rerun vqe.evidence --program vqe_h2.star --json\n" +
@@ -127,7 +127,7 @@ func (o *rerunOptions) offline(out *printer, verdict *evidence.Verdict, recordin
 		if err != nil {
 			return err
 		}
-		return o.rerunScript(out, recorded, true)
+		return o.rerunScript(out, recorded, !isOwnEvidence(out.command, job))
 	}
 	request, err := o.rerunRequest(out.command, job)
 	if err != nil {

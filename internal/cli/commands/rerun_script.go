@@ -2,14 +2,17 @@ package commands
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/cli/format"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
 	"github.com/reprise-grid/reprise/internal/script"
 	"github.com/reprise-grid/reprise/internal/script/process"
 	"github.com/reprise-grid/reprise/internal/script/record"
@@ -27,7 +30,7 @@ func (o *scriptOptions) addScriptFlags(command *cobra.Command) {
 	flags.StringVar(&o.unpack, "unpack", "", "write a script, its modules and its inputs to this new `folder`, and run nothing")
 	// Lets another's script run where there is no bubblewrap, or write outside its folder. Off, as the script can then do all that
 	// you can: set it if you trust the job's owner. Gain not measured (journal/reading-scripts.md).
-	flags.BoolVar(&o.trusted, "no-sandbox", false, "run a script from evidence, or another's, with all your rights")
+	flags.BoolVar(&o.trusted, "no-sandbox", false, "run another's script with all your rights")
 	command.MarkFlagsMutuallyExclusive("unpack", "program")
 	command.MarkFlagsMutuallyExclusive("unpack", "continue")
 }
@@ -58,6 +61,17 @@ func (o *rerunOptions) scriptOfJob(ctx context.Context, r remote, job *reprisev1
 	}
 	r.note("Job %d continues job %d. It borrows that job's outcomes while it asks the same, and then uses a device.", next.Id, job.Id)
 	return r.runScript(ctx, next, bundle, o.python)
+}
+
+// isOwnEvidence reports whether a verified job is that of the configuration's user, on the configuration's cluster.
+func isOwnEvidence(command *cobra.Command, job *reprisev1.Job) bool {
+	config, err := loadClientConfig(command.Flag("config").Value.String())
+	if err != nil || config.User == "" || config.User != job.Owner {
+		return false
+	}
+	flag := command.Flag("key")
+	signer, _ := pki.ParseClusterKey(flag.Value.String()) // One that was given has verified the evidence.
+	return !flag.Changed || slices.ContainsFunc(config.ClusterKeys(), func(own ed25519.PublicKey) bool { return own.Equal(signer) })
 }
 
 // change says what is to run in place of the recorded script and arguments.

@@ -62,7 +62,7 @@ func newTokenCreateCommand() *cobra.Command {
 			out.path = args[0] + ".json"
 		}
 		theirs := r.api.Config()
-		theirs.Token = pki.NewToken()
+		theirs.Token, theirs.User = pki.NewToken(), args[0]
 		hash := pki.HashToken(theirs.Token)
 		var created *reprisev1.CreateTokenResponse
 		err := out.write(func(file *os.File) (err error) {

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/node/founding"
@@ -66,7 +67,7 @@ func (c *Cluster) writeFolder(token string, providers []string, right *founding.
 	if err := c.issueAll(providers); err != nil {
 		return err
 	}
-	clientConfig.Token = token
+	clientConfig.Token, clientConfig.User = token, access.BootstrapUser
 	for _, j := range c.Journals {
 		clientConfig.Endpoints = append(clientConfig.Endpoints, "https://"+j.API)
 	}

@@ -106,12 +106,17 @@ def new_id(size: int) -> str:
     return digest(f"{JOB} {SETTING['job'].get('submittedAt')} {strand().name} {strand().next('id')}")[:size].hex()
 
 
+def is_own(path: str) -> bool:
+    """Says whether a file of code is the script's, and not a library's."""
+    return not path.startswith(_LIBRARIES) and "-packages/" not in path
+
+
 def line() -> str:
     """Where the script's own code asks, or has started the library's thread that does."""
     frame: FrameType | None = sys._getframe()
     while frame:
         path = frame.f_code.co_filename
-        if not path.startswith(_LIBRARIES) and "-packages/" not in path:
+        if is_own(path):
             return f"{path.rpartition('/')[2]}:{frame.f_lineno}"
         frame = frame.f_back
     return here.strand.line if here.strand else ""

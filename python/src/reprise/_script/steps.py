@@ -1,8 +1,6 @@
 """Saves a function's result in the job's record."""
 
 import base64
-import dataclasses
-import hashlib
 import pickle
 import random
 import sys
@@ -11,10 +9,9 @@ from contextlib import suppress
 from typing import Any
 
 from . import host
+from .fingerprints import fingerprint
 from .strands import entered
 
-# Objects are told apart down to this depth, which also ends a cycle.
-_MAX_DEPTH = 12
 _GLOBAL_GENERATORS = {"random": "_inst", "numpy.random.mtrand": "_rand"}
 
 
@@ -22,7 +19,7 @@ def run(function: Callable[..., Any], args: tuple[Any, ...], keywords: Mapping[s
     """Returns a copy of the result, so that the script goes on alike whether it was computed or read."""
     strand, name = host.strand(), getattr(function, "__name__", type(function).__name__)
     place, inner = (strand.name, strand.next("request")), strand.child(name)
-    what = {"step": name, "arguments": _fingerprint((args, dict(keywords)), _MAX_DEPTH).hex()}
+    what = {"step": name, "arguments": fingerprint((args, dict(keywords))).hex()}
     if (saved := host.ask("step", what, place, name=inner).answer) is not None:
         result, states = pickle.loads(base64.b64decode(saved))
         if "numpy.random.mtrand" in states:
@@ -45,25 +42,6 @@ def run(function: Callable[..., Any], args: tuple[Any, ...], keywords: Mapping[s
         )
     host.ask("step", what, place, name=inner, body=base64.b64encode(content).decode())
     return pickle.loads(content)[0]
-
-
-def _fingerprint(value: Any, depth: int) -> bytes:
-    """A pickle of equal objects may differ, so only plain data counts, and of any other object its type."""
-    parts = [type(value).__qualname__.encode()]
-    if isinstance(value, bytes | bytearray):
-        parts.append(bytes(value))
-    elif isinstance(value, int):
-        parts.append(hex(value).encode())
-    elif isinstance(value, float | complex | str):
-        parts.append(ascii(value).encode())
-    elif type(value).__module__ == "numpy" and hasattr(value, "dtype") and not value.dtype.hasobject:
-        parts += [f"{value.dtype.str} {value.shape}".encode(), value.tobytes()]
-    elif depth and isinstance(value, list | tuple | dict | set | frozenset):
-        items = [_fingerprint(each, depth - 1) for each in (value.items() if isinstance(value, dict) else value)]
-        parts += sorted(items) if isinstance(value, set | frozenset) else items
-    elif depth and dataclasses.is_dataclass(value):
-        parts += [_fingerprint(getattr(value, each.name, None), depth - 1) for each in dataclasses.fields(value)]
-    return hashlib.sha256(b"\0".join(parts)).digest()
 
 
 def _generators(function: Any, args: tuple[Any, ...], keywords: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:

@@ -1,0 +1,85 @@
+"""Tells a step's arguments from others. Pickles will not do: those of equal objects differ by names, ids and caches."""
+
+import dataclasses
+import hashlib
+import sys
+from argparse import Namespace
+from collections import deque
+from datetime import date, time, timedelta
+from enum import Enum
+from functools import partial
+from numbers import Number
+from pathlib import PurePath
+from types import BuiltinFunctionType, FunctionType, SimpleNamespace
+from typing import Any
+
+from . import host
+
+_MAX_DEPTH = 12
+
+
+def fingerprint(value: Any, within: tuple[int, ...] = ()) -> bytes:
+    parts = [type(value).__qualname__.encode()]
+    if isinstance(value, bytes | bytearray):
+        parts.append(bytes(value))
+    elif isinstance(value, int):
+        parts.append(hex(value).encode())
+    elif isinstance(value, float | complex | str):
+        parts.append(ascii(value).encode())
+    elif type(value).__module__ == "numpy" and hasattr(value, "dtype") and not value.dtype.hasobject:
+        parts += [f"{value.dtype.str} {value.shape}".encode(), value.tobytes()]
+    elif len(within) < _MAX_DEPTH and id(value) not in within:
+        items = [fingerprint(each, (*within, id(value))) for each in _contents(value)]
+        parts += sorted(items) if isinstance(value, set | frozenset) else items
+    return hashlib.sha256(b"\0".join(parts)).digest()
+
+
+def _is(value: object, module: str, *names: str) -> bool:
+    return any(isinstance(value, getattr(sys.modules.get(module), name, ())) for name in names)
+
+
+def _contents(value: Any) -> Any:
+    """Returns what makes up a value, or nothing if only its type can be compared."""
+    if isinstance(value, list | tuple | set | frozenset | deque):
+        return value
+    if isinstance(value, dict):
+        return value.items()
+    if isinstance(value, type | FunctionType | BuiltinFunctionType):
+        return [value.__qualname__]
+    if dataclasses.is_dataclass(value):
+        return [getattr(value, each.name, None) for each in dataclasses.fields(value)]
+    if isinstance(value, Number | Enum | range | date | time | timedelta):
+        return [str(value)]
+    if isinstance(value, PurePath):  # A resume may run in another folder.
+        return [value.suffix and value.name]
+    if isinstance(value, partial):
+        return value.func, value.args, value.keywords
+    source = getattr(sys.modules.get(type(value).__module__), "__file__", None)
+    is_plain = isinstance(value, SimpleNamespace | Namespace) or (source and host.is_own(source))
+    return _of_libraries(value) or ([getattr(value, "__dict__", None)] if is_plain else [])
+
+
+def _of_libraries(value: Any) -> list[Any]:
+    if _is(value, "numpy", "ndarray"):
+        return [value.tolist()]
+    if _is(value, "pandas", "DataFrame", "Series"):
+        return [value.to_numpy(), *map(list, value.axes)]
+    if _is(value, "scipy.sparse", "sparray", "spmatrix"):
+        return [value.shape, value.nonzero(), value.tocoo().data]
+    if _is(value, "pyscf.gto", "Mole"):
+        return [value.atom, value.unit, value.basis, value.charge, value.spin]
+    if _is(value, "qiskit.circuit", "ParameterExpression") or _is(value, "qiskit.quantum_info", "Pauli"):
+        return [str(value)]
+    if _is(value, "qiskit.quantum_info", "SparsePauliOp"):
+        return [value.to_list()]
+    if _is(value, "qiskit.quantum_info", "Statevector", "DensityMatrix", "Operator"):
+        return [value.data]
+    if _is(value, "qiskit.circuit", "QuantumCircuit"):
+        return [value.num_qubits, *(_instruction(value, each) for each in value.data)]
+    return []
+
+
+def _instruction(circuit: Any, each: Any) -> tuple[Any, ...]:
+    """A gate that was made of an unnamed circuit has a global counter in its name."""
+    name = each.operation.definition if each.name.startswith("circuit-") else each.name
+    return name, each.params, [circuit.find_bit(bit).index for bit in (*each.qubits, *each.clbits)]

@@ -6,11 +6,15 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
@@ -104,6 +108,11 @@ func (s *connections) receive(ctx context.Context, asked *request) (received, er
 		if ended != nil {
 			return received{Ended: ended}, nil
 		}
+		if pause == lastLook && asked.Name != "" {
+			if err := s.checkTaken(ctx, jobs[0], asked); err != nil {
+				return next, err
+			}
+		}
 		if ended, err = s.endOf(ctx, jobs); err != nil {
 			return next, err
 		}
@@ -115,6 +124,25 @@ func (s *connections) receive(ctx context.Context, asked *request) (received, er
 			}
 		}
 	}
+}
+
+// checkTaken returns a refusal if a job has rejected a message of the sender that is named, after the epoch that the request Has.
+func (s *connections) checkTaken(ctx context.Context, job uint64, asked *request) error {
+	address := pki.SessionAddress(s.job.Owner, asked.Name)
+	var refused error
+	request := &reprisev1.LogsRequest{Job: job, FromEpoch: uint64(asked.Has) + 1, Kinds: []string{"rejection"}}
+	err := s.api.Logs(ctx, request, func(response *reprisev1.LogsResponse) error {
+		for _, block := range response.Blocks {
+			for _, each := range block.Records {
+				if r := each.GetRejection(); r.GetSender() == address && r.Reason != reprisev1.Reason_REASON_JOB_ENDED {
+					reason := strings.ToLower(strings.TrimPrefix(r.Reason.String(), "REASON_"))
+					refused = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("job %d rejected the message as %s; its records say more", job, reason))
+				}
+			}
+		}
+		return nil
+	})
+	return cmp.Or(refused, err)
 }
 
 // endOf returns the first job if all have ended.

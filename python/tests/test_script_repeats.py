@@ -160,6 +160,18 @@ def test_other_jobs_are_submitted_and_messaged_once(scripts, client):
     assert len(list(client.jobs())) == 3
 
 
+def test_a_question_that_is_rejected_raises(scripts):
+    runs = scripts.to_the_end("""
+        deaf = client.submit(source="def main(args): sleep(60)", memory_mib=1)
+        try:
+            deaf.connect().ask("x" * 900_000, timeout=30)
+        except reprise.ApiError as error:
+            print("rejected the message" in str(error))
+        deaf.cancel(), crash()
+    """)
+    assert [run.lines for run in runs] == [["True"]] * 2
+
+
 def test_tasks_finish_in_their_recorded_order(scripts):
     run = repeated(
         scripts,

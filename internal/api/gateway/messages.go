@@ -3,8 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -17,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
 const (
@@ -28,10 +27,8 @@ const (
 	lookupPatience = 2 * time.Millisecond
 )
 
-// sessionAddress includes the caller, so nobody can use or listen to another's session.
 func sessionAddress(ctx context.Context, session string) (uint64, error) {
-	sum := sha256.Sum256([]byte(access.CallerOf(ctx).User + "\x00" + session))
-	return model.SessionAddress(binary.LittleEndian.Uint64(sum[:])), firstInvalid(access.CheckName("session", session))
+	return pki.SessionAddress(access.CallerOf(ctx).User, session), firstInvalid(access.CheckName("session", session))
 }
 
 // Send saves messages to jobs.

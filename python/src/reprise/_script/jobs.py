@@ -94,14 +94,15 @@ class _Senders:
         self._job, self._connection = job, connection
         self._of: weakref.WeakKeyDictionary[Strand, dict[int, Json]] = weakref.WeakKeyDictionary()
 
-    def send(self, values: Iterable[object], part: int, key: int, tag: int) -> str:
-        """Returns the name of the sender."""
+    def send(self, values: Iterable[object], part: int, key: int, tag: int) -> Json:
+        """Returns the ``name`` of the sender, and the epoch through which the job ``has`` its earlier messages."""
         part, key, tag = map(operator.index, (part, key, tag))
         common = {"job": self._job, "part": part, "key": key, "tag": tag, "wantReply": bool(self._connection)}
         payloads, senders = [encode_payload(value) for value in values], self._of.setdefault(host.strand(), {})
         if part not in senders:
             senders[part] = host.ask("send", {"job": self._job}, session=self._connection).answer | {"sent": 0}
         sender = senders[part]
+        before = {"name": sender["session"], "has": int(sender["afterEpoch"])}
         for group in _request_sized(payloads):
             numbered = enumerate(group, sender["sent"] + 1)
             messages = [
@@ -110,7 +111,7 @@ class _Senders:
             request = {"messages": messages, "session": sender["session"], "afterEpoch": sender["afterEpoch"]}
             saved = ScriptTransport().call("Send", request)
             sender.update(afterEpoch=saved.get("epoch", sender["afterEpoch"]), sent=sender["sent"] + len(group))
-        return str(sender["session"])
+        return before
 
     def renew(self) -> None:
         self._of.pop(host.strand(), None)
@@ -140,10 +141,10 @@ class _Connection(Connection):
             raise
 
     def receive(self, timeout: Seconds | None = None) -> Reply:
-        return self._receive(Deadline(timeout), "")
+        return self._receive(Deadline(timeout), {})
 
-    def _receive(self, deadline: Deadline, sender: str) -> Reply:
-        fields = {"session": self._id, "name": sender, "body": self._jobs, "timeout": timeout_of(deadline)}
+    def _receive(self, deadline: Deadline, sender: Json) -> Reply:
+        fields = {"session": self._id, "body": self._jobs, "timeout": timeout_of(deadline)} | sender
         match host.ask("receive", {"jobs": self._jobs}, None, **fields).answer:
             case {"reply": reply}:
                 return Reply(decode_payload(reply.get("payload")), int(reply.get("tag", 0)), int(reply["epoch"]))

@@ -66,9 +66,13 @@ func (c *Command) Fits(shotSeconds float64) error { return c.task.CheckLength(c.
 func (c *Command) LongestShot() float64 { return c.task.Room().Seconds() / float64(c.together) }
 
 // Shot reports the next shot, if the command is streamed. A quantum device's has the key "bits", and an analog one's "phases".
-// It waits while the journal is behind, and returns an error once the window is over. It is not safe for concurrent use.
+// It waits while the journal is behind, and returns an error once the command is to stop. It is not safe for concurrent use.
 // A shot that no program could read, such as one with a whole number from 2⁶³, fails the command.
 func (c *Command) Shot(values map[string]any) error {
+	return cmp.Or(c.report(values), c.task.Work().Err())
+}
+
+func (c *Command) report(values map[string]any) error {
 	if c.lostShot != nil {
 		return c.lostShot
 	}
@@ -83,7 +87,7 @@ func (c *Command) Shot(values map[string]any) error {
 	}
 	c.streamed++
 	c.task.Shots.Store(int64(c.streamed))
-	return c.task.Context().Err()
+	return nil
 }
 
 // readable encodes a shot. A cell would drop one that it cannot read, and the rest would pass for a fair sample.
@@ -129,7 +133,7 @@ func (c *Command) Sampled(shots []string) (any, error) {
 		if i < c.streamed {
 			continue
 		}
-		if err := c.Shot(map[string]any{"bits": bits}); err != nil {
+		if err := cmp.Or(c.report(map[string]any{"bits": bits}), c.task.Context().Err()); err != nil {
 			return nil, err
 		}
 	}
@@ -160,10 +164,10 @@ func (dev *device) execute(t *runner.Task) (outcome []byte, err error) {
 	if err := c.Fits(c.leastShotSeconds(status.target)); err != nil {
 		return nil, err
 	}
-	if err := t.Context().Err(); err != nil {
+	if err := t.Work().Err(); err != nil {
 		return nil, err
 	}
-	value, err := dev.Run(t.Context(), c)
+	value, err := dev.Run(t.Work(), c)
 	if err = cmp.Or(c.lostShot, err); err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/device/runner"
+	"github.com/reprise-grid/reprise/internal/node"
 )
 
 const (
@@ -127,6 +128,7 @@ func (d *driver) Start(now model.Time, command *agent.Command) {
 
 func (d *driver) Release(now model.Time, window *agent.Window) {
 	d.endWait(now, d.devices[window.Device])
+	d.AwaitLate(now, window)
 	d.Driver.Release(now, window)
 }
 
@@ -271,7 +273,14 @@ func (dev *device) run(t *runner.Task) {
 		t.Answer(model.FlagLast|model.FlagJSON, 0, outcome)
 		return
 	}
-	if t.Context().Err() == nil && !dev.check(t.Context()) {
+	if errors.Is(err, node.ErrDevicesLost) {
+		return // It may have run.
+	}
+	if t.Work().Err() != nil {
+		t.Answer(model.FlagLast|model.FlagTimeout, 0, nil)
+		return
+	}
+	if !dev.check(t.Context()) {
 		// The next poll abandons it. An outage that ends sooner leaves the error to stand.
 		t.Sleep(checkInterval / 2)
 	}

@@ -39,7 +39,8 @@ type Device struct {
 	Size int
 	// Run carries out one command, and returns its outcome as a value for encoding/json. An error fails only that
 	// command. The context ends with the window: stop then, since the device's next command waits for Run to return.
-	// If that takes over five seconds, the device is down until it does.
+	// If that takes over five seconds, the device is down until it does. The context also ends after five seconds without
+	// news from the cluster. An outcome that Run still returns then is delivered.
 	Run func(context.Context, *Command) (any, error)
 	// Check, if set, is called about once a second, even during Run, and after Run fails. An error, or no answer
 	// in 30 seconds, takes the device down and revokes its windows, until a later call succeeds. A call that has
@@ -60,6 +61,7 @@ type Status struct {
 }
 
 // Serve runs the agent until the context ends, or until it fails or another process takes its place.
+// When the context ends, running commands have three seconds to finish.
 func Serve(ctx context.Context, c Config, devices ...Device) error {
 	id, err := model.ParseNode(c.Node)
 	if err != nil || id.Role() != model.Agent {

@@ -224,5 +224,6 @@ func runAgent(ctx context.Context, o Options, credentials *pki.Credentials, memb
 		return err
 	}
 	defer mesh.Close()
+	defer o.leave(ctx, mesh)
 	return o.watch(ctx, monitor.Config{Mesh: mesh, Members: members}, fs)
 }

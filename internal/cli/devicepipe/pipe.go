@@ -19,6 +19,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/device/runner"
+	"github.com/reprise-grid/reprise/internal/node"
 	"github.com/reprise-grid/reprise/provider"
 )
 
@@ -71,17 +72,22 @@ type answer struct {
 
 // pipe matches answers with calls.
 type pipe struct {
-	closed <-chan struct{}
+	// The agent is stopping, and the other process has closed its end.
+	stopping, closed <-chan struct{}
 
 	writing sync.Mutex
 	out     *json.Encoder
 
 	mu     sync.Mutex
 	lastID uint64
-	open   map[uint64]chan answer
+	open   map[uint64]*awaited
 }
 
-var errClosed = errors.New("the device's process has ended")
+// awaited takes the answers to one call.
+type awaited struct {
+	each    chan answer
+	givenUp chan struct{}
+}
 
 // Serve runs an agent until the context ends, it fails, or the other process closes its end.
 func Serve(ctx context.Context, config provider.Config, in io.Reader, out io.Writer) error {
@@ -93,13 +99,15 @@ func Serve(ctx context.Context, config provider.Config, in io.Reader, out io.Wri
 	if err := lines.Decode(&hello); err != nil {
 		return fmt.Errorf(`standard input must begin with {"devices": [...]}: %w`, err)
 	}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	p := &pipe{closed: ctx.Done(), out: json.NewEncoder(out), open: map[uint64]chan answer{}}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	closed := make(chan struct{})
+	p := &pipe{stopping: ctx.Done(), closed: closed, out: json.NewEncoder(out), open: map[uint64]*awaited{}}
 	broken := make(chan error, 1)
 	go func() {
 		broken <- p.read(lines)
-		stop()
+		stop(node.ErrDevicesLost)
+		close(closed)
 	}()
 	var devices []provider.Device
 	for _, d := range hello.Devices {
@@ -135,9 +143,8 @@ func (p *pipe) read(lines *json.Decoder) error {
 			return fmt.Errorf("the devices' process answered call %d, which was never made", a.ID)
 		}
 		select {
-		case answers <- a:
-		case <-p.closed:
-			return nil
+		case answers.each <- a:
+		case <-answers.givenUp:
 		}
 	}
 }
@@ -149,9 +156,10 @@ func (p *pipe) send(c call) {
 	_ = p.out.Encode(c)
 }
 
-// ask returns a call's last answer. It waits for that even after the context ends, since until then the device is busy.
+// ask returns a call's last answer. It waits for that even after the context ends, since until then the device is busy, unless the agent is stopping.
 func (p *pipe) ask(ctx context.Context, c call, progress func(answer)) (answer, error) {
-	answers := make(chan answer, 64)
+	answers := &awaited{make(chan answer, 64), make(chan struct{})}
+	defer close(answers.givenUp)
 	p.mu.Lock()
 	p.lastID++
 	c.ID, p.open[p.lastID] = p.lastID, answers
@@ -165,11 +173,16 @@ func (p *pipe) ask(ctx context.Context, c call, progress func(answer)) (answer, 
 		<-sent
 		p.send(call{ID: c.ID, Call: "cancel"})
 	})()
+	ended, stopping := ctx.Done(), (<-chan struct{})(nil)
 	for {
 		select {
+		case <-ended:
+			ended, stopping = nil, p.stopping
+		case <-stopping:
+			return answer{}, node.ErrDevicesLost
 		case <-p.closed:
-			return answer{}, errClosed
-		case a := <-answers:
+			return answer{}, node.ErrDevicesLost
+		case a := <-answers.each:
 			if a.Error != "" {
 				return a, errors.New(a.Error)
 			} else if a.Done {

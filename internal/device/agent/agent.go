@@ -72,6 +72,10 @@ type Agent struct {
 	watchedAt time.Duration
 	// wokeAt is when its last long silence ended. No command starts until the schedule is from after that.
 	wokeAt model.Time
+	// sparesUntil is the uptime before which, after that silence, no running command is told to stop.
+	sparesUntil time.Duration
+	// departure is set once it has been asked to leave.
+	departure *departure
 	// inCharge says that the schedule names this incarnation, and applied how
 	// many of its control inputs the grid has taken into account.
 	inCharge bool
@@ -125,8 +129,8 @@ func (a *Agent) Receive(from actor.Addr, msg any) {
 		return
 	}
 	a.watchForSleep()
-	if a.inCharge && a.env.Uptime()-a.watchedAt > doubtAfter {
-		a.wokeAt = a.now()
+	if pause := a.env.Uptime() - a.watchedAt; a.inCharge && pause > doubtAfter {
+		a.noteWaking(pause)
 	}
 	// The heartbeat's timer waits behind all other mail, and an agent that works through that is not silent.
 	if _, timer := msg.(heartbeat); !timer && a.env.Uptime()-a.watchedAt > 2*heartbeatInterval {
@@ -142,6 +146,8 @@ func (a *Agent) Receive(from actor.Addr, msg any) {
 		a.heartbeat()
 	case stall.Ask:
 		a.env.Send(from, a.Progress())
+	case Leave:
+		a.departure = &departure{asker: from, deadline: a.env.Uptime() + m.Patience}
 	case alarm:
 		if m.due == a.alarmAt {
 			a.alarmAt, a.due = 0, true
@@ -190,6 +196,7 @@ func (a *Agent) Flush() {
 		a.confirm()
 		a.runDevices()
 	}
+	a.depart()
 	a.lease.startBy.Store(int64(a.currentUntil()))
 	a.outbox.producer.Flush()
 }

@@ -80,7 +80,7 @@ func (a *Agent) startCommand(now model.Time, w *window) {
 	}
 	delete(w.queued, command.Number)
 	a.pool.add(command, -1)
-	w.running = command
+	w.running, command.startedAt = command, now
 	w.nextCommand++
 	a.driver.Start(now, command)
 }

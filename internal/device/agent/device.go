@@ -123,19 +123,19 @@ func (a *Agent) activate(d *device) {
 }
 
 // rests reports whether a device has nothing to do until a command, its driver, the schedule or the edge of a window gives it something.
-func (a *Agent) rests(d *device) bool {
+func (a *Agent) rests(d *device, outOfNews bool) bool {
 	w := d.acquired
 	if w == nil {
 		return len(d.begun) == 0
 	}
-	return len(d.begun) == 1 && a.runnable(d) && !w.suspended && w.ready() == nil && !slices.ContainsFunc(w.outlets, func(out outlet) bool { return len(out.batch) > 0 })
+	return len(d.begun) == 1 && a.runnable(d) && !w.suspended && !outOfNews && w.ready() == nil && !slices.ContainsFunc(w.outlets, func(out outlet) bool { return len(out.batch) > 0 })
 }
 
 // runDevices brings every device up to the present, and sets the next alarm.
 func (a *Agent) runDevices() {
 	now := a.now()
 	congested := a.outbox.unsavedBytes() > maxUnsavedBytes
-	starting := !congested && a.wokeAt == 0 && a.current(now)
+	starting := !congested && a.wokeAt == 0 && a.departure == nil && a.current(now)
 	if now >= a.restUntil {
 		a.restUntil = math.MaxInt64
 		for _, d := range a.devices {
@@ -152,7 +152,7 @@ func (a *Agent) runDevices() {
 	if !congested {
 		progress = a.driver.Poll(now, reporter{a})
 	}
-	wake := now + model.Time(heartbeatInterval)
+	wake, outOfNews := now+model.Time(heartbeatInterval), a.OutOfNews()
 	if progress.Next != 0 {
 		wake = min(wake, progress.Next)
 	}
@@ -160,7 +160,7 @@ func (a *Agent) runDevices() {
 		a.failSuspended(d.acquired, progress.Through)
 		a.offerResults(d, min(progress.Through, now))
 		if w := d.acquired; w != nil {
-			if a.restUntil = min(a.restUntil, w.until); !w.suspended {
+			if a.restUntil = min(a.restUntil, w.until); !w.suspended && (w.running == nil || !outOfNews) {
 				a.restUntil = min(a.restUntil, now+model.Time(a.holdLeft()))
 			}
 			if starting && w.ready() != nil && w.contains(now) && !a.outbox.backedUp(w) && a.stays(w) {
@@ -170,7 +170,7 @@ func (a *Agent) runDevices() {
 		if w := d.next(); w != nil && a.runnable(d) && a.current(now) {
 			a.restUntil = min(a.restUntil, a.prepare(now, w))
 		}
-		d.active = !a.rests(d)
+		d.active = !a.rests(d, outOfNews)
 		return !d.active
 	})
 	a.wakeAt(now, min(wake, a.restUntil))

@@ -44,6 +44,13 @@ type Listener interface {
 	RepliesLost(now model.Time)
 }
 
+// Stopper is for a Driver that can tell what becomes of a command which is running when news fails. Any other's is abandoned by a Release.
+type Stopper interface {
+	// Stop asks for the command to end, since a successor may soon use its device. It still gets an
+	// outcome: its result if it finishes all the same, and otherwise model.FlagTimeout. Its time is then refunded.
+	Stop(command *Command)
+}
+
 // Describer is for a Driver whose devices say what they can run.
 type Describer interface {
 	// Target returns a device's present description, which nobody changes afterwards, or nil.
@@ -126,7 +133,10 @@ type Command struct {
 	// MayEndEarly says that the rules in force know an error that begins with model.NoTimeLeft.
 	MayEndEarly bool
 
-	startBy *atomic.Int64
+	startBy   *atomic.Int64
+	startedAt model.Time
+	// stopped says that a Stopper has been asked to end it.
+	stopped bool
 }
 
 // MayStart is for a driver that has made the command wait. It reports whether the agent's news is still

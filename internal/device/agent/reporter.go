@@ -38,6 +38,9 @@ func (r reporter) Answer(command *Command, result *Result) {
 	if w == nil || w.running != command || !w.contains(result.At) {
 		return
 	}
+	if command.stopped && result.Flags&model.FlagTimeout != 0 {
+		r.refundStall(w, command.startedAt, result.At)
+	}
 	r.add(w, command.Number, command.Tag, result)
 	if result.Flags&model.FlagLast != 0 {
 		w.running, w.answeredAt = nil, result.At

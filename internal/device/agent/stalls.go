@@ -42,7 +42,11 @@ func (a *Agent) reportStall(w *window, due model.Time) {
 		return
 	}
 	if since, now := max(due, w.Start, w.answeredAt), min(a.now(), w.until); since+model.Lease <= now {
-		held := &journalpb.HeldUp{Cell: uint64(w.Cell), Id: w.Reservation, Lost: int64(now - since), End: int64(now), Stalled: true}
-		a.outbox.control(&journalpb.Control{Kind: &journalpb.Control_Heard{Heard: &journalpb.Heard{HeldUp: held}}})
+		a.refundStall(w, since, now)
 	}
+}
+
+func (a *Agent) refundStall(w *window, from, to model.Time) {
+	held := &journalpb.HeldUp{Cell: uint64(w.Cell), Id: w.Reservation, Lost: int64(to - from), End: int64(to), Stalled: true}
+	a.outbox.control(&journalpb.Control{Kind: &journalpb.Control_Heard{Heard: &journalpb.Heard{HeldUp: held}}})
 }

@@ -21,6 +21,7 @@ type Driver struct {
 	devices  []*device
 	// news holds failures and recoveries, in order, until the next poll.
 	news    []func(agent.Reporter)
+	late    []*late
 	workers sync.WaitGroup
 }
 
@@ -53,6 +54,9 @@ func (d *Driver) Close() {
 	for _, dev := range d.devices {
 		dev.abandon()
 	}
+	for _, l := range d.late {
+		l.task.cancel()
+	}
 	d.workers.Wait()
 }
 
@@ -79,6 +83,13 @@ func (d *Driver) Release(now model.Time, window *agent.Window) {
 		d.news = append(d.news, func(report agent.Reporter) { dev.report(t, report, &announced) })
 	}
 	dev.abandon()
+}
+
+// Stop implements agent.Stopper, by ending [Task.Work]. A simulator does not watch that, since no successor can reach it.
+func (d *Driver) Stop(command *agent.Command) {
+	if t := d.devices[command.Window.Device].task; t != nil {
+		t.stop()
+	}
 }
 
 func (dev *device) report(t *Task, to agent.Reporter, announced *[]byte) (finished bool) {
@@ -134,6 +145,7 @@ func (d *Driver) Poll(now model.Time, report agent.Reporter) agent.Progress {
 	}
 	d.news = nil
 	progress := agent.Progress{Through: now}
+	d.reportLate(now, report, &progress)
 	for _, dev := range d.devices {
 		if dev.task != nil && dev.report(dev.task, report, &dev.announced) {
 			dev.abandon()

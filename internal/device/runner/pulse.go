@@ -18,12 +18,23 @@ type pulse struct {
 	mu    sync.Mutex
 	last  time.Time
 	still time.Duration
+	// woke is the first beat after the latest stop.
+	woke time.Time
 }
 
 func (p *pulse) beat() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.still, p.last = p.still+p.gap(), time.Now()
+	gap := p.gap()
+	if p.still, p.last = p.still+gap, time.Now(); gap > 0 {
+		p.woke = p.last
+	}
+}
+
+func (p *pulse) stoppedLately(within time.Duration) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.gap() > 0 || time.Since(p.woke) < within
 }
 
 func (p *pulse) stoodStill() time.Duration {

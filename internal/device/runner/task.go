@@ -31,8 +31,9 @@ type Task struct {
 	// Whole says that the shots are lost unless all that are wanted finish.
 	Whole atomic.Bool
 
-	ctx    context.Context
-	cancel context.CancelFunc
+	// Answers count until cancel ends ctx. The device is to work until that, or stop, ends work.
+	ctx, work    context.Context
+	cancel, stop context.CancelFunc
 	// The task began at startAt on the agent's clock, and at began on the monotonic one.
 	startAt model.Time
 	began   time.Time
@@ -67,6 +68,7 @@ func newTask(now model.Time, command *agent.Command, device *reprisev1.Device) *
 		startAt: now, began: time.Now(), end: window.End, length: time.Duration(window.End - window.Start),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.WithValue(context.Background(), devicePulseKey{}, &t.devicePulse))
+	t.work, t.stop = context.WithCancel(t.ctx)
 	t.agentPulse.patience = min(pulsePatience, t.length/4)
 	t.devicePulse.patience = t.agentPulse.patience
 	t.agentPulse.beat()
@@ -113,6 +115,9 @@ func (r Request) Circuit() (*qasm.Program, error) {
 
 // Context ends when the command is abandoned.
 func (t *Task) Context() context.Context { return t.ctx }
+
+// Work ends then too, or sooner if the command is asked to stop while its outcome is still wanted.
+func (t *Task) Work() context.Context { return t.work }
 
 // Elapsed is the time since the agent started the command.
 func (t *Task) Elapsed() time.Duration { return time.Since(t.began) }

@@ -84,7 +84,7 @@ class Command:
         self.fence: int = call["fence"]
         """New each time that an agent starts. Equipment that several can reach should refuse a replaced one."""
         self.abandoned = abandoned
-        """Set when the window is over. Stop then, since the device's next command waits for this one."""
+        """Set when the window is over or news has failed. Stop then, since another command may need the device."""
 
     @property
     def seed(self) -> int:
@@ -348,7 +348,6 @@ def _counted(command: Command, shots: Sequence[str]) -> Json:
     if command.stream:
         head, step = f'{{"id":{command._call["id"]},"shot":{{"bits":', 1 + _WRITE_BYTES // (32 + len(shots[0]))
         for start in range(command._reported, len(shots), step):
-            command.check()
             command._write("".join(f"{head}{json.dumps(bits)}}}}}\n" for bits in shots[start : start + step]).encode())
     return {"counts": dict(sorted(counts.items())) if fits else None}
 

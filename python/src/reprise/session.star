@@ -51,14 +51,14 @@ WINDOW_LOST = ("revoked", "window_ended", "window_missed", "outcome_unknown")
 # These say that another try may work.
 TRANSIENT = WINDOW_LOST + ("device_timeout", "mailbox_full")
 
-# A timeout with this key is not the device's own, so the command may have run.
-STOPPED_BY_AGENT = 1
-
 # A device that refuses a command as too long or too large ends its error with this, and a number.
 SHOTS_THAT_FIT = "shots that fit: "
 
 # A piece takes this fraction of what fits, since the one that meets a window's end is lost.
 PIECES = 8
+
+# A script's session sends only about this long a stretch of commands ahead, so that it can soon free the device without cutting one off.
+AHEAD_SECONDS = 2.0
 
 def log(event, **details):
     emit("session", dict(event = event, **details))
@@ -295,8 +295,8 @@ def take_outcome(args, request, task, m, error, counts):
         return True
 
     flush_shots(request, task)  # each command that is to run again would otherwise keep some
-    if args.get("once") and (error == "outcome_unknown" or (m.kind == "timeout" and m.key == STOPPED_BY_AGENT)):
-        answer(request, task, error = "outcome_unknown")
+    if error == "outcome_unknown" and args.get("once"):  # it may have run
+        answer(request, task, error = error)
         return False
     if error == "limit" and request.value["stream"]:
         error = TOO_HEAVY
@@ -349,7 +349,7 @@ def cancelled_meanwhile(state, request):
             cancel_queued(state, m.tag)
             cancelled = cancelled or m.tag == request.tag
         else:
-            state["backlog"].append(m)
+            put_off(state, m)
 
 def run_round(state, args, request, tasks):
     """Runs the first tasks in the present window, and returns all that are left."""
@@ -358,11 +358,11 @@ def run_round(state, args, request, tasks):
             answer(request, task, error = "cancelled")
         state["stay"] = None
         return []
-    window, running, streamed = state["window"], {}, 0
+    window, running, shots, began = state["window"], {}, 0, now()
     for task in tasks[:IN_FLIGHT]:
         running[start_piece(request, task, window)] = task
-        streamed += task["asked"] if request.value["stream"] else 0
-        if streamed >= STREAMED_IN_FLIGHT:
+        shots += task["asked"]
+        if (request.value["stream"] and shots >= STREAMED_IN_FLIGHT) or ("once" in args and shots >= state["pace"] * AHEAD_SECONDS):
             break
 
     again, later, lost = [], tasks[len(running):], None
@@ -380,7 +380,7 @@ def run_round(state, args, request, tasks):
                 again, later, running = [], [], {}
                 lost = lost or ("cancelled" if args["renew"] else None)  # only that stops the device
         elif m.kind != "result" and m.kind != "timeout":
-            state["backlog"].append(m)
+            put_off(state, m)
         elif m.command not in running:
             continue
         elif not m.last:
@@ -407,12 +407,15 @@ def run_round(state, args, request, tasks):
                 lost = error
     if lost:
         let_go(state, args, lost)
+    elif all([task["done"] for task in tasks[:len(tasks) - len(later)]]):
+        state["pace"] = shots / max(now() - max(began, state["start"]), MOMENT)
     state["stay"] = window.device if lost in (None, "window_ended") and any([task["done"] for task in again]) else None
     return again + later
 
 def run_tasks(state, args, request, tasks):
     """Returns the tasks for which there was no window, and why."""
     while tasks:
+        stand_down(state, args)
         error = hold(state, args, request)
         if not error and request.value.get("device") not in (None, state["window"].device):
             error = "revoked"  # the window that the client saw is gone, so "then" applies
@@ -427,32 +430,13 @@ def run_batch(state, args, request):
     if tasks and error != "cancelled" and "then" in request.value:
         after, renewing = new_state(state["backlog"], state["seen"]), dict(args, renew = True, at = None, idle = 0, seconds = request.value["then"])
         renewing.update(device = request.value.get("device", args["device"]), queue = request.value.get("queue", {"needs": {}}))
+        after["absent"] = state["absent"]
         tasks, error = run_tasks(after, renewing, request, tasks)
+        state["absent"] = after["absent"]
         leave(after, renewing, "idle")
     for task in tasks:
         answer(request, task, error = error)
     retire(request)
-
-def stand_down(state, args, m):
-    """Frees the device of a script that is "absent", and returns the arguments with which to go on when it is back."""
-    is_outdated = any([each.kind == "message" and "absent" in each.value for each in state["backlog"]])
-    window = state["window"] or state["revoked"]
-    if is_outdated or not m.value["absent"]:
-        return args
-    if state["backlog"]:
-        state["backlog"].append(m)
-    elif args["renew"]:
-        leave(state, args, "interrupted")
-    elif not window or "together" in args:  # those could not be booked for the same time again
-        pass
-    elif state["start"] > now():  # the script may be back before its booking opens
-        state["backlog"].extend([each for each in (recv_until(state["start"]), m) if each])
-    elif state["end"] - now() > RECLAIM_LEAD:
-        rest = dict(args, at = None, device = window.device, seconds = state["end"] - now())
-        leave(state, args, "interrupted")
-        state["lost"] = None
-        return rest
-    return args
 
 def leave_for_good(state, args):
     """Is for a session whose job goes on, and would otherwise keep a window that is still being booked."""
@@ -466,6 +450,8 @@ def serve(args, window, door):
     if window:
         adopt(state, window)
     while True:
+        if not state["backlog"]:
+            stand_down(state, args)
         m = next_message(state, args)
         if m == None:
             send(door, {"expired": True})
@@ -483,7 +469,7 @@ def serve(args, window, door):
                 leave_for_good(state, args)
             return m.value["close"]
         elif "absent" in m.value:
-            args = stand_down(state, args, m)
+            put_off(state, m)
         elif "cancel" in m.value:
             cancel_queued(state, m.tag)
         elif "commands" in m.value:

@@ -113,7 +113,7 @@ def hold(state, args, request):
             cancel_queued(state, m.tag)
             cancelled = m.tag == request.tag
         else:
-            state["backlog"].append(m)
+            put_off(state, m)
     for m in holds:
         if state["window"]:
             answer_hold(state, m, None)
@@ -163,6 +163,34 @@ def leave(state, args, rule):
     if state["window"] or state["revoked"]:
         let_go(state, args, rule)
 
+def put_off(state, m):
+    """Keeps a message for later, unless it says whether the session's script is "absent"."""
+    if m.kind == "message" and "absent" in m.value:
+        state["absent"] = m.value["absent"]
+    else:
+        state["backlog"].append(m)
+
+def stand_down(state, args):
+    """Frees the device of a script that is absent, and returns when it is back. Devices that were booked together could not be had again."""
+    while state["absent"] and "together" not in args:
+        window, until = state["window"] or state["revoked"], now() + LONGEST_WAIT
+        if args["renew"]:
+            leave(state, args, "interrupted")
+        elif window and state["start"] > now():  # the script may be back before its booking opens
+            until = state["start"]
+        elif window and state["end"] - now() > RECLAIM_LEAD:
+            args.update(at = None, device = window.device, seconds = state["end"] - now())
+            leave(state, args, "interrupted")
+            state["lost"] = None
+        elif window:
+            leave(state, args, "interrupted")
+            state["lost"] = "window_ended"
+        m = recv_until(until)
+        if m and m.kind == "exit":
+            take_booking(state, m)
+        elif m:
+            put_off(state, m)
+
 def note_times(state, window):
     """The grid may have brought a window forward while its commands waited. Says whether it is still held."""
     current = refresh(window)
@@ -178,7 +206,7 @@ def note_open(state):
         state.update(start = state["start"] - early, end = state["end"] - early)
 
 def new_state(backlog, seen = None):
-    return {"seen": seen, "window": None, "asked": None, "cramped": False, "booker": None, "lost": None, "revoked": None, "stay": None, "start": 0.0, "end": 0.0, "backlog": backlog, "used": False, "active": now()}
+    return {"seen": seen, "window": None, "asked": None, "cramped": False, "booker": None, "lost": None, "revoked": None, "stay": None, "start": 0.0, "end": 0.0, "backlog": backlog, "used": False, "absent": False, "pace": 0.0, "active": now()}
 
 def recv_until(time):
     return recv(timeout = min(max(time - now(), 0.0), LONGEST_WAIT))

@@ -63,11 +63,11 @@ func TestPrometheusScrapesEveryRoleAndRaisesAlerts(t *testing.T) {
 		}
 	}
 
-	holds(`sum(up) == 7 and sum(reprise_ready) == 7 and count(count by (role) (reprise_node_info)) == 3`,
+	holds(`sum(up) == 8 and sum(reprise_ready) == 8 and count(count by (role) (reprise_node_info)) == 4`, `reprise_runner_scripts == 0`,
 		`sum(reprise_replica_leader) == 3 and sum(reprise_lane_replica_healthy) == 9`,
 		`sum(reprise_worker_copies) == sum(reprise_shard_copies) > 0`,
 		`delta(reprise_verified_epoch[5s]) > 0`, `rate(reprise_lane_inputs_total[5s]) > 0`,
-		`reprise_api_calls_total{method="Send", code="ok"} > 0`, `count(process_cpu_seconds_total) == 7`)
+		`reprise_api_calls_total{method="Send", code="ok"} > 0`, `count(process_cpu_seconds_total) == 8`)
 	if _, body := get(free[0] + "/api/v1/rules"); strings.Contains(body, `"health":"err"`) {
 		t.Errorf("a rule fails: %s", body)
 	}

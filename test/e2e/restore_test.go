@@ -61,7 +61,7 @@ func TestARestoreKeepsTheAgentsNamesAndTheFirstToken(t *testing.T) {
 	u.stopOnceArchived()
 
 	drill := u.upRestored("drill", "--providers", "alpha,beta")
-	drill.wantNodes("journal-1", "journal-2", "journal-3", "worker-1", "worker-2", "worker-3", "agent-3", "agent-4")
+	drill.wantNodes("journal-1", "journal-2", "journal-3", "worker-1", "worker-2", "worker-3", "agent-3", "agent-4", "runner-1")
 	drill.contains(drill.ok("devices"), "acme/q0", "alpha/q2", "beta/q0")
 	drill.contains(drill.change("add-agent", "acme", "--dir", "drill"), "agent-5", "remove agent-1")
 	drill.change("remove", "agent-1", "--dir", "drill")
@@ -81,7 +81,7 @@ func TestARestoreSimulatesOnlyTheStockProvidersThatTheClusterHad(t *testing.T) {
 	u := archivingOperator(t, "--providers", "acme,beta")
 	u.stopOnceArchived()
 	drill := u.upRestored("drill")
-	drill.wantNodes("journal-1", "journal-2", "journal-3", "worker-1", "worker-2", "worker-3", "agent-2")
+	drill.wantNodes("journal-1", "journal-2", "journal-3", "worker-1", "worker-2", "worker-3", "agent-2", "runner-1")
 	if devices := drill.ok("devices"); strings.Contains(devices, "alpha") {
 		t.Errorf("the restored cluster has devices that the old one never had:\n%s", devices)
 	}
@@ -97,7 +97,7 @@ func TestARestoreKeepsAnAddedJournalNode(t *testing.T) {
 	u.stopOnceArchived()
 	u.copyFolder("copy")
 	restored := u.upRestored("copy")
-	restored.wantNodes("journal-1", "journal-2", "journal-3", "journal-4", "worker-1", "worker-2", "worker-3")
+	restored.wantNodes("journal-1", "journal-2", "journal-3", "journal-4", "worker-1", "worker-2", "worker-3", "runner-1")
 	restored.change("remove", "journal-4", "--dir", "copy")
 }
 

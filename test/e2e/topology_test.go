@@ -95,7 +95,7 @@ func TestLanesAndWorkersChangeUnderLoad(t *testing.T) {
 
 	u.ok("down")
 	u.ok("up", "--detach")
-	u.wantNodes("journal-1", "journal-2", "journal-3", "worker-1", "worker-4", "worker-5", "agent-1", "agent-2")
+	u.wantNodes("journal-1", "journal-2", "journal-3", "worker-1", "worker-4", "worker-5", "agent-1", "agent-2", "runner-1")
 }
 
 func TestEveryJournalNodeIsReplacedUnderLoad(t *testing.T) {
@@ -139,7 +139,7 @@ func TestEveryJournalNodeIsReplacedUnderLoad(t *testing.T) {
 	})
 	u.change("replicas", "0", "journal-3", "journal-5", "journal-6")
 	u.change("remove", "journal-3")
-	u.wantNodes("journal-4", "journal-5", "journal-6", "worker-1", "worker-2", "worker-3", "agent-1", "agent-2")
+	u.wantNodes("journal-4", "journal-5", "journal-6", "worker-1", "worker-2", "worker-3", "agent-1", "agent-2", "runner-1")
 	l.verify()
 
 	// No founder is left to ask, and one node of each kind has lost even its copy of the topology.

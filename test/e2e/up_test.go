@@ -19,7 +19,7 @@ func TestUpDoesNotWaitForTheDevicesOfARemovedAgent(t *testing.T) {
 	u.ok("down")
 	u.write(".reprise/"+config.FileName, u.read(".reprise/"+config.FileName)+"\n[[agent]]\nname = 'agent-3'\nquantum = 2\nanalog = 1\n")
 	u.ok("up", "--detach")
-	u.wantNodes("journal-1", "journal-2", "journal-3", "worker-1", "worker-2", "worker-3", "agent-1", "agent-3")
+	u.wantNodes("journal-1", "journal-2", "journal-3", "worker-1", "worker-2", "worker-3", "agent-1", "agent-3", "runner-1")
 }
 
 func TestPrintedCommandsCanBePastedIntoAShell(t *testing.T) {

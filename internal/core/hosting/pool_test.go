@@ -49,7 +49,9 @@ func (w *world) report(o *journalpb.RunnerOffer, turns ...*journalpb.TurnReport)
 	w.pass(0)
 }
 
-func done(job uint64) *journalpb.TurnReport { return &journalpb.TurnReport{Job: job, Turn: 1, Over: true} }
+func done(job uint64) *journalpb.TurnReport {
+	return &journalpb.TurnReport{Job: job, Turn: 1, Over: true}
+}
 
 func (w *world) expect(t *testing.T, want ...uint64) {
 	t.Helper()

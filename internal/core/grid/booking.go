@@ -151,8 +151,13 @@ func (g *Grid) choose(r *reservation, book *journalpb.Book, devices []*device, f
 
 // firstWindow finds the first window that a device has for a booking.
 func (g *Grid) firstWindow(r *reservation, book *journalpb.Book, d *device, from model.Time) (spans.Span, bool) {
-	if g.isFurther(r, d) {
+	switch owed := g.owedToQueue(r, book, d); {
+	case g.isFurther(r, d):
 		return g.furtherWindow(r, book, d, from)
+	case owed > 0 && r.kind == nextFree:
+		return g.windowAfterGap(r, book, d, from, owed)
+	case owed > 0 && g.crowdsQueue(r, book, d, owed):
+		return spans.Span{}, false
 	}
 	free, least, most := g.source(r, d), leastOf(book), model.Time(book.Duration)
 	// A new window would be lost as easily in the time that was too near for a move. Only a device with few windows cannot spare that.

@@ -49,6 +49,7 @@ type device struct {
 	earmark  *earmark
 	dodge    dodge
 	spacing  spacing
+	debt     debt
 
 	// The rest is overlay.
 	// down lists the faults that keep the device down.

@@ -59,6 +59,9 @@ type throng struct {
 	uses     func(job model.JobID) model.Time
 	releases map[model.Epoch][]model.Input
 	used     map[model.JobID]model.Time
+	// stranger gets the windows of any job that came after the throng's own.
+	jobs     int
+	stranger func(*journalpb.Granted)
 }
 
 func newThrong(t testing.TB, devices int) *throng {
@@ -72,6 +75,7 @@ func (c *throng) ask(job model.JobID, id uint64) *journalpb.Request {
 }
 
 func (c *throng) admit(jobs int, step model.Time, owner func(model.JobID) string) {
+	c.jobs = jobs
 	for job := model.JobID(1); int(job) <= jobs; job++ {
 		c.apply(submit(owner(job), "", program, &reprisev1.JobSpec{}), requests(model.CellOf(job, 0, lanes), c.ask(job, 1)))
 		if job%4096 == 0 {
@@ -89,11 +93,12 @@ func (c *throng) epoch(step model.Time) (took time.Duration, turns int) {
 	took = time.Since(began)
 	for _, in := range outcome.Decisions {
 		for _, decision := range decisionsOf(c.t, in) {
-			if turn, job := decision.GetGranted(), in.Cell.Job(); turn != nil {
+			if turn, job := decision.GetGranted(), in.Cell.Job(); turn != nil && int(job) > c.jobs {
+				c.stranger(turn)
+			} else if turn != nil {
 				use := min(c.uses(job), model.Time(turn.End-turn.Start))
-				release := &journalpb.Request{Kind: &journalpb.Request_Release{Release: &journalpb.ReservationSet{Ids: []uint64{turn.Id}}}}
 				due := c.Epoch() + model.Epoch((model.Time(turn.Start)+use-c.now)/step) - 1
-				c.releases[due] = append(c.releases[due], requests(in.Cell, release, c.ask(job, turn.Id+1)))
+				c.releases[due] = append(c.releases[due], requests(in.Cell, released(turn.Id), c.ask(job, turn.Id+1)))
 				c.used[job], turns = c.used[job]+use, turns+1
 			}
 		}

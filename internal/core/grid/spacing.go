@@ -106,8 +106,11 @@ func (g *Grid) furtherWindow(r *reservation, book *journalpb.Book, d *device, fr
 			return window, true
 		}
 	}
-	gap := max(most, firstMinute) + gapSlack
-	window, found := d.earliestUpTo(j.id, free, max(from-gap, g.now()), gap+least, gap+most)
+	return g.windowAfterGap(r, book, d, from, max(most, firstMinute)+gapSlack)
+}
+
+func (g *Grid) windowAfterGap(r *reservation, book *journalpb.Book, d *device, from, gap model.Time) (spans.Span, bool) {
+	window, found := d.earliestUpTo(r.part.job.id, g.source(r, d), max(from-gap, g.now()), gap+leastOf(book), gap+model.Time(book.Duration))
 	return window.After(window.Start + gap), found
 }
 

@@ -16,8 +16,10 @@ import (
 const (
 	// A researcher may wait in spareLines more lines than there are devices. Each change of their use reorders all of those.
 	spareLines = 128
-	// Counting what is ahead costs several times as much as the rest of joining, so it is logged only for a part's first fewWaiters.
-	fewWaiters = 16
+	// Counting what is ahead costs several times as much as the rest of joining, so it is logged only for a part's first fewWaiters, and not past a longLine.
+	fewWaiters, longLine = 16, 4096
+	// A turn keeps others from its device from its grant, so it counts as leastTurn even if it is given back before it starts.
+	leastTurn = turnNotice
 )
 
 // waiter is a request in the queue, for one device or for several at once.
@@ -80,7 +82,7 @@ func (g *Grid) enqueue(in *input, p *part, books []*journalpb.Book) {
 	event := g.rankedEvent(reprisev1.QueueEvent_KIND_JOINED, w)
 	event.Wants, event.Length, event.AtLeast = wantsOf(books), int64(w.Length), int64(w.Least)
 	event.Priority, event.Deadline, event.Since = w.Priority, int64(w.Deadline), int64(w.Since)
-	if p.waiters.Len() <= fewWaiters {
+	if p.waiters.Len() <= fewWaiters && l.Len() <= longLine {
 		event.Ahead, _ = g.ahead(w)
 	}
 	g.recordQueue(p, event)
@@ -194,7 +196,7 @@ func (g *Grid) countUse(r *reservation) {
 	}
 	j, used := r.part.job, r.Within(spans.Span{End: g.now()}).Length()
 	if r.kind == turn {
-		g.order.EndTurn(g.payingUser(r), r.Start, r.Length(), used)
+		g.order.EndTurn(g.payingUser(r), r.Start, r.Length(), max(used, leastTurn))
 	} else if used > 0 {
 		g.order.Charge(g.userOf(j), used, g.now())
 	}

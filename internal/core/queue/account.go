@@ -67,12 +67,17 @@ func (q *Queue) Against(r *Request, other *Account, held model.Time) int {
 	switch {
 	case user == other:
 		return 0
-	case r.Express() && other.use+more >= expressUse:
+	case r.Express() && !q.StaysFresh(other, held):
 		return -1
 	case user.project != other.project:
 		user, other = user.project, other.project
 	}
 	return cmp.Compare(user.rank(), (other.use+more)/other.share)
+}
+
+// StaysFresh reports whether a researcher's short requests would still be express after some more use.
+func (q *Queue) StaysFresh(user *Account, more model.Time) bool {
+	return user.use+float64(float64(more)*q.weight) < expressUse
 }
 
 // Expected returns how much of a turn a researcher is likely to use.
@@ -174,10 +179,10 @@ func (q *Queue) Charge(user *Account, length, at model.Time) {
 	}
 }
 
-// EndTurn takes back the unused part of a turn that was charged in full as of its start.
+// EndTurn corrects the charge for a turn, which was its whole length as of its start.
 func (q *Queue) EndTurn(user *Account, start, length, used model.Time) {
 	if used > 0 {
-		fraction := float64(used) / float64(length)
+		fraction := min(float64(used)/float64(length), 1)
 		user.habit = cmp.Or(user.habit, fraction)
 		user.habit += float64((fraction - user.habit) / habitTurns)
 	}

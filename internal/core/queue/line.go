@@ -85,6 +85,11 @@ type Line struct {
 // Len returns the number of its requests.
 func (l *Line) Len() int { return l.projects.sum().count }
 
+// Work returns the time for which its requests are likely to hold each of their devices, in all.
+func (l *Line) Work() model.Time {
+	return min(model.Time(l.projects.sum().workMs), forever/2/millisecond) * millisecond
+}
+
 // First returns the first request that can do with some length, and with what is left to its project, and that the caller accepts; or nil.
 func (l *Line) First(length model.Time, left func(project string) model.Time, accepts func(*Request) bool) *Request {
 	if r := l.first(sieve{length, true}, left, accepts); r != nil {

@@ -1,0 +1,59 @@
+package grid
+
+import (
+	"github.com/reprise-grid/reprise/internal/core/grid/spans"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// Spacing goes by what an owner holds. Whoever books each window just as the last one ends holds little, and would let only
+// one earmarked request in between. So a booking also leaves a gap if it passes a backlog that has a better right to the device.
+
+// statedNotice is how far ahead a stated time passes no backlog. It is part of the semantics.
+const statedNotice = 2 * DefaultStated
+
+// debt keeps the latest answer of owedToQueue, for which a joint booking asks many times.
+type debt struct {
+	of  *reservation
+	gap model.Time
+}
+
+// owedToQueue returns the gap that a new booking must leave to the requests that wait for a device, or 0.
+func (g *Grid) owedToQueue(r *reservation, book *journalpb.Book, d *device) model.Time {
+	if len(d.lines) == 0 || r.kind == turn || book.Resume != nil || model.Time(book.At) >= g.now()+statedNotice {
+		return 0
+	}
+	if d.debt.of != r {
+		d.debt = debt{r, g.gapForBacklog(r.part.job, d, model.Time(book.Duration))}
+	}
+	return d.debt.gap
+}
+
+func (g *Grid) gapForBacklog(j *job, d *device, length model.Time) model.Time {
+	user, held := g.userOf(j), d.bookedBy(j.account)
+	if lone := len(d.lines) == 1 && d.lines[0].Len() == 1; lone || g.dodged(d) || g.order.StaysFresh(user, held+length) {
+		return 0
+	}
+	if w := g.firstFor(d, anyLength); w == nil || g.order.Against(&w.Request, user, held) >= 0 {
+		return 0
+	}
+	var work model.Time
+	for _, l := range d.lines {
+		work = min(work+l.Work()/model.Time(len(l.choices[0])), length)
+	}
+	return work + gapSlack
+}
+
+// crowdsQueue reports whether a stated time is within some gap of the present, or of another window that its owner has booked on the device.
+func (g *Grid) crowdsQueue(r *reservation, book *journalpb.Book, d *device, gap model.Time) bool {
+	near := spans.Span{Start: model.Time(book.At) - gap, End: model.Time(book.At+book.Duration) + gap}
+	if near.Start < g.now() {
+		return true
+	}
+	for item := range d.held.Overlapping(near) {
+		if other := item.Value; other.kind != turn && other.part.job.account == r.part.job.account {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,76 @@
+package grid_test
+
+import (
+	"testing"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+func released(id uint64) *journalpb.Request {
+	return &journalpb.Request{Kind: &journalpb.Request_Release{Release: &journalpb.ReservationSet{Ids: []uint64{id}}}}
+}
+
+// Ada's twenty jobs always wait for the one device. The hog never holds much, but books again whenever it is about to run out.
+func TestBookingJustInTimeLeavesTheQueueHalf(t *testing.T) {
+	const epochs = 20_000
+	for name, c := range map[string]struct {
+		length, notice model.Time
+		states         bool
+	}{
+		"ten minutes":        {length: 600 * second, notice: 30 * second},
+		"under a minute":     {length: 55 * second, notice: 55 * second},
+		"stated ten minutes": {length: 600 * second, notice: 30 * second, states: true},
+		"stated hours ahead": {length: 60 * second, notice: 7200 * second, states: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ada := newThrong(t, 1)
+			ada.wish = func(_ model.JobID, id uint64) *journalpb.Book { return queued(id, "", 30*second, ada.now) }
+			ada.uses = func(model.JobID) model.Time { return 29 * second }
+			ada.admit(20, second, func(model.JobID) string { return "ada" })
+			ada.apply(submit("hog", "", program, &reprisev1.JobSpec{}))
+			var end, at, got model.Time
+			ada.stranger = func(w *journalpb.Granted) {
+				end, got = max(end, model.Time(w.End)), got+max(min(model.Time(w.End), epochs*second)-model.Time(w.Start), 0)
+			}
+			for id := range uint64(epochs) {
+				if end < ada.now+c.notice {
+					request := book(id+1, "p/0", c.length)
+					if c.states {
+						at = max(at+10*second, end, ada.now+2*second)
+						request.GetBook().At = int64(at)
+					}
+					ada.apply(requests(model.CellOf(21, 0, lanes), request))
+				}
+				if ada.epoch(second); id%1000 == 0 {
+					ada.reload(t)
+				}
+			}
+			if part := float64(got) / float64(epochs*second); part > 0.55 || part < 0.3 {
+				t.Errorf("the hog got %.2f of the device", part)
+			}
+		})
+	}
+}
+
+// The hog gives each turn back before it starts. Ada has had one turn.
+func TestTurnsThatAreNeverUsedStarveNobody(t *testing.T) {
+	ada := newThrong(t, 1)
+	ada.wish = func(_ model.JobID, id uint64) *journalpb.Book { return queued(id, "", second, ada.now) }
+	ada.uses = func(model.JobID) model.Time { return 500 * ms }
+	ada.admit(1, ms, func(model.JobID) string { return "ada" })
+	hog, id := model.CellOf(2, 0, lanes), uint64(0)
+	ask := func() *journalpb.Request {
+		id++
+		return &journalpb.Request{Kind: &journalpb.Request_Book{Book: queued(id, "", 900*ms, ada.now)}}
+	}
+	ada.apply(submit("hog", "", program, &reprisev1.JobSpec{}), requests(hog, ask(), ask()))
+	ada.stranger = func(w *journalpb.Granted) { ada.apply(requests(hog, released(w.Id), ask())) }
+	for range 2000 {
+		ada.epoch(10 * ms)
+	}
+	if ada.used[1] < 10*second {
+		t.Errorf("in 20 s, ada had the device for %d ms", ada.used[1]/ms)
+	}
+}

@@ -78,10 +78,11 @@ func (e *exposure) addQueueContacts(reads, writes []contact, records []*reprisev
 			writes = append(writes, contact{id, shareChannel(name)})
 		}
 		// Use decides between a booking and a queued request, and a researcher's stated times and lines have one bound each.
-		if wanted[deviceChannel(event.Device)] || event.Device == "" && len(wanted) > 0 {
+		contested := wanted[deviceChannel(event.Device)] || event.Device == "" && len(wanted) > 0
+		if contested {
 			reads = append(reads, contact{id, shareChannel(e.projects[id])})
 		}
-		if event.Reason == reprisev1.Reason_REASON_LIMIT {
+		if event.Reason == reprisev1.Reason_REASON_LIMIT || contested && event.Reason == reprisev1.Reason_REASON_TIME_TAKEN {
 			reads = append(reads, contact{id, shareChannel(e.owners[id])})
 		}
 	}

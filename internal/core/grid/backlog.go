@@ -24,13 +24,17 @@ func (g *Grid) owedToQueue(r *reservation, book *journalpb.Book, d *device) mode
 		return 0
 	}
 	if d.debt.of != r {
-		d.debt = debt{r, g.gapForBacklog(r.part.job, d, model.Time(book.Duration))}
+		d.debt = debt{r, g.gapForBacklog(r, d, model.Time(book.Duration))}
 	}
 	return d.debt.gap
 }
 
-func (g *Grid) gapForBacklog(j *job, d *device, length model.Time) model.Time {
+func (g *Grid) gapForBacklog(r *reservation, d *device, length model.Time) model.Time {
+	j := r.part.job
 	user, held := g.userOf(j), d.bookedBy(j.account)
+	if r.kind == statedTime {
+		held += j.account.stated
+	}
 	if lone := len(d.lines) == 1 && d.lines[0].Len() == 1; lone || g.dodged(d) || g.order.StaysFresh(user, held+length) {
 		return 0
 	}
@@ -56,4 +60,19 @@ func (g *Grid) crowdsQueue(r *reservation, book *journalpb.Book, d *device, gap 
 		}
 	}
 	return false
+}
+
+// handedBack is the booked window that was last released on a device. It counts only in that epoch, so it is never saved.
+type handedBack struct {
+	spans.Span
+	by    model.CellID
+	epoch model.Epoch
+}
+
+// ownTime returns as much of a window, from its start, as its part has only just released. To exchange a window passes nobody.
+func (g *Grid) ownTime(r *reservation, d *device, window spans.Span) spans.Span {
+	if h := d.handedBack; h.epoch == g.Epoch() && h.by == r.part.cell && r.kind != turn && window.Start >= h.Start {
+		return window.Within(h.Span)
+	}
+	return spans.Span{}
 }

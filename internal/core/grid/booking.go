@@ -151,14 +151,25 @@ func (g *Grid) choose(r *reservation, book *journalpb.Book, devices []*device, f
 
 // firstWindow finds the first window that a device has for a booking.
 func (g *Grid) firstWindow(r *reservation, book *journalpb.Book, d *device, from model.Time) (spans.Span, bool) {
-	switch owed := g.owedToQueue(r, book, d); {
-	case g.isFurther(r, d):
+	window, found := g.firstFree(r, book, d, from)
+	further := g.isFurther(r, d)
+	if !found || !further && len(d.lines) == 0 {
+		return window, found
+	}
+	switch own, owed := g.ownTime(r, d, window), g.owedToQueue(r, book, d); {
+	case own.Length() >= leastOf(book):
+		return own, true
+	case further:
 		return g.furtherWindow(r, book, d, from)
 	case owed > 0 && r.kind == nextFree:
 		return g.windowAfterGap(r, book, d, from, owed)
-	case owed > 0 && g.crowdsQueue(r, book, d, owed):
-		return spans.Span{}, false
+	default:
+		return window, owed == 0 || !g.crowdsQueue(r, book, d, owed)
 	}
+}
+
+// firstFree is firstWindow without regard for the queue.
+func (g *Grid) firstFree(r *reservation, book *journalpb.Book, d *device, from model.Time) (spans.Span, bool) {
 	free, least, most := g.source(r, d), leastOf(book), model.Time(book.Duration)
 	// A new window would be lost as easily in the time that was too near for a move. Only a device with few windows cannot spare that.
 	if r.movable && least < brief && d.held.End() >= g.now()+Near && g.Rules().MovesWithNotice() {

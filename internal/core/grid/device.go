@@ -51,6 +51,8 @@ type device struct {
 	spacing  spacing
 	debt     debt
 
+	handedBack handedBack
+
 	// The rest is overlay.
 	// down lists the faults that keep the device down.
 	down []uint64

@@ -70,7 +70,7 @@ func (g *Grid) earmark(w *waiter, group []*reservation) {
 // givesWay reports whether the time that a booking has found is now earmarked for a request whose researcher has used no more. The booking must then search again.
 func (g *Grid) givesWay(r *reservation) bool {
 	d := r.device
-	if len(d.lines) == 0 || d.earmark != nil || g.dodged(d) {
+	if len(d.lines) == 0 || d.earmark != nil || g.dodged(d) || g.ownTime(r, d, r.Span) == r.Span {
 		return false
 	}
 	w := g.firstFor(d, anyLength)

@@ -123,6 +123,9 @@ func (g *Grid) release(r *reservation) {
 	default: // a movable loan may lie in both sets
 		d.calendar.Add(freed, 0)
 	}
+	if r.kind != turn {
+		d.handedBack = handedBack{freed, r.part.cell, g.Epoch()}
+	}
 	g.refund(r.part.job, r.payment, freed.Length())
 	g.recordReservation(reprisev1.ReservationEvent_KIND_RELEASED, r, accepted)
 }

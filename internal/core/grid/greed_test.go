@@ -74,3 +74,21 @@ func TestTurnsThatAreNeverUsedStarveNobody(t *testing.T) {
 		t.Errorf("in 20 s, ada had the device for %d ms", ada.used[1]/ms)
 	}
 }
+
+// A session does this when the device will run nothing more in its window.
+func TestExchangingAWindowKeepsItsTime(t *testing.T) {
+	ada, bob := newThrong(t, 1), model.CellOf(1, 0, lanes)
+	var got *journalpb.Granted
+	ada.stranger = func(w *journalpb.Granted) { got = w }
+	ada.apply(submit("bob", "", program, &reprisev1.JobSpec{}), requests(bob, book(1, "p/0", 3600*second)), submit("ada", "", program, &reprisev1.JobSpec{}))
+	for id := range uint64(3) {
+		ada.apply(requests(model.CellOf(2, 0, lanes), &journalpb.Request{Kind: &journalpb.Request_Book{Book: queued(id+1, "", 3600*second, 0)}}))
+	}
+	ada.epoch(second)
+	end, again := got.End, book(2, "p/0", 3600*second)
+	again.GetBook().AtLeast = int64(ms)
+	ada.apply(requests(bob, released(1), again))
+	if ada.epoch(600 * second); got.Id != 2 || got.Start > int64(ada.now+second) || got.End != end {
+		t.Errorf("for a window that was open until %d, bob got %v", end, got)
+	}
+}

@@ -71,4 +71,24 @@ The jobs take 1.26 and 1.34 s, beside 1.19 and 1.22 with `movable=True`, and 1.2
 | 100,000 | 0.78 ms | 2.4 ms |
 
 A second run on two cores, with express requests, had medians of 0.88, 1.52 and 0.98 ms, and p99s of 1.8, 13.1 and 4.1 ms. We did not trace that tail.
-Counting what is ahead of a new request was 37 of its 42 µs, so only a part's first 16 waiting requests log that.
+Counting what is ahead of a new request was 37 of its 42 µs, so only a part's first 16 waiting requests log that, and none in a line of over 4,096. `status` counts it for any.
+
+## Second reading
+
+We played the greedy researcher against a standing backlog on one device, in `grid/greed_test.go`.
+
+| The hog | Before | Now |
+|---|---|---|
+| Books ten minutes, or states them, just as the last window ends | Had 95% of the device | 30 to 55% |
+| Keeps two hours of stated minutes ahead | 99% | 30 to 55% |
+| Gives each turn back before it starts | Had no use, and starved everyone who had any | A turn counts as 100 ms or more |
+| Books a day in place of a revoked minute | Got it at once | Gets a minute, or a gap first |
+
+Gaps went by what an owner held, and such a hog holds little. They now also go by what waits, and are no longer than that work and a minute, since a window that cannot move pays for the whole gap.
+The reading also found that [an exchanged window was lost](bugs/an-exchanged-window-went-to-the-queue.md).
+
+These remain, since a booking is granted at once and is a promise. A booker gets up to half of a device, whatever their share. Where nothing waits, one window may last a week, and stated times a day.
+Tiny stated windows cost almost nothing, and keep out turns that cannot be cut to fit between them.
+
+The changed tests are as strict as before. Transcripts gained only the exposed shares and one gap. The allotments let tests hold the same calendars. The season's wake after a release stands for epochs that a real cluster always has, and serves both sets of rules.
+The second containment test's new paths are the two that the queue adds, but a request for a whole domain passes exposure to all its devices, so under a backlog that test compares few jobs. The first test is the one that guards the queue.

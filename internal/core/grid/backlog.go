@@ -20,7 +20,7 @@ type debt struct {
 
 // owedToQueue returns the gap that a new booking must leave to the requests that wait for a device, or 0.
 func (g *Grid) owedToQueue(r *reservation, book *journalpb.Book, d *device) model.Time {
-	if len(d.lines) == 0 || r.kind == turn || book.Resume != nil || model.Time(book.At) >= g.now()+statedNotice {
+	if len(d.lines) == 0 || r.kind == turn || book.Resume != nil && book.At != 0 || model.Time(book.At) >= g.now()+statedNotice {
 		return 0
 	}
 	if d.debt.of != r {

@@ -80,15 +80,39 @@ func TestExchangingAWindowKeepsItsTime(t *testing.T) {
 	ada, bob := newThrong(t, 1), model.CellOf(1, 0, lanes)
 	var got *journalpb.Granted
 	ada.stranger = func(w *journalpb.Granted) { got = w }
-	ada.apply(submit("bob", "", program, &reprisev1.JobSpec{}), requests(bob, book(1, "p/0", 3600*second)), submit("ada", "", program, &reprisev1.JobSpec{}))
-	for id := range uint64(3) {
-		ada.apply(requests(model.CellOf(2, 0, lanes), &journalpb.Request{Kind: &journalpb.Request_Book{Book: queued(id+1, "", 3600*second, 0)}}))
-	}
-	ada.epoch(second)
+	ada.holdBeforeBacklog("bob", 3600*second)
 	end, again := got.End, book(2, "p/0", 3600*second)
 	again.GetBook().AtLeast = int64(ms)
 	ada.apply(requests(bob, released(1), again))
 	if ada.epoch(600 * second); got.Id != 2 || got.Start > int64(ada.now+second) || got.End != end {
 		t.Errorf("for a window that was open until %d, bob got %v", end, got)
 	}
+}
+
+func TestAResumedWindowDoesNotGrowPastABacklog(t *testing.T) {
+	for _, least := range []model.Time{0, 3600 * second} {
+		ada, hog := newThrong(t, 1), model.CellOf(1, 0, lanes)
+		var got *journalpb.Granted
+		ada.stranger = func(w *journalpb.Granted) {
+			if w.Id == 9 {
+				got = w
+			}
+		}
+		ada.holdBeforeBacklog("hog", 60*second)
+		again := book(9, "p/0", 3600*second)
+		again.GetBook().Resume, again.GetBook().AtLeast = &journalpb.Resume{Id: 1}, int64(least)
+		ada.apply(requests(hog, again))
+		if ada.epoch(10 * second); got.Start < int64(600*second) && got.End > int64(600*second) {
+			t.Errorf("for a minute, the hog got %v", got)
+		}
+	}
+}
+
+// holdBeforeBacklog has job 1 book the device from now, and ada then queue for three hours.
+func (c *throng) holdBeforeBacklog(owner string, length model.Time) {
+	c.apply(submit(owner, "", program, &reprisev1.JobSpec{}), requests(model.CellOf(1, 0, lanes), book(1, "p/0", length)), submit("ada", "", program, &reprisev1.JobSpec{}))
+	for id := range uint64(3) {
+		c.apply(requests(model.CellOf(2, 0, lanes), &journalpb.Request{Kind: &journalpb.Request_Book{Book: queued(id+1, "", 3600*second, 0)}}))
+	}
+	c.epoch(second)
 }

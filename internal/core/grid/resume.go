@@ -98,6 +98,9 @@ func (g *Grid) searchAround(r, old *reservation, book *journalpb.Book) reprisev1
 		book.At, book.Duration = int64(wanted.Start), int64(wanted.Length())
 		allowed, rest = allowed && wanted.Within(rest) == wanted, wanted
 	} else {
+		if g.owedToQueue(r, book, d) > 0 {
+			length = min(length, old.Length())
+		}
 		rest = g.extend(r, d, rest, length)
 		allowed = allowed && rest.Length() >= cmp.Or(model.Time(book.AtLeast), min(length, shortestRest))
 	}

@@ -163,6 +163,9 @@ func (w *world) release(name turnName) {
 		return
 	}
 	requests := []*journalpb.Request{{Kind: &journalpb.Request_Release{Release: &journalpb.ReservationSet{Ids: []uint64{name.id}}}}}
+	if w.held[name].dodged { // Only a dodge makes a turn count for nothing.
+		requests = slices.Insert(requests, 0, &journalpb.Request{Kind: &journalpb.Request_Dodge{Dodge: &journalpb.Dodge{Ids: []uint64{name.id}}}})
+	}
 	if delete(s.open, name.id); len(s.open) == 0 {
 		requests = append(requests, s.ending...)
 		delete(w.standIns, name.partName)

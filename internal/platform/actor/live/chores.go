@@ -47,9 +47,12 @@ func (e *chores) addPeer(p *peer) {
 // run does the chores, and those that they lead to. The actors come first, so that what they send shares writes.
 func (e *chores) run() {
 	if len(e.actors) > 0 {
-		e.share()
 		e.runActors()
 	}
+	e.write()
+}
+
+func (e *chores) write() {
 	for _, p := range e.peers {
 		p.writeNow()
 	}
@@ -57,14 +60,15 @@ func (e *chores) run() {
 }
 
 // share has a goroutine for each choreTime of the actors' usual work take them in turn, this one included.
-func (e *chores) share() {
+// It returns false, and does nothing, if one goroutine is enough.
+func (e *chores) share() bool {
 	var work time.Duration
 	for _, p := range e.actors {
 		work += time.Duration(p.usualTurn.Load())
 	}
 	helpers := min(int(work/choreTime), len(e.actors)-1)
 	if helpers == 0 {
-		return
+		return false
 	}
 	r := &round{actors: slices.Clone(e.actors)}
 	// With the longest first, the goroutines end together.
@@ -72,7 +76,9 @@ func (e *chores) share() {
 	clear(e.actors)
 	e.actors = e.actors[:0]
 	r.enlist(min(helpers, runtime.GOMAXPROCS(0)-1))
+	e.write()
 	r.work(e)
+	return true
 }
 
 // round is some actors that several goroutines run, each taking the next that is left. A long turn then delays no other actor.
@@ -105,16 +111,20 @@ func (r *round) work(e *chores) {
 	r.enlist(2)
 }
 
+// runActors looks for work to share before each turn, since one actor may make many ready, as a tap does its shards.
+// It shares only once, so that the goroutine gets back to its own work.
 func (e *chores) runActors() {
-	began := time.Now()
-	for i := 0; i < len(e.actors); i++ {
-		p := e.actors[i]
-		e.actors[i] = nil
+	for began, shared := time.Now(), false; len(e.actors) > 0; {
+		if !shared && e.share() {
+			began, shared = time.Now(), true
+			continue
+		}
+		p := e.actors[0]
+		e.actors = slices.Delete(e.actors, 0, 1)
 		switch {
 		case !p.claim():
 		case !p.brief.Load() || time.Since(began) > 2*choreTime || p.turn(e):
 			p.handOver()
 		}
 	}
-	e.actors = e.actors[:0]
 }

@@ -21,6 +21,8 @@ const (
 	pollGap = 20 * time.Millisecond
 	// A thread waits this long for another to claim the recorded commands that it asks for.
 	claimPatience, claimPoll = time.Minute, 10 * time.Millisecond
+	// After so long a rest, a round trip before the next command costs little.
+	longRest = 50 * time.Millisecond
 	// sharedMark is in the name of a strand that several threads or processes may run, and that has one answer for all.
 	sharedMark = "/shared:"
 )
@@ -167,6 +169,12 @@ func (a *actor) submit(ctx context.Context, asked *request) (answer []byte, effe
 		}
 		if time.Since(began) > claimPatience {
 			return nil, nil, &Difference{&asked.Entry, other}
+		}
+	}
+	// The job holds commands back after an outage, but cannot yet tell one from the first messages that follow it.
+	if a.batches.rested(longRest) {
+		if _, err := a.link.confirm(ctx, message{}); err != nil {
+			return nil, nil, err
 		}
 	}
 	for _, part := range asked.Many {

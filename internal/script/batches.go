@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
@@ -60,6 +61,8 @@ type batches struct {
 	running map[int64]*batch
 	bytes   int
 	shrunk  chan struct{}
+	// heardAt is when the latest reply came.
+	heardAt time.Time
 }
 
 func newBatches() *batches {
@@ -90,6 +93,7 @@ func (s *batches) expect(e *record.Entry) (roomMayCome <-chan struct{}) {
 func (s *batches) add(tag int64, reply string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.heardAt = time.Now()
 	b := s.all[tag]
 	if b == nil {
 		return
@@ -99,6 +103,13 @@ func (s *batches) add(tag int64, reply string) {
 		close(s.shrunk)
 		s.bytes, s.shrunk = s.bytes-b.bytes, make(chan struct{})
 	}
+}
+
+// rested reports whether no command has been open for so long.
+func (s *batches) rested(long time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.running) == 0 && time.Since(s.heardAt) > long
 }
 
 // get returns a batch as it is now.

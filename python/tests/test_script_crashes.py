@@ -123,8 +123,8 @@ class Trial:
         return self.check(job, job.wait(PATIENCE_S))
 
     def check(self, job, status):
-        # A dead or long paused agent may lose a result. The script is told so, since a retry could pay twice.
-        assert status.state == "succeeded" or (self.fault.endswith("_cluster") and "outcome_unknown" in status.error), (
+        # An agent that dies may take a result with it. The script is told so, since a retry could pay twice.
+        assert status.state == "succeeded" or (self.fault == "kill_cluster" and "outcome_unknown" in status.error), (
             status.error
         )
         evidence = job.export(self.device.folder / f"{self.name}.evidence")
@@ -256,7 +256,7 @@ with reprise.connect().session("dial/dial") as session:
 """
 
 
-def test_a_command_whose_outcome_is_lost_runs_again_only_if_that_is_asked_for(cluster, tmp_path):
+def test_a_command_whose_agent_dies_runs_again_only_if_that_is_asked_for(cluster, tmp_path):
     (tmp_path / "steps.py").write_text(THREE_STEPS)
     with ExitStack() as cleanup:
         grid = Cluster(cluster.binary, tmp_path / "grid")
@@ -264,31 +264,22 @@ def test_a_command_whose_outcome_is_lost_runs_again_only_if_that_is_asked_for(cl
         device = Provider(grid, "dial", tmp_path)
         cleanup.callback(device.stop)
 
-        def kill_agent():
-            device.agent().kill()
-            device.stop()
-            (tmp_path / "hold").unlink()
-            device.start()
-
-        def outlast_its_lease():
-            with grid.paused(*NODES):
-                time.sleep(7)
-                (tmp_path / "hold").unlink()
-
-        def lose_second_command(fault, *flags):
+        def lose_second_command(*flags):
             device.await_up()
             (tmp_path / "trap").touch()
             (tmp_path / "runs").write_text("")
             host = subprocess.Popen([grid.binary, "run", "steps.py", *flags], env=grid.environment, cwd=tmp_path)
             cleanup.callback(host.kill)
             eventually(lambda: len(device.runs()) == 2)
-            fault()
+            device.agent().kill()
+            device.stop()
+            (tmp_path / "hold").unlink()
+            device.start()
             host.wait(PATIENCE_S)
             return next(each for each in grid.operator.jobs() if each.script)
 
-        for fault in kill_agent, outlast_its_lease:
-            failed = lose_second_command(fault)
-            assert failed.state == "failed" and "outcome_unknown" in failed.error and len(device.runs()) == 2
+        failed = lose_second_command()
+        assert failed.state == "failed" and "outcome_unknown" in failed.error and len(device.runs()) == 2
         with chdir(tmp_path):
             assert grid.cli("rerun", failed.id, "--continue").count("phases") == 3 and len(device.runs()) == 4
-        assert lose_second_command(kill_agent, "--retry-unknown").state == "succeeded" and len(device.runs()) == 4
+        assert lose_second_command("--retry-unknown").state == "succeeded" and len(device.runs()) == 4

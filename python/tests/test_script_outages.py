@@ -1,6 +1,7 @@
 """A script's command that is on its device when an outage begins."""
 
 import signal
+import threading
 import time
 from contextlib import ExitStack
 
@@ -94,3 +95,25 @@ def test_a_dead_scripts_long_batch_frees_its_device_and_goes_on_with_the_resume(
     grid.cli("devices", "set", "alpha/q1", "shot_s=0.00001")
     assert scripts.resume(job.id).lines == ["100"]
     assert [(each.request["inputs"]["theta"], each.error) for each in job.commands()] == [(n, None) for n in range(100)]
+
+
+def test_no_command_goes_to_an_agent_that_died_with_the_cluster(device):
+    device.await_up()
+    host = device.scripts.start(
+        device.scripts.write("""
+        with client.session("dial/dial", idle=60) as session:
+            print(session.run({"step": 0}, shots=1).value)
+            while not (notes / "go").exists():
+                __import__("time").sleep(0.01)
+            print(session.run({"step": 1}, shots=1).value)
+    """)
+    )
+    host.stdout.readline()
+    with device.cluster.killed(*NODES):
+        device.agent().kill()
+        device.stop()
+        time.sleep(1)
+        (device.scripts.notes / "go").touch()
+        threading.Timer(3, device.start).start()
+    run = finished(host)
+    assert run.lines == ALL_THREE[1:2], run.stderr

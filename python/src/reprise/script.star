@@ -20,6 +20,9 @@ DOOR_TAG = -1
 # A script is interrupted after so many silent beats. They are counted, so that an outage of the cluster is only one.
 BEAT, SILENT_BEATS = 1.0, 4
 
+# A beat that is this late shows an outage. By so long after one, the grid has noticed each agent that died in it.
+LATE_BEAT, AGENTS_NOTICED = 0.5, 7.0
+
 # A submitted job fails if no piece of its files comes for so many.
 UPLOAD_BEATS = 60
 
@@ -89,6 +92,9 @@ def give_again(script, id, body, tag):
 
 def take(script, m):
     value = m.value
+    if "commands" in value.get("request", {}) and now() < script.get("safe_at", 0):  # sent to a dead agent, their outcomes would be unknown
+        sleep(script["safe_at"] - now())
+        script["beat"] = now() + BEAT
     if "open" in value:
         script["sessions"][value["session"]] = dict(args = value["open"], pids = [], early = [], closed = [])
     if "commands" in value.get("request", {}):  # as text, they take a fraction of the memory
@@ -161,6 +167,8 @@ def main(args):
     while True:
         absent = script["state"] == "interrupted" or (hosted and not script["state"])
         m = early.pop(0) if early else recv() if absent else recv_until(script["beat"])
+        if script["once"] and script["state"] == "running" and now() > script["beat"] + LATE_BEAT:
+            script["safe_at"] = now() + AGENTS_NOTICED
         if m == None:
             script.update(silent = script["silent"] + 1, beat = now() + BEAT)
             if script["silent"] >= SILENT_BEATS:

@@ -42,8 +42,8 @@ def held_at_the_second_command(device, seconds=60):
 
 @pytest.mark.parametrize(
     ("nodes", "with_agent", "seconds"),
-    [(NODES, False, 60), (NODES, True, 60), (NODES, True, 5)],
-    ids=["the cluster", "everything", "everything, past the turn's end"],
+    [(NODES, False, 60), (NODES, True, 60), (NODES, True, 5), ((), True, 60)],
+    ids=["the cluster", "everything", "everything, past the turn's end", "the agent"],
 )
 def test_it_runs_once_through_a_pause_of(device, nodes, with_agent, seconds):
     host = held_at_the_second_command(device, seconds)

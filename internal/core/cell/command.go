@@ -19,6 +19,8 @@ type command struct {
 	domain   reprisev1.Domain // of the process
 	blocking bool
 	json     string
+	// once says that it must not be taken for one that never ran.
+	once bool
 	// promised says that its process's own entry in a loan is about to answer it. It is never saved.
 	promised bool
 
@@ -170,7 +172,7 @@ func (c *Cell) takeResult(agent model.NodeID, item *model.Item) {
 	case refusal != noReason:
 	case r == nil && former == nil:
 		refusal = reprisev1.Reason_REASON_UNKNOWN_RESERVATION
-	case r == nil || r.state == revoked:
+	case r == nil || r.state == revoked && (item.Command == 0 || len(r.commands) == 0):
 		refusal = reprisev1.Reason_REASON_RESERVATION_REVOKED
 	case item.Command != 0:
 		i := slices.IndexFunc(r.commands, func(cmd *command) bool { return cmd.number == item.Command })

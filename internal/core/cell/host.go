@@ -11,7 +11,7 @@ import (
 )
 
 // host is the functions that programs can call. Languages before the queue had fewer parameters, and their errors say so.
-var host, hostBeforeQueue = newHost(", queue?, priority?, deadline?, idle?, needs?", ", wait?"), newHost("", "")
+var host, hostBeforeQueue = newHost(", queue?, priority?, deadline?, idle?, needs?", ", wait?", ", once?"), newHost("", "", "")
 
 func hostOf(language rules.Set) *vm.Host {
 	if language.QueuesFairly() {
@@ -20,7 +20,7 @@ func hostOf(language rules.Set) *vm.Host {
 	return hostBeforeQueue
 }
 
-func newHost(moreOfBook, moreOfRefresh string) *vm.Host {
+func newHost(moreOfBook, moreOfRefresh, moreOfRun string) *vm.Host {
 	return vm.NewHost(
 		passive("me", "", func(c *Cell, _ *arguments) (vm.Value, error) { return vm.Int(int64(c.step.process.pid)), nil }),
 		passive("job", "", func(c *Cell, _ *arguments) (vm.Value, error) { return vm.Int(int64(c.id.Job())), nil }),
@@ -50,7 +50,9 @@ func newHost(moreOfBook, moreOfRefresh string) *vm.Host {
 		// stream keeps the shots that were taken before a window's end, and lifts the limit on a result's size. It is off, as the program
 		// must handle many messages: set it for long or large commands. It gains no speed: a million shots took 24.1 s against 18.8
 		// (journal/long-commands.md).
-		active("run", "reservation, command, shots?, inputs?, stream?, wait?", hostRun),
+		// once gets the outcome from an agent that was only silent. It is off, as a dead agent then costs a minute instead of 5 s: set it
+		// if a second run costs more than that wait (journal/bugs/a-scripts-command-ran-twice.md).
+		active("run", "reservation, command, shots?, inputs?, stream?, wait?"+moreOfRun, hostRun),
 	)
 }
 

@@ -186,7 +186,7 @@ func hostRun(c *Cell, a *arguments) (vm.Value, error) {
 		return vm.None, err
 	}
 	p := c.step.process
-	cmd := &command{id: c.lastCommand + 1, process: p.pid, domain: p.domain, blocking: a.flag(5, true), json: text}
+	cmd := &command{id: c.lastCommand + 1, process: p.pid, domain: p.domain, blocking: a.flag(5, true), once: a.flag(6, false), json: text}
 	if err := c.intend(effect{kind: effectCommand, target: handle, rareEffect: &rareEffect{command: cmd}}); err != nil {
 		return vm.None, err
 	}

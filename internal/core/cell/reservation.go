@@ -390,12 +390,22 @@ func (c *Cell) revoke(r *reservation, fault *journalpb.FaultNotice) {
 		c.leaveUnanswered(r)
 		c.failCommands(r, reprisev1.Reason_REASON_OUTCOME_UNKNOWN)
 	}
-	c.conclude(r, revoked, reprisev1.Reason_REASON_RESERVATION_REVOKED)
+	c.concludeWith(r, revoked, reprisev1.Reason_REASON_RESERVATION_REVOKED, c.awaitsAgent(r, fault))
+}
+
+// awaitsAgent reports whether a window's commands stay open when a fault revokes it, since its silent agent may have run them.
+func (c *Cell) awaitsAgent(r *reservation, fault *journalpb.FaultNotice) bool {
+	return fault.Reason == reprisev1.Reason_REASON_AGENT_SILENT && r.state == granted && r.window.start < c.now &&
+		slices.ContainsFunc(r.commands, func(cmd *command) bool { return cmd.once })
 }
 
 // conclude ends a reservation and tells its holder. Without a reason it has run
 // its time, and its commands may still get their outcomes.
 func (c *Cell) conclude(r *reservation, state reservationState, reason reprisev1.Reason) {
+	c.concludeWith(r, state, reason, reason == noReason)
+}
+
+func (c *Cell) concludeWith(r *reservation, state reservationState, reason reprisev1.Reason, commandsOpen bool) {
 	c.endPause(r)
 	if state == revoked {
 		c.leaveUnanswered(r)
@@ -404,7 +414,7 @@ func (c *Cell) conclude(r *reservation, state reservationState, reason reprisev1
 	if r.state = state; r.loss != kept {
 		c.setLoss(r, notLost)
 	}
-	if reason != noReason {
+	if !commandsOpen {
 		c.failCommands(r, reason)
 	}
 	if c.wakeWatchers(r, reason); r.blocking {
@@ -460,6 +470,9 @@ func (c *Cell) closed(r *reservation, item *model.Item) {
 	}
 	if idle, said := model.IdlenessOf(item.Payload); said {
 		c.reportStarved(r, idle)
+	}
+	if r.state == revoked {
+		c.failCommands(r, reprisev1.Reason_REASON_RESERVATION_REVOKED)
 	}
 	c.failCommands(r, reprisev1.Reason_REASON_WINDOW_ENDED)
 	if r.state == granted {

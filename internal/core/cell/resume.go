@@ -55,7 +55,7 @@ func (c *Cell) keepPlaces(fault *journalpb.FaultNotice) (keep, forfeit []uint64)
 		if comesBack {
 			offered = offered[1:]
 		}
-		if comesBack && r != nil && r.state == granted && r.party.size == 0 {
+		if comesBack && r != nil && r.state == granted && r.party.size == 0 && !c.awaitsAgent(r, fault) {
 			c.setLoss(r, kept)
 			keep = append(keep, id)
 			continue

@@ -236,7 +236,7 @@ func (c *Cell) walkReservation(k *codec, r *reservation) {
 	if c.m.Rules().QueuesFairly() {
 		r.walkQueueing(k)
 	}
-	pointers(k, &r.commands, func(cmd *command) { cmd.walk(k) })
+	pointers(k, &r.commands, func(cmd *command) { c.walkCommand(k, cmd) })
 }
 
 // walkState covers a reservation's state and standing. One without a standing has the bytes of the first rules.
@@ -280,12 +280,15 @@ func walkDomain(k *codec, domain *reprisev1.Domain) {
 	bounded(k, domain, reprisev1.Domain_DOMAIN_COMPUTE, reprisev1.Domain_DOMAIN_ANALOG)
 }
 
-func (cmd *command) walk(k *codec) {
+func (c *Cell) walkCommand(k *codec, cmd *command) {
 	numbers(k, &cmd.id, &cmd.process, &cmd.number)
 	numbers(k, &cmd.epoch)
 	walkDomain(k, &cmd.domain)
 	k.flags(&cmd.blocking)
 	k.name(&cmd.json)
+	if c.m.Rules().QueuesFairly() {
+		k.flags(&cmd.once)
+	}
 }
 
 func (c *Cell) walkTimer(k *codec, s sleeper) {
@@ -361,7 +364,7 @@ func (c *Cell) walkSchedule(k *codec) {
 			numbers(k, &e.tag)
 			numberList(k, &e.pids)
 			optional(k, &e.process, func(p *process) { c.walkProcess(k, p) })
-			optional(k, &e.command, func(cmd *command) { cmd.walk(k) })
+			optional(k, &e.command, func(cmd *command) { c.walkCommand(k, cmd) })
 		})
 	})
 }

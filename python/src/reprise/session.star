@@ -201,7 +201,7 @@ def take_shot(request, task, m):
     if task["size"] >= SHOTS_REPLY_BYTES:
         flush_shots(request, task)
 
-def start_piece(request, task, window):
+def start_piece(args, request, task, window):
     """Runs the next piece of a task."""
     command, stream = task["command"], request.value["stream"]
     if task["done"] and task["device"] != window.device:  # one result never mixes two devices
@@ -209,7 +209,7 @@ def start_piece(request, task, window):
         task.update(no_progress(), under = [])
     asked = min(command["shots"] - task["done"], task["most"], STREAMED_IN_FLIGHT if stream else task["most"])
     task.update(device = window.device, asked = asked, before = task["done"], prompt_until = now() + (window.end - window.start) / PIECES)
-    return run(window, command["program"], shots = task["asked"], inputs = command["inputs"], stream = stream, wait = False)
+    return run(window, command["program"], shots = task["asked"], inputs = command["inputs"], stream = stream, wait = False, **({"once": True} if args.get("once") else {}))
 
 def split(args, request, task, error):
     """Makes a task's pieces smaller if the device asks for that, and says whether it did."""
@@ -360,7 +360,7 @@ def run_round(state, args, request, tasks):
         return []
     window, running, shots, began = state["window"], {}, 0, now()
     for task in tasks[:IN_FLIGHT]:
-        running[start_piece(request, task, window)] = task
+        running[start_piece(args, request, task, window)] = task
         shots += task["asked"]
         if (request.value["stream"] and shots >= STREAMED_IN_FLIGHT) or ("once" in args and shots >= state["pace"] * AHEAD_SECONDS):
             break

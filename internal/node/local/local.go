@@ -242,5 +242,7 @@ func (c *Cluster) Stop() error {
 	if len(nodes)+len(formerNodes) == 0 && c.hasRun() {
 		return fmt.Errorf("cannot tell which nodes run, since %s has no node's folder; check `data` in %s", c.Resolve(c.Data), c.Path())
 	}
-	return errors.Join(c.stopAll(nodes), former.stopAll(formerNodes))
+	// Agents go first, while the journal can still take their last outcomes.
+	agents := slices.DeleteFunc(slices.Clone(nodes), func(id model.NodeID) bool { return id.Role() != model.Agent })
+	return errors.Join(c.stopAll(agents), c.stopAll(nodes), former.stopAll(formerNodes))
 }

@@ -20,8 +20,8 @@ DOOR_TAG = -1
 # A script is interrupted after so many silent beats. They are counted, so that an outage of the cluster is only one.
 BEAT, SILENT_BEATS = 1.0, 4
 
-# A beat that is this late shows an outage. By so long after one, the grid has noticed each agent that died in it.
-LATE_BEAT, AGENTS_NOTICED = 0.5, 7.0
+# The clock is read at each glance, so a leap of it shows an outage. By so long after one, the grid has noticed each agent that died in it.
+GLANCE, LEAP, AGENTS_NOTICED = 0.25, 1.0, 7.0
 
 # A submitted job fails if no piece of its files comes for so many.
 UPLOAD_BEATS = 60
@@ -166,10 +166,13 @@ def main(args):
     early = receive_files(args["script"]["files"]) if hosted else []
     while True:
         absent = script["state"] == "interrupted" or (hosted and not script["state"])
-        m = early.pop(0) if early else recv() if absent else recv_until(script["beat"])
-        if script["once"] and script["state"] == "running" and now() > script["beat"] + LATE_BEAT:
+        before = now()
+        m = early.pop(0) if early else recv() if absent else recv_until(min(script["beat"], before + GLANCE))
+        if script["once"] and script["state"] == "running" and now() > before + LEAP:
             script["safe_at"] = now() + AGENTS_NOTICED
-        if m == None:
+        if m == None and now() < script["beat"] - MOMENT:
+            continue
+        elif m == None:
             script.update(silent = script["silent"] + 1, beat = now() + BEAT)
             if script["silent"] >= SILENT_BEATS:
                 set_state(script, "interrupted", "nothing was heard of its script for %g s" % (SILENT_BEATS * BEAT))

@@ -30,7 +30,7 @@ No replay can tell which outcome a line of Python used. The chain therefore goes
 ## A stranger's script
 
 Checking file names keeps unpacking inside the rerun's folder, but the script itself can do anything, and so can a step's pickled result. A signature shows only that some researcher ran it.
-So evidence, and others' jobs, run under bubblewrap, and without it the rerun is refused. One's own job runs unconfined, as it did the first time.
+So others' jobs and evidence run under bubblewrap, and without it the rerun is refused. One's own run unconfined, as they did the first time.
 
 The whole file system stays readable, since environments and large data lie anywhere, and there is no network to send them to. A read-only mount does not close Unix sockets,
 so `/run` and each socket in `/proc/net/unix` are covered. That misses a socket outside `/run` that is made later or in another network namespace, and those of other running scripts.

@@ -20,7 +20,7 @@ no entry, since the replies in the log settle it. A `session.run` is therefore o
 A call that acts outside the job first waits for the job's confirmation. Its request id, or its messages' numbers, follow from its place, so a repeat does nothing.
 
 Silence is counted in beats of a second. With a deadline, the leap of the clock after an outage would interrupt every script, and give up its booking.
-An incarnation that was only silent goes on, unless another has begun. Commands that a dead script had submitted still run: releasing their window would lose shots that were paid for.
+An incarnation that was only silent goes on, unless another has begun. Releasing a window would cut off a command that was paid for, so a session sends only about 2 s of commands ahead, and frees the device between rounds.
 
 ## Who talks to the cluster
 
@@ -69,3 +69,19 @@ Two hundred scripts that waited until all had started, and then ran five command
 
 A script with a pool, steps, polls and 150 sessions was killed at random moments, and went through 142 incarnations and a 70 s outage. Each of its 600 commands ran once.
 Its log, its last run and a rerun had the same 600 lines.
+
+## Second reading
+
+| Tried | Found |
+|---|---|
+| Pauses, stops and kills with a command on the device | [Lost outcomes and a second run](bugs/a-scripts-command-ran-twice.md), now fixed |
+| A step's arguments that are not plain data | [A stale result](bugs/a-step-gave-the-result-of-other-arguments.md), now fixed. `rerun --program` computes every step again. |
+| A dead script's long batch; a rejected question | The first kept its device, and the second waited for ever. Both are fixed. |
+| Two resumes at once, after a crash inside 1,500 commands, with sessions in steps and polls of `done()` | Each of 1,536 commands ran once, and the log equals a rerun. |
+| Threads that share a queue | The resume stops at the first swapped item, and pays nothing. Only a continuation gets on, and that runs commands again. |
+| A BOM, CRLF, odd names, output that is not UTF-8, a binary outside the checkout | All work. Names and arguments that are not UTF-8 are refused at once. |
+
+The crash test had come to accept `outcome_unknown` after a pause, which hid the first row; it no longer does. A real Python 3.11 is a stricter test of endings than an imitation of it.
+
+Two tricks stay. Watching `SystemExit.code` is the only way to see `raise SystemExit(1)` from an exit handler, and if it ever stops working the ending is unknown, not a success.
+Aer and the transpiler want different answers from one property, so anything plainer would need scripts to change.

@@ -62,7 +62,7 @@ func (b *Book) AddCrossing(c Crossing) {
 	if c.Epoch <= b.settled {
 		return
 	}
-	o := output{epoch: c.Epoch, mark: gate.Mark(pack(&c.Input)), weight: weightOf(&c.Input), crossing: &c}
+	o := output{epoch: c.Epoch, mark: markOf(&c.Input), weight: weightOf(&c.Input), crossing: &c}
 	if c.Shelved != nil {
 		c.Body = nil
 	} else if c.Unkept {
@@ -70,6 +70,15 @@ func (b *Book) AddCrossing(c Crossing) {
 	}
 	b.crossingBytes += len(c.Body)
 	b.add(gate.StreamID{Cell: model.CellID(c.Source), Channel: uint32(c.Cell.Lane())}, c.Seq, o)
+}
+
+// markOf packs a crossing of the usual size on the stack.
+func markOf(in *model.Input) uint64 {
+	var room [1 << 10]byte
+	if in.Size() > len(room) {
+		return gate.Mark(pack(in))
+	}
+	return gate.Mark(in.Append(room[:0]))
 }
 
 // AddReply takes a reply.

@@ -52,7 +52,7 @@ type user struct {
 }
 
 func newUser(t *testing.T) user {
-	return user{T: t, dir: t.TempDir(), env: []string{"REPRISE_CONFIG=", "TZ=Asia/Kolkata"}}
+	return user{T: t, dir: t.TempDir(), env: []string{"REPRISE_CONFIG=", "TZ=Asia/Kolkata", "XDG_CONFIG_HOME=" + reprise + "-config"}}
 }
 
 // newOperator starts a cluster in the default folder.

@@ -63,6 +63,16 @@ func (a *Archive) owner(ctx context.Context) (*journalpb.ArchiveOwner, error) {
 	return owner, model.Later("the archive's object "+ownerKey+" has format", uint64(owner.Format), ownerFormat)
 }
 
+// RootName returns the lineage by which an earlier release's folders know the root. It is empty unless a restore began the archive.
+func (a *Archive) RootName(ctx context.Context) (string, error) {
+	owner, err := a.owner(ctx)
+	// A damaged name must not stop a recovery. One of a later format is a later lineage's.
+	if errors.Is(err, errDamaged) || err == nil && owner.GetFormat() != rootFormat {
+		return "", nil
+	}
+	return owner.GetName().GetLineage(), err
+}
+
 // isAnothers reports whether an archive bears another cluster's id. All lineages of a cluster share one.
 func isAnothers(owner *journalpb.ArchiveOwner, name *journalpb.ClusterName) bool {
 	id := owner.GetName().GetId()

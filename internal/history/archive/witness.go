@@ -23,14 +23,16 @@ func Testify(ctx context.Context, location string, cluster Cluster, lanes int) (
 		return said
 	}
 	defer a.Close()
-	if standing, err := a.Belongs(ctx, cluster); err != nil || !standing.Named {
+	var reading sync.WaitGroup
+	if standing, err := a.Belongs(ctx, cluster); err == nil && standing.Named {
+		said.Committed = make([]uint64, lanes)
+		for lane := range lanes {
+			reading.Go(func() { said.Committed[lane] = a.committed(ctx, model.LaneID(lane)) })
+		}
+	} else if owner, err := a.owner(ctx); err != nil || owner.GetName().GetId() != cluster.Name().GetId() {
 		return said
 	}
-	said.Committed = make([]uint64, lanes)
-	var reading sync.WaitGroup
-	for lane := range lanes {
-		reading.Go(func() { said.Committed[lane] = a.committed(ctx, model.LaneID(lane)) })
-	}
+	// The root may not write to an archive that a later lineage has named, but must learn from it that it has ended.
 	ids, _ := a.lineageIDs(ctx)
 	for _, id := range ids {
 		origin, _ := a.originOf(ctx, id)

@@ -143,8 +143,9 @@ func (w *world) newName() *journalpb.ClusterName {
 
 func (s *site) open() *archive.Archive { return got(archive.Open(s.store.Location())) }
 
-func (w *world) foundSite() {
-	name := w.newName()
+func (w *world) foundSite() { w.foundAs(w.newName()) }
+
+func (w *world) foundAs(name *journalpb.ClusterName) {
 	w.note("foundings", "lineage", name.Lineage)
 	w.site = w.newSite()
 	must(w.site.open().Found(w.ctx, name))
@@ -153,7 +154,7 @@ func (w *world) foundSite() {
 		must(record.Found(name.Lineage))
 		record.NoteArchive()
 	}
-	w.begin(name.Lineage)
+	w.begin(archive.LineageOf(name))
 }
 
 // begin notes that the site's folders are now of a new lineage.

@@ -53,6 +53,9 @@ func (s survey) choose() (lineage string, known bool, _ error) {
 			return held[at], true, nil
 		}
 		if held = slices.DeleteFunc(held, func(lineage string) bool { return inArchive(lineage) != chosen[0] }); len(held) == 0 {
+			if inArchive(chosen[0]) != chosen[0] {
+				return chosen[0], true, fmt.Errorf("--lineage %q is that of no folder, and is neither %s nor 16 hexadecimal digits", chosen[0], archive.Root)
+			}
 			return chosen[0], true, nil
 		}
 	}
@@ -121,6 +124,19 @@ func (r *Recovery) onlyArchived(ctx context.Context) (string, error) {
 		return "", err
 	}
 	return at.Lineage, kept.Close()
+}
+
+// inFolders undoes inArchive. An earlier release's cluster and its drill both have the root of their archives, but differ in their folders.
+func (r *Recovery) inFolders(ctx context.Context, lineage string) (string, error) {
+	if lineage != archive.Root {
+		return lineage, nil
+	}
+	kept, err := archive.Open(r.Archive)
+	if err != nil {
+		return "", err
+	}
+	defer kept.Close()
+	return kept.RootName(ctx)
 }
 
 // checkNoRival has the operator choose if the archive holds a history that the logs' lineage never knew, as when they missed a recovery.

@@ -81,8 +81,12 @@ func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryP
 	if err != nil {
 		return nil, err
 	}
+	ended, err := r.inFolders(ctx, s.lineage)
+	if err != nil {
+		return nil, err
+	}
 	plan.Lineage, plan.Parent, plan.Parties = archive.NewLineage(r.Rand), s.lineage, s.those(undecided)
-	plan.Origin.Ended = identity.Ending(plan.Origin.Ended, s.lineage)
+	plan.Origin.Ended = identity.Ending(plan.Origin.Ended, ended)
 	for _, a := range s.answers {
 		plan.Term = max(plan.Term, a.Term+1)
 	}

@@ -42,7 +42,7 @@ The command and the nodes have the same files and messages in both. The first mu
 
 To bind the right to the machine that ran `init` breaks the first run, and so does an expiry, since both runs may take equally long. Nodes have no other place that they can be sure to write.
 
-**The proof does not cover two cases.** An agent's folder is not asked, since a provider must not be able to block a founding. And the client libraries never write `client.json`, so a copy that only they have used keeps its right.
+**The proof does not cover three cases.** An agent's folder is not asked, since a provider must not be able to block a founding. An account without a writable home keeps no receipt. And the client libraries never write `client.json`, so a copy that only they have used keeps its right.
 
 ## Folders from before a recovery
 
@@ -50,7 +50,7 @@ In one run, a cluster stops, and starts again while its archive is down. In the 
 Nothing that the recovery wrote reaches a running node, so disks, clocks and messages are the same. The first must serve, since an outage of the archive must not stop a restart. So the second confirms inputs in a replaced lineage.
 
 A recovery cannot mark a copy that is offline. To wait for every worker would let a dead one stop a restart, and their folders may be copies too. A lease from the archive runs out in the first run as well.
-The proof ends when the archive, a worker or a journal node that knows of the recovery is reached, and [so does the service](bugs/replaced-folders-went-on-serving.md). The word of an agent or a client is not taken, since neither may be able to stop a cluster.
+The proof ends when the archive, a worker or a journal node that knows of the recovery is reached, and [so does the service](bugs/replaced-folders-went-on-serving.md), though the archive is asked only every 5 s. The word of an agent, a runner or a client is not taken, since none may be able to stop a cluster.
 
 ## A machine that never returns
 

@@ -56,3 +56,21 @@ Its four tests had used a mode without a plan, which no node ran. They now write
 
 The tests of eras, clock numbers and gaps went with those mechanisms. That no stray is heard, and that no client crosses lineages, is still tested, in both orders. One refusal had lost its test: that of a new archive after an earlier release's restore. It has one again.
 The generator demanded that a worker follow any lineage that was put back. It now demands that a worker of the heir does not, and that it warns every journal node.
+
+## Second reading of ended lineages, kept logs and receipts
+
+[Three things broke](bugs/the-root-lineage-was-mistaken.md), all in the root lineage. Two ways to stop a sound cluster remain, both found by reading. Each is reported by `reprise cluster` and ended by `--accept-loss`:
+
+- A journal node or worker of a recovery that was abandoned, or rehearsed on copies, meets the parent.
+- Clusters of the first two releases have no id, and their drills have no name. So one of them takes the end of `root` from another's archive, or from a worker that has kept another's folder.
+
+**Logs.** Logs of each of the three releases, run with a `keep_local` of 1 ms, were recovered without their archive at the first start of this one. So were logs that a restore had just written. None was refused, and no entry was given up.
+A log lets go only of entries before each shard's lasting checkpoint, and a restore begins a log there, so `lacksCheckpoint` demands no more than both leave.
+
+**Receipts.** A founding works with no home, and with one that cannot be written. `reprise up`, the benchmark and the audit leave no receipt. The end-to-end tests left theirs in the user's folder, and now use their own.
+
+**Changed tests.** `TestOnlyARecoveryEndsALineage` is now given the ended lineages that it used to derive, so it could not see a plan that names the wrong one. The generator and the new test of a drill check the plan.
+`TestRestartReadsOnlyTheOpenSegment` still demands an exact count, and `foundAndDie` matches more narrowly. The generator lets a worker stay out only if every member knows of the end, and now also rejects an end that no recovery made.
+
+**One failure is not traced.** `TestNewJobsHaveAHistoryAfterARecoveryThatLeftNoIndexAndNoArchive` once failed on unfinished code with "its catalog lacks the jobs", and its output was not kept.
+A submission gets that error if its client has no reading of the cluster's time from the last five minutes. The test's client has one. A new client whose first answer comes before the node's first epoch has none, so its first submission can still be refused, until the archive is back.

@@ -57,3 +57,38 @@ and [disks from before several changes](stale-disks.md#members-that-the-disks-mi
   By the rule, a newcomer whose promotion is in the best log is waited for too, though that may be uncommitted.
 - **One forgetful witness is safe,** since an end lies with two and all must answer. It uses up the specification's one stale witness, so a wiped one beside a rolled-back one is no longer refused. The simulator again demands a start without an operator there.
 - **The change to the count of moves stands.** The test's bound is as it was, and only moves by choice wait longer, not the election after a crash.
+
+## The rules of a start
+
+A replica cannot tell that its disk is old. So after every start it ignores elections until enough peers have reported their logs. It then votes only in later terms, and only for a log
+as good as the best reported, and it campaigns once its own is that good. It asks all over again whenever it learns of a restart, a loss, an absence or new members. While a replica is being
+promoted or removed, the table applies to both the old voters and the new.
+
+| Situation | Needed |
+|---|---|
+| 1 replica | A worker running. In lane 0, also a wait of 1.5 s, in which the nodes of a cluster that has grown can dial it. |
+| 3 replicas; or 5, of which two or more restart | All running |
+| One of 5 restarts, or a new node joins | All voters running; or a current majority with the leader, and a wait of 2.5 s. That relies on monotonic clocks that keep running while a process is paused. |
+| The missing replicas are absent or lost | All the others running |
+
+A lane refuses to start if a majority is known to be stale: damaged, or empty while a peer holds committed entries. A new lane's replicas first sync a mark, which a wiped disk lacks. One
+that is added later waits 300 ms for that, and then begins with any majority whose processes are older than the lane.
+
+**Witnesses** guard against disks that are all old or all empty. Every journal node, and the five lowest-numbered workers, keeps how far each lane has got and who its members are. When half or more
+of a lane's replicas start together, they ask the witnesses. They adopt a later membership, and refuse to start if a witness saw a commit that they lack. All but one of the other journal nodes in their
+topology or `reprise.toml` must answer, unless drained or lost. So must a worker, if one of those does not or the lane has under 3 replicas. They wait 2 s for more, unless all those and two workers have answered.
+
+From semantics 2, a replica that is silent for 1 s is **absent**, once two or three witnesses outside the lane have recorded it. The others can then restart without it, while those witnesses are up and at most one is
+stale. It takes part again once all the others, or two witnesses, have recorded its return. One that dies as the others restart must be declared **lost** by an operator. That counts its disk among the minority,
+until a replica restarts or hears from it.
+
+| Damage | Result |
+|---|---|
+| The last batch is torn | The log is cut there. |
+| Earlier records of the newest segment, or a snapshot | The log is cut, or the lane starts empty, and it is stale until it has caught up. A sole replica needs `--accept-loss`. |
+| An older entry | It is fetched from a peer into a patch file. If no peer has it and it is not committed, the replica is stale after 1 s. |
+| A sector of the newest segment or a snapshot fails three reads | It counts as damaged. Any other error in reading them stops the start. |
+| The best log after a start is on a disk that takes no writes | After 1 s, the others copy its last entries. Those replace a conflicting tail only if that log ends in a later term. If it cannot be read either, it is stale. |
+| A write or sync fails | Nothing is confirmed, and it is tried in a new segment every 100 ms. |
+
+A leader proposes no entry that its ledger would refuse. It gives up its term, and reports why.

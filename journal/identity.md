@@ -57,3 +57,18 @@ whose version leaps at an accepted loss. They only ever refuse, so a missing or 
 
 - An old image serves until something newer reaches it, if it has no archive. [That cannot be closed.](bugs/an-old-founder-forked-its-cluster.md) Nor can it check word that was signed with a later key than it has.
 - A recovery with no log left cannot tell the archives of two clusters of earlier releases apart.
+
+## Where identity is kept and checked
+
+What earlier releases stored is the lineage `root`, and its `id` may be empty. Two of its folders differ if they record different restores or last recoveries.
+
+| Where | Holds | Rule |
+|---|---|---|
+| A data folder's `identity`, `origin`, and empty file `lineage-ID` | Name, shape and origin | A journal of another `id` or shape stops its node. A worker or agent drops what it has. An empty folder learns its lineage from the first journal node that it meets, or from a plan. Once it has entries, only a plan changes that. |
+| The first message on a link, for port 0; repeated when it changes | The same | Nodes that differ do not talk. A node stops if most journal nodes have another `id` or shape. A node without entries starts afresh in another lineage once it has met most of that lineage's lane 0, and more of its journal nodes than of its own, unless it knows that lineage to have ended. A node with entries refuses clients while most journal nodes hold other lineages. |
+| `Reprise-Lineage` between journal nodes, and `Reprise-Recovery` from clients | The lineage | A request of another lineage is refused. |
+| The archive's `cluster` | The name | It is checked before each upload, release and recovery. |
+| `founding`, in the first `client.json` | The key from which the `id` is derived, and the names issued; once spent, a lineage and each founder's folder | An empty replica begins a founding lane only by its holder's word, given to that process. The right is deleted once every lane has an epoch, or a founder or a worker has another lineage. |
+| A founder's file `founding` | A random word for its data folder, and the names that the first topology claims | A right that is spent is good for no other folder. |
+| The archive's notices | `Growth`, removed nodes, revoked keys, and revoked tokens | A journal node reads them before it serves, for 2 s at most, and twice a second while it hears of no epoch. They only ever refuse. |
+| `Growth`, in `identity` and `client.json` | How many journal nodes there have ever been, signed for one lineage | It counts only from a node that is not removed, or beside a valid token. A node that is shown more than it knows asks its control lane. If that knows no more either, the node stops for good. |

@@ -58,3 +58,11 @@ A lane has one trial at a time.
 ## What remains
 
 If both workers of a shard are starved alike, but keep up with lighter shards, that is a job too busy for them. Moving load by cores deals with it, and `reprise cluster` names the shard meanwhile.
+
+## What a lane does about slow workers
+
+| If | Then |
+|---|---|
+| A copy falls 2.5 s behind another that keeps up, or its worker hears its leader a second late | The worker counts as slow. Its copies that lag are replaced if a worker is free, and it gets no new ones for 30 s, and four times as long each time, up to 32 minutes or its restart. One that still hears late loses all its copies at once. Workers that catch up together, as after an outage, are not judged. |
+| A shard is behind on every copy | `reprise cluster` names it. Unless its workers keep up with other shards and its copies are about equally busy, one more copy is tried elsewhere. If that passes the last one, the last one's worker is slow. Otherwise the job is busy and stays, and the next trial waits 30 s, and four times as long each time. |
+| A lane finds a worker slow, or does not hear one that reaches the control lane | That seat no longer counts, and another worker joins the lane. |

@@ -38,3 +38,27 @@ and installed by renames that the next start finishes. The plan itself is only i
 
 A worker or an agent that has run on holds the fruits of entries that may be gone. Its introduction names the last recovery that it knew of at
 its first link, so a journal node refuses the link before reading anything else, and the node starts afresh.
+
+## The rules of a plan
+
+The plan takes each lane's best log, and cuts it before anything that rests on a lost entry, until nothing moves:
+
+| Entry | Rests on |
+|---|---|
+| A marker | Its seal, with the same time |
+| Hashes, and a seal's `settled` | Every lane's digests, and stamps that balance the crossings in them |
+| A stamp | The inputs that caused it. For the last epoch of the sender's lane, the sender is run again from its checkpoint. Without that checkpoint the stamp is lost, unless a majority of that lane holds all that is known to be committed. |
+
+If that gives up any of the parent's archived history, the logs are made anew from the archive, as in a restore. Otherwise each lane's last kept entry is followed by one with the lane's voters.
+The plan's entries have a term above any on the nodes' disks, and a replica votes, without a census, for any log that has them. A node installs its log and the lineage together, or neither.
+
+A replica whose census must trust a disk waits while its lineage's archive has a later entry than the best log.
+An archive that is silent for 5 s is not waited for. A node that finds another run's segment in its own archive refuses every call that needs a majority, until it restarts.
+
+A lineage merges the last notice of refusals of each other lineage, once, and records that in `Topology.heeded`. Of two revocations of one node, the later end holds.
+A journal node that a notice has removed is listed in `Topology.unwanted`, until the journal nodes have removed it by the ordinary steps, and `resume` refuses it. The plan revokes its keys if it takes no part and each lane has a majority without it.
+Otherwise, if no node can take its replicas, they are revoked once it may stop and the wanted replicas are a majority of each of its lanes.
+At each start, a journal node revokes again the tokens that it or the archive knows to be revoked, also if the archive answers late, and refuses them meanwhile.
+
+A replica feeds workers, and its grid sends schedules, markers and jobs' updates, only within 10 s of having had a leader, since a recovery may have left it behind.
+One that was frozen for that long waits 3 s, unless it leads and has committed a new entry.

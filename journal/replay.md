@@ -273,3 +273,11 @@ Cells take two thirds of the CPU, and nearly half of that is the workload's own 
 | A thread leaves its share for one that others wait for ([patch](experiments/replay-yield-to-urgent.patch)) | Services waited half as long, but the whole took 5.0 to 6.4 s against 4.2 to 5.6, and was slower in all six pairs. With a delay between processes, no change |
 | 32 epochs at once in place of 8; 64 shares in place of 128 | No difference that we can see |
 | Huge pages for the heap, on a host that gives them only when asked | 5 to 17% less user time, and up to twice the system time. It is the host's setting, and is left to it |
+
+## A replay in outline
+
+Replay of one job reads only that job's inputs, and skips its idle epochs. Replay of the whole grid derives every decision and crossing
+again. It cuts its span at checkpoints into up to eight stretches that run side by side, and counts one only if it began in exactly
+the state in which the one before ended. Otherwise it goes back, and runs to the end in one pass.
+A lane names the cells that had decisions in each epoch, so only those wait for the grid; if the names are wrong, the stretch begins again and all wait.
+Several machines are dealt first to stretches and then to shards. Each reads its own lanes, and sends crossings straight to the others.

@@ -58,3 +58,15 @@ On a local cluster, with the machine's 32 cores at a load of about 45, a job of 
 Of 180 reruns with other pauses, under device failures, 26 stopped at a command "for" one device whose recorded one ran on another. The program kept a window until it lost it, and then booked
 the device that its current step named, so timing chose the device. In the case that was traced, the job lost a window during a pause, and the rerun, without that pause, still had it. Such a stop is right.
 The same 60 jobs, unchanged, all gave their results with every command matched. With each step held to its own device, all 180 retimed reruns gave the recorded result.
+
+## When inputs come early
+
+A process is *on time* if it has had no outcome early, and the job had its timer too. If one that is ahead times out on something that is held back, the rerun is `stopped`.
+
+| What | Comes early if |
+|---|---|
+| A message | The program has called `listen` as often as the job had, and no listener is on time. Or nothing is on time, and a listener is about to time out. |
+| The order to finish | All messages have come, and it would cut no command short. While a process is on time, only when another is about to time out on it. |
+
+If a part ends in the epoch and the state in which the job's did, the others go on until the record tells them; otherwise they are told at once. An order to terminate that only passes on the job's own end
+is given only once the rerun has ended too. A finishing job drains where the record does, if its parts have sent each other what the job's did, and were idle in the same epochs.

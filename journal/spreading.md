@@ -89,3 +89,16 @@ At `--scale 4 --duration 6`, one unchecked run each with priority on a busy mach
 
 We chose a lane for every ten cores, since too few lanes cannot be mended for running jobs, and cost seconds. **A light load on a large machine pays four cores for that**, and waits no longer.
 [One feed for each worker](one-feed.md) has since made that a lane for every 24 cores.
+
+## The rules in force
+
+Each lane's leader places three copies of its 16 shards on three workers. It takes more, up to 48, when one uses half of its cores or a quarter of its memory. If all are that full, it moves a copy once they have been uneven for 5 s.
+Placement changes no result, so it is not journaled. A cluster has up to 1,023 data lanes.
+
+A cell keeps its lane for life, so the control lane's leader evens out the load around it. It measures each lane's bytes, cores and number of cells.
+
+| If | Then |
+|---|---|
+| A lane is a tenth of a full one ahead of the lightest | New jobs pass it over, by a journaled [input](../docs/specification.md#steering). |
+| A lane's workers have been much busier than others for 10 s | It is lent some of those, and its shards spread to them. |
+| A node has led over 10 MB/s for 10 s, and a follower could take a quarter of that | The journaled topology gives one lane's lead to that follower. |

@@ -9,7 +9,7 @@ But the recovery replaced the marker in entry 5. The replicas that had the whole
 
 **A first fix.** A lineage did not inherit a segment that ends with a lane's last kept entry, unless the best log began there.
 
-**What that left.** A second reader built logs that end at and around a segment's end. A lane cannot end at the start of its best log: that was already refused. But three neighbours of the case failed.
+**What that left.** Further tests used logs that end at and around a segment's end. A lane cannot end at the start of its best log: that was already refused. But three neighbours of the case failed.
 
 | Logs | What happened |
 |---|---|

@@ -62,15 +62,15 @@ The jobs take 1.26 and 1.34 s, beside 1.19 and 1.22 with `movable=True`, and 1.2
 
 ## Speed
 
-`BenchmarkLongQueue` keeps 100,000 requests waiting in 91 lines for 90 devices. Each epoch ends 12 turns, takes 12 requests and grants 12. One run, on a machine with a load of 70 on 32 cores:
+`BenchmarkLongQueue` keeps 100,000 requests waiting in 91 lines for 90 devices. Each epoch ends 12 turns, takes 12 requests and grants 12. One run of 3,000 epochs, on two cores of a busy machine:
 
-| Researchers, drawn with a skew | Median epoch | p99 |
-|---|---|---|
-| 1 | 0.91 ms | 2.0 ms |
-| 2,000 | 1.07 ms | 2.1 ms |
-| 100,000 | 0.78 ms | 2.4 ms |
+| Researchers, drawn with a skew | Median epoch | p99 | The same when every request logged its place |
+|---|---|---|---|
+| 1 | 0.50 ms | 1.4 ms | 0.90 and 2.2 ms |
+| 2,000 | 1.00 ms | 4.7 ms | 1.44 and 5.1 ms |
+| 100,000 | 0.34 ms | 3.6 ms | 1.04 and 4.0 ms |
 
-A second run on two cores, with express requests, had medians of 0.88, 1.52 and 0.98 ms, and p99s of 1.8, 13.1 and 4.1 ms. We did not trace that tail.
+So the p99 misses the aim of 2 ms, and has been as high as 13. We did not trace that tail.
 Counting what is ahead of a new request was 37 of its 42 µs, so only a part's first 16 waiting requests log that, and none in a line of over 4,096. `status` counts it for any.
 
 ## Second reading

@@ -16,6 +16,7 @@ from, and *early trials* are the measurements behind it.
 | [wrong-copies](wrong-copies.md) | Catching a corrupt copy that dies before it is compared, and what waits for the twin |
 | [three-copies](three-copies.md) | Three copies of each part, ties between two, and how the simulator flips bits |
 | [gate](gate.md) | One gate at the lane's leader for every output, and what one worker can still cause |
+| [lane-parts](lane-parts.md) | The lane as packages with one duty each, and the circles of imports |
 | [agreed-checkpoints](agreed-checkpoints.md) | What a checkpoint's digest covers, and who checks it |
 | [one-protocol](one-protocol.md) | Why an upgrade takes a full stop |
 | [judging-progress](judging-progress.md) | Telling a slow worker from a busy job |
@@ -34,12 +35,14 @@ from, and *early trials* are the measurements behind it.
 | [lineages](lineages.md) | Histories that are compared only for equality |
 | [leadership](leadership.md) | Elections without ticks, and replacing a slow leader |
 | [slow-leaders](slow-leaders.md) | Judging a leader against its peers, and a shorter failover |
+| [fast-failover](fast-failover.md) | A new leader within 60 ms, with half of Raft's frames |
 | [reach](reach.md) | Leaders that their peers reach, and workers or agents do not |
 | [clocks](clocks.md) | Keeping logical time going through clocks that jump or step back |
 | [credentials](credentials.md) | Replacing certificates, the authority and the signing key under load |
 | [mesh](mesh.md) | Connections between nodes: batching, backpressure and dead peers |
 | [late-retries](late-retries.md) | Recognising a retry at any age, with bounded memory |
-| [replies](replies.md) | Why pushed replies went missing, how each hop repeats them, and who tells of a loss |
+| [replies](replies.md) | Why replies are a cursor, where their tail is kept, and who fills a gap |
+| [pipes](pipes.md) | Streaming a busy client's calls through one request |
 | [who-is-heard](who-is-heard.md) | Whose replies a client gets, and how the gateway finds that in the journal |
 | [versions-of-changes](versions-of-changes.md) | Why a change names the version that it replaces |
 | [client-messages](client-messages.md) | A reply in the same call, sending ahead, and why plain HTTP is no faster |
@@ -54,6 +57,7 @@ from, and *early trials* are the measurements behind it.
 |---|---|
 | [own-vm](own-vm.md) | A Starlark VM of our own, against starlark-go and WebAssembly |
 | [changing-rules](changing-rules.md) | Holding every build to what a release decided, and what a running job keeps when the rules change |
+| [earlier-semantics](earlier-semantics.md) | How the rules of semantics 1 to 3 differ |
 | [researchers-language](researchers-language.md) | F-strings and `**` with a borrowed parser; matrices with the same bits everywhere |
 | [portable-maths](portable-maths.md) | Floats with the same bits on every processor |
 | [memory-limits](memory-limits.md) | Counting a cell's memory so that a restore changes nothing |
@@ -66,6 +70,8 @@ from, and *early trials* are the measurements behind it.
 | [grid-room](grid-room.md) | The grid's account of bytes for each owner |
 | [short-starts](short-starts.md) | Sending a program to each shard once, while a job still replays alone |
 | [lending](lending.md) | A calendar that never sees faults, and lending the time that they void |
+| [fair-queue](fair-queue.md) | Sharing devices by recent use, without letting the queue see a fault |
+| [measuring-fairness](measuring-fairness.md) | Ninety days with a hog and busy projects, under bookings and under the queue |
 | [freed-time](freed-time.md) | Windows that survive faults, sharing the time that faults free, and a calendar of a million windows |
 | [movable-windows](movable-windows.md) | Closing the gaps in a device's queue without letting the calendar see faults |
 | [spread-results](spread-results.md) | Sending a result straight to its part, and how many parts a job should have |
@@ -107,6 +113,10 @@ from, and *early trials* are the measurements behind it.
 |---|---|
 | [cli](cli.md) | JSON for scripts, and what the demo can prove |
 | [python-sessions](python-sessions.md) | A session as an ordinary job |
+| [scripts](scripts.md) | A Python script as one job: its record, how a request is known again, and making Qiskit repeat |
+| [reading-scripts](reading-scripts.md) | `interrupted`, diff and why for scripts, and the sandbox of a rerun |
+| [runners](runners.md) | Placing submitted scripts, and a token for each job |
+| [the-queue-for-its-users](the-queue-for-its-users.md) | What sessions ask of the queue, how a wait is explained, and how other shares are tried |
 | [sessions-keep-their-device](sessions-keep-their-device.md) | When a session is bound, and how settings reach a result |
 | [circuits-carry-no-names](circuits-carry-no-names.md) | Why exports are numbered, and text may not declare `pi` |
 | [session-door](session-door.md) | How a session admits batches |
@@ -128,8 +138,12 @@ from, and *early trials* are the measurements behind it.
 | [wake-ups](wake-ups.md) | Why wake-ups, not work, set the cost of a commit |
 | [commit-path](commit-path.md) | Fewer packets, hops and slow syncs on the way of an input |
 | [running-ahead](running-ahead.md) | Running one copy before the commit, and why crossings to other lanes still wait |
+| [one-feed](one-feed.md) | One feed for each worker, lane and beat, and what limits the route |
+| [fence](fence.md) | All copies run ahead of the commit, and a candidate takes their tail back |
 | [leaderless](leaderless.md) | Running ahead everywhere, and workers that order their own inputs, measured in a prototype |
 | [message-cost](message-cost.md) | What a message costs on a worker |
+| [prefetching](prefetching.md) | Prefetch hints and shared scratch space, and why replay is no faster |
+| [monitor-thread](monitor-thread.md) | Why Go's monitor thread is slowed in journal nodes |
 | [interpreter-and-overlap](interpreter-and-overlap.md) | A faster inner loop, overlapping the mixes of several cells, and new prices of fuel |
 | [worker-cores](worker-cores.md) | The twin's batches, the collector's goal, and why overload spread |
 | [dicts-and-strings](dicts-and-strings.md) | Catching up with CPython on ordinary code |

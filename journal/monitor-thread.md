@@ -46,6 +46,14 @@ Workers seldom block, so they are left as they were.
 In the same nodes, decoding frames takes 5% of the processor time and 16% of the allocations, and measuring and encoding them about 3%. Indexes take 2%. Generated codecs might save half of
 the first two, for thousands of generated lines, and would still allocate each message. Letting messages point into their frame would allocate as many bytes, since each replica keeps its entries. Neither was built.
 
-## Still open
+## At the full load
 
-With the whole of `corvane` on 32 idle cores, the cluster still switches 81,000 to 86,000 times a second. The route changed at the same time, and that load was not run without the slack.
+`corvane` with five replicas for 10 s, on 32 otherwise idle cores, at f390ca73 and with the change reverted, in turn. The host took processor time from half of the runs. In the others, the slack saved about 0.3 cores and some milliseconds,
+so it stays. That rests on one quiet run with the slack and two without.
+
+| | With the slack | Without |
+|---|---|---|
+| Waiting for the host, s | 93, 9, 36 | 9, 82, 13 |
+| Route p99, ms | 97, 20, 61 | 25, 80, 28 |
+| Cores in journal nodes | 5.7, 5.6, 5.6 | 5.9, 5.3, 5.8 |
+| Context switches a second | 52,000, 81,000, 60,000 | 87,000, 48,000, 75,000 |

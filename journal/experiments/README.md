@@ -9,6 +9,7 @@ check out the commit beside one, and then `git apply` it.
 | [leaderless/](leaderless) | Crossings that never wait, and workers that order their own inputs, on real processes | The present code | [leaderless](../leaderless.md) |
 | [inlane.patch](inlane.patch) | Three copies with one feed and one report a beat, as a program of its own. It won, and the product follows it. Run it with `go run ./journal/experiments/inlane -dir DIR`. | `09fbddb7` | [one-feed](../one-feed.md) |
 | [punctual-rounds.patch](punctual-rounds.patch) | Kernel timers for short waits, and one account for each round of shards | `4a350484` | [one-feed](../one-feed.md#what-lost) |
+| [whole-heap-in-huge-pages.patch](whole-heap-in-huge-pages.patch) | Huge pages for the whole heap of a worker or a replay | The commit that added it | [prefetching](../prefetching.md) |
 | [lockstep/](lockstep) | Calvin's lockstep against arrival stamps, in virtual time. Run it with `go run ./journal/experiments/lockstep shared`. | The present code | [stamps-or-lockstep](../stamps-or-lockstep.md) |
 | [one-copy/one-copy.patch](one-copy/one-copy.patch) | One copy of each shard, restored from a checkpoint | `99703f2` | [two-copies](../two-copies.md) |
 | [one-copy/kill-worker](one-copy/kill-worker) | Times either design while a worker is killed | Either binary | [two-copies](../two-copies.md) |

@@ -35,7 +35,7 @@ func runRunner(ctx context.Context, o Options, credentials *pki.Credentials, mem
 	next := o.ID.Number()
 	r, err := runner.New(ctx, runner.Config{
 		Settings: o.runnerSettings(), Node: uint32(o.ID), Folder: folder, Log: o.Log,
-		Secrets: []string{filepath.Dir(o.Cluster.Path()), o.Cluster.Resolve(o.Cluster.Credentials), o.DataDir},
+		Secrets: o.secretFolders(),
 		Poll: func(ctx context.Context, poll *journalpb.RunnerPoll) (*journalpb.Placements, error) {
 			all := endpointsOf(members)
 			at := connect.NewClient[journalpb.RunnerPoll, journalpb.Placements](web, all[next%len(all)]+gateway.RunnerPath)
@@ -66,6 +66,12 @@ func runRunner(ctx context.Context, o Options, credentials *pki.Credentials, mem
 		status.Scripts, status.Offers, status.DiskFreeBytes = uint32(r.Running()), r.Offers(), freeBytes(fs)
 		return nil
 	}}, fs)
+}
+
+// secretFolders lists all that hold the cluster's keys or its jobs.
+func (o *Options) secretFolders() []string {
+	c := o.Cluster
+	return []string{filepath.Dir(c.Path()), c.Resolve(c.Credentials), c.Resolve(c.Data), c.ArchiveLocation(), o.DataDir}
 }
 
 func (o *Options) runnerSettings() runner.Settings {

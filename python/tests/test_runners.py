@@ -1,8 +1,10 @@
 """Scripts that are submitted to runners."""
 
+import json
 import os
 import shutil
 import sys
+import venv
 from contextlib import suppress
 
 import psutil
@@ -20,6 +22,22 @@ if os.fork() == 0:
         time.sleep(600)
     os._exit(0)
 time.sleep(600)
+"""
+
+WRITING = """
+import time
+for name in ("here", "/tmp/there", "/dev/shm/too"):
+    with open(name, "wb") as file:
+        file.writelines(bytes(1 << 20) for _ in range(50))
+time.sleep(5)
+"""
+
+ASKING = """
+import os, socket, time
+host = socket.socket(socket.AF_UNIX)
+host.connect(os.environ["REPRISE_SCRIPT_SOCKET"])
+host.sendall((200 << 20).to_bytes(4))
+time.sleep(5)
 """
 
 COUNTING = """
@@ -52,7 +70,7 @@ def submit(grid, runner, tmp_path, monkeypatch):
 
     def submit(source, *args, client=grid.operator, **options):
         (tmp_path / "trial.py").write_text(source)
-        return client.submit_script(tmp_path / "trial.py", args, **options)
+        return client.submit_script(tmp_path / "trial.py", args, **{"await_runner": True} | options)
 
     return submit
 
@@ -125,6 +143,9 @@ for method, request in [
     ("source", "options", "error"),
     [
         ("import os, time\nos.fork()\nheld = b'x' * (80 << 20)\ntime.sleep(600)", {"memory": 150}, "memory limit"),
+        (WRITING, {"memory": 150}, "memory limit"),
+        (ASKING, {"memory": 150}, "memory limit"),
+        ("import os\nos.posix_fallocate(os.open('x', os.O_CREAT | 1), 0, 200 << 20)", {"memory": 150}, "No space"),
         ("import time\ntime.sleep(600)", {"time": 1}, "time limit of 1s"),
         ("import os\nos.kill(os.getpid(), 9)", {}, "5 times in a row"),
         ("raise ValueError('no')", {}, "ValueError: no"),
@@ -133,6 +154,50 @@ for method, request in [
 def test_a_script_that_cannot_finish_fails_and_says_why(submit, source, options, error):
     status = submit(source, **options).wait(PATIENCE_S)
     assert status.state == "failed" and error in status.error
+
+
+@pytest.mark.parametrize("needs", [{"cores": 9999}, {"memory": "99T"}, {"env": "misspelt"}])
+def test_a_script_that_no_runner_could_take_is_refused_at_once(submit, needs):
+    submit("").result(PATIENCE_S)
+    with pytest.raises(reprise.RepriseError, match="the cluster lacks a runner that"):
+        submit("", await_runner=False, **needs)
+
+
+def test_a_script_sees_nothing_that_lies_beside_its_python_or_that_its_runner_was_left(grid, submit, tmp_path):
+    project = tmp_path / "project"
+    venv.create(project, symlinks=True)
+    (project / "token.json").touch()
+    careless = tmp_path / "careless"
+    careless.write_text(f'#!/bin/sh\nexec "{grid.binary}" "$@" 9<"{project}/token.json"')
+    careless.chmod(0o700)
+    source = "import os, reprise, sys\nreprise.set_result(list(map(os.path.lexists, sys.argv[1:])))"
+    with pytest.MonkeyPatch.context() as patch, another_runner(grid, f"--env=own={project}/bin/python3") as own:
+        own.stop()
+        patch.setattr(grid, "binary", careless)
+        own.start()
+        job = submit(source, project / "pyvenv.cfg", project / "token.json", "/proc/self/fd/9", env="own")
+        assert job.result(PATIENCE_S) == [True, False, False]
+
+
+def test_a_scripts_sessions_are_not_its_owners(grid, submit):
+    source = """
+import reprise, time
+from reprise._script.host import JOB
+reprise.connect()._transport.call("Send", dict(session="s", messages=[dict(job=JOB, seq=1, payload=dict(json="771"))]))
+print("sent")
+time.sleep(600)
+"""
+    job = submit(source)
+    eventually(job.output)
+
+    def senders():
+        lines = grid.cli("logs", job.id, "--json", "--kind=delivery").splitlines()
+        return {each["sender"] for line in lines if (each := json.loads(line)["record"])["kind"] == "client"}
+
+    message = {"job": job.id, "seq": 1, "payload": {"json": "772"}}
+    grid.operator._transport.call("Send", {"session": "s", "messages": [message]})
+    eventually(lambda: len(senders()) == 4)  # those two, the upload and the runner
+    job.cancel()
 
 
 def cancel_with_its_stray(job, mark):
@@ -149,11 +214,17 @@ def test_cancelling_ends_a_process_that_has_left_its_group(submit, tmp_path):
 def test_a_runner_without_a_sandbox_takes_only_its_owners_scripts(grid, submit, tmp_path):
     others = submit("", env="bare", client=researcher(grid, "bob"))
     eventually(lambda: 'environment "bare"' in others.status().waiting_for)
-    (tmp_path / "rm").symlink_to(shutil.which("rm"))
-    with another_runner(grid, "--owner=ada", f"--env=bare={sys.executable}", PATH=str(tmp_path)):
+    for program in ("rm", "grep"):
+        (tmp_path / program).symlink_to(shutil.which(program))
+    with another_runner(grid, "--owner=ada", f"--env=bare={sys.executable}", PATH=str(tmp_path)) as bare:
         cancel_with_its_stray(submit(STRAY, tmp_path, env="bare", client=researcher(grid, "ada")), str(tmp_path))
         assert others.status().state == "starting" and "sandbox" in others.status().waiting_for
         assert "environments: bare; no sandbox, so only for ada" in grid.cli("cluster")
+        orphan = submit(STRAY, tmp_path, env="bare", client=researcher(grid, "ada"))
+        eventually(orphan.output)
+        bare.process.kill()
+        eventually(lambda: not processes_with(str(tmp_path)))
+    orphan.cancel()
     others.cancel()
 
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
@@ -27,8 +28,13 @@ const (
 	lookupPatience = 2 * time.Millisecond
 )
 
+// sessionAddress keeps the sessions of a job's token apart from its owner's, which carry the replies of other jobs.
 func sessionAddress(ctx context.Context, session string) (uint64, error) {
-	return pki.SessionAddress(access.CallerOf(ctx).User, session), firstInvalid(access.CheckName("session", session))
+	caller := access.CallerOf(ctx)
+	if caller.Job != 0 {
+		caller.User += "\n" + strconv.FormatUint(caller.Job, 10) // No name has a second line.
+	}
+	return pki.SessionAddress(caller.User, session), firstInvalid(access.CheckName("session", session))
 }
 
 // Send saves messages to jobs.

@@ -81,7 +81,7 @@ func (o *submitOptions) run(ctx context.Context, r remote, args []string) error 
 	if err != nil {
 		return err
 	}
-	job, err := r.submit(ctx, request, bundle)
+	job, err := o.script.submit(ctx, r, request, bundle)
 	if err != nil {
 		if code := connect.CodeOf(err); code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded || ctx.Err() != nil {
 			r.note("The job may have been saved. To be sure of one job, submit again with --request-id %s", request.RequestId)
@@ -89,7 +89,11 @@ func (o *submitOptions) run(ctx context.Context, r remote, args []string) error 
 		return err
 	}
 	if o.wait && !client.Final(job.State) {
-		r.note("Job %d is running. Ctrl-C stops only the wait; `reprise logs %d --follow` shows its records.", job.Id, job.Id)
+		doing := "is running"
+		if job.WaitingFor != "" && bundle != nil {
+			doing = "waits for " + format.Text(job.WaitingFor)
+		}
+		r.note("Job %d %s. Ctrl-C stops only the wait; `reprise logs %d --follow` shows its records.", job.Id, doing, job.Id)
 		if job, err = r.await(ctx, job.Id); err != nil {
 			return err
 		}

@@ -16,7 +16,9 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/core/hosting"
 	"github.com/reprise-grid/reprise/internal/script"
+	"github.com/reprise-grid/reprise/internal/script/record"
 	"github.com/reprise-grid/reprise/internal/script/runner"
 )
 
@@ -29,6 +31,7 @@ type hostingOptions struct {
 	flags *pflag.FlagSet
 	needs reprisev1.Hosting
 	limit time.Duration
+	await bool
 }
 
 func (o *hostingOptions) addTo(command *cobra.Command) {
@@ -38,6 +41,9 @@ func (o *hostingOptions) addTo(command *cobra.Command) {
 	o.flags.Uint32Var(&o.needs.Cores, "cores", 0, "the cores to set aside for the script (default: as --threads)")
 	o.flags.Var((*mebibytes)(&o.needs.MemoryMib), "memory", "what the script's processes may use together, such as 500M or 8G")
 	o.flags.DurationVar(&o.limit, "time", 24*time.Hour, "how long the script may hold a runner, waits for devices included")
+	// Queues a script for a runner that is yet to start. Off, as a misspelt --env would wait for ever: set it where Slurm starts runners.
+	// It has no gain to measure (journal/runners.md).
+	o.flags.BoolVar(&o.await, "await-runner", false, "queue the script even if none of today's runners could take it")
 	command.Flags().AddFlagSet(o.flags)
 }
 
@@ -77,7 +83,7 @@ func (o *hostingOptions) request(command *cobra.Command, args []string, spec *re
 }
 
 // submit also gives the job a script's files, unless the bundle is nil.
-func (r remote) submit(ctx context.Context, request *reprisev1.SubmitRequest, bundle *script.Bundle) (*reprisev1.Job, error) {
+func (o *hostingOptions) submit(ctx context.Context, r remote, request *reprisev1.SubmitRequest, bundle *script.Bundle) (*reprisev1.Job, error) {
 	job, err := r.patient().Submit(ctx, request)
 	if err != nil || bundle == nil || client.Final(job.State) {
 		return job, err
@@ -85,6 +91,15 @@ func (r remote) submit(ctx context.Context, request *reprisev1.SubmitRequest, bu
 	if job.Spec.GetHosting() == nil {
 		_, err := r.api.Cancel(ctx, job.Id)
 		return nil, errors.Join(errors.New("this cluster has no runners until its upgrade is complete; use `reprise run` meanwhile"), err)
+	}
+	if job, err = r.api.Job(ctx, job.Id); err != nil {
+		return nil, err
+	}
+	// A repeated request may find a job that has begun.
+	if !o.await && job.ShownState != record.Interrupted && strings.HasPrefix(job.WaitingFor, hosting.Unsuited) {
+		_, err := r.api.Cancel(ctx, job.Id)
+		return nil, errors.Join(fmt.Errorf("job %d is cancelled, as the cluster lacks %s; `reprise cluster` lists what runners offer, "+
+			"--await-runner waits for another, and `reprise run` needs none", job.Id, job.WaitingFor), err)
 	}
 	return job, script.Upload(ctx, r.api, job.Id, bundle)
 }

@@ -9,8 +9,12 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-// Awaited begins every answer of WaitingFor.
-const Awaited = "a runner"
+const (
+	// Awaited begins every answer of WaitingFor.
+	Awaited = "a runner"
+	// Unsuited begins those for a script that asks for what none of the runners has.
+	Unsuited = Awaited + " that "
+)
 
 // fit is how near a runner comes to suiting a script, were it idle.
 type fit int

@@ -9,15 +9,15 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+	"syscall"
 )
 
 // Isolation is the sandbox of a shared runner. A script sees the system's programs, its Python and its own folders, and has no network.
 type Isolation struct {
 	// Shown are the folders of its Python. Hidden ones stay empty even if they lie in one that it sees.
 	Shown, Hidden []string
-	// Scratch becomes its /tmp.
-	Scratch string
 }
 
 // system is what programs need in order to start.
@@ -26,31 +26,58 @@ var system = []string{
 	"/etc/alternatives", "/etc/ld.so.cache", "/etc/localtime", "/etc/fonts", "/etc/passwd", "/etc/group",
 }
 
-// CheckSandbox returns ErrNoSandbox unless this machine can confine a script.
-func CheckSandbox(ctx context.Context) error {
-	if said, err := exec.CommandContext(ctx, "bwrap", append(slices.Clip(confined), "true")...).CombinedOutput(); err != nil {
+// CheckSandbox returns ErrNoSandbox unless this machine can confine a script, with those further options.
+func CheckSandbox(ctx context.Context, options ...string) error {
+	if said, err := exec.CommandContext(ctx, "bwrap", slices.Concat(confined, options, []string{"true"})...).CombinedOutput(); err != nil {
 		return fmt.Errorf("%w (%s)", ErrNoSandbox, strings.TrimSpace(fmt.Sprintf("%v %s", err, said)))
 	}
 	return nil
 }
 
-// prefix returns what to put before a command.
-func (i *Isolation) prefix(p *Python, working, sockets string) []string {
+// noMounts keeps a script from mounting scratch space of its own, which nothing would count.
+var noMounts = []string{"--unshare-user", "--disable-userns"}
+
+// PrepareIsolation is CheckSandbox for an Isolation. It also keeps from scripts the open files that this process has inherited.
+func PrepareIsolation(ctx context.Context) error {
+	open, err := os.ReadDir("/proc/self/fd")
+	for _, entry := range open {
+		if fd, _ := strconv.Atoi(entry.Name()); fd > syscall.Stderr {
+			syscall.CloseOnExec(fd)
+		}
+	}
+	return cmp.Or(CheckSandbox(ctx, noMounts...), err)
+}
+
+// scratch lists the folders in which an isolated script can write. They lie in memory, so it cannot fill a node's disk.
+func (s *Script) scratch() []string {
+	if s.Isolation == nil {
+		return nil
+	}
+	return []string{"/tmp", "/dev/shm", s.Dir}
+}
+
+// prefix returns what to put before a script's command.
+func (i *Isolation) prefix(p *Python, s *Script, sockets string) []string {
 	var mounts [][]string
+	closed := []string{"--remount-ro", "/proc", "--remount-ro", "/dev", "--remount-ro", "/"}
 	for _, shown := range slices.Concat(system, i.Shown, []string{p.library, sockets}) {
 		mounts = append(mounts, []string{"--ro-bind-try", shown, shown})
 		for _, hidden := range i.Hidden {
-			if below, err := filepath.Rel(resolved(shown), resolved(hidden)); err == nil && filepath.IsLocal(below) {
-				mounts = append(mounts, []string{"--size", "4096", "--tmpfs", filepath.Join(shown, below)})
+			_, missing := os.Stat(hidden)
+			if below, err := filepath.Rel(resolved(shown), resolved(hidden)); missing == nil && err == nil && filepath.IsLocal(below) {
+				mounts = append(mounts, []string{"--tmpfs", filepath.Join(shown, below)})
+				closed = append(closed, "--remount-ro", filepath.Join(shown, below))
 			}
 		}
+	}
+	for _, folder := range s.scratch() {
+		mounts = append(mounts, []string{"--size", fmt.Sprint(s.MemoryMiB << 20), "--tmpfs", folder})
 	}
 	// A folder is mounted before those in it.
 	slices.SortStableFunc(mounts, func(a, b []string) int { return cmp.Compare(len(a[len(a)-1]), len(b[len(b)-1])) })
 	return slices.Concat(
-		[]string{"bwrap", "--dev", "/dev", "--proc", "/proc", "--bind", i.Scratch, "/tmp", "--bind", i.Scratch, "/dev/shm"},
-		apart, slices.Concat(mounts...),
-		[]string{"--bind", working, working, "--chdir", working, "--remount-ro", "/proc", "--remount-ro", "/dev", "--remount-ro", "/", "--"})
+		[]string{"bwrap", "--dev", "/dev", "--proc", "/proc", "--ro-bind", s.Dir, "/submitted"}, apart, noMounts, slices.Concat(mounts...), closed,
+		[]string{"--", "/bin/sh", "-c", `/bin/cp -R /submitted/. "$0" && cd "$0" && exec "$@"`, s.Dir})
 }
 
 func resolved(path string) string {
@@ -96,7 +123,11 @@ paths = [p for p in sys.path[1:] if os.path.isabs(p) and p != "/" and os.path.is
 packages = sorted(n for p in paths for n in os.listdir(p) if n.endswith(("dist-info", "egg-info")))
 mark = hashlib.sha256(repr(packages + sys.argv[1:]).encode()).hexdigest()[:8]
 kind = "Python %s on %s, packages %s" % (sys.version.split()[0], os.uname().machine, mark)
-folders = [sys.prefix, sys.base_prefix, os.path.dirname(sys.executable)] + paths
+folders = [os.path.dirname(sys.executable)] + paths
+for prefix in (sys.prefix, sys.base_prefix):
+    # Any prefix but conda's may also be a project's folder, or a home folder.
+    parts = [os.path.join(prefix, each) for each in ("bin", "lib", "lib64", "libexec", "include", "share", "pyvenv.cfg")]
+    folders += [prefix] if os.path.isdir(os.path.join(prefix, "conda-meta")) else [p for p in parts if not p.endswith(".local/share")]
 print(json.dumps(dict(kind=kind, folders=sorted(set(folders)), executable=sys.executable)))
 `
 

@@ -27,8 +27,8 @@ type Exceeded string
 func (e Exceeded) Error() string { return string(e) }
 
 // watch returns why the processes below root must end, or nil once the context has.
-func watch(ctx context.Context, root int, memoryMiB int64) error {
-	_ = syscall.Setpriority(syscall.PRIO_PROCESS, root, niceness) // It may be lower already.
+func (s *Script) watch(ctx context.Context, root int, asked *requests) error {
+	yield(root)
 	for ticks, stoppedFor := time.Tick(watchEvery), 0; ; stoppedFor++ {
 		select {
 		case <-ticks:
@@ -40,19 +40,42 @@ func watch(ctx context.Context, root int, memoryMiB int64) error {
 		if !stopped {
 			stoppedFor = 0
 		}
-		if resident>>10 > memoryMiB {
+		files, left := s.scratchKilobytes(all), s.MemoryMiB<<10-asked.bytes.Load()>>10
+		if resident += files; resident > left {
 			// This is slower to read, but counts a page once however many processes share it.
 			resident, _ = kilobytes(all, "smaps_rollup", "Pss:")
+			mapped, _ := kilobytes(all, "smaps_rollup", "Pss_Shmem:")
+			resident += max(files-mapped, 0)
 		}
 		switch {
 		case len(all) > maxProcesses:
 			return Exceeded(fmt.Sprintf("the script passed the limit of %d processes", maxProcesses))
-		case resident>>10 > memoryMiB:
-			return Exceeded(fmt.Sprintf("the script passed its memory limit of %d MiB; submit it with a higher --memory", memoryMiB))
+		case resident > left:
+			return Exceeded(fmt.Sprintf("the script passed its memory limit of %d MiB, with %d MiB of files; submit it with a higher --memory", s.MemoryMiB, files>>10))
 		case time.Duration(stoppedFor)*watchEvery > longestStop:
 			return errors.New("its script was stopped by a signal")
 		}
 	}
+}
+
+// yield has a process and its offspring give way to nodes, and be the first to go if the machine runs out of memory.
+func yield(root int) {
+	for _, each := range family(root) {
+		pid, _ := strconv.Atoi(each)
+		// It may have ended, or be lower already.
+		_ = errors.Join(syscall.Setpriority(syscall.PRIO_PROCESS, pid, niceness), os.WriteFile(filepath.Join("/proc", each, "oom_score_adj"), []byte("1000"), 0))
+	}
+}
+
+// scratchKilobytes sums a script's files. The second process of its family is the sandbox's first, whose mounts are in place once there is a third.
+func (s *Script) scratchKilobytes(family []string) (sum int64) {
+	for _, folder := range s.scratch() {
+		var use syscall.Statfs_t
+		if len(family) > 2 && syscall.Statfs(filepath.Join("/proc", family[1], "root", folder), &use) == nil {
+			sum += int64((use.Blocks-use.Bfree)*uint64(use.Bsize)>>10 + use.Files - use.Ffree) // The kernel needs a kilobyte for each.
+		}
+	}
+	return sum
 }
 
 // family lists a process and those below it, until they are too many.

@@ -29,7 +29,7 @@ type Script struct {
 	Sandbox bool
 	// Isolation, if set, is a stricter sandbox.
 	Isolation *Isolation
-	// MemoryMiB, unless it is 0, bounds its processes together, and none of them outlives it. Past that, the error is Exceeded.
+	// MemoryMiB, unless it is 0, bounds its processes, scratch files and open requests together, and no process outlives it. Past that, the error is Exceeded.
 	MemoryMiB int64
 }
 
@@ -80,25 +80,31 @@ func (p *Python) Run(ctx context.Context, script Script, host Host) (Ending, err
 		return Ending{}, err
 	}
 	defer requests.close()
-	group, err := newGroup(requests.folder)
+	var strays string
+	if script.Isolation == nil && script.MemoryMiB > 0 {
+		strays = socketSetting + requests.path()
+		defer endStrays(strays)
+	}
+	group, err := newGroup(requests.folder, strays)
 	if err != nil {
 		return Ending{}, err
 	}
 	defer group.end()
 
 	words := append([]string{p.executable, filepath.Join(p.library, launcherName), script.Path}, script.Args...)
+	from := script.Dir
 	if script.Sandbox {
 		prefix, err := sandbox(ctx, script.Dir, requests.folder)
 		if err != nil {
 			return Ending{}, err
 		}
 		// Under a relative LD_LIBRARY_PATH, the sandbox's own program would load libraries from the script's folder.
-		words, script.Dir = append(prefix, words...), "/"
+		words, from = append(prefix, words...), "/"
 	} else if script.Isolation != nil {
-		words, script.Dir = append(script.Isolation.prefix(p, script.Dir, requests.folder), words...), "/"
+		words, from = append(script.Isolation.prefix(p, &script, requests.folder), words...), "/"
 	}
 	command := exec.CommandContext(ctx, words[0], words[1:]...)
-	command.Dir, command.Stdout, command.Stderr = script.Dir, output.pipes[0].writer, output.pipes[1].writer
+	command.Dir, command.Stdout, command.Stderr = from, output.pipes[0].writer, output.pipes[1].writer
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: group.id()}
 	settings, err := p.environment(script, requests.path())
 	if err != nil {
@@ -106,15 +112,13 @@ func (p *Python) Run(ctx context.Context, script Script, host Host) (Ending, err
 	}
 	if script.Isolation != nil {
 		command.Env = script.Isolation.environment(p)
-	} else if script.MemoryMiB > 0 {
-		defer endStrays(socketSetting + requests.path())
 	}
 	command.Env = append(command.Environ(), settings...)
-	return script.supervise(ctx, command)
+	return script.supervise(ctx, command, requests)
 }
 
 // supervise runs a script's command, and holds it to its limits.
-func (s *Script) supervise(ctx context.Context, command *exec.Cmd) (Ending, error) {
+func (s *Script) supervise(ctx context.Context, command *exec.Cmd, asked *requests) (Ending, error) {
 	if err := command.Start(); err != nil {
 		return Ending{}, fmt.Errorf("cannot start %s: %w", command.Path, err)
 	}
@@ -122,7 +126,7 @@ func (s *Script) supervise(ctx context.Context, command *exec.Cmd) (Ending, erro
 	defer stop(nil)
 	if s.MemoryMiB > 0 {
 		go func() {
-			stop(watch(running, command.Process.Pid, s.MemoryMiB))
+			stop(s.watch(running, command.Process.Pid, asked))
 			_ = command.Process.Kill() // It may have ended.
 		}()
 	}
@@ -168,9 +172,13 @@ type group struct {
 	lifeline interface{ Close() error }
 }
 
-// newGroup starts a group, whose end also removes a folder.
-func newGroup(folder string) (*group, error) {
-	leader := exec.Command("/bin/sh", "-c", `trap '' HUP INT TERM; read -r _; rm -rf "$0"; kill -KILL 0`, folder)
+const lead = `trap '' HUP INT TERM; read -r _; rm -rf "$0"
+[ -z "$1" ] || for each in $(grep -lsxzF "$1" /proc/[0-9]*/environ); do each=${each%/*}; kill -KILL "${each##*/}"; done
+kill -KILL 0`
+
+// newGroup starts a group. If this process dies, the leader also removes a folder, and does as endStrays if it has a setting.
+func newGroup(folder, strays string) (*group, error) {
+	leader := exec.Command("/bin/sh", "-c", lead, folder, strays)
 	leader.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	lifeline, err := leader.StdinPipe()
 	if err == nil {

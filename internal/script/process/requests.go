@@ -10,12 +10,14 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	// maxRequestBytes leaves room for the largest batch.
 	maxRequestBytes = 256 << 20
+	connectionBytes = 64 << 10
 	// A socket's path has about a hundred bytes at most.
 	maxTempDirBytes = 64
 	watchAfter      = 50 * time.Millisecond
@@ -28,6 +30,8 @@ type requests struct {
 	listener net.Listener
 	stop     context.CancelFunc
 	tasks    sync.WaitGroup
+	// bytes is what the script's connections and open requests hold of this process's memory.
+	bytes atomic.Int64
 }
 
 func listen(ctx context.Context, output *output, host Host) (r *requests, err error) {
@@ -62,8 +66,15 @@ func (r *requests) serve(ctx context.Context, connection net.Conn, output *outpu
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	var held int64
+	hold := func(bytes int64) {
+		r.bytes.Add(bytes - held)
+		held = bytes
+	}
+	defer hold(0)
 	for reader := bufio.NewReader(connection); ; {
-		request, err := readRequest(reader)
+		hold(connectionBytes)
+		request, err := readRequest(reader, hold)
 		if err != nil {
 			return
 		}
@@ -85,7 +96,7 @@ func (r *requests) serve(ctx context.Context, connection net.Conn, output *outpu
 	}
 }
 
-func readRequest(reader io.Reader) ([]byte, error) {
+func readRequest(reader io.Reader, hold func(bytes int64)) ([]byte, error) {
 	var size uint32
 	if err := binary.Read(reader, binary.BigEndian, &size); err != nil {
 		return nil, err
@@ -93,6 +104,7 @@ func readRequest(reader io.Reader) ([]byte, error) {
 	if size > maxRequestBytes {
 		return nil, bufio.ErrTooLong
 	}
+	hold(connectionBytes + int64(size))
 	request := make([]byte, size)
 	_, err := io.ReadFull(reader, request)
 	return request, err

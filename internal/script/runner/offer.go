@@ -52,7 +52,7 @@ func (r *Runner) survey(ctx context.Context) error {
 			r.Log.Warn("there is no default environment", "error", err)
 		}
 	}
-	if err := process.CheckSandbox(ctx); err != nil {
+	if err := process.PrepareIsolation(ctx); err != nil {
 		r.offer.OnlyFor = r.Owner
 		r.Log.Warn("without a sandbox, this runner takes only the scripts of "+r.Owner, "error", err)
 	}

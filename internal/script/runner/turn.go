@@ -99,10 +99,7 @@ func (r *Runner) take(ctx context.Context, t *turn) error {
 		hosted.Verdict = process.Exceeded(fmt.Sprintf("the script was interrupted %d times in a row without getting further; the last time, %s", s.Crashes, s.Crash))
 	}
 	if r.offer.OnlyFor == "" {
-		hosted.Isolation = &process.Isolation{Shown: e.Folders, Hidden: r.Secrets, Scratch: filepath.Join(folder, "tmp")}
-		if err := os.Mkdir(hosted.Isolation.Scratch, 0o700); err != nil {
-			return err
-		}
+		hosted.Isolation = &process.Isolation{Shown: e.Folders, Hidden: r.Secrets}
 	}
 	_, err = script.Run(ctx, api, job, nil, script.Options{Python: e.python.Executable(), Stdout: io.Discard, Stderr: io.Discard, Hosted: hosted})
 	return err

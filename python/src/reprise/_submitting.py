@@ -25,6 +25,7 @@ class ScriptOptions(TypedDict, total=False):
     memory: int | str
     time: Seconds
     retry_unknown: bool
+    await_runner: bool
     name: str
     project: str
     seed: int

@@ -74,3 +74,8 @@ Before [leases](leases.md), an agent that runs on for over a second after the la
 After a true stop with bookings in it, [devices idle until the jump](bugs/windows-run-late-after-a-stop.md).
 Clocks that are up to 30 days ahead at a start, or any amount at the founding, are believed. Logical time that is ahead comes back at only 1%,
 though timers go on and the cluster names it. The wait for a jump begins again with each leader.
+
+## The rule for a tie at a start
+
+If a journal node is down at a start and the others' clocks disagree, the clock with which most of the cluster's other machines agree counts twice. Those are the workers' and agents', and nodes on one machine count once.
+Failing that, a clock that is behind the last epoch is the wrong one. Otherwise the start waits 10 s, goes by the earlier clock, and keeps every device idle while the later is over 5 s ahead. `reprise cluster` says so.

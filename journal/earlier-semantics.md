@@ -157,3 +157,9 @@ These tell semantics 3 from 2:
 | [Leases](../docs/specification.md#leases) | `LeasesWindows` |
 | [Faults](../docs/specification.md#faults) | `BindsAgents`, `FailsOnce`, `SweepsGroupsOnce`, `ShortensNotices`, `SparesBystanders` |
 | [Refunds](../docs/specification.md#refunds) | `RefundsFromTheFault`, `RefundsFromTheRelease` |
+
+## The language
+
+A job that was submitted under [semantics 1](../docs/operations.md#upgrade) has no `**`, `@`, complex numbers, matrices or `statistics`, nor
+`,` and `%` in formats. It rejects a message that holds a complex number or a matrix. One that was submitted under semantics 1 or 2 keeps
+[its formats and frozen messages](#inside-a-cell).

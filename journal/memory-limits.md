@@ -96,3 +96,18 @@ One run each, on an overloaded machine. Resident memory is the largest journal n
 
 The second run passed all six checks. The others were stopped during the check of the logs, which took a quarter of an hour on that machine.
 Workers held 56 to 64 MB in the second, and 58 to 70 in the third.
+
+## The smaller bounds in force
+
+[Running a cluster](../docs/operations.md#memory) has the bounds that size a cluster. These are the rest.
+
+| When | Then |
+|---|---|
+| Jobs that the workers have yet to weigh could fill their room | Their owners wait to submit, for about 2 s. |
+| Starts on their way to the workers pass a 32nd of a journal node's memory. Each part counts its arguments, and its program where that is sent. | Their owners wait to submit, usually for under a second. Only an owner's first start may pass the bound, so one who submits many large jobs keeps nobody else out. |
+| Live jobs take a fifth of a journal node's memory: 2 KiB each, 384 bytes a part, 64 bytes a listed name, and three times the spec | Their owners wait to submit, and `reprise cluster` says so. |
+| Messages and results that are not yet settled pass a twentieth of a worker's memory | The rest wait on its disk. |
+| Hashes stand still, as with one worker | Each copy's digests beyond a 640th of that memory wait on its disk, and the lane's logs stop there. If the disk is full and the heap has passed three fifths, they are dropped, and derived again from a checkpoint. |
+| A [rerun](../docs/debugging.md#rerun) would take a journal node past half | Its idle parts wait on the node's disk. If that is not enough, the request fails. |
+| Commands leave over 3,000 epochs after they were queued | Their lane's leader checks them against their job's records. If no cache has those, it replays the job, which takes memory there. |
+| A node passes three quarters, unless `GOMEMLIMIT` is set | Its garbage collector works harder. |

@@ -43,3 +43,23 @@ Control groups need a delegation that laptops and Slurm jobs often lack. A limit
 So the runner reads its scripts' resident memory ten times a second, and their proportional share only once that is over the limit. A script can overshoot for that tenth of a second.
 
 A crash counts against a script until its record next grows. A runner's death counts too, since the script may have caused it.
+
+## Second reading
+
+These held on real processes: keys and variables stayed hidden; a runner that was paused for 8 s lost its script to another, and no line came twice; `down` left no process, and the script went on
+after `up`; a script that a recovery had set back stayed stopped; a second researcher got the first free core. A cluster without bubblewrap, without Python, or from the last release came up healthy.
+On three cores of a busy machine, a script's first line ran 0.55 to 0.73 s after `submit` began.
+
+| What broke | Now |
+|---|---|
+| A script saw all of its Python's prefix, which may be a project's or a home folder, and an archive in it | It sees the prefix's usual subfolders. The archive and all nodes' data are hidden too. |
+| It got the open files that its runner had inherited | They close when it starts. |
+| Its token shared its owner's sessions, which carry other jobs' replies | Each job's token has its own. |
+| It could fill the disk, which under `reprise up` is the journal's | Its folders are of bounded size and in memory, and count against `--memory`. Walking a folder on disk would miss deleted files, and come too late for `fallocate`. The price is that large scratch files need memory. |
+| Half-sent requests swelled a runner from 56 MiB to 1.1 GiB, under a limit of 100 MiB | They count as the script's memory. |
+| Strands' names escaped the limit on output, and commands left behind escaped that on time | Both count. |
+| Without a sandbox, a process that had left its group outlived a killed runner | The group's leader ends it. |
+| A misspelt `--env` waited for ever, while `submit` called it running | `submit` refuses it, unless `--await-runner` says that another runner will come. |
+
+Still open: memory that the kernel holds (`memfd`, pipes) and a script's record in its runner are not counted. A script that waits for a whole runner keeps later ones off its idle cores.
+The test of unknown fields in a spec is stricter than the one that it replaced. The test of tokens had stopped seeing a caller's job, and sees it again.

@@ -2,6 +2,7 @@ package script
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -32,6 +33,18 @@ func (h Hosted) limit(ctx context.Context) (context.Context, context.CancelFunc)
 		return context.WithCancel(ctx)
 	}
 	return context.WithTimeoutCause(ctx, h.TimeLeft, h.Verdict)
+}
+
+// unpack counts each copy of a file, as a record has one however many names it has.
+func (h Hosted) unpack(b *Bundle) (site, error) {
+	var size int64
+	for _, file := range b.Manifest.Files {
+		size += int64(len(b.Files[file.SHA256]))
+	}
+	if size>>20 >= h.MemoryMiB {
+		return site{}, process.Exceeded(fmt.Sprintf("the script's files fill its memory limit of %d MiB; submit it with a higher --memory", h.MemoryMiB))
+	}
+	return b.unpack(h.Folder)
 }
 
 // Upload gives a job that was submitted for a runner its files, and returns once they are saved. A repeat does no harm.

@@ -167,15 +167,15 @@ func (in *incarnation) run(ctx context.Context, b *Bundle) error {
 	limited, cancel := in.options.Hosted.limit(ctx)
 	defer cancel()
 	end, err := in.runAtSite(limited, h, b)
+	// Commands that a script leaves behind still run, unless it has failed.
+	if err == nil && end.Error == "" && !in.batches.await(limited, new(request)) {
+		err = context.Cause(limited)
+	}
 	if passed, isOver := errors.AsType[process.Exceeded](err); isOver {
 		end, err = record.End{Error: string(passed)}, nil
 	}
 	if err != nil {
 		return err
-	}
-	// Commands that a script leaves behind still run, unless it has failed.
-	if end.Error == "" && !in.batches.await(ctx, new(request)) {
-		return context.Cause(ctx)
 	}
 	last := logged(record.EndName, end)
 	last.End = &ending{end.Error, h.results.value()}
@@ -188,8 +188,8 @@ func (in *incarnation) runAtSite(ctx context.Context, h *host, b *Bundle) (end r
 	if ctx.Err() != nil {
 		return end, context.Cause(ctx)
 	}
-	if folder := in.options.Hosted.Folder; folder != "" {
-		at, err := b.unpack(folder)
+	if in.options.Hosted.Folder != "" {
+		at, err := in.options.Hosted.unpack(b)
 		if err != nil {
 			return end, err
 		}

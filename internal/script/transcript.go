@@ -17,8 +17,10 @@ import (
 
 const (
 	maxLineBytes = 64 << 10
-	// A job logs maxOutputBytes, where each line counts lineOverhead more.
+	// A job logs maxOutputBytes, where each line counts its strand's name and lineOverhead more.
 	maxOutputBytes, lineOverhead = 64 << 20, 64
+	// While maxUnfinished lines wait for their ends, the start of another is logged as it is.
+	maxUnfinished = 1024
 	// The start of a line is shown after this long, as for a progress bar.
 	showPartialAfter = 100 * time.Millisecond
 )
@@ -73,9 +75,11 @@ func (t *transcript) follow(logged []record.Line) {
 			t.tails[from] = &tail{line.Position, map[string]int{}}
 		}
 		t.tails[from].shapes[shapeOf(line.Text)]++
-		t.bytes += len(line.Text) + lineOverhead
+		t.bytes += costOf(line)
 	}
 }
+
+func costOf(line record.Line) int { return len(line.Text) + len(line.Strand) + lineOverhead }
 
 // shapeOf leaves out a line's numbers, so that one which tells the time is known again.
 func shapeOf(text string) string {
@@ -105,6 +109,9 @@ func (t *transcript) Print(stream, strand string, text []byte) {
 	whole := 0
 	for end := lineEnd(p.text); end > 0; end = lineEnd(p.text[whole:]) {
 		lines, whole = t.appendIfNew(lines, from, p.text[whole:whole+end]), whole+end
+	}
+	if len(t.partial) >= maxUnfinished && t.partial[from] == nil && whole < len(p.text) {
+		lines, whole = t.appendIfNew(lines, from, p.text[whole:]), len(p.text)
 	}
 	t.show(from, p, whole)
 	t.keep(lines)
@@ -143,7 +150,7 @@ func (t *transcript) appendIfNew(lines []record.Line, from source, text []byte) 
 		return lines
 	}
 	lines = append(lines, line)
-	if t.bytes += len(line.Text) + lineOverhead; t.bytes > maxOutputBytes {
+	if t.bytes += costOf(line); t.bytes > maxOutputBytes {
 		line.Stream, line.Text = record.Stderr, fmt.Sprintf("reprise: the script has printed %d MiB, and no more is logged\n", maxOutputBytes>>20)
 		lines = append(lines, line)
 		t.write(line.Stream, []byte(line.Text))

@@ -55,3 +55,19 @@ func TestALongLineIsCutBetweenLetters(t *testing.T) {
 		t.Errorf("its %d pieces are not the line, each within the limit", len(logged))
 	}
 }
+
+func TestManyStrandsGetNoMoreOutputThanOne(t *testing.T) {
+	var logged int
+	output := newTranscript(nil, Options{}, func(lines []record.Line) {
+		for _, line := range lines {
+			logged += len(line.Strand) + len(line.Text)
+		}
+	})
+	long := strings.Repeat("s", 60_000)
+	for i := range 3000 {
+		output.Print(record.Stdout, long[i:], []byte("no end"))
+	}
+	if len(output.partial) > maxUnfinished || logged < maxOutputBytes/2 || logged > maxOutputBytes+3*len(long) {
+		t.Errorf("%d lines are held, and %d bytes are logged", len(output.partial), logged)
+	}
+}

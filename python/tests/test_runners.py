@@ -40,6 +40,13 @@ host.sendall((200 << 20).to_bytes(4))
 time.sleep(5)
 """
 
+LEAVING = """
+import os, reprise
+session = reprise.connect().session("analog")
+session.submit([{"omega": [0], "duration": 0.1}] * 5000, shots=1000)
+os._exit(0)
+"""
+
 COUNTING = """
 import reprise, sys
 with reprise.connect().session("analog") as session:
@@ -143,6 +150,8 @@ for method, request in [
     ("source", "options", "error"),
     [
         ("import os, time\nos.fork()\nheld = b'x' * (80 << 20)\ntime.sleep(600)", {"memory": 150}, "memory limit"),
+        pytest.param(LEAVING, {"time": 3}, "time limit of 3s", id="leaving"),
+        pytest.param("#" * (1 << 20), {"memory": 1}, "files fill its memory limit", id="large"),
         (WRITING, {"memory": 150}, "memory limit"),
         (ASKING, {"memory": 150}, "memory limit"),
         ("import os\nos.posix_fallocate(os.open('x', os.O_CREAT | 1), 0, 200 << 20)", {"memory": 150}, "No space"),

@@ -72,7 +72,9 @@ func (f *fixture) call(path, token string, actFor ...string) string {
 	}
 	f.Authenticate(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		caller := CallerOf(r.Context())
-		if seen = fmt.Sprintf("{%s %t}", caller.User, caller.Operator); path == "/stream" {
+		if seen = fmt.Sprintf("{%s %t}", caller.User, caller.Operator); caller.Job != 0 {
+			seen = fmt.Sprint(caller)
+		} else if path == "/stream" {
 			<-r.Context().Done()
 			seen = context.Cause(r.Context()).Error()
 		}

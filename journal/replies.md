@@ -23,7 +23,7 @@ Only the chosen ones were built.
 | What is a cursor? | An epoch for each lane. The client drops repeats by number. | One epoch: a lane that is down would send all who reconnect to the logs, which wait for that lane. Each part's number too: every response would grow with the session's jobs. |
 | Whose logs fill a gap? | Those of the jobs that the client lists as the stream opens, and of their services | Every job's: [tried before](bugs/python-reply-from-another-part.md), and far too slow. Filling later gaps too: the node cannot know what the session has since sent by way of others, so the stream ends instead. |
 | How many streams has a Go session? | One. It follows the node that answers calls first, and leaves one that is silent for 600 ms. | Two: twice the encoding, and the node that did not take a job's message had to ask the lane whether the job is heard. |
-| A link between a gateway and a leader is cut | After about 3 s the gateway ends its streams, if the lane's other replicas say that it has a leader | Detours: a client can simply use another node. |
+| A link between a gateway and a leader is cut | After 0.7 s the gateway ends its streams, if the lane's other replicas say that it has a leader | Detours: a client can simply use another node. |
 | An agent has a gap | Its driver is told | Reading the logs for it: an agent has no token, and its replies are of use only while they are fresh. |
 
 A gap is filled up to the middle of the tail, and not to its start. Otherwise the start would have moved on by the time that the logs were read, again and again.

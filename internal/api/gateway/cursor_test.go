@@ -144,6 +144,7 @@ func TestAStreamEndsAtANodeThatIsCutOffFromALeader(t *testing.T) {
 	cut := (f.leader() + 1) % 3
 	f.listen(cut)
 	f.deaf.Store(uint32(model.NodeOf(model.Journal, cut+1)))
+	cutAt := time.Now()
 	for f.ask(5, 10); f.stream.Receive(); {
 		if cursor := f.stream.Msg().Cursor; cursor != nil {
 			f.cursor = cursor
@@ -151,6 +152,9 @@ func TestAStreamEndsAtANodeThatIsCutOffFromALeader(t *testing.T) {
 	}
 	if connect.CodeOf(f.stream.Err()) != connect.CodeUnavailable {
 		t.Fatal(f.stream.Err())
+	}
+	if took := time.Since(cutAt); took > 2*time.Second { // It takes 0.7 s on an idle machine.
+		t.Errorf("the stream ended only after %v", took)
 	}
 	f.listen((cut + 1) % 3)
 	f.expectAll()

@@ -14,8 +14,8 @@ const (
 	burstMessages, longestScan = 16, 4096
 	// In each tick, a gateway gets spareBytes of a lane's payloads that nobody listens for there. A flood must not be sent to every node.
 	spareBytes = 512 << 10
-	// A listener hears from a leader every liveEvery, also if nothing has changed.
-	liveEvery = 400 * time.Millisecond
+	// A listener hears from a leader every liveEvery, at every other tick, also if nothing has changed.
+	liveEvery = 190 * time.Millisecond
 )
 
 // feed sends one log to one listener. It repeats nothing because time has passed, which would burden a link that is only slow.

@@ -13,7 +13,8 @@ import (
 )
 
 // A lane whose relay has been silent for silentAfter is asked who leads it. If it then has a leader for cutAfter, this node is cut off from that one.
-const silentAfter, cutAfter = time.Second, 1500 * time.Millisecond
+// Together they leave a client time to move within the second for which one fault may stall a route.
+const silentAfter, cutAfter, askEvery = 450 * time.Millisecond, 250 * time.Millisecond, 130 * time.Millisecond
 
 // listening fills the tail, and gives calls the replies that they wait for.
 type listening struct {
@@ -37,16 +38,27 @@ type announce []uint64
 func (u *Uplink) Hasten(addresses ...uint64) { u.node.Post(u.self, announce(addresses)) }
 
 func newListening(env actor.Env, router *producer.Router, tail *tail.Tail, awaiting *awaiting) *listening {
+	env.After(silentAfter, checkSilences{})
 	return &listening{env: env, router: router, cursor: replies.NewCursor(env), tail: tail, awaiting: awaiting, silences: map[model.LaneID]silence{}}
 }
 
 func (l *listening) renew() {
 	l.cursor.Listen(l.router.Topology(), &meshpb.Listen{Addresses: l.awaiting.renew(l.tail.Addresses())})
+}
+
+type checkSilences struct{}
+
+func (l *listening) checkSilences() {
+	wait := silentAfter
 	for lane := model.LaneID(1); int(lane) < len(l.router.Topology().Lanes); lane++ {
-		if l.env.Uptime()-l.silences[lane].since > silentAfter {
+		left := l.silences[lane].since + silentAfter - l.env.Uptime()
+		if left <= 0 {
 			l.router.Suspect(lane)
+			left = askEvery
 		}
+		wait = min(wait, left)
 	}
+	l.env.After(wait, checkSilences{})
 }
 
 func (l *listening) flush() {

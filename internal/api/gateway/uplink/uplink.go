@@ -108,6 +108,8 @@ func (c *carrier) Receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case renew:
 		c.renew()
+	case checkSilences:
+		c.replies.checkSilences()
 	case *producer.Request:
 		c.offers.Offer(m)
 	case *meshpb.GridUpdate:

@@ -62,7 +62,7 @@ It checks that the two never both go back, that no committed entry is lost, and 
 | 3 | 3, 0; 2, 0, 0; or 1, 1, 0 | 2 to 6 million | with `-large` |
 | 5 | 2, 0 | 2.7 million | with `-large` |
 
-It takes Raft as given, and leaves out the timeout, workers' restarts and changes of members. No entry is fed ahead past such a change.
+It takes Raft as given, and leaves out the copies behind each worker's tail, the timeout, handovers, workers' restarts and changes of members. No entry is fed ahead past such a change.
 
 ## What failed
 
@@ -70,3 +70,21 @@ It takes Raft as given, and leaves out the timeout, workers' restarts and change
 - We planted a bug that counted handed-back entries as a promise, and the model found nothing. It was right: the worker stops at the end of what it hands back.
 - A leader without a majority goes on feeding markers, so copies did not notice that their lane was down, and a queued command missed its window. Only committed markers now count.
 - The wait for silent workers was 100 ms at first. Two copies then went back in 4 of 900 simulated seeds, each during a partition. Now they do in one, whose partition lasts 1.2 s. No result was wrong in any.
+
+## Second reading
+
+Handing back can lose or change no acknowledged entry. It only lengthens a proven voter's log within the term of its last entry, and nobody counts that as an acknowledgement.
+The window between the tail and the copies had [one hole](bugs/own-feed-after-a-lost-entry.md), now closed.
+
+Each run below was on at most 6 cores of a busy machine, and no answer was wrong.
+
+| Tried on real processes | Result |
+|---|---|
+| The whole audit | One route stalled for 2.4 s, when the link between two journal nodes was cut. A gateway that cannot hear a leader now [ends its streams sooner](replies.md). |
+| `corvane --scale 0.1`, with the data lane's leader killed, paused or cut off every 3 s, once with a worker | No second's p99 passed 0.5 s, and only that worker went back. |
+| The leader and two workers cut off for 1.6 s | Both went back, as the limits say, and routes stalled for 5 s. With all journal nodes restarted and more leaders failed meanwhile, it was 12 s. |
+| Five workers built with `-race`, with such faults while shards moved | No race |
+| 1.6 times the load that 3 cores carried, on five replicas and five workers | The two lanes changed leaders 5 times in a minute. The shards spread to all workers within 6 s. |
+
+Three changed tests had lost a check, and have it again: that a message waits for an epoch's last piece, that small offers in flight are bounded, and that a leader which inherits an upgrade's switch dies too.
+The tests of ceilings and of workers' control inputs are stricter than before. The others only follow moved code, new messages and new defaults.

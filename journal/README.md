@@ -57,7 +57,6 @@ from, and *early trials* are the measurements behind it.
 |---|---|
 | [own-vm](own-vm.md) | A Starlark VM of our own, against starlark-go and WebAssembly |
 | [changing-rules](changing-rules.md) | Holding every build to what a release decided, and what a running job keeps when the rules change |
-| [earlier-semantics](earlier-semantics.md) | How the rules of semantics 1 to 3 differ |
 | [researchers-language](researchers-language.md) | F-strings and `**` with a borrowed parser; matrices with the same bits everywhere |
 | [portable-maths](portable-maths.md) | Floats with the same bits on every processor |
 | [memory-limits](memory-limits.md) | Counting a cell's memory so that a restore changes nothing |

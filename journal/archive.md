@@ -95,3 +95,8 @@ A log can pass the cut and still trail one lane's archive, so two histories need
 | What if folders are put back without a recovery? | One lineage then has two runs, and each may be first to archive a lane. Readers [end where the lanes part](bugs/two-runs-met-in-one-lineage.md). | To have data lanes wait for lane 0 would hold a busy lane's log for up to a minute more. |
 
 A lineage writes its own copy of each pack that it needs, so that archiving does not wait for a parent's archive. A replica that has lost its index still does, as it needs the summary of every segment.
+
+## When a segment is archived
+
+A lane is cut into segments at each checkpoint, after 128 MiB, or after a minute, and one is archived once its epochs are verified. One replica uploads it, reads it back, and only then writes
+its receipt; after 15 s the next replica tries. After `keep_local`, and a later lasting checkpoint of every shard, each replica compares the object with its own log before it drops that.

@@ -95,3 +95,8 @@ In the simulator, crossings go around a one-way cut between any two leaders, and
 | The storm of flips has more checkpoints | Sound: the floor stayed, and more bits flip. |
 | Placement with one more worker; an agreed digest in the full lane's test | Sound: the same questions, for three copies. |
 | Twins, audits, recalls, and outboxes under earlier semantics | They went with their mechanisms. `TestNothingThatOneCopyDoesWrongTakesEffect` demands more than they did. |
+
+## The rules in force
+
+- Copies repeat an output to each new leader until its epoch is settled or [delivered](../docs/specification.md#undelivered-replies), and a command until its outcome is in the lane.
+- While a lane's marker is overdue, for up to 6 s, copies also send commands to the relays on the control lane's nodes, which apply the same rule.

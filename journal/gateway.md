@@ -74,3 +74,7 @@ The price is that a gateway's news is as late as its one source. A submission th
 A gateway whose source's latest seal was 1.6 s old used to watch every host too. When the grid itself was late, all did, and each renewal repeated what was still on its way:
 one host sent 137 MB/s. Now it asks the gateway of one other host, which serves it only if it is 0.8 s ahead of that source. A renewal asks for repeats only after a gap, and the parent supplies them.
 In a test of 20 gateways, each update is sent 17 times whether the grid is on time or 4 s late, and at most 18 with a node dead.
+
+## The prices of the callers' account
+
+An answer counts twice its size while it is sent, or three times as JSON. A connection counts 48 KiB, and a request 16 KiB and its bytes twice.

@@ -66,3 +66,14 @@ If both workers of a shard are starved alike, but keep up with lighter shards, t
 | A copy falls 2.5 s behind another that keeps up, or its worker hears its leader a second late | The worker counts as slow. Its copies that lag are replaced if a worker is free, and it gets no new ones for 30 s, and four times as long each time, up to 32 minutes or its restart. One that still hears late loses all its copies at once. Workers that catch up together, as after an outage, are not judged. |
 | A shard is behind on every copy | `reprise cluster` names it. Unless its workers keep up with other shards and its copies are about equally busy, one more copy is tried elsewhere. If that passes the last one, the last one's worker is slow. Otherwise the job is busy and stays, and the next trial waits 30 s, and four times as long each time. |
 | A lane finds a worker slow, or does not hear one that reaches the control lane | That seat no longer counts, and another worker joins the lane. |
+
+## What a lane does about other trouble
+
+| If | Then |
+|---|---|
+| A leader is clearly slower than its peers, or workers and agents cannot reach it | It hands over, within about half a second. The word of agents, or of one worker, moves the lead twice, and then rests for 8 s, doubling up to 2 minutes. |
+| Two copies disagree | The third decides, and the loser is evicted. A worker that keeps losing rests from that shard like a slow one. With no third copy, the two start again from the checkpoint in turn, after 1 s and then twice as long each time. |
+| Two lanes' leaders cannot reach each other | After about 200 ms, crossings and reports go by way of another replica of the receiving lane. |
+| A checkpoint cannot be loaded, or [is not the agreed one](../docs/specification.md#checkpoints) | The copy starts from an earlier one, and `reprise cluster` names the problem until the shard has a later one. |
+| A part's state could not be loaded again | Its shard skips that checkpoint, and names the part. |
+| A copy panics, its leader refuses one of its crossings, or an output stays disputed for 3 s though the digests agree | It throws its cells away, names the problem, and starts from a checkpoint after 5 s. The worker's other shards go on. A grid that panics is treated alike, and its journal node keeps its lanes; while all grids wait, no epoch begins. |

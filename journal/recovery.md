@@ -62,3 +62,6 @@ At each start, a journal node revokes again the tokens that it or the archive kn
 
 A replica feeds workers, and its grid sends schedules, markers and jobs' updates, only within 10 s of having had a leader, since a recovery may have left it behind.
 One that was frozen for that long waits 3 s, unless it leads and has committed a new entry.
+
+The plan draws a new [lineage](../docs/specification.md#identity). Its parent is the one named in `--lineage`, or else that of the logs, or with no logs, the archive's only history. Unless one is named, there is no plan if the logs are of two lineages, or the archive has a history outside their ancestry. Logs of another lineage count as empty.
+With `--rewind`, which every node must have or none, the plan takes only notices from the archive.

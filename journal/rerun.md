@@ -70,3 +70,19 @@ A process is *on time* if it has had no outcome early, and the job had its timer
 
 If a part ends in the epoch and the state in which the job's did, the others go on until the record tells them; otherwise they are told at once. An order to terminate that only passes on the job's own end
 is given only once the rerun has ended too. A finishing job drains where the record does, if its parts have sent each other what the job's did, and were idle in the same epochs.
+
+## What a rerun gets
+
+| The program | Gets |
+|---|---|
+| Sends the next command of one of the job's processes, with the same program, shots, inputs and device | The recorded outcome, once |
+| Books what the job booked, and as early | The recorded grant, faults and results, at the recorded times |
+| Books otherwise, or is slower | Its windows and outcomes at once. Such a window has the device of the recorded one that it stands for. Where a fault or a window's end cut a command short, the job's own next try on that device answers; if the job went on with another device, the window ends as the job's did. |
+| Waits for clients, callers or `finish` | What the job got. Where outcomes come before their recorded time, these come earlier by as much, under [these conditions](rerun.md#when-inputs-come-early). |
+| Makes the job's next call | The job's answer: at the recorded time if it calls in the same epoch, and otherwise at once, unless the job had given up on it |
+| Sends a message between parts | Its recorded time on the way, if it is sent in the recorded epoch |
+| Sends another command or call, has a call fail as none of the job's did, books a device that the job never had or more time on a free-running one, or waits past the record's end | `stopped` |
+
+A process that is ahead of the record, and times out on something that is held back, also stops the rerun.
+
+On a journal node, parts that do not fit in memory together take turns on the disk. A rerun is refused past 64 GiB of writes, if under 4 GiB of the disk would stay free, or if about four times one part does not fit.

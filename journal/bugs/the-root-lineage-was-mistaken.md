@@ -1,6 +1,6 @@
 # The root lineage was mistaken in three ways
 
-**Found by.** A second reader, who tried to have a live lineage marked as ended. All three need a cluster that an earlier release began. The generator of lineages founds only new ones.
+**Found by.** A second reading, which looked for ways to have a live lineage marked as ended. All three need a cluster that an earlier release began. The generator of lineages founds only new ones.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -1,5 +1,5 @@
 // Package grid is the state machine of the control lane: it admits jobs, hands
-// out device time, and decides how far each fault reaches. It is pure.
+// out device time and runners, and decides how far each fault reaches. It is pure.
 //
 // The caller gives it the lane's committed inputs in order. Apply only buffers
 // an input; Seal makes the epoch's inputs take effect at the seal's time, and

@@ -3,5 +3,5 @@
 // latest checkpoint, follows the lane's feed, reports its digests to the
 // lane's leader, and uploads checkpoints once they are verified.
 //
-// A copy holds nothing that cannot be derived again, so it never touches a disk.
+// A copy holds nothing that cannot be derived again, so it uses a disk only for what does not fit in memory.
 package copies

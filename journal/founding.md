@@ -45,3 +45,8 @@ Those two showed two faults, both mended. The status advised only restoring disk
 Repeating the test of interruptions on busy cores showed a worse one: [a cluster that never archived](bugs/an-interrupted-founding-never-archived.md).
 
 The tests of `ran/` went with it, and `TestEmptyFoldersOnEveryNodeFoundNoSecondCluster` keeps their promise. `--offline` is now refused where it gave a name twice. The tests of a stalled agent and a hanging S3 found first, and then assert what they did; that of a hung folder also tries to found.
+
+## Refusals
+
+`init` and `up` refuse a folder that has credentials, a `client.json` or a node's data, but no `reprise.toml`, and an address or a provider that is given twice. `up` also refuses a folder that has run before and holds no journal.
+A founding gives up its right if a data folder holds a journal, such as a restored one, or a worker has served this cluster.

@@ -36,3 +36,10 @@ That brought back the rules of reruns and of long commands, and a job's states. 
 Two of the debugger's examples did not work on the job beside them. The upgrade loop named three journal nodes after a setup with five, and
 the command for a dead machine lacked `--dir`. The providers' page did not say where the certificates go, and the first job
 of the tutorial turned a refused booking into a type error. A test now checks that each command and flag in the manual exists, but it would have caught none of these.
+
+## With scripts, runners and the queue
+
+The pages had grown back to 50,000 words. The specification now states only semantics 4, and an appendix has the earlier rules. Protocols and tuning that no hash covers, such as a replica's start,
+the plan of a recovery and the judging of slow workers, stand in their journal entries, and the manual links to them. That move is most of the saving, and leaves about 46,000 words.
+
+The wire protocol and the appendix stayed, since a provider needs the one, and stored data rests on the other. Moving them would only have lowered the count.

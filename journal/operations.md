@@ -69,3 +69,8 @@ Each had been changed after it failed. The first and the last have since been re
 | Chaos counts a never-written disk as stale | **Weaker, and it hides a real limit.** Under the old rule 1 seed of 1,500 fails (655; seed 2367 no longer does). One replica has never got an entry, a second is wiped, and the lane refuses to start though only one disk was lost. Nothing is lost. On disk this is the same as two wipes, so going on by itself would give up detecting those. We kept the limit at first. |
 | The repair test damages fixed offsets | **Stricter in its assertion, narrower in its damage.** The random flips pass on 300 seeds of 300; in 17, node 1 needed no patch, which the old assertion took for a failure. The random version is back beside it. |
 | Replacement settles before the power cut | **Weaker.** Cut at the instant that the leader applies the last removal, 300 seeds of 300 wait for the node that has just left: no disk has the new commit index yet. That is the cold-start rule at work, and is safe. It would have been a real fault had we deleted the lane or removed the node at that instant, so both now wait for later epochs. A new test cuts the power there. |
+
+## What a change waits for
+
+- `may-stop` waits until the other journal nodes are current, run their grids and hold their checkpoints, one of them has each lane's history, and each of a worker's lanes has two other workers that are not slow.
+- A replica that is up leaves a lane only once the remaining replicas have the lane's history. So while the archive is down, one replica of a lane can move, and the next waits. A lane's only replica waits at once.

@@ -124,6 +124,12 @@ func (a *actor) carryOut(ctx context.Context, asked *request) (answer []byte, ef
 	case record.OpOpen:
 		effects = []message{{Open: asked.Body, Session: asked.Tag()}}
 	case record.OpHold, record.OpSubmit:
+		// The job holds commands back after an outage, but cannot yet tell one from the first messages that follow it.
+		if a.batches.rested(longRest) {
+			if _, err := a.link.confirm(ctx, message{}); err != nil {
+				return nil, nil, err
+			}
+		}
 		return a.submit(ctx, asked)
 	case record.OpCancel:
 		effects = a.cancel(asked)
@@ -169,12 +175,6 @@ func (a *actor) submit(ctx context.Context, asked *request) (answer []byte, effe
 		}
 		if time.Since(began) > claimPatience {
 			return nil, nil, &Difference{&asked.Entry, other}
-		}
-	}
-	// The job holds commands back after an outage, but cannot yet tell one from the first messages that follow it.
-	if a.batches.rested(longRest) {
-		if _, err := a.link.confirm(ctx, message{}); err != nil {
-			return nil, nil, err
 		}
 	}
 	for _, part := range asked.Many {

@@ -34,7 +34,6 @@ And a copy must keep an output's mark after it has heard that the output is done
 |---|---|
 | A cell's end, failure or booking | None: these are crossings to the grid. |
 | An epoch is stamped, or its replies have passed; a stream is done up to some number | None: each takes the second highest word. |
-| A reply is a call's first, or follows so many to others | None: the gate passes the weaker of two claims, and a weak one only sends the listener to the log. |
 | It began after some replies, or withholds them | If only one other copy vouches for them, listeners are told of a loss, and read the log. |
 | A control input | Refused. |
 | Its cores cannot keep up | None, if [two other copies can](bugs/one-workers-ceiling-slows-all-copies.md). |

@@ -51,7 +51,8 @@ def in_order_of_service(jobs):
 def test_priorities_and_deadlines_order_only_a_researchers_own_work(client, other, cluster):
     with client.session(DEVICE, idle=60) as first:
         first.run(BELL, timeout=60)
-        plain, later = enqueue(client), enqueue(client)
+        # `why` explains the last record of an epoch, so the turn of `later` must outlast the epoch of its grant.
+        plain, later = enqueue(client), enqueue(client, shots=100_000)
         due = enqueue(client, deadline=datetime.now(UTC) + timedelta(hours=1))
         urgent, light = enqueue(client, priority=9), enqueue(other)
         order = [light, urgent, due, plain, later]
@@ -68,7 +69,8 @@ def test_priorities_and_deadlines_order_only_a_researchers_own_work(client, othe
     assert steps["ahead_own"].startswith("3 came first") and f"job {urgent.id} " in steps["ahead_own"]
     assert steps["ahead_projects"].startswith("1 came first") and "job" not in steps["ahead_projects"]
     assert f"job {light.id} " in cluster.cli("why", later.id, "wait")
-    assert "ahead_own" in [step.kind for step in later.why(reservation=1, epoch=granted_in(later)).steps]
+    grant = later.why(reservation=1, epoch=granted_in(later))
+    assert "ahead_own" in [step.kind for step in grant.steps], str(grant)
 
 
 def granted_in(job):

@@ -48,6 +48,17 @@ def test_only_operators_share_out_time(client, user):
 def test_a_queued_session_says_what_it_waits_for(cluster, client):
     with cluster.operator.book("alpha/q0", 600) as ahead, client.session("alpha/q0") as session:
         batch = session.submit([BELL])
+        assert "its turn on alpha/q0, number 1 in the queue" in waiting_for(session.job)
+        assert "number 1 in the queue" in cluster.cli("status", session.id)
+        with pytest.raises(TimeoutError, match="waits for its turn on alpha/q0"):
+            batch.result(0.1)
+        ahead.close()
+        session.cancel()
+
+
+def test_a_booking_says_what_it_waits_for(cluster, client):
+    with cluster.operator.book("alpha/q0", 600) as ahead, client.book("alpha/q0", 60) as session:
+        batch = session.submit([BELL])
         assert "number 2 in the queue" in waiting_for(session.job)
         assert "number 2 in the queue" in cluster.cli("status", session.id)
         with pytest.raises(TimeoutError, match="waits for its window on alpha/q0"):

@@ -149,7 +149,7 @@ func (g *Gateway) findReplies(ctx context.Context, req *reprisev1.SendRequest, q
 
 var errAnswered = errors.New("answered")
 
-// findRepliesOf is given the part that each question was put to. Of the replies in one epoch, that part's come first, as its copies assume.
+// findRepliesOf is given the part that each question was put to. Of the replies in one epoch, that part's come first.
 func (g *Gateway) findRepliesOf(ctx context.Context, id uint64, unanswered map[uplink.Question]uint32, from uint64) error {
 	// found holds the best reply so far, until its epoch has been read whole.
 	found := map[uplink.Question]*reprisev1.Reply{}

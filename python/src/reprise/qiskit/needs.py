@@ -1,8 +1,10 @@
 """Works out what circuits need of a device."""
 
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 
 from qiskit import QuantumCircuit
+from qiskit.circuit import CircuitError
 
 from .._wire import Json
 from ..queueing import Needs
@@ -21,8 +23,9 @@ def _names(circuit: QuantumCircuit) -> set[str]:
     names = set(circuit.count_ops())
     if compound := names - GATES.keys() - {"barrier"}:
         for operation in (each.operation for each in circuit.data if each.name in compound):
-            for inner in getattr(operation, "blocks", None) or [getattr(operation, "definition", None)]:
-                names |= _names(inner) if inner else set()
+            with suppress(CircuitError):  # A gate may have no definition while a loop's variable is unbound.
+                for inner in getattr(operation, "blocks", None) or [getattr(operation, "definition", None)]:
+                    names |= _names(inner) if inner else set()
     return names
 
 

@@ -57,7 +57,7 @@ The host took up to 70 s of processor time from some runs, and the worst figures
 - **At the usual load, commits and wake-ups.** A commit takes 3 ms, and 7 at the p99. A linked route also visits the workers three times, for about 2.5 ms each. No beat changed that by more than the noise.
 - **At `--scale 2.5`, one cell and the cores.** The `wide` job is a single cell that needs most of a core. In a run on a contended host it fell 3 s behind. It came back from another thread after every
   half millisecond, so a cell that is 15 ms behind now stays for 4 ms. With such a job on 8 busy cores, that took its p99 from 849 and 2,100 ms to 403 and 445.
-- **For `stream`, the cores.** `--scale 4` had 228 ms on 22 cores. `--scale 6` on three lanes † took 26 cores, fell 5 s behind and failed two checks.
+- **For `stream`, the cores.** `--scale 4` had 228 ms on 22 cores. `--scale 6` on three lanes † took 26 cores, fell 5 s behind and [failed two checks](tuning-the-route.md#overload-loses-nothing-but-fails-a-check).
 - **Copies still save a checkpoint together.** A cell must be saved before it enters the next epoch, so staggering that needs a copy of its state.
 
 ### What lost

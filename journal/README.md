@@ -139,6 +139,7 @@ from, and *early trials* are the measurements behind it.
 | [running-ahead](running-ahead.md) | Running one copy before the commit, and why crossings to other lanes still wait |
 | [one-feed](one-feed.md) | One feed for each worker, lane and beat, and what limits the route |
 | [fence](fence.md) | All copies run ahead of the commit, and a candidate takes their tail back |
+| [tuning-the-route](tuning-the-route.md) | What was tried on the new route, and why overload fails the fourth check |
 | [leaderless](leaderless.md) | Running ahead everywhere, and workers that order their own inputs, measured in a prototype |
 | [message-cost](message-cost.md) | What a message costs on a worker |
 | [prefetching](prefetching.md) | Prefetch hints and shared scratch space, and why replay is no faster |

@@ -100,3 +100,5 @@ Seeds were fresh, but for the one marked †, which repeats a failed seed on the
 | `rules-replies` | | | 590446400 (60) | | |
 | `rules-selftest` | | | 94505786 (37) | | |
 | `rules-spare` | | | 832133700 (60) | | |
+
+After the last change to the checker, `users-selftest` passed at `57253800` with the seed 441684269 (24).

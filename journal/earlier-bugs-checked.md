@@ -47,3 +47,18 @@ Three cases failed in their set-up for other reasons than a new rule:
 | A worker with bad memory (six), and a false divergence | The gate hides the wrong copy, and no wrong crossing is stamped | Requires a logged `divergence`, unless the worker is killed first. No fault excuses a wrong reply or call. |
 | A deleted segment | A restore still needs every segment | Requires only that `reprise cluster` reports it |
 | Reading history serially | Its mock of S3 ignored a listing's delimiter | The mock honours it |
+| Joint bookings that stall the grid | Its windows pass the default bound on stated times | Raises that bound first |
+
+## After the new route, replies and queue
+
+Another reader, who wrote none of those, ran the cases with their ports, two or three at once, at a load of 20 to 130. **None showed its bug.**
+
+| Commit | Cases | Verdicts |
+|---|---|---|
+| `f390ca73` | 41 on the route, replies, sessions and recovery | 34 clear. The seven with bad memory could not start, as the line that they patch had been rewritten. |
+| `f390ca73` | Those seven, patching the new line | All clear |
+| `da973ec5` | 58 others, among them the calendar's | 57 clear. The benchmark that waits for room could not start, as the copy of the cases lacked its workload. It was clear once it had that. |
+
+Two of the 58 had been begun at `f390ca73`, and were ended without a verdict to change the build.
+
+**Five were not run**, for lack of time and disk: many large programs, one worker left, a lane without a majority, long lists of names, and wide jobs that fail.

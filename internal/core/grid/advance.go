@@ -3,11 +3,16 @@ package grid
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
 // A window at a stated time is charged to the quota's period in which it starts. Until that period comes, the charge is an advance.
+
+// Advances are kept by the hour in which their windows start, so that they find their period if its length changes. It is part of the semantics.
+const advanceGrain = model.Time(time.Hour)
 
 // laterPeriod returns the start of a project's period in which some time lies, or 0 unless that is still to come.
 func (g *Grid) laterPeriod(project *journalpb.GridProject, at int64) int64 {
@@ -29,7 +34,7 @@ func advanceIndex(project *journalpb.GridProject, at int64) (int, bool) {
 	return slices.BinarySearchFunc(project.Advances, at, func(a *journalpb.GridAdvance, at int64) int { return cmp.Compare(a.At, at) })
 }
 
-// advanced returns what has been charged to a later period. It has several advances if periods have become longer.
+// advanced returns what has been charged to a later period.
 func advanced(project *journalpb.GridProject, period int64) (used int64) {
 	i, _ := advanceIndex(project, period)
 	for _, a := range project.Advances[i:] {
@@ -61,4 +66,13 @@ func (g *Grid) dueAdvances(project *journalpb.GridProject, since int64) []*journ
 		to++
 	}
 	return project.Advances[from:to]
+}
+
+// deferAdvances takes out of a project's count the advances that a changed period has put in a later one.
+func (g *Grid) deferAdvances(project *journalpb.GridProject) {
+	for _, a := range project.Advances {
+		if a.Counted && g.laterPeriod(project, a.At) != 0 {
+			project.Used, a.Counted = max(project.Used-a.Used, 0), false
+		}
+	}
 }

@@ -67,14 +67,14 @@ func (g *Grid) earmark(w *waiter, group []*reservation) {
 	g.recordQueue(w.part, withWindows(&reprisev1.QueueEvent{Kind: reprisev1.QueueEvent_KIND_EARMARKED, Id: w.ID}, group))
 }
 
-// givesWay reports whether the time that a booking has found is now earmarked for a request whose researcher has used no more. The booking must then search again.
+// givesWay reports whether the time that a booking has found is now earmarked for a request that it may not pass. The booking must then search again.
 func (g *Grid) givesWay(r *reservation) bool {
 	d := r.device
 	if len(d.lines) == 0 || d.earmark != nil || g.dodged(d) || g.ownTime(r, d, r.Span) == r.Span {
 		return false
 	}
 	w := g.firstFor(d, anyLength)
-	if w == nil || g.order.Against(&w.Request, g.userOf(r.part.job), d.bookedBy(r.part.job.account)) > 0 {
+	if w == nil || g.mayPass(r, w) {
 		return false
 	}
 	choices := [][]*device{{d}}
@@ -87,6 +87,12 @@ func (g *Grid) givesWay(r *reservation) bool {
 		g.earmark(w, group)
 	}
 	return clashes
+}
+
+// mayPass reports whether a booker has the better right to some time. Stated times need cost no use to leave no hole, so none passes an overdue request.
+func (g *Grid) mayPass(r *reservation, w *waiter) bool {
+	j := r.part.job
+	return (r.kind != statedTime || !g.overdue(w)) && g.order.Against(&w.Request, g.userOf(j), r.device.bookedBy(j.account)) > 0
 }
 
 // earmarkJointRequests is for the lines that have a free device, which other requests are about to take. They take turns to come first.
@@ -102,13 +108,21 @@ func (g *Grid) earmarkJointRequests(lines []*line) {
 			continue
 		}
 		searches++
-		if group := g.plan(w, g.earmarkable(w)); group != nil {
-			g.earmark(w, group)
-			for _, r := range group {
-				g.findOpenings(r.device)
-			}
-		}
+		g.earmarkEarliest(w)
 	}
+}
+
+// earmarkEarliest reports whether it has found a request some time, on devices for which it is the first.
+func (g *Grid) earmarkEarliest(w *waiter) bool {
+	group := g.plan(w, g.earmarkable(w))
+	if group == nil {
+		return false
+	}
+	g.earmark(w, group)
+	for _, r := range group {
+		g.findOpenings(r.device)
+	}
+	return true
 }
 
 func (g *Grid) pursueEarmarks() {
@@ -123,10 +137,14 @@ func (g *Grid) pursueEarmarks() {
 // It is served well ahead, since after one long epoch it might not fit any more.
 func (e *earmark) pursue() {
 	g, w := e.grid, e.waiter
+	dodged := slices.ContainsFunc(e.devices, g.dodged)
+	if dodged && e.Start > g.now()+longestDodge && !w.line.joint() && len(w.line.choices[0]) == 1 {
+		return // Its only device may be back by then, and may have no other such hole for weeks.
+	}
 	choices := slices.Collect(slices.Chunk(e.devices, 1))
 	e.show(nil)
 	var group []*reservation
-	if g.affordsTurn(w) && !slices.ContainsFunc(e.devices, g.dodged) {
+	if g.affordsTurn(w) && !dodged {
 		group = g.plan(w, choices)
 	}
 	switch {

@@ -132,7 +132,7 @@ func (g *Grid) followDevices(a *agent) {
 
 // first returns the first request of a line that fits some length and its quota, and passes a test; or nil.
 func (g *Grid) first(l *line, length model.Time, passes func(*waiter) bool) *waiter {
-	left := func(project string) model.Time { return g.quotaLeft(project) / model.Time(len(l.books)) }
+	left := func(project string) model.Time { return g.quotaLeft(project, nil) / model.Time(len(l.books)) }
 	return waiterOf(l.First(length, left, func(r *queue.Request) bool {
 		w := waiterOf(r)
 		return passes(w) && g.affordsTurn(w)

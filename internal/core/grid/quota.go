@@ -27,6 +27,7 @@ func (g *Grid) setQuota(q *journalpb.Quota, seen uint64) reprisev1.Reason {
 	case known:
 		g.turnPeriod(project)
 		project.Quota = q
+		g.deferAdvances(project)
 	default:
 		g.projects.Set(q.Project, &journalpb.GridProject{Quota: q, Since: int64(g.now())})
 	}
@@ -62,20 +63,20 @@ func (g *Grid) turnPeriod(project *journalpb.GridProject) {
 	}
 }
 
-// quotaLeft returns how much a project may still be charged in the present period.
-func (g *Grid) quotaLeft(name string) model.Time {
+// quotaLeft returns how much a project may still be charged in the present period for some request, or with nil for any.
+func (g *Grid) quotaLeft(name string, w *waiter) model.Time {
 	project, limited := g.projects.Get(name)
 	if !limited {
 		return never
 	}
 	used, _ := g.usage(project)
-	return model.Time(project.Quota.Allowance - used)
+	return model.Time(project.Quota.Allowance-used) - g.savedQuota(project, w)
 }
 
 // quotaFor returns the longest turn that a request's project can pay for.
 func (g *Grid) quotaFor(w *waiter) model.Time {
 	j := w.part.job
-	left := g.quotaLeft(j.project)
+	left := g.quotaLeft(j.project, w)
 	if project := g.projectOf(j); project != nil && j.apart {
 		if _, since := g.usage(project); since == project.Since {
 			left -= model.Time(othersRefunds(project, j.id))
@@ -122,8 +123,9 @@ func (g *Grid) pay(r *reservation, paid model.Time) {
 		return
 	}
 	if period := g.periodOf(project, r); period != 0 {
-		addAdvance(project, period, due)
-		r.payment = j.payment(due, period)
+		at := max(period, int64(r.Start-r.Start%advanceGrain))
+		addAdvance(project, at, due)
+		r.payment = j.payment(due, at)
 		return
 	}
 	g.turnPeriod(project)
@@ -147,7 +149,9 @@ func (g *Grid) refund(j *job, paid payment, freed model.Time) (amount int64) {
 		addAdvance(project, paid.chargedSince, -amount)
 	case wasAdvance || project.Since == paid.chargedSince:
 		amount = min(paid.charged, int64(freed), project.Used)
-		project.Used -= amount
+		if project.Used -= amount; wasAdvance {
+			project.Advances[i].Used = max(project.Advances[i].Used-amount, 0)
+		}
 	}
 	return amount
 }

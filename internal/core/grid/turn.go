@@ -46,7 +46,9 @@ func (g *Grid) serveQueue() {
 		if best == nil {
 			break
 		}
-		g.serve(best, g.fit(best), false)
+		if !g.savesQuotaFrom(best) {
+			g.serve(best, g.fit(best), false)
+		}
 	}
 	g.stopSuspects()
 }

@@ -100,17 +100,34 @@ func (l *Line) First(length model.Time, left func(project string) model.Time, ac
 
 func (l *Line) first(v sieve, left func(project string) model.Time, accepts func(*Request) bool) (first *Request) {
 	l.projects.visit(v, func(project *seat) bool {
-		v := sieve{min(v.length, left(project.account.name)), v.express}
-		return project.members.visit(v, func(member *seat) bool {
-			return member.requests.visit(v, func(r *Request) bool {
-				if accepts(r) {
-					first = r
-				}
-				return first == nil
-			})
+		first = project.first(sieve{min(v.length, left(project.account.name)), v.express}, accepts)
+		return first == nil
+	})
+	return first
+}
+
+func (s *seat) first(v sieve, accepts func(*Request) bool) (first *Request) {
+	s.members.visit(v, func(member *seat) bool {
+		return member.requests.visit(v, func(r *Request) bool {
+			if accepts(r) {
+				first = r
+			}
+			return first == nil
 		})
 	})
 	return first
+}
+
+// Leader looks, in each line, at the first request of r's project that can do with some length. It returns the oldest of those that the caller accepts, or nil.
+func (r *Request) Leader(length model.Time, accepts func(*Request) bool) (leader *Request) {
+	r.User().project.seats.Scan(func(_ uint64, s *seat) bool {
+		o := s.first(sieve{length: length}, func(*Request) bool { return true })
+		if o != nil && accepts(o) && (leader == nil || cmp.Or(o.age().compare(leader.age()), cmp.Compare(o.ID, leader.ID)) < 0) {
+			leader = o
+		}
+		return true
+	})
+	return leader
 }
 
 // seat is an account's place in one line. A project's has members, and a researcher's has a project and requests.

@@ -88,7 +88,7 @@ Gaps went by what an owner held, and such a hog holds little. They now also go b
 The reading also found that [an exchanged window was lost](bugs/an-exchanged-window-went-to-the-queue.md).
 
 These remain, since a booking is granted at once and is a promise. A booker gets up to half of a device, whatever their share. Where nothing waits, one window may last a week, and stated times a day.
-Tiny stated windows cost almost nothing, and keep out turns that cannot be cut to fit between them.
+Tiny stated windows cost almost nothing, and keep out turns that cannot be cut to fit between them, though [no longer for ever](bugs/a-long-request-starved.md).
 
 The changed tests are as strict as before. Transcripts gained only the exposed shares and one gap. The allotments let tests hold the same calendars. The season's wake after a release stands for epochs that a real cluster always has, and serves both sets of rules.
 The second containment test's new paths are the two that the queue adds, but a request for a whole domain passes exposure to all its devices, so under a backlog that test compares few jobs. The first test is the one that guards the queue.

@@ -33,7 +33,11 @@ These are from one seed. Times run from submission to result.
 | Devices at work while the busy projects have a backlog | 97.4% | 97.6% | No less |
 
 Over the whole season, devices work 51.6% of the time under both, since nearly all demand is met in the end. The worst long window waited 80 days in the queue, and 47 under bookings.
-We suspect its project's quota, and have not checked. Nor have we traced the worst wait behind the hog, for which the test fails at this size; it passes at its default of five days on 12 devices.
+[It starved among stated times](bugs/a-long-request-starved.md). The figures above are from before that fix.
+
+The test fails at this size for the worst wait behind the hog; it passes at its default of five days on 12 devices. In the first 67 days, 26 light runs waited over the limit.
+Each one's researcher had used from 12 minutes to over four hours in the week before, since light users also draw long and stated windows, and its project 22 hours or more.
+Such a run is not express, so it waits with its project. Only one of those projects had used as much as a week's quota.
 
 ## Why the tenth is missed
 

@@ -26,4 +26,4 @@ The waits of calm runs follow that more than the build, so they show no differen
 `tiny-jobs` [failed check 4](bugs/the-benchmark-misses-a-lost-window.md) in all three runs of 09fbddb7, and in two of the new build. Every other run passed all six checks, and none missed a reply.
 On only six cores, `one-huge-job` failed check 5 in three runs of three, where 09fbddb7 passed.
 
-A third series, at 10ffecc4, is in [Performance](../docs/performance.md#routes-on-one-machine). Its waits for the host were 306, 73 and 91 s for 09fbddb7, and 227, 135 and 56 s for the new build.
+In a third series of 20 s, 10ffecc4 had p99s of 245, 110 and 36 ms against 364, 39 and 107, and with node faults 136, 95 and 126 against 364, 189 and 117. Its waits for the host were 306, 73 and 91 s for 09fbddb7, and 227, 135 and 56 s for the new build.

@@ -102,3 +102,8 @@ Seeds were fresh, but for the one marked †, which repeats a failed seed on the
 | `rules-spare` | | | 832133700 (60) | | |
 
 After the last change to the checker, `users-selftest` passed at `57253800` with the seed 441684269 (24).
+
+## Repeated at `80a30aa2`
+
+`standard`, on the unchanged checker, and all `users-*` passed with fresh seeds: `archive-3` 394097073, `corrupt-3` 872392696, `crash-3` 707696053, `device-clocks-back` 738918025, `device-cut` 743666334, `device-kills-stale` 672471523, `device-one-clock` 736886575, `device-twin` 692477353, `full-3` 858867757, `heavy-5-stale` 85112579, `late-retry` 429893409, `member-3` 293899127, `mix-all-3` 566736663, `partition-5` 363411760, `power-3` 92559647, `reimage` 824583539, `replies` 1022706642, `selftest` 108098028, `selftest-real-loss` 260243081, `stale-3` 456214694, `users-devices` 590797201, `users-elections-3` 569877565, `users-elections-5` 335087064, `users-mix-3` 980133753, `users-replies` 644576438, `users-runners` 538027636, `users-runners-mix` 221080959, `users-selftest` 82788789.
+Only [one fix to resumed streams](bugs/broken-streams-only-repeated-themselves.md) came later. At `d94e10e4` or just after, 1,000 simulator seeds from 632393893 had no violation.

@@ -64,3 +64,14 @@ The check was left as it is. Those two runs also lost 3.9% and 4.95% of their re
 
 The copies still save a large cell at the same moment. Each must hash the cell as it stood at the end of one epoch, so a copy can put that off only by keeping the old state of each process that it changes.
 Having one copy save alone would give up [the agreed digest](agreed-checkpoints.md).
+
+## On a very busy host
+
+[Performance](../docs/performance.md#routes-on-one-machine) has a series at 80a30aa2. This one ran just before it, for 20 s each, while the host took three to fourteen processors away.
+Only the first run of `09fbddb7` failed checks. In neither series did a fault hit the new build's one data leader.
+
+| `corvane`'s route p99, ms | `80d12c1b` | `09fbddb7` |
+|---|---|---|
+| Without node faults | 305, 93, 96 | 52,236, 532, 166 |
+| With them | 403, 175, 175 | 28,469, 1,738, 337 |
+| Waiting for the host, s | 455, 313, 361 | 3,299, 488, 298 |

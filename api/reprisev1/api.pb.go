@@ -1094,7 +1094,9 @@ type RepliesRequest struct {
 	OtherSessions []string `protobuf:"bytes,8,rep,name=other_sessions,json=otherSessions,proto3" json:"other_sessions,omitempty"`
 	// Without a cursor, go on as if from one at after_epoch. It is off, so that a new session reads no log: set it if the last stream
 	// was an earlier release's (journal/bugs/a-session-lost-replies-across-an-upgrade.md).
-	Resume        bool `protobuf:"varint,9,opt,name=resume,proto3" json:"resume,omitempty"`
+	Resume bool `protobuf:"varint,9,opt,name=resume,proto3" json:"resume,omitempty"`
+	// Replies past the cursor that have already come. A cursor moves by whole epochs, so without these, streams that keep breaking may only repeat themselves.
+	Received      []*ReceivedReply `protobuf:"bytes,10,rep,name=received,proto3" json:"received,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1193,6 +1195,82 @@ func (x *RepliesRequest) GetResume() bool {
 	return false
 }
 
+func (x *RepliesRequest) GetReceived() []*ReceivedReply {
+	if x != nil {
+		return x.Received
+	}
+	return nil
+}
+
+// A reply that need not be sent again, like all earlier ones from its part to its address.
+type ReceivedReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       uint64                 `protobuf:"fixed64,1,opt,name=address,proto3" json:"address,omitempty"`
+	Job           uint64                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
+	Part          uint32                 `protobuf:"varint,3,opt,name=part,proto3" json:"part,omitempty"`
+	Number        uint64                 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReceivedReply) Reset() {
+	*x = ReceivedReply{}
+	mi := &file_reprise_v1_api_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReceivedReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReceivedReply) ProtoMessage() {}
+
+func (x *ReceivedReply) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReceivedReply.ProtoReflect.Descriptor instead.
+func (*ReceivedReply) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ReceivedReply) GetAddress() uint64 {
+	if x != nil {
+		return x.Address
+	}
+	return 0
+}
+
+func (x *ReceivedReply) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *ReceivedReply) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *ReceivedReply) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 type ReadRepliesRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sessions []string               `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
@@ -1209,7 +1287,7 @@ type ReadRepliesRequest struct {
 
 func (x *ReadRepliesRequest) Reset() {
 	*x = ReadRepliesRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[19]
+	mi := &file_reprise_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1299,7 @@ func (x *ReadRepliesRequest) String() string {
 func (*ReadRepliesRequest) ProtoMessage() {}
 
 func (x *ReadRepliesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[19]
+	mi := &file_reprise_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1312,7 @@ func (x *ReadRepliesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRepliesRequest.ProtoReflect.Descriptor instead.
 func (*ReadRepliesRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadRepliesRequest) GetSessions() []string {
@@ -1283,7 +1361,7 @@ type RepliesResponse struct {
 
 func (x *RepliesResponse) Reset() {
 	*x = RepliesResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[20]
+	mi := &file_reprise_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1373,7 @@ func (x *RepliesResponse) String() string {
 func (*RepliesResponse) ProtoMessage() {}
 
 func (x *RepliesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[20]
+	mi := &file_reprise_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1386,7 @@ func (x *RepliesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepliesResponse.ProtoReflect.Descriptor instead.
 func (*RepliesResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RepliesResponse) GetReplies() []*Reply {
@@ -1367,7 +1445,7 @@ type LogsRequest struct {
 
 func (x *LogsRequest) Reset() {
 	*x = LogsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[21]
+	mi := &file_reprise_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1457,7 @@ func (x *LogsRequest) String() string {
 func (*LogsRequest) ProtoMessage() {}
 
 func (x *LogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[21]
+	mi := &file_reprise_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1470,7 @@ func (x *LogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsRequest.ProtoReflect.Descriptor instead.
 func (*LogsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LogsRequest) GetJob() uint64 {
@@ -1451,7 +1529,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_reprise_v1_api_proto_msgTypes[22]
+	mi := &file_reprise_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1541,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[22]
+	mi := &file_reprise_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1554,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Block) GetEpoch() uint64 {
@@ -1526,7 +1604,7 @@ type LogsResponse struct {
 
 func (x *LogsResponse) Reset() {
 	*x = LogsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[23]
+	mi := &file_reprise_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1616,7 @@ func (x *LogsResponse) String() string {
 func (*LogsResponse) ProtoMessage() {}
 
 func (x *LogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[23]
+	mi := &file_reprise_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1629,7 @@ func (x *LogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsResponse.ProtoReflect.Descriptor instead.
 func (*LogsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LogsResponse) GetBlocks() []*Block {
@@ -1583,7 +1661,7 @@ type ListDevicesRequest struct {
 
 func (x *ListDevicesRequest) Reset() {
 	*x = ListDevicesRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[24]
+	mi := &file_reprise_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1673,7 @@ func (x *ListDevicesRequest) String() string {
 func (*ListDevicesRequest) ProtoMessage() {}
 
 func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[24]
+	mi := &file_reprise_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1686,7 @@ func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesRequest.ProtoReflect.Descriptor instead.
 func (*ListDevicesRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 type ListDevicesResponse struct {
@@ -1620,7 +1698,7 @@ type ListDevicesResponse struct {
 
 func (x *ListDevicesResponse) Reset() {
 	*x = ListDevicesResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[25]
+	mi := &file_reprise_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1710,7 @@ func (x *ListDevicesResponse) String() string {
 func (*ListDevicesResponse) ProtoMessage() {}
 
 func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[25]
+	mi := &file_reprise_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1723,7 @@ func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesResponse.ProtoReflect.Descriptor instead.
 func (*ListDevicesResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListDevicesResponse) GetDevices() []*Device {
@@ -1677,7 +1755,7 @@ type ControlDeviceRequest struct {
 
 func (x *ControlDeviceRequest) Reset() {
 	*x = ControlDeviceRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[26]
+	mi := &file_reprise_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1767,7 @@ func (x *ControlDeviceRequest) String() string {
 func (*ControlDeviceRequest) ProtoMessage() {}
 
 func (x *ControlDeviceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[26]
+	mi := &file_reprise_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1780,7 @@ func (x *ControlDeviceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDeviceRequest.ProtoReflect.Descriptor instead.
 func (*ControlDeviceRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ControlDeviceRequest) GetTarget() string {
@@ -1755,7 +1833,7 @@ type ControlDeviceResponse struct {
 
 func (x *ControlDeviceResponse) Reset() {
 	*x = ControlDeviceResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[27]
+	mi := &file_reprise_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1845,7 @@ func (x *ControlDeviceResponse) String() string {
 func (*ControlDeviceResponse) ProtoMessage() {}
 
 func (x *ControlDeviceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[27]
+	mi := &file_reprise_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1858,7 @@ func (x *ControlDeviceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDeviceResponse.ProtoReflect.Descriptor instead.
 func (*ControlDeviceResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 type ListReservationsRequest struct {
@@ -1797,7 +1875,7 @@ type ListReservationsRequest struct {
 
 func (x *ListReservationsRequest) Reset() {
 	*x = ListReservationsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	mi := &file_reprise_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1887,7 @@ func (x *ListReservationsRequest) String() string {
 func (*ListReservationsRequest) ProtoMessage() {}
 
 func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	mi := &file_reprise_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1900,7 @@ func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsRequest.ProtoReflect.Descriptor instead.
 func (*ListReservationsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListReservationsRequest) GetDevice() string {
@@ -1869,7 +1947,7 @@ type ListReservationsResponse struct {
 
 func (x *ListReservationsResponse) Reset() {
 	*x = ListReservationsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[29]
+	mi := &file_reprise_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1959,7 @@ func (x *ListReservationsResponse) String() string {
 func (*ListReservationsResponse) ProtoMessage() {}
 
 func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[29]
+	mi := &file_reprise_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +1972,7 @@ func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsResponse.ProtoReflect.Descriptor instead.
 func (*ListReservationsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListReservationsResponse) GetReservations() []*Reservation {
@@ -1918,7 +1996,7 @@ type ListFaultsRequest struct {
 
 func (x *ListFaultsRequest) Reset() {
 	*x = ListFaultsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[30]
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2008,7 @@ func (x *ListFaultsRequest) String() string {
 func (*ListFaultsRequest) ProtoMessage() {}
 
 func (x *ListFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[30]
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2021,7 @@ func (x *ListFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFaultsRequest.ProtoReflect.Descriptor instead.
 func (*ListFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListFaultsRequest) GetFault() uint64 {
@@ -1985,7 +2063,7 @@ type ListFaultsResponse struct {
 
 func (x *ListFaultsResponse) Reset() {
 	*x = ListFaultsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2075,7 @@ func (x *ListFaultsResponse) String() string {
 func (*ListFaultsResponse) ProtoMessage() {}
 
 func (x *ListFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2088,7 @@ func (x *ListFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFaultsResponse.ProtoReflect.Descriptor instead.
 func (*ListFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListFaultsResponse) GetFaults() []*Fault {
@@ -2036,7 +2114,7 @@ type ReplayJobRequest struct {
 
 func (x *ReplayJobRequest) Reset() {
 	*x = ReplayJobRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2126,7 @@ func (x *ReplayJobRequest) String() string {
 func (*ReplayJobRequest) ProtoMessage() {}
 
 func (x *ReplayJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2139,7 @@ func (x *ReplayJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayJobRequest.ProtoReflect.Descriptor instead.
 func (*ReplayJobRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReplayJobRequest) GetJob() uint64 {
@@ -2086,7 +2164,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2176,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2189,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Divergence) GetEpoch() uint64 {
@@ -2172,7 +2250,7 @@ type ReplayJobResponse struct {
 
 func (x *ReplayJobResponse) Reset() {
 	*x = ReplayJobResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2262,7 @@ func (x *ReplayJobResponse) String() string {
 func (*ReplayJobResponse) ProtoMessage() {}
 
 func (x *ReplayJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2275,7 @@ func (x *ReplayJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayJobResponse.ProtoReflect.Descriptor instead.
 func (*ReplayJobResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReplayJobResponse) GetEpochsVerified() uint64 {
@@ -2251,7 +2329,7 @@ type ExportJobRequest struct {
 
 func (x *ExportJobRequest) Reset() {
 	*x = ExportJobRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2341,7 @@ func (x *ExportJobRequest) String() string {
 func (*ExportJobRequest) ProtoMessage() {}
 
 func (x *ExportJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2354,7 @@ func (x *ExportJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportJobRequest.ProtoReflect.Descriptor instead.
 func (*ExportJobRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ExportJobRequest) GetJob() uint64 {
@@ -2297,7 +2375,7 @@ type ExportJobResponse struct {
 
 func (x *ExportJobResponse) Reset() {
 	*x = ExportJobResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2387,7 @@ func (x *ExportJobResponse) String() string {
 func (*ExportJobResponse) ProtoMessage() {}
 
 func (x *ExportJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2400,7 @@ func (x *ExportJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportJobResponse.ProtoReflect.Descriptor instead.
 func (*ExportJobResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExportJobResponse) GetOffset() uint64 {
@@ -2350,7 +2428,7 @@ type ExportTelemetryRequest struct {
 
 func (x *ExportTelemetryRequest) Reset() {
 	*x = ExportTelemetryRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2440,7 @@ func (x *ExportTelemetryRequest) String() string {
 func (*ExportTelemetryRequest) ProtoMessage() {}
 
 func (x *ExportTelemetryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2453,7 @@ func (x *ExportTelemetryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportTelemetryRequest.ProtoReflect.Descriptor instead.
 func (*ExportTelemetryRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ExportTelemetryRequest) GetJob() uint64 {
@@ -2403,7 +2481,7 @@ type ExportTelemetryResponse struct {
 
 func (x *ExportTelemetryResponse) Reset() {
 	*x = ExportTelemetryResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2493,7 @@ func (x *ExportTelemetryResponse) String() string {
 func (*ExportTelemetryResponse) ProtoMessage() {}
 
 func (x *ExportTelemetryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2506,7 @@ func (x *ExportTelemetryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportTelemetryResponse.ProtoReflect.Descriptor instead.
 func (*ExportTelemetryResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ExportTelemetryResponse) GetOffset() uint64 {
@@ -2453,7 +2531,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2543,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2556,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 type CheckpointResponse struct {
@@ -2490,7 +2568,7 @@ type CheckpointResponse struct {
 
 func (x *CheckpointResponse) Reset() {
 	*x = CheckpointResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[40]
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2580,7 @@ func (x *CheckpointResponse) String() string {
 func (*CheckpointResponse) ProtoMessage() {}
 
 func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[40]
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2593,7 @@ func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CheckpointResponse) GetEpoch() uint64 {
@@ -2541,7 +2619,7 @@ type GetClusterRequest struct {
 
 func (x *GetClusterRequest) Reset() {
 	*x = GetClusterRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	mi := &file_reprise_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2631,7 @@ func (x *GetClusterRequest) String() string {
 func (*GetClusterRequest) ProtoMessage() {}
 
 func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	mi := &file_reprise_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2644,7 @@ func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetClusterRequest) GetWithNodes() bool {
@@ -2610,7 +2688,7 @@ type GetClusterResponse struct {
 
 func (x *GetClusterResponse) Reset() {
 	*x = GetClusterResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[42]
+	mi := &file_reprise_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2700,7 @@ func (x *GetClusterResponse) String() string {
 func (*GetClusterResponse) ProtoMessage() {}
 
 func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[42]
+	mi := &file_reprise_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2713,7 @@ func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetClusterResponse) GetEpoch() uint64 {
@@ -2754,7 +2832,7 @@ type LaneStatus struct {
 
 func (x *LaneStatus) Reset() {
 	*x = LaneStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[43]
+	mi := &file_reprise_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2844,7 @@ func (x *LaneStatus) String() string {
 func (*LaneStatus) ProtoMessage() {}
 
 func (x *LaneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[43]
+	mi := &file_reprise_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2857,7 @@ func (x *LaneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneStatus.ProtoReflect.Descriptor instead.
 func (*LaneStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LaneStatus) GetLane() uint32 {
@@ -2902,7 +2980,7 @@ type ListNodeUsageRequest struct {
 
 func (x *ListNodeUsageRequest) Reset() {
 	*x = ListNodeUsageRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[44]
+	mi := &file_reprise_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2914,7 +2992,7 @@ func (x *ListNodeUsageRequest) String() string {
 func (*ListNodeUsageRequest) ProtoMessage() {}
 
 func (x *ListNodeUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[44]
+	mi := &file_reprise_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2927,7 +3005,7 @@ func (x *ListNodeUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListNodeUsageRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 type ListNodeUsageResponse struct {
@@ -2940,7 +3018,7 @@ type ListNodeUsageResponse struct {
 
 func (x *ListNodeUsageResponse) Reset() {
 	*x = ListNodeUsageResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[45]
+	mi := &file_reprise_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2952,7 +3030,7 @@ func (x *ListNodeUsageResponse) String() string {
 func (*ListNodeUsageResponse) ProtoMessage() {}
 
 func (x *ListNodeUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[45]
+	mi := &file_reprise_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3043,7 @@ func (x *ListNodeUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListNodeUsageResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListNodeUsageResponse) GetNodes() []*NodeUsage {
@@ -2998,7 +3076,7 @@ type NodeUsage struct {
 
 func (x *NodeUsage) Reset() {
 	*x = NodeUsage{}
-	mi := &file_reprise_v1_api_proto_msgTypes[46]
+	mi := &file_reprise_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3088,7 @@ func (x *NodeUsage) String() string {
 func (*NodeUsage) ProtoMessage() {}
 
 func (x *NodeUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[46]
+	mi := &file_reprise_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3101,7 @@ func (x *NodeUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUsage.ProtoReflect.Descriptor instead.
 func (*NodeUsage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *NodeUsage) GetNode() string {
@@ -3110,7 +3188,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[47]
+	mi := &file_reprise_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3200,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[47]
+	mi := &file_reprise_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3213,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -3180,7 +3258,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[48]
+	mi := &file_reprise_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3270,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[48]
+	mi := &file_reprise_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3283,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -3251,7 +3329,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[49]
+	mi := &file_reprise_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3341,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[49]
+	mi := &file_reprise_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +3354,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 type WhoAmIResponse struct {
@@ -3289,7 +3367,7 @@ type WhoAmIResponse struct {
 
 func (x *WhoAmIResponse) Reset() {
 	*x = WhoAmIResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[50]
+	mi := &file_reprise_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3301,7 +3379,7 @@ func (x *WhoAmIResponse) String() string {
 func (*WhoAmIResponse) ProtoMessage() {}
 
 func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[50]
+	mi := &file_reprise_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3314,7 +3392,7 @@ func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIResponse.ProtoReflect.Descriptor instead.
 func (*WhoAmIResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *WhoAmIResponse) GetUser() string {
@@ -3345,7 +3423,7 @@ type TokenInfo struct {
 
 func (x *TokenInfo) Reset() {
 	*x = TokenInfo{}
-	mi := &file_reprise_v1_api_proto_msgTypes[51]
+	mi := &file_reprise_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3357,7 +3435,7 @@ func (x *TokenInfo) String() string {
 func (*TokenInfo) ProtoMessage() {}
 
 func (x *TokenInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[51]
+	mi := &file_reprise_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3370,7 +3448,7 @@ func (x *TokenInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenInfo.ProtoReflect.Descriptor instead.
 func (*TokenInfo) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *TokenInfo) GetId() string {
@@ -3421,7 +3499,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[52]
+	mi := &file_reprise_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3511,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[52]
+	mi := &file_reprise_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3524,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CreateTokenRequest) GetUser() string {
@@ -3481,7 +3559,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[53]
+	mi := &file_reprise_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3493,7 +3571,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[53]
+	mi := &file_reprise_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3506,7 +3584,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CreateTokenResponse) GetInfo() *TokenInfo {
@@ -3531,7 +3609,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[54]
+	mi := &file_reprise_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3543,7 +3621,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[54]
+	mi := &file_reprise_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3556,7 +3634,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 type ListTokensResponse struct {
@@ -3568,7 +3646,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[55]
+	mi := &file_reprise_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3580,7 +3658,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[55]
+	mi := &file_reprise_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3593,7 +3671,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListTokensResponse) GetTokens() []*TokenInfo {
@@ -3612,7 +3690,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[56]
+	mi := &file_reprise_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3624,7 +3702,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[56]
+	mi := &file_reprise_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3637,7 +3715,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -3655,7 +3733,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[57]
+	mi := &file_reprise_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3667,7 +3745,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[57]
+	mi := &file_reprise_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3680,7 +3758,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 // Device time that a project's members may book in each period.
@@ -3698,7 +3776,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_reprise_v1_api_proto_msgTypes[58]
+	mi := &file_reprise_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3710,7 +3788,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[58]
+	mi := &file_reprise_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +3801,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Quota) GetProject() string {
@@ -3767,7 +3845,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[59]
+	mi := &file_reprise_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3779,7 +3857,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[59]
+	mi := &file_reprise_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3792,7 +3870,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SetQuotaRequest) GetQuota() *Quota {
@@ -3824,7 +3902,7 @@ type SetQuotaResponse struct {
 
 func (x *SetQuotaResponse) Reset() {
 	*x = SetQuotaResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[60]
+	mi := &file_reprise_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3836,7 +3914,7 @@ func (x *SetQuotaResponse) String() string {
 func (*SetQuotaResponse) ProtoMessage() {}
 
 func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[60]
+	mi := &file_reprise_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3849,7 +3927,7 @@ func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaResponse.ProtoReflect.Descriptor instead.
 func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 type Usage struct {
@@ -3863,7 +3941,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_reprise_v1_api_proto_msgTypes[61]
+	mi := &file_reprise_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3875,7 +3953,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[61]
+	mi := &file_reprise_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3888,7 +3966,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Usage) GetQuota() *Quota {
@@ -3920,7 +3998,7 @@ type ListUsageRequest struct {
 
 func (x *ListUsageRequest) Reset() {
 	*x = ListUsageRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[62]
+	mi := &file_reprise_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3932,7 +4010,7 @@ func (x *ListUsageRequest) String() string {
 func (*ListUsageRequest) ProtoMessage() {}
 
 func (x *ListUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[62]
+	mi := &file_reprise_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3945,7 +4023,7 @@ func (x *ListUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListUsageRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 type ListUsageResponse struct {
@@ -3957,7 +4035,7 @@ type ListUsageResponse struct {
 
 func (x *ListUsageResponse) Reset() {
 	*x = ListUsageResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[63]
+	mi := &file_reprise_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3969,7 +4047,7 @@ func (x *ListUsageResponse) String() string {
 func (*ListUsageResponse) ProtoMessage() {}
 
 func (x *ListUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[63]
+	mi := &file_reprise_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3982,7 +4060,7 @@ func (x *ListUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListUsageResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListUsageResponse) GetUsage() []*Usage {
@@ -4009,7 +4087,7 @@ type SetMaintenanceRequest struct {
 
 func (x *SetMaintenanceRequest) Reset() {
 	*x = SetMaintenanceRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[64]
+	mi := &file_reprise_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4021,7 +4099,7 @@ func (x *SetMaintenanceRequest) String() string {
 func (*SetMaintenanceRequest) ProtoMessage() {}
 
 func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[64]
+	mi := &file_reprise_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4034,7 +4112,7 @@ func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SetMaintenanceRequest) GetRequestId() string {
@@ -4083,7 +4161,7 @@ type SetMaintenanceResponse struct {
 
 func (x *SetMaintenanceResponse) Reset() {
 	*x = SetMaintenanceResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[65]
+	mi := &file_reprise_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4095,7 +4173,7 @@ func (x *SetMaintenanceResponse) String() string {
 func (*SetMaintenanceResponse) ProtoMessage() {}
 
 func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[65]
+	mi := &file_reprise_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4108,7 +4186,7 @@ func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceResponse.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SetMaintenanceResponse) GetOverlapped() []*Reservation {
@@ -4140,7 +4218,7 @@ type GetVersionRequest struct {
 
 func (x *GetVersionRequest) Reset() {
 	*x = GetVersionRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[66]
+	mi := &file_reprise_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4152,7 +4230,7 @@ func (x *GetVersionRequest) String() string {
 func (*GetVersionRequest) ProtoMessage() {}
 
 func (x *GetVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[66]
+	mi := &file_reprise_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4165,7 +4243,7 @@ func (x *GetVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionRequest.ProtoReflect.Descriptor instead.
 func (*GetVersionRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GetVersionRequest) GetChange() isGetVersionRequest_Change {
@@ -4248,7 +4326,7 @@ type GetVersionResponse struct {
 
 func (x *GetVersionResponse) Reset() {
 	*x = GetVersionResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[67]
+	mi := &file_reprise_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4260,7 +4338,7 @@ func (x *GetVersionResponse) String() string {
 func (*GetVersionResponse) ProtoMessage() {}
 
 func (x *GetVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[67]
+	mi := &file_reprise_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4273,7 +4351,7 @@ func (x *GetVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionResponse.ProtoReflect.Descriptor instead.
 func (*GetVersionResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GetVersionResponse) GetVersion() string {
@@ -4294,7 +4372,7 @@ type ReadRepliesRequest_Job struct {
 
 func (x *ReadRepliesRequest_Job) Reset() {
 	*x = ReadRepliesRequest_Job{}
-	mi := &file_reprise_v1_api_proto_msgTypes[68]
+	mi := &file_reprise_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4306,7 +4384,7 @@ func (x *ReadRepliesRequest_Job) String() string {
 func (*ReadRepliesRequest_Job) ProtoMessage() {}
 
 func (x *ReadRepliesRequest_Job) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[68]
+	mi := &file_reprise_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4319,7 +4397,7 @@ func (x *ReadRepliesRequest_Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRepliesRequest_Job.ProtoReflect.Descriptor instead.
 func (*ReadRepliesRequest_Job) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{19, 0}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *ReadRepliesRequest_Job) GetId() uint64 {
@@ -4413,7 +4491,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03tag\x18\x05 \x01(\x03R\x03tag\x12-\n" +
 	"\apayload\x18\x06 \x01(\v2\x13.reprise.v1.PayloadR\apayload\x12'\n" +
-	"\rothers_before\x18\a \x01(\x04B\x02\x18\x01R\fothersBefore\"\x9c\x02\n" +
+	"\rothers_before\x18\a \x01(\x04B\x02\x18\x01R\fothersBefore\"\xd3\x02\n" +
 	"\x0eRepliesRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12'\n" +
 	"\rtell_withheld\x18\x02 \x01(\bB\x02\x18\x01R\ftellWithheld\x12\x12\n" +
@@ -4424,7 +4502,14 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"afterEpoch\x12!\n" +
 	"\fheartbeat_ms\x18\a \x01(\rR\vheartbeatMs\x12%\n" +
 	"\x0eother_sessions\x18\b \x03(\tR\rotherSessions\x12\x16\n" +
-	"\x06resume\x18\t \x01(\bR\x06resume\"\xe6\x01\n" +
+	"\x06resume\x18\t \x01(\bR\x06resume\x125\n" +
+	"\breceived\x18\n" +
+	" \x03(\v2\x19.reprise.v1.ReceivedReplyR\breceived\"g\n" +
+	"\rReceivedReply\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x12\n" +
+	"\x04part\x18\x03 \x01(\rR\x04part\x12\x16\n" +
+	"\x06number\x18\x04 \x01(\x04R\x06number\"\xe6\x01\n" +
 	"\x12ReadRepliesRequest\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\tR\bsessions\x126\n" +
 	"\x04jobs\x18\x02 \x03(\v2\".reprise.v1.ReadRepliesRequest.JobR\x04jobs\x12#\n" +
@@ -4715,7 +4800,7 @@ func file_reprise_v1_api_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_api_proto_rawDescData
 }
 
-var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_reprise_v1_api_proto_goTypes = []any{
 	(*SubmitRequest)(nil),            // 0: reprise.v1.SubmitRequest
 	(*SubmitResponse)(nil),           // 1: reprise.v1.SubmitResponse
@@ -4736,239 +4821,241 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*SendResponse)(nil),             // 16: reprise.v1.SendResponse
 	(*Reply)(nil),                    // 17: reprise.v1.Reply
 	(*RepliesRequest)(nil),           // 18: reprise.v1.RepliesRequest
-	(*ReadRepliesRequest)(nil),       // 19: reprise.v1.ReadRepliesRequest
-	(*RepliesResponse)(nil),          // 20: reprise.v1.RepliesResponse
-	(*LogsRequest)(nil),              // 21: reprise.v1.LogsRequest
-	(*Block)(nil),                    // 22: reprise.v1.Block
-	(*LogsResponse)(nil),             // 23: reprise.v1.LogsResponse
-	(*ListDevicesRequest)(nil),       // 24: reprise.v1.ListDevicesRequest
-	(*ListDevicesResponse)(nil),      // 25: reprise.v1.ListDevicesResponse
-	(*ControlDeviceRequest)(nil),     // 26: reprise.v1.ControlDeviceRequest
-	(*ControlDeviceResponse)(nil),    // 27: reprise.v1.ControlDeviceResponse
-	(*ListReservationsRequest)(nil),  // 28: reprise.v1.ListReservationsRequest
-	(*ListReservationsResponse)(nil), // 29: reprise.v1.ListReservationsResponse
-	(*ListFaultsRequest)(nil),        // 30: reprise.v1.ListFaultsRequest
-	(*ListFaultsResponse)(nil),       // 31: reprise.v1.ListFaultsResponse
-	(*ReplayJobRequest)(nil),         // 32: reprise.v1.ReplayJobRequest
-	(*Divergence)(nil),               // 33: reprise.v1.Divergence
-	(*ReplayJobResponse)(nil),        // 34: reprise.v1.ReplayJobResponse
-	(*ExportJobRequest)(nil),         // 35: reprise.v1.ExportJobRequest
-	(*ExportJobResponse)(nil),        // 36: reprise.v1.ExportJobResponse
-	(*ExportTelemetryRequest)(nil),   // 37: reprise.v1.ExportTelemetryRequest
-	(*ExportTelemetryResponse)(nil),  // 38: reprise.v1.ExportTelemetryResponse
-	(*CheckpointRequest)(nil),        // 39: reprise.v1.CheckpointRequest
-	(*CheckpointResponse)(nil),       // 40: reprise.v1.CheckpointResponse
-	(*GetClusterRequest)(nil),        // 41: reprise.v1.GetClusterRequest
-	(*GetClusterResponse)(nil),       // 42: reprise.v1.GetClusterResponse
-	(*LaneStatus)(nil),               // 43: reprise.v1.LaneStatus
-	(*ListNodeUsageRequest)(nil),     // 44: reprise.v1.ListNodeUsageRequest
-	(*ListNodeUsageResponse)(nil),    // 45: reprise.v1.ListNodeUsageResponse
-	(*NodeUsage)(nil),                // 46: reprise.v1.NodeUsage
-	(*ReplicaStatus)(nil),            // 47: reprise.v1.ReplicaStatus
-	(*ShardStatus)(nil),              // 48: reprise.v1.ShardStatus
-	(*WhoAmIRequest)(nil),            // 49: reprise.v1.WhoAmIRequest
-	(*WhoAmIResponse)(nil),           // 50: reprise.v1.WhoAmIResponse
-	(*TokenInfo)(nil),                // 51: reprise.v1.TokenInfo
-	(*CreateTokenRequest)(nil),       // 52: reprise.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 53: reprise.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 54: reprise.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 55: reprise.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 56: reprise.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 57: reprise.v1.RevokeTokenResponse
-	(*Quota)(nil),                    // 58: reprise.v1.Quota
-	(*SetQuotaRequest)(nil),          // 59: reprise.v1.SetQuotaRequest
-	(*SetQuotaResponse)(nil),         // 60: reprise.v1.SetQuotaResponse
-	(*Usage)(nil),                    // 61: reprise.v1.Usage
-	(*ListUsageRequest)(nil),         // 62: reprise.v1.ListUsageRequest
-	(*ListUsageResponse)(nil),        // 63: reprise.v1.ListUsageResponse
-	(*SetMaintenanceRequest)(nil),    // 64: reprise.v1.SetMaintenanceRequest
-	(*SetMaintenanceResponse)(nil),   // 65: reprise.v1.SetMaintenanceResponse
-	(*GetVersionRequest)(nil),        // 66: reprise.v1.GetVersionRequest
-	(*GetVersionResponse)(nil),       // 67: reprise.v1.GetVersionResponse
-	(*ReadRepliesRequest_Job)(nil),   // 68: reprise.v1.ReadRepliesRequest.Job
-	nil,                              // 69: reprise.v1.ControlDeviceRequest.SettingsEntry
-	(*JobSpec)(nil),                  // 70: reprise.v1.JobSpec
-	(*Job)(nil),                      // 71: reprise.v1.Job
-	(*Payload)(nil),                  // 72: reprise.v1.Payload
-	(*timestamppb.Timestamp)(nil),    // 73: google.protobuf.Timestamp
-	(*Record)(nil),                   // 74: reprise.v1.Record
-	(*Device)(nil),                   // 75: reprise.v1.Device
-	(*Reservation)(nil),              // 76: reprise.v1.Reservation
-	(*Fault)(nil),                    // 77: reprise.v1.Fault
-	(*Basis)(nil),                    // 78: reprise.v1.Basis
-	(*NodeStatus)(nil),               // 79: reprise.v1.NodeStatus
-	(*NodeNames)(nil),                // 80: reprise.v1.NodeNames
-	(*durationpb.Duration)(nil),      // 81: google.protobuf.Duration
-	(*SetShareRequest)(nil),          // 82: reprise.v1.SetShareRequest
-	(*DescribeDeviceRequest)(nil),    // 83: reprise.v1.DescribeDeviceRequest
-	(*InspectRequest)(nil),           // 84: reprise.v1.InspectRequest
-	(*WhyRequest)(nil),               // 85: reprise.v1.WhyRequest
-	(*DiffRequest)(nil),              // 86: reprise.v1.DiffRequest
-	(*GetScriptRequest)(nil),         // 87: reprise.v1.GetScriptRequest
-	(*WhatIfRequest)(nil),            // 88: reprise.v1.WhatIfRequest
-	(*ListCommandsRequest)(nil),      // 89: reprise.v1.ListCommandsRequest
-	(*RerunRequest)(nil),             // 90: reprise.v1.RerunRequest
-	(*ContinueRequest)(nil),          // 91: reprise.v1.ContinueRequest
-	(*ChangeTopologyRequest)(nil),    // 92: reprise.v1.ChangeTopologyRequest
-	(*DeclareLostRequest)(nil),       // 93: reprise.v1.DeclareLostRequest
-	(*ListSharesRequest)(nil),        // 94: reprise.v1.ListSharesRequest
-	(*TrySharesRequest)(nil),         // 95: reprise.v1.TrySharesRequest
-	(*DescribeDeviceResponse)(nil),   // 96: reprise.v1.DescribeDeviceResponse
-	(*InspectResponse)(nil),          // 97: reprise.v1.InspectResponse
-	(*WhyResponse)(nil),              // 98: reprise.v1.WhyResponse
-	(*DiffResponse)(nil),             // 99: reprise.v1.DiffResponse
-	(*GetScriptResponse)(nil),        // 100: reprise.v1.GetScriptResponse
-	(*WhatIfResponse)(nil),           // 101: reprise.v1.WhatIfResponse
-	(*ListCommandsResponse)(nil),     // 102: reprise.v1.ListCommandsResponse
-	(*RerunResponse)(nil),            // 103: reprise.v1.RerunResponse
-	(*ContinueResponse)(nil),         // 104: reprise.v1.ContinueResponse
-	(*ChangeTopologyResponse)(nil),   // 105: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostResponse)(nil),      // 106: reprise.v1.DeclareLostResponse
-	(*SetShareResponse)(nil),         // 107: reprise.v1.SetShareResponse
-	(*ListSharesResponse)(nil),       // 108: reprise.v1.ListSharesResponse
-	(*TrySharesResponse)(nil),        // 109: reprise.v1.TrySharesResponse
+	(*ReceivedReply)(nil),            // 19: reprise.v1.ReceivedReply
+	(*ReadRepliesRequest)(nil),       // 20: reprise.v1.ReadRepliesRequest
+	(*RepliesResponse)(nil),          // 21: reprise.v1.RepliesResponse
+	(*LogsRequest)(nil),              // 22: reprise.v1.LogsRequest
+	(*Block)(nil),                    // 23: reprise.v1.Block
+	(*LogsResponse)(nil),             // 24: reprise.v1.LogsResponse
+	(*ListDevicesRequest)(nil),       // 25: reprise.v1.ListDevicesRequest
+	(*ListDevicesResponse)(nil),      // 26: reprise.v1.ListDevicesResponse
+	(*ControlDeviceRequest)(nil),     // 27: reprise.v1.ControlDeviceRequest
+	(*ControlDeviceResponse)(nil),    // 28: reprise.v1.ControlDeviceResponse
+	(*ListReservationsRequest)(nil),  // 29: reprise.v1.ListReservationsRequest
+	(*ListReservationsResponse)(nil), // 30: reprise.v1.ListReservationsResponse
+	(*ListFaultsRequest)(nil),        // 31: reprise.v1.ListFaultsRequest
+	(*ListFaultsResponse)(nil),       // 32: reprise.v1.ListFaultsResponse
+	(*ReplayJobRequest)(nil),         // 33: reprise.v1.ReplayJobRequest
+	(*Divergence)(nil),               // 34: reprise.v1.Divergence
+	(*ReplayJobResponse)(nil),        // 35: reprise.v1.ReplayJobResponse
+	(*ExportJobRequest)(nil),         // 36: reprise.v1.ExportJobRequest
+	(*ExportJobResponse)(nil),        // 37: reprise.v1.ExportJobResponse
+	(*ExportTelemetryRequest)(nil),   // 38: reprise.v1.ExportTelemetryRequest
+	(*ExportTelemetryResponse)(nil),  // 39: reprise.v1.ExportTelemetryResponse
+	(*CheckpointRequest)(nil),        // 40: reprise.v1.CheckpointRequest
+	(*CheckpointResponse)(nil),       // 41: reprise.v1.CheckpointResponse
+	(*GetClusterRequest)(nil),        // 42: reprise.v1.GetClusterRequest
+	(*GetClusterResponse)(nil),       // 43: reprise.v1.GetClusterResponse
+	(*LaneStatus)(nil),               // 44: reprise.v1.LaneStatus
+	(*ListNodeUsageRequest)(nil),     // 45: reprise.v1.ListNodeUsageRequest
+	(*ListNodeUsageResponse)(nil),    // 46: reprise.v1.ListNodeUsageResponse
+	(*NodeUsage)(nil),                // 47: reprise.v1.NodeUsage
+	(*ReplicaStatus)(nil),            // 48: reprise.v1.ReplicaStatus
+	(*ShardStatus)(nil),              // 49: reprise.v1.ShardStatus
+	(*WhoAmIRequest)(nil),            // 50: reprise.v1.WhoAmIRequest
+	(*WhoAmIResponse)(nil),           // 51: reprise.v1.WhoAmIResponse
+	(*TokenInfo)(nil),                // 52: reprise.v1.TokenInfo
+	(*CreateTokenRequest)(nil),       // 53: reprise.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 54: reprise.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 55: reprise.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 56: reprise.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 57: reprise.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 58: reprise.v1.RevokeTokenResponse
+	(*Quota)(nil),                    // 59: reprise.v1.Quota
+	(*SetQuotaRequest)(nil),          // 60: reprise.v1.SetQuotaRequest
+	(*SetQuotaResponse)(nil),         // 61: reprise.v1.SetQuotaResponse
+	(*Usage)(nil),                    // 62: reprise.v1.Usage
+	(*ListUsageRequest)(nil),         // 63: reprise.v1.ListUsageRequest
+	(*ListUsageResponse)(nil),        // 64: reprise.v1.ListUsageResponse
+	(*SetMaintenanceRequest)(nil),    // 65: reprise.v1.SetMaintenanceRequest
+	(*SetMaintenanceResponse)(nil),   // 66: reprise.v1.SetMaintenanceResponse
+	(*GetVersionRequest)(nil),        // 67: reprise.v1.GetVersionRequest
+	(*GetVersionResponse)(nil),       // 68: reprise.v1.GetVersionResponse
+	(*ReadRepliesRequest_Job)(nil),   // 69: reprise.v1.ReadRepliesRequest.Job
+	nil,                              // 70: reprise.v1.ControlDeviceRequest.SettingsEntry
+	(*JobSpec)(nil),                  // 71: reprise.v1.JobSpec
+	(*Job)(nil),                      // 72: reprise.v1.Job
+	(*Payload)(nil),                  // 73: reprise.v1.Payload
+	(*timestamppb.Timestamp)(nil),    // 74: google.protobuf.Timestamp
+	(*Record)(nil),                   // 75: reprise.v1.Record
+	(*Device)(nil),                   // 76: reprise.v1.Device
+	(*Reservation)(nil),              // 77: reprise.v1.Reservation
+	(*Fault)(nil),                    // 78: reprise.v1.Fault
+	(*Basis)(nil),                    // 79: reprise.v1.Basis
+	(*NodeStatus)(nil),               // 80: reprise.v1.NodeStatus
+	(*NodeNames)(nil),                // 81: reprise.v1.NodeNames
+	(*durationpb.Duration)(nil),      // 82: google.protobuf.Duration
+	(*SetShareRequest)(nil),          // 83: reprise.v1.SetShareRequest
+	(*DescribeDeviceRequest)(nil),    // 84: reprise.v1.DescribeDeviceRequest
+	(*InspectRequest)(nil),           // 85: reprise.v1.InspectRequest
+	(*WhyRequest)(nil),               // 86: reprise.v1.WhyRequest
+	(*DiffRequest)(nil),              // 87: reprise.v1.DiffRequest
+	(*GetScriptRequest)(nil),         // 88: reprise.v1.GetScriptRequest
+	(*WhatIfRequest)(nil),            // 89: reprise.v1.WhatIfRequest
+	(*ListCommandsRequest)(nil),      // 90: reprise.v1.ListCommandsRequest
+	(*RerunRequest)(nil),             // 91: reprise.v1.RerunRequest
+	(*ContinueRequest)(nil),          // 92: reprise.v1.ContinueRequest
+	(*ChangeTopologyRequest)(nil),    // 93: reprise.v1.ChangeTopologyRequest
+	(*DeclareLostRequest)(nil),       // 94: reprise.v1.DeclareLostRequest
+	(*ListSharesRequest)(nil),        // 95: reprise.v1.ListSharesRequest
+	(*TrySharesRequest)(nil),         // 96: reprise.v1.TrySharesRequest
+	(*DescribeDeviceResponse)(nil),   // 97: reprise.v1.DescribeDeviceResponse
+	(*InspectResponse)(nil),          // 98: reprise.v1.InspectResponse
+	(*WhyResponse)(nil),              // 99: reprise.v1.WhyResponse
+	(*DiffResponse)(nil),             // 100: reprise.v1.DiffResponse
+	(*GetScriptResponse)(nil),        // 101: reprise.v1.GetScriptResponse
+	(*WhatIfResponse)(nil),           // 102: reprise.v1.WhatIfResponse
+	(*ListCommandsResponse)(nil),     // 103: reprise.v1.ListCommandsResponse
+	(*RerunResponse)(nil),            // 104: reprise.v1.RerunResponse
+	(*ContinueResponse)(nil),         // 105: reprise.v1.ContinueResponse
+	(*ChangeTopologyResponse)(nil),   // 106: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostResponse)(nil),      // 107: reprise.v1.DeclareLostResponse
+	(*SetShareResponse)(nil),         // 108: reprise.v1.SetShareResponse
+	(*ListSharesResponse)(nil),       // 109: reprise.v1.ListSharesResponse
+	(*TrySharesResponse)(nil),        // 110: reprise.v1.TrySharesResponse
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
-	70,  // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
-	71,  // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
-	71,  // 2: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
-	71,  // 3: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
-	71,  // 4: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
-	71,  // 5: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
-	71,  // 6: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
-	71,  // 7: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
-	72,  // 8: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
+	71,  // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
+	72,  // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
+	72,  // 2: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
+	72,  // 3: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
+	72,  // 4: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
+	72,  // 5: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
+	72,  // 6: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
+	72,  // 7: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
+	73,  // 8: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
 	14,  // 9: reprise.v1.SendRequest.messages:type_name -> reprise.v1.ClientMessage
 	17,  // 10: reprise.v1.SendResponse.replies:type_name -> reprise.v1.Reply
-	72,  // 11: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
-	68,  // 12: reprise.v1.ReadRepliesRequest.jobs:type_name -> reprise.v1.ReadRepliesRequest.Job
-	17,  // 13: reprise.v1.RepliesResponse.replies:type_name -> reprise.v1.Reply
-	73,  // 14: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
-	74,  // 15: reprise.v1.Block.records:type_name -> reprise.v1.Record
-	22,  // 16: reprise.v1.LogsResponse.blocks:type_name -> reprise.v1.Block
-	73,  // 17: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
-	75,  // 18: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
-	69,  // 19: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
-	73,  // 20: reprise.v1.ListReservationsRequest.from:type_name -> google.protobuf.Timestamp
-	73,  // 21: reprise.v1.ListReservationsRequest.until:type_name -> google.protobuf.Timestamp
-	76,  // 22: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
-	77,  // 23: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
-	33,  // 24: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
-	78,  // 25: reprise.v1.ReplayJobResponse.basis:type_name -> reprise.v1.Basis
-	43,  // 26: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
-	79,  // 27: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
-	80,  // 28: reprise.v1.GetClusterResponse.names:type_name -> reprise.v1.NodeNames
-	47,  // 29: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
-	48,  // 30: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
-	46,  // 31: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
-	73,  // 32: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
-	51,  // 33: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
-	51,  // 34: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
-	81,  // 35: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
-	81,  // 36: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
-	58,  // 37: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
-	58,  // 38: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
-	81,  // 39: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
-	73,  // 40: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
-	61,  // 41: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
-	73,  // 42: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
-	73,  // 43: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
-	76,  // 44: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
-	59,  // 45: reprise.v1.GetVersionRequest.quota:type_name -> reprise.v1.SetQuotaRequest
-	64,  // 46: reprise.v1.GetVersionRequest.maintenance:type_name -> reprise.v1.SetMaintenanceRequest
-	26,  // 47: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
-	82,  // 48: reprise.v1.GetVersionRequest.share:type_name -> reprise.v1.SetShareRequest
-	0,   // 49: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	2,   // 50: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
-	4,   // 51: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
-	6,   // 52: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
-	8,   // 53: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	10,  // 54: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
-	12,  // 55: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
-	15,  // 56: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
-	18,  // 57: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
-	19,  // 58: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
-	21,  // 59: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
-	24,  // 60: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
-	83,  // 61: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
-	26,  // 62: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
-	28,  // 63: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	30,  // 64: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
-	32,  // 65: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	35,  // 66: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
-	37,  // 67: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
-	84,  // 68: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
-	85,  // 69: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
-	86,  // 70: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
-	87,  // 71: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
-	88,  // 72: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
-	89,  // 73: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
-	90,  // 74: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
-	91,  // 75: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
-	39,  // 76: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	41,  // 77: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	92,  // 78: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	93,  // 79: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
-	44,  // 80: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	49,  // 81: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	52,  // 82: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	54,  // 83: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	56,  // 84: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	59,  // 85: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	62,  // 86: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	82,  // 87: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
-	94,  // 88: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
-	95,  // 89: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
-	64,  // 90: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	66,  // 91: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
-	1,   // 92: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	3,   // 93: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	5,   // 94: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	7,   // 95: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	9,   // 96: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	11,  // 97: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	13,  // 98: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	16,  // 99: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	20,  // 100: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	20,  // 101: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
-	23,  // 102: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	25,  // 103: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	96,  // 104: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
-	27,  // 105: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	29,  // 106: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	31,  // 107: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	34,  // 108: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	36,  // 109: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	38,  // 110: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
-	97,  // 111: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	98,  // 112: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	99,  // 113: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	100, // 114: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
-	101, // 115: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	102, // 116: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
-	103, // 117: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
-	104, // 118: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
-	40,  // 119: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	42,  // 120: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	105, // 121: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	106, // 122: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
-	45,  // 123: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	50,  // 124: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	53,  // 125: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	55,  // 126: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	57,  // 127: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	60,  // 128: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	63,  // 129: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	107, // 130: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
-	108, // 131: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
-	109, // 132: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
-	65,  // 133: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	67,  // 134: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
-	92,  // [92:135] is the sub-list for method output_type
-	49,  // [49:92] is the sub-list for method input_type
-	49,  // [49:49] is the sub-list for extension type_name
-	49,  // [49:49] is the sub-list for extension extendee
-	0,   // [0:49] is the sub-list for field type_name
+	73,  // 11: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
+	19,  // 12: reprise.v1.RepliesRequest.received:type_name -> reprise.v1.ReceivedReply
+	69,  // 13: reprise.v1.ReadRepliesRequest.jobs:type_name -> reprise.v1.ReadRepliesRequest.Job
+	17,  // 14: reprise.v1.RepliesResponse.replies:type_name -> reprise.v1.Reply
+	74,  // 15: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
+	75,  // 16: reprise.v1.Block.records:type_name -> reprise.v1.Record
+	23,  // 17: reprise.v1.LogsResponse.blocks:type_name -> reprise.v1.Block
+	74,  // 18: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
+	76,  // 19: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
+	70,  // 20: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
+	74,  // 21: reprise.v1.ListReservationsRequest.from:type_name -> google.protobuf.Timestamp
+	74,  // 22: reprise.v1.ListReservationsRequest.until:type_name -> google.protobuf.Timestamp
+	77,  // 23: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
+	78,  // 24: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
+	34,  // 25: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
+	79,  // 26: reprise.v1.ReplayJobResponse.basis:type_name -> reprise.v1.Basis
+	44,  // 27: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
+	80,  // 28: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
+	81,  // 29: reprise.v1.GetClusterResponse.names:type_name -> reprise.v1.NodeNames
+	48,  // 30: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
+	49,  // 31: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
+	47,  // 32: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
+	74,  // 33: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
+	52,  // 34: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
+	52,  // 35: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
+	82,  // 36: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
+	82,  // 37: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
+	59,  // 38: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
+	59,  // 39: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
+	82,  // 40: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
+	74,  // 41: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
+	62,  // 42: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
+	74,  // 43: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
+	74,  // 44: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
+	77,  // 45: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
+	60,  // 46: reprise.v1.GetVersionRequest.quota:type_name -> reprise.v1.SetQuotaRequest
+	65,  // 47: reprise.v1.GetVersionRequest.maintenance:type_name -> reprise.v1.SetMaintenanceRequest
+	27,  // 48: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
+	83,  // 49: reprise.v1.GetVersionRequest.share:type_name -> reprise.v1.SetShareRequest
+	0,   // 50: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	2,   // 51: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
+	4,   // 52: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
+	6,   // 53: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
+	8,   // 54: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	10,  // 55: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
+	12,  // 56: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
+	15,  // 57: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
+	18,  // 58: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
+	20,  // 59: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
+	22,  // 60: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
+	25,  // 61: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
+	84,  // 62: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
+	27,  // 63: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
+	29,  // 64: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	31,  // 65: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
+	33,  // 66: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
+	36,  // 67: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
+	38,  // 68: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
+	85,  // 69: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
+	86,  // 70: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
+	87,  // 71: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
+	88,  // 72: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
+	89,  // 73: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	90,  // 74: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
+	91,  // 75: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
+	92,  // 76: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
+	40,  // 77: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	42,  // 78: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	93,  // 79: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	94,  // 80: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
+	45,  // 81: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	50,  // 82: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	53,  // 83: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	55,  // 84: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	57,  // 85: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	60,  // 86: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	63,  // 87: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	83,  // 88: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
+	95,  // 89: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
+	96,  // 90: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
+	65,  // 91: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	67,  // 92: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
+	1,   // 93: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	3,   // 94: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	5,   // 95: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	7,   // 96: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	9,   // 97: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	11,  // 98: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	13,  // 99: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	16,  // 100: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	21,  // 101: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	21,  // 102: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
+	24,  // 103: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	26,  // 104: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	97,  // 105: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
+	28,  // 106: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	30,  // 107: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	32,  // 108: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	35,  // 109: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	37,  // 110: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	39,  // 111: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	98,  // 112: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	99,  // 113: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	100, // 114: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	101, // 115: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
+	102, // 116: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	103, // 117: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
+	104, // 118: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
+	105, // 119: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
+	41,  // 120: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	43,  // 121: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	106, // 122: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	107, // 123: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
+	46,  // 124: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	51,  // 125: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	54,  // 126: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	56,  // 127: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	58,  // 128: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	61,  // 129: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	64,  // 130: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	108, // 131: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
+	109, // 132: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
+	110, // 133: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
+	66,  // 134: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	68,  // 135: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
+	93,  // [93:136] is the sub-list for method output_type
+	50,  // [50:93] is the sub-list for method input_type
+	50,  // [50:50] is the sub-list for extension type_name
+	50,  // [50:50] is the sub-list for extension extendee
+	0,   // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }
@@ -4984,7 +5071,7 @@ func file_reprise_v1_api_proto_init() {
 	file_reprise_v1_script_proto_init()
 	file_reprise_v1_shares_proto_init()
 	file_reprise_v1_types_proto_init()
-	file_reprise_v1_api_proto_msgTypes[66].OneofWrappers = []any{
+	file_reprise_v1_api_proto_msgTypes[67].OneofWrappers = []any{
 		(*GetVersionRequest_Quota)(nil),
 		(*GetVersionRequest_Maintenance)(nil),
 		(*GetVersionRequest_Device)(nil),
@@ -4996,7 +5083,7 @@ func file_reprise_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_api_proto_rawDesc), len(file_reprise_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   70,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -49,6 +49,20 @@ def test_each_parts_replies_come_once_and_in_order_whichever_are_pushed(client, 
             connection.receive(20)
 
 
+def test_streams_that_keep_breaking_get_through_one_epochs_replies(client, pushes):
+    source = """
+def main(args):
+    for n, m in enumerate([recv(), recv()]):
+        reply(m.origin, n)
+    recv()
+"""
+    with client.submit(source=source).connect() as connection:
+        with pytest.raises(TimeoutError):
+            connection.ask(None, timeout=0)
+        assert connection.ask(None, timeout=20) == 1
+        assert connection.receive(20).value == 0
+
+
 def test_a_services_reply_hides_none_of_the_jobs(client, user):
     service = """
 def main(args):

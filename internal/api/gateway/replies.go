@@ -32,12 +32,13 @@ func (g *Gateway) Replies(ctx context.Context, r *connect.Request[reprisev1.Repl
 	addresses, err := sessionAddresses(ctx, append([]string{req.Session}, req.OtherSessions...))
 	if err != nil {
 		return err
-	} else if err := firstInvalid(atMost("the number of jobs", len(req.Jobs), maxNames), atMost("the number of written jobs", len(req.Written), maxWritten)); err != nil {
+	} else if err := firstInvalid(atMost("the number of jobs", len(req.Jobs), maxNames), atMost("the number of written jobs", len(req.Written), maxWritten),
+		atMost("the number of received replies", len(req.Received), maxNames)); err != nil {
 		return err
 	} else if err := g.lookUp(ctx, req.Jobs, map[uint64]*outline{}); err != nil {
 		return err
 	}
-	s := &replyStream{g: g, lineage: g.lineageNumber(), send: stream.Send, hearing: g.newHearing(req.Jobs), sieves: map[uint64]*sieve{}}
+	s := &replyStream{g: g, lineage: g.lineageNumber(), send: withoutReceived(req.Received, stream.Send), hearing: g.newHearing(req.Jobs), sieves: map[uint64]*sieve{}}
 	if s.taken, err = g.cursorOf(ctx, req); err != nil {
 		return err
 	}
@@ -66,6 +67,23 @@ func (g *Gateway) Replies(ctx context.Context, r *connect.Request[reprisev1.Repl
 		return err
 	}
 	return s.run(ctx, time.Duration(req.HeartbeatMs)*time.Millisecond)
+}
+
+// withoutReceived has send leave out the replies that the client says it has.
+func withoutReceived(received []*reprisev1.ReceivedReply, send func(*reprisev1.RepliesResponse) error) func(*reprisev1.RepliesResponse) error {
+	if len(received) == 0 {
+		return send
+	}
+	last := map[[3]uint64]uint64{}
+	for _, r := range received {
+		last[[3]uint64{r.Address, r.Job, uint64(r.Part)}] = r.Number
+	}
+	return func(response *reprisev1.RepliesResponse) error {
+		response.Replies = slices.DeleteFunc(slices.Clone(response.Replies), func(r *reprisev1.Reply) bool {
+			return r.Number <= last[[3]uint64{response.Address, r.Job, uint64(r.Part)}]
+		})
+		return send(response)
+	}
 }
 
 func sessionAddresses(ctx context.Context, sessions []string) (addresses []uint64, err error) {

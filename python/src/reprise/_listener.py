@@ -23,6 +23,8 @@ _HEARTBEAT_MS, _SILENCE_S = 200, 2.0
 _RECHECK_S = 0.05
 # Behind so many replies that nobody has taken, the rest stay in the cluster.
 _MAX_UNTAKEN = 100_000
+# A new stream is told of so many replies that it need not repeat.
+_MAX_RECEIVED = 64
 
 
 class Bell:
@@ -59,6 +61,7 @@ class Listener:
         self._socket: socket.socket | None = None
         self._closed = False
         self._address: str | None = None
+        self._received: dict[tuple[str, str, int], Json] = {}
         self.session: str = request["session"]
         self.cursor = cursor
         self.through_epoch = 0
@@ -101,7 +104,10 @@ class Listener:
         attempts = Attempts(self._transport, 0)
         while not self.stopped:
             try:
-                request = self._request | {"cursor": self.cursor}
+                request = self._request | {
+                    "cursor": self.cursor,
+                    "received": [*self._received.values()][-_MAX_RECEIVED:],
+                }
                 with self._transport.open_stream("Replies", request, attempts) as response:
                     self._read(response, attempts)
             except RETRYABLE as error:
@@ -127,6 +133,10 @@ class Listener:
         for reply in (replies := message.get("replies", ())):
             reply["address"] = message["address"]
         self._inbox.untaken.extend(replies)
+        for reply in replies[-1:]:
+            last = {key: reply.get(key, 0) for key in ("address", "job", "part", "number")}
+            self._received.pop(source := (last["address"], last["job"], last["part"]), None)
+            self._received[source] = last
         self.cursor = message.get("cursor", self.cursor)
         self.through_epoch = max(self.through_epoch, int(message.get("throughEpoch", 0)))
         self._inbox.bell.ring()

@@ -2681,7 +2681,13 @@ type GetClusterResponse struct {
 	// The node that answered reaches no leader of lane 0. Another node may know more, and the cluster may be well.
 	CutOff bool `protobuf:"varint,20,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// The nodes that are not listed as up, but that may be: the one that answered is cut off, or a lane's leader reaches them.
-	Unreached     []string `protobuf:"bytes,21,rep,name=unreached,proto3" json:"unreached,omitempty"`
+	Unreached []string `protobuf:"bytes,21,rep,name=unreached,proto3" json:"unreached,omitempty"`
+	// The problems again, by cause.
+	Causes []*ProblemGroup `protobuf:"bytes,50,rep,name=causes,proto3" json:"causes,omitempty"`
+	// Set with with_nodes, unless the node is cut off.
+	Tolerance *Tolerance `protobuf:"bytes,51,opt,name=tolerance,proto3" json:"tolerance,omitempty"`
+	// What is no problem yet, or would make the cluster safer or larger. Set with with_nodes.
+	Warnings      []string `protobuf:"bytes,52,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2796,6 +2802,27 @@ func (x *GetClusterResponse) GetCutOff() bool {
 func (x *GetClusterResponse) GetUnreached() []string {
 	if x != nil {
 		return x.Unreached
+	}
+	return nil
+}
+
+func (x *GetClusterResponse) GetCauses() []*ProblemGroup {
+	if x != nil {
+		return x.Causes
+	}
+	return nil
+}
+
+func (x *GetClusterResponse) GetTolerance() *Tolerance {
+	if x != nil {
+		return x.Tolerance
+	}
+	return nil
+}
+
+func (x *GetClusterResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
 	}
 	return nil
 }
@@ -3250,8 +3277,10 @@ type ShardStatus struct {
 	Workers       []string               `protobuf:"bytes,2,rep,name=workers,proto3" json:"workers,omitempty"`
 	VerifiedEpoch uint64                 `protobuf:"varint,3,opt,name=verified_epoch,json=verifiedEpoch,proto3" json:"verified_epoch,omitempty"`
 	// Thousandths of a core that one copy uses.
-	Millicores    uint32 `protobuf:"varint,4,opt,name=millicores,proto3" json:"millicores,omitempty"`
-	Quarantined   bool   `protobuf:"varint,5,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	Millicores  uint32 `protobuf:"varint,4,opt,name=millicores,proto3" json:"millicores,omitempty"`
+	Quarantined bool   `protobuf:"varint,5,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	// The workers whose copies have yet to catch up with the others.
+	CatchingUp    []string `protobuf:"bytes,50,rep,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3319,6 +3348,13 @@ func (x *ShardStatus) GetQuarantined() bool {
 		return x.Quarantined
 	}
 	return false
+}
+
+func (x *ShardStatus) GetCatchingUp() []string {
+	if x != nil {
+		return x.CatchingUp
+	}
+	return nil
 }
 
 type WhoAmIRequest struct {
@@ -4610,7 +4646,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"with_nodes\x18\x01 \x01(\bR\twithNodes\x12\x1d\n" +
 	"\n" +
-	"with_names\x18\x02 \x01(\bR\twithNames\"\xbc\x03\n" +
+	"with_names\x18\x02 \x01(\bR\twithNames\"\xbf\x04\n" +
 	"\x12GetClusterResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0everified_epoch\x18\x02 \x01(\x04R\rverifiedEpoch\x12,\n" +
@@ -4624,7 +4660,10 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05names\x18\n" +
 	" \x01(\v2\x15.reprise.v1.NodeNamesR\x05names\x12\x17\n" +
 	"\acut_off\x18\x14 \x01(\bR\x06cutOff\x12\x1c\n" +
-	"\tunreached\x18\x15 \x03(\tR\tunreached\"\xb3\x04\n" +
+	"\tunreached\x18\x15 \x03(\tR\tunreached\x120\n" +
+	"\x06causes\x182 \x03(\v2\x18.reprise.v1.ProblemGroupR\x06causes\x123\n" +
+	"\ttolerance\x183 \x01(\v2\x15.reprise.v1.ToleranceR\ttolerance\x12\x1a\n" +
+	"\bwarnings\x184 \x03(\tR\bwarnings\"\xb3\x04\n" +
 	"\n" +
 	"LaneStatus\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x16\n" +
@@ -4667,7 +4706,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\bR\ahealthy\x12\x10\n" +
 	"\x03lag\x18\x03 \x01(\x04R\x03lag\x12\x18\n" +
-	"\alearner\x18\x04 \x01(\bR\alearner\"\xa6\x01\n" +
+	"\alearner\x18\x04 \x01(\bR\alearner\"\xc7\x01\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aworkers\x18\x02 \x03(\tR\aworkers\x12%\n" +
@@ -4675,7 +4714,9 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"millicores\x18\x04 \x01(\rR\n" +
 	"millicores\x12 \n" +
-	"\vquarantined\x18\x05 \x01(\bR\vquarantined\"\x0f\n" +
+	"\vquarantined\x18\x05 \x01(\bR\vquarantined\x12\x1f\n" +
+	"\vcatching_up\x182 \x03(\tR\n" +
+	"catchingUp\"\x0f\n" +
 	"\rWhoAmIRequest\"@\n" +
 	"\x0eWhoAmIResponse\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
@@ -4884,35 +4925,37 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*Basis)(nil),                    // 79: reprise.v1.Basis
 	(*NodeStatus)(nil),               // 80: reprise.v1.NodeStatus
 	(*NodeNames)(nil),                // 81: reprise.v1.NodeNames
-	(*durationpb.Duration)(nil),      // 82: google.protobuf.Duration
-	(*SetShareRequest)(nil),          // 83: reprise.v1.SetShareRequest
-	(*DescribeDeviceRequest)(nil),    // 84: reprise.v1.DescribeDeviceRequest
-	(*InspectRequest)(nil),           // 85: reprise.v1.InspectRequest
-	(*WhyRequest)(nil),               // 86: reprise.v1.WhyRequest
-	(*DiffRequest)(nil),              // 87: reprise.v1.DiffRequest
-	(*GetScriptRequest)(nil),         // 88: reprise.v1.GetScriptRequest
-	(*WhatIfRequest)(nil),            // 89: reprise.v1.WhatIfRequest
-	(*ListCommandsRequest)(nil),      // 90: reprise.v1.ListCommandsRequest
-	(*RerunRequest)(nil),             // 91: reprise.v1.RerunRequest
-	(*ContinueRequest)(nil),          // 92: reprise.v1.ContinueRequest
-	(*ChangeTopologyRequest)(nil),    // 93: reprise.v1.ChangeTopologyRequest
-	(*DeclareLostRequest)(nil),       // 94: reprise.v1.DeclareLostRequest
-	(*ListSharesRequest)(nil),        // 95: reprise.v1.ListSharesRequest
-	(*TrySharesRequest)(nil),         // 96: reprise.v1.TrySharesRequest
-	(*DescribeDeviceResponse)(nil),   // 97: reprise.v1.DescribeDeviceResponse
-	(*InspectResponse)(nil),          // 98: reprise.v1.InspectResponse
-	(*WhyResponse)(nil),              // 99: reprise.v1.WhyResponse
-	(*DiffResponse)(nil),             // 100: reprise.v1.DiffResponse
-	(*GetScriptResponse)(nil),        // 101: reprise.v1.GetScriptResponse
-	(*WhatIfResponse)(nil),           // 102: reprise.v1.WhatIfResponse
-	(*ListCommandsResponse)(nil),     // 103: reprise.v1.ListCommandsResponse
-	(*RerunResponse)(nil),            // 104: reprise.v1.RerunResponse
-	(*ContinueResponse)(nil),         // 105: reprise.v1.ContinueResponse
-	(*ChangeTopologyResponse)(nil),   // 106: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostResponse)(nil),      // 107: reprise.v1.DeclareLostResponse
-	(*SetShareResponse)(nil),         // 108: reprise.v1.SetShareResponse
-	(*ListSharesResponse)(nil),       // 109: reprise.v1.ListSharesResponse
-	(*TrySharesResponse)(nil),        // 110: reprise.v1.TrySharesResponse
+	(*ProblemGroup)(nil),             // 82: reprise.v1.ProblemGroup
+	(*Tolerance)(nil),                // 83: reprise.v1.Tolerance
+	(*durationpb.Duration)(nil),      // 84: google.protobuf.Duration
+	(*SetShareRequest)(nil),          // 85: reprise.v1.SetShareRequest
+	(*DescribeDeviceRequest)(nil),    // 86: reprise.v1.DescribeDeviceRequest
+	(*InspectRequest)(nil),           // 87: reprise.v1.InspectRequest
+	(*WhyRequest)(nil),               // 88: reprise.v1.WhyRequest
+	(*DiffRequest)(nil),              // 89: reprise.v1.DiffRequest
+	(*GetScriptRequest)(nil),         // 90: reprise.v1.GetScriptRequest
+	(*WhatIfRequest)(nil),            // 91: reprise.v1.WhatIfRequest
+	(*ListCommandsRequest)(nil),      // 92: reprise.v1.ListCommandsRequest
+	(*RerunRequest)(nil),             // 93: reprise.v1.RerunRequest
+	(*ContinueRequest)(nil),          // 94: reprise.v1.ContinueRequest
+	(*ChangeTopologyRequest)(nil),    // 95: reprise.v1.ChangeTopologyRequest
+	(*DeclareLostRequest)(nil),       // 96: reprise.v1.DeclareLostRequest
+	(*ListSharesRequest)(nil),        // 97: reprise.v1.ListSharesRequest
+	(*TrySharesRequest)(nil),         // 98: reprise.v1.TrySharesRequest
+	(*DescribeDeviceResponse)(nil),   // 99: reprise.v1.DescribeDeviceResponse
+	(*InspectResponse)(nil),          // 100: reprise.v1.InspectResponse
+	(*WhyResponse)(nil),              // 101: reprise.v1.WhyResponse
+	(*DiffResponse)(nil),             // 102: reprise.v1.DiffResponse
+	(*GetScriptResponse)(nil),        // 103: reprise.v1.GetScriptResponse
+	(*WhatIfResponse)(nil),           // 104: reprise.v1.WhatIfResponse
+	(*ListCommandsResponse)(nil),     // 105: reprise.v1.ListCommandsResponse
+	(*RerunResponse)(nil),            // 106: reprise.v1.RerunResponse
+	(*ContinueResponse)(nil),         // 107: reprise.v1.ContinueResponse
+	(*ChangeTopologyResponse)(nil),   // 108: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostResponse)(nil),      // 109: reprise.v1.DeclareLostResponse
+	(*SetShareResponse)(nil),         // 110: reprise.v1.SetShareResponse
+	(*ListSharesResponse)(nil),       // 111: reprise.v1.ListSharesResponse
+	(*TrySharesResponse)(nil),        // 112: reprise.v1.TrySharesResponse
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
 	71,  // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
@@ -4945,117 +4988,119 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	44,  // 27: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
 	80,  // 28: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
 	81,  // 29: reprise.v1.GetClusterResponse.names:type_name -> reprise.v1.NodeNames
-	48,  // 30: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
-	49,  // 31: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
-	47,  // 32: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
-	74,  // 33: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
-	52,  // 34: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
-	52,  // 35: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
-	82,  // 36: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
-	82,  // 37: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
-	59,  // 38: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
-	59,  // 39: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
-	82,  // 40: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
-	74,  // 41: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
-	62,  // 42: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
-	74,  // 43: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
-	74,  // 44: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
-	77,  // 45: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
-	60,  // 46: reprise.v1.GetVersionRequest.quota:type_name -> reprise.v1.SetQuotaRequest
-	65,  // 47: reprise.v1.GetVersionRequest.maintenance:type_name -> reprise.v1.SetMaintenanceRequest
-	27,  // 48: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
-	83,  // 49: reprise.v1.GetVersionRequest.share:type_name -> reprise.v1.SetShareRequest
-	0,   // 50: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	2,   // 51: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
-	4,   // 52: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
-	6,   // 53: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
-	8,   // 54: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	10,  // 55: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
-	12,  // 56: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
-	15,  // 57: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
-	18,  // 58: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
-	20,  // 59: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
-	22,  // 60: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
-	25,  // 61: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
-	84,  // 62: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
-	27,  // 63: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
-	29,  // 64: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	31,  // 65: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
-	33,  // 66: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	36,  // 67: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
-	38,  // 68: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
-	85,  // 69: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
-	86,  // 70: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
-	87,  // 71: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
-	88,  // 72: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
-	89,  // 73: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
-	90,  // 74: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
-	91,  // 75: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
-	92,  // 76: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
-	40,  // 77: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	42,  // 78: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	93,  // 79: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	94,  // 80: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
-	45,  // 81: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	50,  // 82: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	53,  // 83: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	55,  // 84: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	57,  // 85: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	60,  // 86: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	63,  // 87: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	83,  // 88: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
-	95,  // 89: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
-	96,  // 90: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
-	65,  // 91: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	67,  // 92: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
-	1,   // 93: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	3,   // 94: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	5,   // 95: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	7,   // 96: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	9,   // 97: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	11,  // 98: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	13,  // 99: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	16,  // 100: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	21,  // 101: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	21,  // 102: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
-	24,  // 103: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	26,  // 104: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	97,  // 105: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
-	28,  // 106: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	30,  // 107: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	32,  // 108: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	35,  // 109: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	37,  // 110: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	39,  // 111: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
-	98,  // 112: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	99,  // 113: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	100, // 114: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	101, // 115: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
-	102, // 116: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	103, // 117: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
-	104, // 118: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
-	105, // 119: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
-	41,  // 120: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	43,  // 121: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	106, // 122: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	107, // 123: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
-	46,  // 124: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	51,  // 125: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	54,  // 126: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	56,  // 127: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	58,  // 128: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	61,  // 129: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	64,  // 130: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	108, // 131: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
-	109, // 132: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
-	110, // 133: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
-	66,  // 134: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	68,  // 135: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
-	93,  // [93:136] is the sub-list for method output_type
-	50,  // [50:93] is the sub-list for method input_type
-	50,  // [50:50] is the sub-list for extension type_name
-	50,  // [50:50] is the sub-list for extension extendee
-	0,   // [0:50] is the sub-list for field type_name
+	82,  // 30: reprise.v1.GetClusterResponse.causes:type_name -> reprise.v1.ProblemGroup
+	83,  // 31: reprise.v1.GetClusterResponse.tolerance:type_name -> reprise.v1.Tolerance
+	48,  // 32: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
+	49,  // 33: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
+	47,  // 34: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
+	74,  // 35: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
+	52,  // 36: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
+	52,  // 37: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
+	84,  // 38: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
+	84,  // 39: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
+	59,  // 40: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
+	59,  // 41: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
+	84,  // 42: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
+	74,  // 43: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
+	62,  // 44: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
+	74,  // 45: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
+	74,  // 46: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
+	77,  // 47: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
+	60,  // 48: reprise.v1.GetVersionRequest.quota:type_name -> reprise.v1.SetQuotaRequest
+	65,  // 49: reprise.v1.GetVersionRequest.maintenance:type_name -> reprise.v1.SetMaintenanceRequest
+	27,  // 50: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
+	85,  // 51: reprise.v1.GetVersionRequest.share:type_name -> reprise.v1.SetShareRequest
+	0,   // 52: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	2,   // 53: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
+	4,   // 54: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
+	6,   // 55: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
+	8,   // 56: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	10,  // 57: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
+	12,  // 58: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
+	15,  // 59: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
+	18,  // 60: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
+	20,  // 61: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
+	22,  // 62: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
+	25,  // 63: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
+	86,  // 64: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
+	27,  // 65: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
+	29,  // 66: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	31,  // 67: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
+	33,  // 68: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
+	36,  // 69: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
+	38,  // 70: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
+	87,  // 71: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
+	88,  // 72: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
+	89,  // 73: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
+	90,  // 74: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
+	91,  // 75: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	92,  // 76: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
+	93,  // 77: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
+	94,  // 78: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
+	40,  // 79: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	42,  // 80: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	95,  // 81: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	96,  // 82: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
+	45,  // 83: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	50,  // 84: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	53,  // 85: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	55,  // 86: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	57,  // 87: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	60,  // 88: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	63,  // 89: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	85,  // 90: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
+	97,  // 91: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
+	98,  // 92: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
+	65,  // 93: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	67,  // 94: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
+	1,   // 95: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	3,   // 96: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	5,   // 97: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	7,   // 98: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	9,   // 99: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	11,  // 100: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	13,  // 101: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	16,  // 102: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	21,  // 103: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	21,  // 104: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
+	24,  // 105: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	26,  // 106: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	99,  // 107: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
+	28,  // 108: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	30,  // 109: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	32,  // 110: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	35,  // 111: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	37,  // 112: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	39,  // 113: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	100, // 114: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	101, // 115: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	102, // 116: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	103, // 117: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
+	104, // 118: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	105, // 119: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
+	106, // 120: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
+	107, // 121: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
+	41,  // 122: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	43,  // 123: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	108, // 124: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	109, // 125: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
+	46,  // 126: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	51,  // 127: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	54,  // 128: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	56,  // 129: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	58,  // 130: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	61,  // 131: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	64,  // 132: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	110, // 133: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
+	111, // 134: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
+	112, // 135: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
+	66,  // 136: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	68,  // 137: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
+	95,  // [95:138] is the sub-list for method output_type
+	52,  // [52:95] is the sub-list for method input_type
+	52,  // [52:52] is the sub-list for extension type_name
+	52,  // [52:52] is the sub-list for extension extendee
+	0,   // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }

@@ -59,8 +59,10 @@ type NodeStatus struct {
 	// When the certificate that it shows to other nodes expires. A renewed one always ends later.
 	CertificateEndsAt *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=certificate_ends_at,json=certificateEndsAt,proto3" json:"certificate_ends_at,omitempty"`
 	// Of a runner: how many scripts it runs, and in words, what it offers.
-	Scripts       uint32 `protobuf:"varint,110,opt,name=scripts,proto3" json:"scripts,omitempty"`
-	Offers        string `protobuf:"bytes,111,opt,name=offers,proto3" json:"offers,omitempty"`
+	Scripts uint32 `protobuf:"varint,110,opt,name=scripts,proto3" json:"scripts,omitempty"`
+	Offers  string `protobuf:"bytes,111,opt,name=offers,proto3" json:"offers,omitempty"`
+	// Nodes of one zone may fail together. Empty if it has been given none.
+	Zone          string `protobuf:"bytes,50,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +258,13 @@ func (x *NodeStatus) GetOffers() string {
 	return ""
 }
 
+func (x *NodeStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 // One replica of a lane, as its own node sees it.
 type LocalReplica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -413,6 +422,8 @@ type ChangeTopologyRequest struct {
 	//	*ChangeTopologyRequest_Revoke
 	//	*ChangeTopologyRequest_TrueTime
 	//	*ChangeTopologyRequest_Claim
+	//	*ChangeTopologyRequest_Zone
+	//	*ChangeTopologyRequest_LeaderZone
 	Change        isChangeTopologyRequest_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -545,6 +556,24 @@ func (x *ChangeTopologyRequest) GetClaim() *ClaimNames {
 	return nil
 }
 
+func (x *ChangeTopologyRequest) GetZone() *SetZone {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeTopologyRequest_Zone); ok {
+			return x.Zone
+		}
+	}
+	return nil
+}
+
+func (x *ChangeTopologyRequest) GetLeaderZone() string {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeTopologyRequest_LeaderZone); ok {
+			return x.LeaderZone
+		}
+	}
+	return ""
+}
+
 type isChangeTopologyRequest_Change interface {
 	isChangeTopologyRequest_Change()
 }
@@ -577,7 +606,7 @@ type ChangeTopologyRequest_Remove struct {
 }
 
 type ChangeTopologyRequest_Balance struct {
-	// Moves replicas and leaders from busier journal nodes to idler ones.
+	// Spreads each lane over the zones, and moves replicas and leaders from busier journal nodes to idler ones.
 	Balance *BalanceReplicas `protobuf:"bytes,7,opt,name=balance,proto3,oneof"`
 }
 
@@ -592,6 +621,15 @@ type ChangeTopologyRequest_TrueTime struct {
 
 type ChangeTopologyRequest_Claim struct {
 	Claim *ClaimNames `protobuf:"bytes,22,opt,name=claim,proto3,oneof"`
+}
+
+type ChangeTopologyRequest_Zone struct {
+	Zone *SetZone `protobuf:"bytes,50,opt,name=zone,proto3,oneof"`
+}
+
+type ChangeTopologyRequest_LeaderZone struct {
+	// The zone that should lead each lane that has a replica there. Empty prefers none.
+	LeaderZone string `protobuf:"bytes,51,opt,name=leader_zone,json=leaderZone,proto3,oneof"`
 }
 
 func (*ChangeTopologyRequest_Lanes) isChangeTopologyRequest_Change() {}
@@ -613,6 +651,10 @@ func (*ChangeTopologyRequest_Revoke) isChangeTopologyRequest_Change() {}
 func (*ChangeTopologyRequest_TrueTime) isChangeTopologyRequest_Change() {}
 
 func (*ChangeTopologyRequest_Claim) isChangeTopologyRequest_Change() {}
+
+func (*ChangeTopologyRequest_Zone) isChangeTopologyRequest_Change() {}
+
+func (*ChangeTopologyRequest_LeaderZone) isChangeTopologyRequest_Change() {}
 
 // Keeps names for new workers or agents. They must come after every name of their role that the cluster knows.
 type ClaimNames struct {
@@ -894,6 +936,7 @@ type AddJournal struct {
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	ApiAddress    string                 `protobuf:"bytes,2,opt,name=api_address,json=apiAddress,proto3" json:"api_address,omitempty"`
 	MeshAddress   string                 `protobuf:"bytes,3,opt,name=mesh_address,json=meshAddress,proto3" json:"mesh_address,omitempty"`
+	Zone          string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,6 +992,261 @@ func (x *AddJournal) GetMeshAddress() string {
 	return ""
 }
 
+func (x *AddJournal) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+// Puts nodes in a zone, or if that is empty, in none.
+type SetZone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Zone          string                 `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
+	Nodes         []string               `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetZone) Reset() {
+	*x = SetZone{}
+	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetZone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetZone) ProtoMessage() {}
+
+func (x *SetZone) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetZone.ProtoReflect.Descriptor instead.
+func (*SetZone) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SetZone) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *SetZone) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+// What the cluster could lose now, and still have a majority of each lane and two copies of each part.
+type Tolerance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Any so many journal nodes, and any so many workers. Negative if too many are lost already.
+	Journals int32 `protobuf:"zigzag32,1,opt,name=journals,proto3" json:"journals,omitempty"`
+	Workers  int32 `protobuf:"zigzag32,2,opt,name=workers,proto3" json:"workers,omitempty"`
+	// It has zones, and could lose any one of them.
+	AnyZone bool          `protobuf:"varint,3,opt,name=any_zone,json=anyZone,proto3" json:"any_zone,omitempty"`
+	Zones   []*ZoneStatus `protobuf:"bytes,4,rep,name=zones,proto3" json:"zones,omitempty"`
+	// The same in a sentence.
+	Summary       string `protobuf:"bytes,5,opt,name=summary,proto3" json:"summary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tolerance) Reset() {
+	*x = Tolerance{}
+	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tolerance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tolerance) ProtoMessage() {}
+
+func (x *Tolerance) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tolerance.ProtoReflect.Descriptor instead.
+func (*Tolerance) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Tolerance) GetJournals() int32 {
+	if x != nil {
+		return x.Journals
+	}
+	return 0
+}
+
+func (x *Tolerance) GetWorkers() int32 {
+	if x != nil {
+		return x.Workers
+	}
+	return 0
+}
+
+func (x *Tolerance) GetAnyZone() bool {
+	if x != nil {
+		return x.AnyZone
+	}
+	return false
+}
+
+func (x *Tolerance) GetZones() []*ZoneStatus {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+func (x *Tolerance) GetSummary() string {
+	if x != nil {
+		return x.Summary
+	}
+	return ""
+}
+
+type ZoneStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Zone  string                 `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The lanes that would have no majority without the zone, and those that would have a part with fewer than two copies.
+	MajorityOfLanes []uint32 `protobuf:"varint,2,rep,packed,name=majority_of_lanes,json=majorityOfLanes,proto3" json:"majority_of_lanes,omitempty"`
+	CopiesOfLanes   []uint32 `protobuf:"varint,3,rep,packed,name=copies_of_lanes,json=copiesOfLanes,proto3" json:"copies_of_lanes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ZoneStatus) Reset() {
+	*x = ZoneStatus{}
+	mi := &file_reprise_v1_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneStatus) ProtoMessage() {}
+
+func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneStatus.ProtoReflect.Descriptor instead.
+func (*ZoneStatus) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ZoneStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *ZoneStatus) GetMajorityOfLanes() []uint32 {
+	if x != nil {
+		return x.MajorityOfLanes
+	}
+	return nil
+}
+
+func (x *ZoneStatus) GetCopiesOfLanes() []uint32 {
+	if x != nil {
+		return x.CopiesOfLanes
+	}
+	return nil
+}
+
+// Problems that have one cause.
+type ProblemGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cause string                 `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
+	// What follows from the cause, each kind once.
+	Effects       []string `protobuf:"bytes,2,rep,name=effects,proto3" json:"effects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProblemGroup) Reset() {
+	*x = ProblemGroup{}
+	mi := &file_reprise_v1_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProblemGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProblemGroup) ProtoMessage() {}
+
+func (x *ProblemGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProblemGroup.ProtoReflect.Descriptor instead.
+func (*ProblemGroup) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ProblemGroup) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *ProblemGroup) GetEffects() []string {
+	if x != nil {
+		return x.Effects
+	}
+	return nil
+}
+
 // Moves a worker's shards, or a journal node's replicas, to other nodes.
 type DrainNode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -961,7 +1259,7 @@ type DrainNode struct {
 
 func (x *DrainNode) Reset() {
 	*x = DrainNode{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1271,7 @@ func (x *DrainNode) String() string {
 func (*DrainNode) ProtoMessage() {}
 
 func (x *DrainNode) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1284,7 @@ func (x *DrainNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNode.ProtoReflect.Descriptor instead.
 func (*DrainNode) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DrainNode) GetNode() string {
@@ -1011,7 +1309,7 @@ type BalanceReplicas struct {
 
 func (x *BalanceReplicas) Reset() {
 	*x = BalanceReplicas{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1321,7 @@ func (x *BalanceReplicas) String() string {
 func (*BalanceReplicas) ProtoMessage() {}
 
 func (x *BalanceReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1334,7 @@ func (x *BalanceReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceReplicas.ProtoReflect.Descriptor instead.
 func (*BalanceReplicas) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 type ChangeTopologyResponse struct {
@@ -1051,7 +1349,7 @@ type ChangeTopologyResponse struct {
 
 func (x *ChangeTopologyResponse) Reset() {
 	*x = ChangeTopologyResponse{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[11]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1361,7 @@ func (x *ChangeTopologyResponse) String() string {
 func (*ChangeTopologyResponse) ProtoMessage() {}
 
 func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[11]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1374,7 @@ func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangeTopologyResponse) GetTopologyVersion() uint64 {
@@ -1103,7 +1401,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[12]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1413,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[12]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1426,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeclareLostRequest) GetNodes() []string {
@@ -1148,7 +1446,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[13]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1458,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[13]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1471,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeclareLostResponse) GetPending() string {
@@ -1188,7 +1486,7 @@ var File_reprise_v1_cluster_proto protoreflect.FileDescriptor
 const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18reprise/v1/cluster.proto\x12\n" +
-	"reprise.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xed\x06\n" +
+	"reprise.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x81\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -1216,7 +1514,8 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\x15credentials_expire_at\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\x13credentialsExpireAt\x12J\n" +
 	"\x13certificate_ends_at\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\x11certificateEndsAt\x12\x18\n" +
 	"\ascripts\x18n \x01(\rR\ascripts\x12\x16\n" +
-	"\x06offers\x18o \x01(\tR\x06offers\"\xfa\x02\n" +
+	"\x06offers\x18o \x01(\tR\x06offers\x12\x12\n" +
+	"\x04zone\x182 \x01(\tR\x04zone\"\xfa\x02\n" +
 	"\fLocalReplica\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -1232,7 +1531,7 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"grid_epoch\x18\n" +
 	" \x01(\x04R\tgridEpoch\x12#\n" +
 	"\rlacks_history\x18\v \x01(\bR\flacksHistory\x12$\n" +
-	"\rirreplaceable\x18\f \x01(\bR\rirreplaceable\"\xf2\x03\n" +
+	"\rirreplaceable\x18\f \x01(\bR\rirreplaceable\"\xc0\x04\n" +
 	"\x15ChangeTopologyRequest\x12\x16\n" +
 	"\x05lanes\x18\x01 \x01(\rH\x00R\x05lanes\x125\n" +
 	"\breplicas\x18\x02 \x01(\v2\x17.reprise.v1.SetReplicasH\x00R\breplicas\x129\n" +
@@ -1244,7 +1543,10 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\abalance\x18\a \x01(\v2\x1b.reprise.v1.BalanceReplicasH\x00R\abalance\x128\n" +
 	"\x06revoke\x18\x14 \x01(\v2\x1e.reprise.v1.RevokeCertificatesH\x00R\x06revoke\x129\n" +
 	"\ttrue_time\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\btrueTime\x12.\n" +
-	"\x05claim\x18\x16 \x01(\v2\x16.reprise.v1.ClaimNamesH\x00R\x05claimB\b\n" +
+	"\x05claim\x18\x16 \x01(\v2\x16.reprise.v1.ClaimNamesH\x00R\x05claim\x12)\n" +
+	"\x04zone\x182 \x01(\v2\x13.reprise.v1.SetZoneH\x00R\x04zone\x12!\n" +
+	"\vleader_zone\x183 \x01(\tH\x00R\n" +
+	"leaderZoneB\b\n" +
 	"\x06changeJ\x04\b\b\x10\t\"N\n" +
 	"\n" +
 	"ClaimNames\x12\x14\n" +
@@ -1262,13 +1564,31 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\rending_before\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\fendingBefore\"7\n" +
 	"\vSetReplicas\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"d\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"x\n" +
 	"\n" +
 	"AddJournal\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
 	"apiAddress\x12!\n" +
-	"\fmesh_address\x18\x03 \x01(\tR\vmeshAddress\"=\n" +
+	"\fmesh_address\x18\x03 \x01(\tR\vmeshAddress\x12\x12\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"3\n" +
+	"\aSetZone\x12\x12\n" +
+	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xa4\x01\n" +
+	"\tTolerance\x12\x1a\n" +
+	"\bjournals\x18\x01 \x01(\x11R\bjournals\x12\x18\n" +
+	"\aworkers\x18\x02 \x01(\x11R\aworkers\x12\x19\n" +
+	"\bany_zone\x18\x03 \x01(\bR\aanyZone\x12,\n" +
+	"\x05zones\x18\x04 \x03(\v2\x16.reprise.v1.ZoneStatusR\x05zones\x12\x18\n" +
+	"\asummary\x18\x05 \x01(\tR\asummary\"t\n" +
+	"\n" +
+	"ZoneStatus\x12\x12\n" +
+	"\x04zone\x18\x01 \x01(\tR\x04zone\x12*\n" +
+	"\x11majority_of_lanes\x18\x02 \x03(\rR\x0fmajorityOfLanes\x12&\n" +
+	"\x0fcopies_of_lanes\x18\x03 \x03(\rR\rcopiesOfLanes\">\n" +
+	"\fProblemGroup\x12\x14\n" +
+	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x18\n" +
+	"\aeffects\x18\x02 \x03(\tR\aeffects\"=\n" +
 	"\tDrainNode\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1c\n" +
 	"\tsuccessor\x18\x02 \x01(\tR\tsuccessor\"\x11\n" +
@@ -1293,7 +1613,7 @@ func file_reprise_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_cluster_proto_rawDescData
 }
 
-var file_reprise_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_reprise_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_reprise_v1_cluster_proto_goTypes = []any{
 	(*NodeStatus)(nil),             // 0: reprise.v1.NodeStatus
 	(*LocalReplica)(nil),           // 1: reprise.v1.LocalReplica
@@ -1304,32 +1624,38 @@ var file_reprise_v1_cluster_proto_goTypes = []any{
 	(*RevokeCertificates)(nil),     // 6: reprise.v1.RevokeCertificates
 	(*SetReplicas)(nil),            // 7: reprise.v1.SetReplicas
 	(*AddJournal)(nil),             // 8: reprise.v1.AddJournal
-	(*DrainNode)(nil),              // 9: reprise.v1.DrainNode
-	(*BalanceReplicas)(nil),        // 10: reprise.v1.BalanceReplicas
-	(*ChangeTopologyResponse)(nil), // 11: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostRequest)(nil),     // 12: reprise.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),    // 13: reprise.v1.DeclareLostResponse
-	(*timestamppb.Timestamp)(nil),  // 14: google.protobuf.Timestamp
+	(*SetZone)(nil),                // 9: reprise.v1.SetZone
+	(*Tolerance)(nil),              // 10: reprise.v1.Tolerance
+	(*ZoneStatus)(nil),             // 11: reprise.v1.ZoneStatus
+	(*ProblemGroup)(nil),           // 12: reprise.v1.ProblemGroup
+	(*DrainNode)(nil),              // 13: reprise.v1.DrainNode
+	(*BalanceReplicas)(nil),        // 14: reprise.v1.BalanceReplicas
+	(*ChangeTopologyResponse)(nil), // 15: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostRequest)(nil),     // 16: reprise.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),    // 17: reprise.v1.DeclareLostResponse
+	(*timestamppb.Timestamp)(nil),  // 18: google.protobuf.Timestamp
 }
 var file_reprise_v1_cluster_proto_depIdxs = []int32{
-	14, // 0: reprise.v1.NodeStatus.started_at:type_name -> google.protobuf.Timestamp
+	18, // 0: reprise.v1.NodeStatus.started_at:type_name -> google.protobuf.Timestamp
 	1,  // 1: reprise.v1.NodeStatus.replicas:type_name -> reprise.v1.LocalReplica
-	14, // 2: reprise.v1.NodeStatus.credentials_expire_at:type_name -> google.protobuf.Timestamp
-	14, // 3: reprise.v1.NodeStatus.certificate_ends_at:type_name -> google.protobuf.Timestamp
+	18, // 2: reprise.v1.NodeStatus.credentials_expire_at:type_name -> google.protobuf.Timestamp
+	18, // 3: reprise.v1.NodeStatus.certificate_ends_at:type_name -> google.protobuf.Timestamp
 	7,  // 4: reprise.v1.ChangeTopologyRequest.replicas:type_name -> reprise.v1.SetReplicas
 	8,  // 5: reprise.v1.ChangeTopologyRequest.add_journal:type_name -> reprise.v1.AddJournal
-	9,  // 6: reprise.v1.ChangeTopologyRequest.drain:type_name -> reprise.v1.DrainNode
-	10, // 7: reprise.v1.ChangeTopologyRequest.balance:type_name -> reprise.v1.BalanceReplicas
+	13, // 6: reprise.v1.ChangeTopologyRequest.drain:type_name -> reprise.v1.DrainNode
+	14, // 7: reprise.v1.ChangeTopologyRequest.balance:type_name -> reprise.v1.BalanceReplicas
 	6,  // 8: reprise.v1.ChangeTopologyRequest.revoke:type_name -> reprise.v1.RevokeCertificates
-	14, // 9: reprise.v1.ChangeTopologyRequest.true_time:type_name -> google.protobuf.Timestamp
+	18, // 9: reprise.v1.ChangeTopologyRequest.true_time:type_name -> google.protobuf.Timestamp
 	3,  // 10: reprise.v1.ChangeTopologyRequest.claim:type_name -> reprise.v1.ClaimNames
-	5,  // 11: reprise.v1.NodeNames.agents:type_name -> reprise.v1.ProviderAgent
-	14, // 12: reprise.v1.RevokeCertificates.ending_before:type_name -> google.protobuf.Timestamp
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 11: reprise.v1.ChangeTopologyRequest.zone:type_name -> reprise.v1.SetZone
+	5,  // 12: reprise.v1.NodeNames.agents:type_name -> reprise.v1.ProviderAgent
+	18, // 13: reprise.v1.RevokeCertificates.ending_before:type_name -> google.protobuf.Timestamp
+	11, // 14: reprise.v1.Tolerance.zones:type_name -> reprise.v1.ZoneStatus
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_cluster_proto_init() }
@@ -1348,6 +1674,8 @@ func file_reprise_v1_cluster_proto_init() {
 		(*ChangeTopologyRequest_Revoke)(nil),
 		(*ChangeTopologyRequest_TrueTime)(nil),
 		(*ChangeTopologyRequest_Claim)(nil),
+		(*ChangeTopologyRequest_Zone)(nil),
+		(*ChangeTopologyRequest_LeaderZone)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1355,7 +1683,7 @@ func file_reprise_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_cluster_proto_rawDesc), len(file_reprise_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,7 +45,11 @@ type Topology struct {
 	// Only in an archive's notice of refusals: the lineage whose version it bears.
 	Lineage string `protobuf:"bytes,30,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The notices of other lineages whose refusals it has taken over.
-	Heeded        []*Heeded `protobuf:"bytes,31,rep,name=heeded,proto3" json:"heeded,omitempty"`
+	Heeded []*Heeded `protobuf:"bytes,31,rep,name=heeded,proto3" json:"heeded,omitempty"`
+	// In the order of their names.
+	Zones []*Zone `protobuf:"bytes,50,rep,name=zones,proto3" json:"zones,omitempty"`
+	// The zone that should lead each lane that has a replica there, if any.
+	LeaderZone    string `protobuf:"bytes,51,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +175,73 @@ func (x *Topology) GetHeeded() []*Heeded {
 	return nil
 }
 
+func (x *Topology) GetZones() []*Zone {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+func (x *Topology) GetLeaderZone() string {
+	if x != nil {
+		return x.LeaderZone
+	}
+	return ""
+}
+
+// Nodes that may fail together, in order.
+type Zone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Nodes         []uint32               `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Zone) Reset() {
+	*x = Zone{}
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Zone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Zone) ProtoMessage() {}
+
+func (x *Zone) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Zone.ProtoReflect.Descriptor instead.
+func (*Zone) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Zone) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Zone) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 // A lineage's notices of refusals, through some version.
 type Heeded struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -182,7 +253,7 @@ type Heeded struct {
 
 func (x *Heeded) Reset() {
 	*x = Heeded{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -194,7 +265,7 @@ func (x *Heeded) String() string {
 func (*Heeded) ProtoMessage() {}
 
 func (x *Heeded) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -207,7 +278,7 @@ func (x *Heeded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heeded.ProtoReflect.Descriptor instead.
 func (*Heeded) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{1}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Heeded) GetLineage() string {
@@ -234,7 +305,7 @@ type NameClaim struct {
 
 func (x *NameClaim) Reset() {
 	*x = NameClaim{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +317,7 @@ func (x *NameClaim) String() string {
 func (*NameClaim) ProtoMessage() {}
 
 func (x *NameClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +330,7 @@ func (x *NameClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameClaim.ProtoReflect.Descriptor instead.
 func (*NameClaim) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NameClaim) GetNode() uint32 {
@@ -287,7 +358,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +370,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +383,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Revocation) GetNode() uint32 {
@@ -340,7 +411,7 @@ type JournalNode struct {
 
 func (x *JournalNode) Reset() {
 	*x = JournalNode{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +423,7 @@ func (x *JournalNode) String() string {
 func (*JournalNode) ProtoMessage() {}
 
 func (x *JournalNode) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +436,7 @@ func (x *JournalNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalNode.ProtoReflect.Descriptor instead.
 func (*JournalNode) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *JournalNode) GetId() uint32 {
@@ -413,7 +484,7 @@ type LaneConfig struct {
 
 func (x *LaneConfig) Reset() {
 	*x = LaneConfig{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +496,7 @@ func (x *LaneConfig) String() string {
 func (*LaneConfig) ProtoMessage() {}
 
 func (x *LaneConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +509,7 @@ func (x *LaneConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneConfig.ProtoReflect.Descriptor instead.
 func (*LaneConfig) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LaneConfig) GetReplicas() []uint32 {
@@ -510,7 +581,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +593,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +606,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Kept) GetTerm() uint64 {
@@ -578,7 +649,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +661,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +674,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Digests) GetFromEpoch() uint64 {
@@ -662,7 +733,7 @@ type StateDigest struct {
 
 func (x *StateDigest) Reset() {
 	*x = StateDigest{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +745,7 @@ func (x *StateDigest) String() string {
 func (*StateDigest) ProtoMessage() {}
 
 func (x *StateDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +758,7 @@ func (x *StateDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateDigest.ProtoReflect.Descriptor instead.
 func (*StateDigest) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StateDigest) GetShard() uint32 {
@@ -729,7 +800,7 @@ type Hashes struct {
 
 func (x *Hashes) Reset() {
 	*x = Hashes{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +812,7 @@ func (x *Hashes) String() string {
 func (*Hashes) ProtoMessage() {}
 
 func (x *Hashes) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +825,7 @@ func (x *Hashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hashes.ProtoReflect.Descriptor instead.
 func (*Hashes) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Hashes) GetFromEpoch() uint64 {
@@ -791,7 +862,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +874,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +887,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Chunk) GetShard() uint32 {
@@ -884,7 +955,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +967,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +980,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Layout) GetPacks() []*Pack {
@@ -955,7 +1026,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1038,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1051,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Pack) GetShard() uint32 {
@@ -1023,7 +1094,7 @@ type ShardCheckpoint struct {
 
 func (x *ShardCheckpoint) Reset() {
 	*x = ShardCheckpoint{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1106,7 @@ func (x *ShardCheckpoint) String() string {
 func (*ShardCheckpoint) ProtoMessage() {}
 
 func (x *ShardCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1119,7 @@ func (x *ShardCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCheckpoint.ProtoReflect.Descriptor instead.
 func (*ShardCheckpoint) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardCheckpoint) GetState() []byte {
@@ -1084,7 +1155,7 @@ type CheckpointRef struct {
 
 func (x *CheckpointRef) Reset() {
 	*x = CheckpointRef{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1167,7 @@ func (x *CheckpointRef) String() string {
 func (*CheckpointRef) ProtoMessage() {}
 
 func (x *CheckpointRef) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1180,7 @@ func (x *CheckpointRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRef.ProtoReflect.Descriptor instead.
 func (*CheckpointRef) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckpointRef) GetShard() uint32 {
@@ -1212,7 +1283,7 @@ type LaneState struct {
 
 func (x *LaneState) Reset() {
 	*x = LaneState{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1295,7 @@ func (x *LaneState) String() string {
 func (*LaneState) ProtoMessage() {}
 
 func (x *LaneState) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1308,7 @@ func (x *LaneState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneState.ProtoReflect.Descriptor instead.
 func (*LaneState) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LaneState) GetIndex() uint64 {
@@ -1428,7 +1499,7 @@ type Receipts struct {
 
 func (x *Receipts) Reset() {
 	*x = Receipts{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1511,7 @@ func (x *Receipts) String() string {
 func (*Receipts) ProtoMessage() {}
 
 func (x *Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1524,7 @@ func (x *Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
 func (*Receipts) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Receipts) GetCells() []uint64 {
@@ -1497,7 +1568,7 @@ type Audits struct {
 
 func (x *Audits) Reset() {
 	*x = Audits{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1580,7 @@ func (x *Audits) String() string {
 func (*Audits) ProtoMessage() {}
 
 func (x *Audits) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1593,7 @@ func (x *Audits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audits.ProtoReflect.Descriptor instead.
 func (*Audits) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Audits) GetBeforeIndex() uint64 {
@@ -1553,7 +1624,7 @@ type CellAgents struct {
 
 func (x *CellAgents) Reset() {
 	*x = CellAgents{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1636,7 @@ func (x *CellAgents) String() string {
 func (*CellAgents) ProtoMessage() {}
 
 func (x *CellAgents) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1649,7 @@ func (x *CellAgents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellAgents.ProtoReflect.Descriptor instead.
 func (*CellAgents) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CellAgents) GetSteps() []int64 {
@@ -1620,7 +1691,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1703,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1716,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Stream) GetKind() uint32 {
@@ -1694,7 +1765,7 @@ var File_reprise_journal_v1_lane_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/journal/v1/lane.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\"\xf9\x03\n" +
+	"\x1dreprise/journal/v1/lane.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\"\xca\x04\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1f.reprise.journal.v1.JournalNodeR\x05nodes\x124\n" +
@@ -1708,7 +1779,13 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\x06claims\x18\x16 \x03(\v2\x1d.reprise.journal.v1.NameClaimR\x06claims\x12\x1a\n" +
 	"\bunwanted\x18\x18 \x03(\rR\bunwanted\x12\x18\n" +
 	"\alineage\x18\x1e \x01(\tR\alineage\x122\n" +
-	"\x06heeded\x18\x1f \x03(\v2\x1a.reprise.journal.v1.HeededR\x06heededJ\x04\b\x17\x10\x18\"<\n" +
+	"\x06heeded\x18\x1f \x03(\v2\x1a.reprise.journal.v1.HeededR\x06heeded\x12.\n" +
+	"\x05zones\x182 \x03(\v2\x18.reprise.journal.v1.ZoneR\x05zones\x12\x1f\n" +
+	"\vleader_zone\x183 \x01(\tR\n" +
+	"leaderZoneJ\x04\b\x17\x10\x18\"0\n" +
+	"\x04Zone\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\rR\x05nodes\"<\n" +
 	"\x06Heeded\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\tR\alineage\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"7\n" +
@@ -1850,55 +1927,57 @@ func file_reprise_journal_v1_lane_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_lane_proto_rawDescData
 }
 
-var file_reprise_journal_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_reprise_journal_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_reprise_journal_v1_lane_proto_goTypes = []any{
 	(*Topology)(nil),        // 0: reprise.journal.v1.Topology
-	(*Heeded)(nil),          // 1: reprise.journal.v1.Heeded
-	(*NameClaim)(nil),       // 2: reprise.journal.v1.NameClaim
-	(*Revocation)(nil),      // 3: reprise.journal.v1.Revocation
-	(*JournalNode)(nil),     // 4: reprise.journal.v1.JournalNode
-	(*LaneConfig)(nil),      // 5: reprise.journal.v1.LaneConfig
-	(*Kept)(nil),            // 6: reprise.journal.v1.Kept
-	(*Digests)(nil),         // 7: reprise.journal.v1.Digests
-	(*StateDigest)(nil),     // 8: reprise.journal.v1.StateDigest
-	(*Hashes)(nil),          // 9: reprise.journal.v1.Hashes
-	(*Chunk)(nil),           // 10: reprise.journal.v1.Chunk
-	(*Layout)(nil),          // 11: reprise.journal.v1.Layout
-	(*Pack)(nil),            // 12: reprise.journal.v1.Pack
-	(*ShardCheckpoint)(nil), // 13: reprise.journal.v1.ShardCheckpoint
-	(*CheckpointRef)(nil),   // 14: reprise.journal.v1.CheckpointRef
-	(*LaneState)(nil),       // 15: reprise.journal.v1.LaneState
-	(*Receipts)(nil),        // 16: reprise.journal.v1.Receipts
-	(*Audits)(nil),          // 17: reprise.journal.v1.Audits
-	(*CellAgents)(nil),      // 18: reprise.journal.v1.CellAgents
-	(*Stream)(nil),          // 19: reprise.journal.v1.Stream
-	(*Divergence)(nil),      // 20: reprise.journal.v1.Divergence
+	(*Zone)(nil),            // 1: reprise.journal.v1.Zone
+	(*Heeded)(nil),          // 2: reprise.journal.v1.Heeded
+	(*NameClaim)(nil),       // 3: reprise.journal.v1.NameClaim
+	(*Revocation)(nil),      // 4: reprise.journal.v1.Revocation
+	(*JournalNode)(nil),     // 5: reprise.journal.v1.JournalNode
+	(*LaneConfig)(nil),      // 6: reprise.journal.v1.LaneConfig
+	(*Kept)(nil),            // 7: reprise.journal.v1.Kept
+	(*Digests)(nil),         // 8: reprise.journal.v1.Digests
+	(*StateDigest)(nil),     // 9: reprise.journal.v1.StateDigest
+	(*Hashes)(nil),          // 10: reprise.journal.v1.Hashes
+	(*Chunk)(nil),           // 11: reprise.journal.v1.Chunk
+	(*Layout)(nil),          // 12: reprise.journal.v1.Layout
+	(*Pack)(nil),            // 13: reprise.journal.v1.Pack
+	(*ShardCheckpoint)(nil), // 14: reprise.journal.v1.ShardCheckpoint
+	(*CheckpointRef)(nil),   // 15: reprise.journal.v1.CheckpointRef
+	(*LaneState)(nil),       // 16: reprise.journal.v1.LaneState
+	(*Receipts)(nil),        // 17: reprise.journal.v1.Receipts
+	(*Audits)(nil),          // 18: reprise.journal.v1.Audits
+	(*CellAgents)(nil),      // 19: reprise.journal.v1.CellAgents
+	(*Stream)(nil),          // 20: reprise.journal.v1.Stream
+	(*Divergence)(nil),      // 21: reprise.journal.v1.Divergence
 }
 var file_reprise_journal_v1_lane_proto_depIdxs = []int32{
-	4,  // 0: reprise.journal.v1.Topology.nodes:type_name -> reprise.journal.v1.JournalNode
-	5,  // 1: reprise.journal.v1.Topology.lanes:type_name -> reprise.journal.v1.LaneConfig
-	3,  // 2: reprise.journal.v1.Topology.revoked:type_name -> reprise.journal.v1.Revocation
-	2,  // 3: reprise.journal.v1.Topology.claims:type_name -> reprise.journal.v1.NameClaim
-	1,  // 4: reprise.journal.v1.Topology.heeded:type_name -> reprise.journal.v1.Heeded
-	6,  // 5: reprise.journal.v1.LaneConfig.recoveries:type_name -> reprise.journal.v1.Kept
-	8,  // 6: reprise.journal.v1.Digests.states:type_name -> reprise.journal.v1.StateDigest
-	11, // 7: reprise.journal.v1.Chunk.layout:type_name -> reprise.journal.v1.Layout
-	12, // 8: reprise.journal.v1.Layout.packs:type_name -> reprise.journal.v1.Pack
-	11, // 9: reprise.journal.v1.CheckpointRef.layout:type_name -> reprise.journal.v1.Layout
-	19, // 10: reprise.journal.v1.LaneState.streams:type_name -> reprise.journal.v1.Stream
-	14, // 11: reprise.journal.v1.LaneState.checkpoints:type_name -> reprise.journal.v1.CheckpointRef
-	14, // 12: reprise.journal.v1.LaneState.uploads:type_name -> reprise.journal.v1.CheckpointRef
-	20, // 13: reprise.journal.v1.LaneState.divergences:type_name -> reprise.journal.v1.Divergence
-	0,  // 14: reprise.journal.v1.LaneState.topology:type_name -> reprise.journal.v1.Topology
-	8,  // 15: reprise.journal.v1.LaneState.states:type_name -> reprise.journal.v1.StateDigest
-	14, // 16: reprise.journal.v1.LaneState.lasting:type_name -> reprise.journal.v1.CheckpointRef
-	18, // 17: reprise.journal.v1.LaneState.cell_agents:type_name -> reprise.journal.v1.CellAgents
-	17, // 18: reprise.journal.v1.LaneState.audits:type_name -> reprise.journal.v1.Audits
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	5,  // 0: reprise.journal.v1.Topology.nodes:type_name -> reprise.journal.v1.JournalNode
+	6,  // 1: reprise.journal.v1.Topology.lanes:type_name -> reprise.journal.v1.LaneConfig
+	4,  // 2: reprise.journal.v1.Topology.revoked:type_name -> reprise.journal.v1.Revocation
+	3,  // 3: reprise.journal.v1.Topology.claims:type_name -> reprise.journal.v1.NameClaim
+	2,  // 4: reprise.journal.v1.Topology.heeded:type_name -> reprise.journal.v1.Heeded
+	1,  // 5: reprise.journal.v1.Topology.zones:type_name -> reprise.journal.v1.Zone
+	7,  // 6: reprise.journal.v1.LaneConfig.recoveries:type_name -> reprise.journal.v1.Kept
+	9,  // 7: reprise.journal.v1.Digests.states:type_name -> reprise.journal.v1.StateDigest
+	12, // 8: reprise.journal.v1.Chunk.layout:type_name -> reprise.journal.v1.Layout
+	13, // 9: reprise.journal.v1.Layout.packs:type_name -> reprise.journal.v1.Pack
+	12, // 10: reprise.journal.v1.CheckpointRef.layout:type_name -> reprise.journal.v1.Layout
+	20, // 11: reprise.journal.v1.LaneState.streams:type_name -> reprise.journal.v1.Stream
+	15, // 12: reprise.journal.v1.LaneState.checkpoints:type_name -> reprise.journal.v1.CheckpointRef
+	15, // 13: reprise.journal.v1.LaneState.uploads:type_name -> reprise.journal.v1.CheckpointRef
+	21, // 14: reprise.journal.v1.LaneState.divergences:type_name -> reprise.journal.v1.Divergence
+	0,  // 15: reprise.journal.v1.LaneState.topology:type_name -> reprise.journal.v1.Topology
+	9,  // 16: reprise.journal.v1.LaneState.states:type_name -> reprise.journal.v1.StateDigest
+	15, // 17: reprise.journal.v1.LaneState.lasting:type_name -> reprise.journal.v1.CheckpointRef
+	19, // 18: reprise.journal.v1.LaneState.cell_agents:type_name -> reprise.journal.v1.CellAgents
+	18, // 19: reprise.journal.v1.LaneState.audits:type_name -> reprise.journal.v1.Audits
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_lane_proto_init() }
@@ -1913,7 +1992,7 @@ func file_reprise_journal_v1_lane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_lane_proto_rawDesc), len(file_reprise_journal_v1_lane_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

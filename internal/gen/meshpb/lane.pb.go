@@ -875,7 +875,9 @@ type Enlist struct {
 	// About what each owner's cells hold here, once they fill a good part of the share. An owner that is not known yet has no name.
 	Holdings []*Holding `protobuf:"bytes,4,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	// How many busy cells it can run at once.
-	Cores         uint32 `protobuf:"varint,5,opt,name=cores,proto3" json:"cores,omitempty"`
+	Cores uint32 `protobuf:"varint,5,opt,name=cores,proto3" json:"cores,omitempty"`
+	// As in Hello.
+	Zone          string `protobuf:"bytes,50,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,6 +945,13 @@ func (x *Enlist) GetCores() uint32 {
 		return x.Cores
 	}
 	return 0
+}
+
+func (x *Enlist) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type Holding struct {
@@ -1063,7 +1072,9 @@ type Hello struct {
 	// How long ago it last had Assignments, or began to serve the lane.
 	Unanswered int64 `protobuf:"varint,10,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
 	// The cores that the worker has for this lane.
-	Millicores    uint32 `protobuf:"varint,11,opt,name=millicores,proto3" json:"millicores,omitempty"`
+	Millicores uint32 `protobuf:"varint,11,opt,name=millicores,proto3" json:"millicores,omitempty"`
+	// The zone that it was started in. If that is empty, the topology says.
+	Zone          string `protobuf:"bytes,50,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1145,6 +1156,13 @@ func (x *Hello) GetMillicores() uint32 {
 		return x.Millicores
 	}
 	return 0
+}
+
+func (x *Hello) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type Running struct {
@@ -1802,20 +1820,21 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x04have\x18\x02 \x01(\x04R\x04have\x12\x10\n" +
 	"\x03gap\x18\x03 \x01(\bR\x03gap\x12\x14\n" +
 	"\x05again\x18\x05 \x01(\bR\x05again\x12\x14\n" +
-	"\x05shard\x18\x06 \x01(\rR\x05shard\"\xa7\x01\n" +
+	"\x05shard\x18\x06 \x01(\rR\x05shard\"\xbb\x01\n" +
 	"\x06Enlist\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12\x1f\n" +
 	"\vshare_bytes\x18\x02 \x01(\x04R\n" +
 	"shareBytes\x12\x1a\n" +
 	"\bcrowding\x18\x03 \x03(\tR\bcrowding\x124\n" +
 	"\bholdings\x18\x04 \x03(\v2\x18.reprise.mesh.v1.HoldingR\bholdings\x12\x14\n" +
-	"\x05cores\x18\x05 \x01(\rR\x05cores\"5\n" +
+	"\x05cores\x18\x05 \x01(\rR\x05cores\x12\x12\n" +
+	"\x04zone\x182 \x01(\tR\x04zone\"5\n" +
 	"\aHolding\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"I\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12)\n" +
-	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\"\xdc\x01\n" +
+	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\"\xf0\x01\n" +
 	"\x05Hello\x122\n" +
 	"\arunning\x18\x01 \x03(\v2\x18.reprise.mesh.v1.RunningR\arunning\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12\x1d\n" +
@@ -1829,7 +1848,8 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"unanswered\x12\x1e\n" +
 	"\n" +
 	"millicores\x18\v \x01(\rR\n" +
-	"millicores\"e\n" +
+	"millicores\x12\x12\n" +
+	"\x04zone\x182 \x01(\tR\x04zone\"e\n" +
 	"\aRunning\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\x04R\asettled\x12\x14\n" +

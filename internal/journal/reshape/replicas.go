@@ -9,6 +9,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/zones"
 )
 
 // lane returns what a lane's leader says, or nil if it has none or knows an older topology.
@@ -17,37 +18,6 @@ func (p *plan) lane(lane int) *reprisev1.LaneStatus {
 		return p.status.Lanes[lane]
 	}
 	return nil
-}
-
-// loads counts the lanes that each journal node replicates, and those that it should lead.
-func (p *plan) loads() (replicas, leads map[uint32]int) {
-	replicas, leads = map[uint32]int{}, map[uint32]int{}
-	for _, lane := range p.next.Lanes {
-		leads[lane.Replicas[0]]++
-		for _, id := range lane.Replicas {
-			replicas[id]++
-		}
-	}
-	return replicas, leads
-}
-
-// candidates lists the journal nodes that could take a replica besides those, idlest first.
-func (p *plan) candidates(besides []uint32) (ids []uint32) {
-	for _, node := range p.next.Nodes {
-		if p.node(node.Id).GetUp() && !slices.Contains(p.next.Drained, node.Id) && !slices.Contains(besides, node.Id) {
-			ids = append(ids, node.Id)
-		}
-	}
-	replicas, _ := p.loads()
-	slices.SortStableFunc(ids, func(a, b uint32) int { return replicas[a] - replicas[b] })
-	return ids
-}
-
-// ledByIdlest puts first the replica that leads the fewest lanes.
-func (p *plan) ledByIdlest(replicas []uint32) []uint32 {
-	_, leads := p.loads()
-	leader := slices.MinFunc(replicas, func(a, b uint32) int { return leads[a] - leads[b] })
-	return append([]uint32{leader}, without(replicas, leader)...)
 }
 
 func (p *plan) addLanes(total int) error {
@@ -59,11 +29,15 @@ func (p *plan) addLanes(total int) error {
 	}
 	// Epoch hashes wait for every lane, so it needs founders that are up. Those that stay so can begin it without the rest.
 	for size := len(p.next.Lanes[model.ControlLane].Replicas); len(p.next.Lanes) <= total; {
-		free := p.candidates(nil)
+		free := p.candidates()
 		if len(free) < size {
 			return fmt.Errorf("a new lane needs %d journal nodes that are up and not drained, and there are %d", size, len(free))
 		}
-		config := &journalpb.LaneConfig{Replicas: p.ledByIdlest(free[:size])}
+		var founders []uint32
+		for load, _ := p.loads(); len(founders) < size; {
+			founders = append(founders, zones.Choose(p.next, founders, size, free, load))
+		}
+		config := &journalpb.LaneConfig{Replicas: p.ledByIdlest(founders)}
 		for _, id := range config.Replicas {
 			if run := p.node(id).GetRun(); run != 0 {
 				config.FoundingRuns = append(config.FoundingRuns, run)
@@ -158,7 +132,7 @@ func (p *plan) setReplicas(set *reprisev1.SetReplicas) error {
 			return err
 		}
 		has := slices.Contains(p.next.Lanes[set.Lane].Replicas, uint32(id))
-		if slices.Contains(target, uint32(id)) || !has && !slices.Contains(p.candidates(nil), uint32(id)) {
+		if slices.Contains(target, uint32(id)) || !has && !slices.Contains(p.candidates(), uint32(id)) {
 			return fmt.Errorf("%s cannot take a replica: name each journal node once, and only those that are up and not drained", id)
 		}
 		target = append(target, uint32(id))
@@ -176,15 +150,17 @@ func (p *plan) drainJournal(id uint32, successorName string) error {
 		}
 	}
 	for lane, config := range p.next.Lanes {
-		target := slices.Clone(config.Replicas)
-		if at := slices.Index(target, id); at >= 0 {
-			free := p.candidates(target)
-			if len(free) == 0 {
+		target := config.Replicas
+		if slices.Contains(target, id) {
+			to := p.successor(lane, id)
+			if to == 0 {
 				return p.awaitCandidate(lane, id)
 			}
-			if target[at] = free[0]; slices.Contains(free, uint32(successor)) {
-				target[at] = uint32(successor)
+			named := uint32(successor)
+			if slices.Contains(p.candidates(), named) && !slices.Contains(target, named) && p.exposure(lane, id, named) <= max(0, p.exposure(lane, id, to)) {
+				to = named
 			}
+			target = p.replaced(lane, id, to)
 		}
 		p.move(lane, target)
 	}
@@ -203,30 +179,4 @@ func (p *plan) awaitCandidate(lane int, leaver uint32) error {
 		}
 	}
 	return fmt.Errorf("no other journal node can take lane %d from %s; add one first", lane, name(leaver))
-}
-
-// balance evens out replicas, and then leaders. Each lane moves once in a step.
-func (p *plan) balance() {
-	settled := true
-	for lane := range p.next.Lanes {
-		settled = p.awaitSettled(lane) && settled
-	}
-	if !settled {
-		return
-	}
-	moved := false
-	for lane, config := range p.next.Lanes {
-		replicas, _ := p.loads()
-		busiest := slices.MaxFunc(config.Replicas, func(a, b uint32) int { return cmp.Compare(replicas[a], replicas[b]) })
-		if free := p.candidates(config.Replicas); len(free) > 0 && replicas[busiest]-replicas[free[0]] >= 2 {
-			p.move(lane, append(without(config.Replicas, busiest), free[0]))
-			moved = true
-		}
-	}
-	for _, config := range p.next.Lanes {
-		_, leads := p.loads()
-		if better := p.ledByIdlest(config.Replicas); !moved && leads[config.Replicas[0]]-leads[better[0]] >= 2 {
-			config.Replicas = better
-		}
-	}
 }

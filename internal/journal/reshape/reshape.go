@@ -49,6 +49,10 @@ func Step(current *journalpb.Topology, status *reprisev1.GetClusterResponse, req
 		p.next.TrueTime, err = change.TrueTime.AsTime().UnixNano(), change.TrueTime.CheckValid()
 	case *reprisev1.ChangeTopologyRequest_Claim:
 		err = p.claim(change.Claim)
+	case *reprisev1.ChangeTopologyRequest_Zone:
+		err = p.setZone(change.Zone)
+	case *reprisev1.ChangeTopologyRequest_LeaderZone:
+		err = p.preferZone(change.LeaderZone)
 	default:
 		err = errors.New("the request names no change")
 	}
@@ -133,7 +137,7 @@ func (p *plan) addJournal(add *reprisev1.AddJournal) error {
 		taken = append(taken, address)
 	}
 	p.next.Nodes = append(p.next.Nodes, added)
-	return nil
+	return p.assign(add.Zone, added.Id)
 }
 
 func plainHost(host string) bool {
@@ -215,5 +219,5 @@ func (p *plan) remove(text string) error {
 	p.next.Nodes = slices.DeleteFunc(p.next.Nodes, func(n *journalpb.JournalNode) bool { return n.Id == uint32(id) })
 	p.next.Drained, p.next.Removed = without(p.next.Drained, uint32(id)), append(p.next.Removed, uint32(id))
 	p.next.Unwanted = without(p.next.Unwanted, uint32(id))
-	return nil
+	return p.assign("", uint32(id))
 }

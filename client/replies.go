@@ -18,6 +18,8 @@ const (
 	heartbeat, firstPatience = 200 * time.Millisecond, 600 * time.Millisecond
 	// A request lists the latestJobs that the session has written to. It needs them all only if the node goes to the logs.
 	latestJobs = 1024
+	// A request names the last reply of so many parts.
+	latestParts = 64
 	// So many sessions listen on a connection each, which costs both ends much less for each reply. The rest share one.
 	plainStreams = 16
 )
@@ -52,6 +54,8 @@ type follower struct {
 	afterEpoch uint64
 	opened     bool
 	listening  chan struct{}
+	// received has the last reply that a stream brought from each of the latest parts to reply.
+	received []*reprisev1.ReceivedReply
 	// listsAll says that the next request needs every job.
 	listsAll bool
 	next     func() int
@@ -137,7 +141,7 @@ func (f *follower) request() *reprisev1.RepliesRequest {
 	f.listsAll = false
 	return &reprisev1.RepliesRequest{
 		Session: f.name, Jobs: f.named, Cursor: f.cursor, Written: b.written[f.listFrom:], AfterEpoch: f.afterEpoch,
-		Resume: f.opened, HeartbeatMs: uint32(heartbeat.Milliseconds()),
+		Resume: f.opened, HeartbeatMs: uint32(heartbeat.Milliseconds()), Received: slices.Clone(f.received),
 	}
 }
 
@@ -179,6 +183,7 @@ func (f *follower) take(response *reprisev1.RepliesResponse) error {
 	if f.pass(response.Replies); !f.resumed { // Its old replies come beside the stream.
 		f.replies.reach(response.ThroughEpoch)
 	}
+	f.noteReceived(response)
 	if response.Cursor != nil {
 		f.cursor = response.Cursor
 	} else if f.cursor == nil {
@@ -188,6 +193,16 @@ func (f *follower) take(response *reprisev1.RepliesResponse) error {
 		f.unfollow = context.AfterFunc(f.preference, f.leave)
 	}
 	return nil
+}
+
+// noteReceived lets streams that keep breaking get on, although the cursor moves only by whole epochs.
+func (f *follower) noteReceived(response *reprisev1.RepliesResponse) {
+	if len(response.Replies) == 0 {
+		return
+	}
+	last := response.Replies[len(response.Replies)-1]
+	others := slices.DeleteFunc(f.received, func(r *reprisev1.ReceivedReply) bool { return r.Job == last.Job && r.Part == last.Part })
+	f.received = append(others[max(0, len(others)-latestParts+1):], &reprisev1.ReceivedReply{Address: response.Address, Job: last.Job, Part: last.Part, Number: last.Number})
 }
 
 // hasUnlisted reports whether a job that the request does not list may have replied by an epoch.

@@ -214,3 +214,35 @@ func TestASessionOutlastsAnEarlierReleasesStreamOnlyThroughAnUpgrade(t *testing.
 		s.Close()
 	}
 }
+
+func TestStreamsThatBreakAfterEachReplyGetThroughAnEpoch(t *testing.T) {
+	const count = 3
+	client, _ := serve(t, &node{replies: func(ctx context.Context, r *reprisev1.RepliesRequest, send sendReplies) error {
+		next := &reprisev1.Reply{Job: 1, Number: 1, Epoch: firstEpoch}
+		for _, had := range r.Received {
+			if had.Address == 77 && had.Job == 1 {
+				next.Number = had.Number + 1
+			}
+		}
+		if _ = send(&reprisev1.RepliesResponse{Address: 77, Cursor: []byte{0}, Replies: []*reprisev1.Reply{next}}); next.Number == count {
+			<-ctx.Done()
+		}
+		return failure(connect.CodeUnavailable)
+	}})
+	numbers := make(chan uint64, count)
+	s, err := client.OpenSession(t.Context(), func(r *reprisev1.Reply) { numbers <- r.Number })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	for want := range uint64(count) {
+		select {
+		case got := <-numbers:
+			if got != want+1 {
+				t.Fatalf("reply %d came in place %d", got, want+1)
+			}
+		case <-time.After(20 * time.Second):
+			t.Fatalf("only %d replies came", want)
+		}
+	}
+}

@@ -34,6 +34,7 @@ def test_a_command_longer_than_the_rest_of_its_booking_spends_nothing(client, sl
     with client.book(slow, 4) as booking:
         booking.submit([reprise.Command(BELL, shots=500), reprise.Command(BELL, shots=3800)])
         booking.run(BELL, shots=10, timeout=90)
+    assert finished(booking) == [500, 10]
 
 
 def finished(session):

@@ -237,6 +237,8 @@ def test_only_its_owner_can_write_to_a_scripts_record(scripts, client, cluster):
     client.job(job).share("bob")
     with reprise.connect(cluster.config, user="bob") as bob, pytest.raises(reprise.ApiError, match="only its owner"):
         bob.job(job).send({"begin": True})
+    with pytest.raises(reprise.ApiError, match="only its owner"):
+        cluster.operator.job(job).send({"begin": True})
 
 
 def test_a_job_that_a_recovery_set_back_is_not_resumed(cluster, user, tmp_path):

@@ -43,9 +43,10 @@ func (o *outline) visibleTo(caller access.Caller) bool {
 }
 
 // takesFrom reports whether a job is known to take the messages of a caller who may see it.
-// Messages write a script's record, and its owner's resume unpickles what that holds.
+// Messages write a script's record, and its owner's resume unpickles what that holds. Not even an operator may
+// resume it in their own name: their sessions have other addresses, so its last message to another job could be delivered twice.
 func (o *outline) takesFrom(caller access.Caller) bool {
-	return o != nil && (!o.mayBeScript || caller.Operator || caller.User == o.owner)
+	return o != nil && (!o.mayBeScript || caller.User == o.owner)
 }
 
 func newKnownJobs() *knownJobs {

@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -23,21 +25,45 @@ import (
 const laneNewsLife = 500 * time.Millisecond
 
 type laneNews struct {
-	askedAt atomic.Pointer[time.Time]
-	sealed  atomic.Pointer[meshpb.Sealed]
+	asks   singleflight.Group
+	latest atomic.Pointer[laneWord]
 }
 
-// silentLanes returns the last epoch that each lane began before it fell silent. One caller at a time waits for fresh word.
-func (g *Gateway) silentLanes(ctx context.Context) map[uint32]uint64 {
+// laneWord is the outcome of one question to the control leader.
+type laneWord struct {
+	at       time.Time
+	answered bool
+	// silent has the last epoch that each lane began before it fell silent.
+	silent map[uint32]uint64
+}
+
+// wordOnLanes returns an outcome that is fresh, whether or not the leader answered.
+func (g *Gateway) wordOnLanes(ctx context.Context) *laneWord {
 	n := &g.laneNews
-	if at := n.askedAt.Load(); (at == nil || time.Since(*at) > laneNewsLife) && n.askedAt.CompareAndSwap(at, new(time.Now())) {
-		ctx, cancel := context.WithTimeout(ctx, progressWait)
+	if word := n.latest.Load(); word != nil && time.Since(word.at) <= laneNewsLife {
+		return word
+	}
+	_, _, _ = n.asks.Do("", func() (any, error) { // Its outcome is in latest.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), progressWait)
 		defer cancel()
-		if sealed, err := uplink.AskLeader[*meshpb.Sealed](ctx, g.uplink, model.ControlLane, &meshpb.GetSealed{}); err == nil {
-			n.sealed.Store(sealed)
+		sealed, err := uplink.AskLeader[*meshpb.Sealed](ctx, g.uplink, model.ControlLane, &meshpb.GetSealed{})
+		n.latest.Store(&laneWord{at: time.Now(), answered: err == nil, silent: sealed.GetSilentLanes()})
+		return nil, err
+	})
+	return n.latest.Load()
+}
+
+// awaitedBy says what keeps a job from being called running, if anything does.
+func (w *laneWord) awaitedBy(job *reprisev1.Job) string {
+	if !w.answered {
+		return "word that its lanes have begun it"
+	}
+	for _, cell := range records.CellsOf(job) {
+		if begun, down := w.silent[uint32(cell.Lane())]; down && begun < job.StartEpoch {
+			return fmt.Sprintf("lane %d, which is down", cell.Lane())
 		}
 	}
-	return n.sealed.Load().GetSilentLanes()
+	return ""
 }
 
 // statesAtOnce jobs of a list have their scripts looked at.
@@ -46,8 +72,9 @@ const statesAtOnce = 64
 // showStates replaces each job whose state or error would mislead with a copy that says what is so.
 func (g *Gateway) showStates(ctx context.Context, jobs []*reprisev1.Job) {
 	for i, job := range jobs {
-		jobs[i] = g.markStarting(ctx, record.WithOwnError(job))
+		jobs[i] = record.WithOwnError(job)
 	}
+	g.markStarting(ctx, jobs...)
 	ctx, cancel := context.WithTimeout(ctx, stateWait)
 	defer cancel()
 	var looks errgroup.Group
@@ -80,21 +107,24 @@ func (g *Gateway) showState(ctx context.Context, job *reprisev1.Job) *reprisev1.
 	return one[0]
 }
 
-// markStarting tells a job that runs from one that the grid has admitted to a lane that is down.
-func (g *Gateway) markStarting(ctx context.Context, job *reprisev1.Job) *reprisev1.Job {
-	if job.GetState() != reprisev1.JobState_JOB_STATE_RUNNING {
-		return job
-	}
-	silent := g.silentLanes(ctx)
-	if len(silent) == 0 {
-		return job
-	}
-	for _, cell := range records.CellsOf(job) {
-		if begun, down := silent[uint32(cell.Lane())]; down && begun < job.StartEpoch {
-			job = proto.CloneOf(job)
-			job.ShownState, job.WaitingFor = "starting", fmt.Sprintf("lane %d, which is down", cell.Lane())
-			break
+// markStarting tells the jobs that run from those that the grid has admitted to a lane that is down, or may be. It returns the list, changed in place.
+func (g *Gateway) markStarting(ctx context.Context, jobs ...*reprisev1.Job) []*reprisev1.Job {
+	word := sync.OnceValue(func() *laneWord { return g.wordOnLanes(ctx) })
+	// Every lane has begun an epoch that has its hash.
+	begun := sync.OnceValue(func() uint64 {
+		ctx, cancel := context.WithTimeout(ctx, stateWait)
+		defer cancel()
+		head, _ := g.history.Head(ctx) // After an error, no epoch is known to have one.
+		return uint64(head.Chained)
+	})
+	for i, job := range jobs {
+		if job.GetState() != reprisev1.JobState_JOB_STATE_RUNNING {
+			continue
+		}
+		if awaited := word().awaitedBy(job); awaited != "" && job.StartEpoch > begun() {
+			jobs[i] = proto.CloneOf(job)
+			jobs[i].ShownState, jobs[i].WaitingFor = "starting", awaited
 		}
 	}
-	return job
+	return jobs
 }

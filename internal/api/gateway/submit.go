@@ -74,7 +74,7 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 		return nil, err
 	}
 	g.known.note(job)
-	return respond(&reprisev1.SubmitResponse{Job: g.markStarting(ctx, job)}, nil)
+	return respond(&reprisev1.SubmitResponse{Job: g.markStarting(ctx, job)[0]}, nil)
 }
 
 // admitOnce sends the program along only if the grid may lack it.

@@ -12,8 +12,14 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} reports a problem; run reprise cluster"}
+      # A node's series vanish with it, and a comparison with no series yields nothing.
+      - alert: RepriseClusterDown
+        expr: absent(reprise_replica_leader{lane="0"})
+        for: 20s
+        labels: {severity: page}
+        annotations: {summary: "No replica of the control lane answers"}
       - alert: RepriseLaneWithoutLeader
-        expr: max by (lane) (reprise_replica_leader) == 0
+        expr: group by (lane) (last_over_time(reprise_replica_leader[1h])) unless on (lane) reprise_replica_leader == 1
         for: 20s
         labels: {severity: page}
         annotations: {summary: "Lane {{ $labels.lane }} takes no inputs"}

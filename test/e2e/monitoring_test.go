@@ -84,7 +84,10 @@ func TestPrometheusScrapesEveryRoleAndRaisesAlerts(t *testing.T) {
 	u.must(u.cluster().Kill(config.ID("journal-2")))
 	holds(`ALERTS{alertname="RepriseNodeDown", instance="journal-2"}`, `ALERTS{alertname="RepriseReplicaUnhealthy", replica="journal-2"}`)
 	u.must(u.cluster().Kill(config.ID("journal-3")))
-	holds(`ALERTS{alertname="RepriseLaneWithoutLeader", lane="0"}`, `ALERTS{alertname="RepriseNodeUnhealthy", instance="journal-1"}`)
+	holds(`ALERTS{alertname="RepriseLaneWithoutLeader", lane="0"}`, `ALERTS{alertname="RepriseNodeUnhealthy", instance="journal-1"}`,
+		`absent(ALERTS{alertname="RepriseClusterDown"})`)
+	u.must(u.cluster().Kill(config.ID("journal-1")))
+	holds(`ALERTS{alertname="RepriseClusterDown", severity="page"}`, `count(ALERTS{alertname="RepriseLaneWithoutLeader"}) == 3`)
 }
 
 func TestAReplicaThatWaitsForItsPeersSaysWhy(t *testing.T) {

@@ -3,7 +3,8 @@
 // first ([Group.Receive]) and call [Group.Flush] at the end of its own Flush.
 //
 // Raft is never ticked. Heartbeats, elections and the check for a quorum run on
-// the actor's clock and random stream, so that one seed gives one run.
+// the actor's clock and random stream, so that one seed gives one run. Raft is also
+// given messages that no peer sent. raft_test.go pins what it must do with them.
 //
 // It adds what Raft leaves out:
 //

@@ -151,15 +151,7 @@ func New(env actor.Env, config Config, machine Machine) *Group {
 	g.members = g.membersAt(g.applied)
 	g.store = &storage{env: env, log: config.Log, lane: config.Lane, first: base + 1, founding: confState(g.members)}
 
-	node, err := raft.NewRawNode(&raft.Config{
-		ID: uint64(g.self), Storage: g.store, Applied: g.applied,
-		ElectionTick: 2, HeartbeatTick: 1, // unused: Raft is never ticked
-		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true,
-		DisableProposalForwarding: true, StepDownOnRemoval: true,
-		MaxSizePerMsg: messageBytes, MaxCommittedSizePerReady: applyBytes,
-		MaxInflightMsgs: inflightMessages, MaxInflightBytes: inflightBytes,
-		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
-	})
+	node, err := newRaft(g.self, g.store, g.applied)
 	if err != nil {
 		panic(err)
 	}
@@ -284,6 +276,18 @@ func (g *Group) setAlarm(at time.Duration) {
 	}
 }
 
+func newRaft(self model.NodeID, store raft.Storage, applied uint64) (*raft.RawNode, error) {
+	return raft.NewRawNode(&raft.Config{
+		ID: uint64(self), Storage: store, Applied: applied,
+		ElectionTick: 2, HeartbeatTick: 1, // unused: Raft is never ticked
+		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true,
+		DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: messageBytes, MaxCommittedSizePerReady: applyBytes,
+		MaxInflightMsgs: inflightMessages, MaxInflightBytes: inflightBytes,
+		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	})
+}
+
 func (g *Group) step(m *raftpb.Message) {
 	_ = g.node.Step(m) // it refuses only strangers' responses, which count as lost
 	g.observe()
@@ -291,7 +295,9 @@ func (g *Group) step(m *raftpb.Message) {
 
 // command gives Raft one of the orders that its ticks would.
 func (g *Group) command(order raftpb.MessageType) {
+	g.store.campaigning = order == raftpb.MsgHup || order == raftpb.MsgTimeoutNow
 	g.step(&raftpb.Message{Type: order.Enum(), From: new(raft.LocalAppendThread)})
+	g.store.campaigning = false
 }
 
 // observe follows Raft's state after anything that may have changed it.

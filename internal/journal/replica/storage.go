@@ -19,7 +19,7 @@ const (
 )
 
 // storage shows Raft one lane of the log. Raft treats a failed read as fatal but takes an empty one
-// in its stride, so entries that are not at hand are reported as none, and asked for.
+// in its stride when it sends or applies, so there entries that are not at hand are reported as none, and asked for.
 type storage struct {
 	env      actor.Env
 	log      *wal.Log
@@ -28,9 +28,9 @@ type storage struct {
 	// first moves only between calls into Raft, unlike the log's own.
 	first uint64
 
-	// applying is set while Raft reads entries to apply, the only ones worth waiting on the disk for.
-	applying bool
-	stuck    bool // the next of those cannot be read
+	// applying is set while Raft reads entries to apply, and campaigning while it may search them for changes of members. Only these reads wait for the disk.
+	applying, campaigning bool
+	stuck                 bool // the next of those cannot be read
 
 	readAheads [][]wal.Entry // read ahead for followers that are behind the log's cache
 	generation uint64        // changes whenever readAheads may have gone stale
@@ -67,7 +67,7 @@ func (s *storage) Snapshot() (*raftpb.Snapshot, error) {
 
 func (s *storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	maxBytes := int(min(maxSize, applyBytes))
-	if s.applying {
+	if s.applying || s.campaigning {
 		var entries []wal.Entry
 		if !s.stuck || s.log.Damage(s.lane) == 0 {
 			entries, _ = s.log.Entries(s.lane, lo, hi, maxBytes) // the log notes damage, for repair

@@ -23,6 +23,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type SendRequest_Partly int32
+
+const (
+	// The call succeeds only if all messages are saved.
+	SendRequest_PARTLY_NEVER SendRequest_Partly = 0
+	// Those to parts with a backlog may be left unsaved.
+	SendRequest_PARTLY_FOR_BACKLOGS SendRequest_Partly = 1
+	// So may those to lanes that are down, full or slow to answer.
+	SendRequest_PARTLY_FOR_LANES_TOO SendRequest_Partly = 2
+)
+
+// Enum value maps for SendRequest_Partly.
+var (
+	SendRequest_Partly_name = map[int32]string{
+		0: "PARTLY_NEVER",
+		1: "PARTLY_FOR_BACKLOGS",
+		2: "PARTLY_FOR_LANES_TOO",
+	}
+	SendRequest_Partly_value = map[string]int32{
+		"PARTLY_NEVER":         0,
+		"PARTLY_FOR_BACKLOGS":  1,
+		"PARTLY_FOR_LANES_TOO": 2,
+	}
+)
+
+func (x SendRequest_Partly) Enum() *SendRequest_Partly {
+	p := new(SendRequest_Partly)
+	*p = x
+	return p
+}
+
+func (x SendRequest_Partly) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SendRequest_Partly) Descriptor() protoreflect.EnumDescriptor {
+	return file_reprise_v1_api_proto_enumTypes[0].Descriptor()
+}
+
+func (SendRequest_Partly) Type() protoreflect.EnumType {
+	return &file_reprise_v1_api_proto_enumTypes[0]
+}
+
+func (x SendRequest_Partly) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SendRequest_Partly.Descriptor instead.
+func (SendRequest_Partly) EnumDescriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{15, 0}
+}
+
 type SubmitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -858,7 +910,9 @@ type SendRequest struct {
 	// The latest epoch that the sender has seen. No message is placed before it.
 	AfterEpoch uint64 `protobuf:"varint,3,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
 	// Unless 0, wait up to this long for a reply to each message that wants one. They are then not pushed to Replies.
-	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// It cannot be set along with wait_ms.
+	Partly        SendRequest_Partly `protobuf:"varint,5,opt,name=partly,proto3,enum=reprise.v1.SendRequest_Partly" json:"partly,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -921,20 +975,101 @@ func (x *SendRequest) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *SendRequest) GetPartly() SendRequest_Partly {
+	if x != nil {
+		return x.Partly
+	}
+	return SendRequest_PARTLY_NEVER
+}
+
+// A part's messages that have to be sent again. They may be saved all the same.
+type Unsaved struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Part  uint32                 `protobuf:"varint,2,opt,name=part,proto3" json:"part,omitempty"`
+	// The first of them. The request's earlier ones are saved.
+	Seq uint64 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
+	// The lane that did not save them, or 0 if the part has a backlog.
+	Lane          uint32 `protobuf:"varint,4,opt,name=lane,proto3" json:"lane,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unsaved) Reset() {
+	*x = Unsaved{}
+	mi := &file_reprise_v1_api_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unsaved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unsaved) ProtoMessage() {}
+
+func (x *Unsaved) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unsaved.ProtoReflect.Descriptor instead.
+func (*Unsaved) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Unsaved) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Unsaved) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *Unsaved) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Unsaved) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
+}
+
 type SendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// No message of the request lies in a later epoch.
+	// No message that the call has saved lies in a later epoch.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// With wait_ms: the first reply to each message that wants one, in their order.
 	// Of those in one epoch, the first is from the part that was asked.
-	Replies       []*Reply `protobuf:"bytes,2,rep,name=replies,proto3" json:"replies,omitempty"`
+	Replies []*Reply `protobuf:"bytes,2,rep,name=replies,proto3" json:"replies,omitempty"`
+	// With partly: what is left, and how long to wait before sending it again.
+	Unsaved       []*Unsaved `protobuf:"bytes,3,rep,name=unsaved,proto3" json:"unsaved,omitempty"`
+	RetryAfterMs  uint32     `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SendResponse) Reset() {
 	*x = SendResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[16]
+	mi := &file_reprise_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1081,7 @@ func (x *SendResponse) String() string {
 func (*SendResponse) ProtoMessage() {}
 
 func (x *SendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[16]
+	mi := &file_reprise_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1094,7 @@ func (x *SendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendResponse.ProtoReflect.Descriptor instead.
 func (*SendResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SendResponse) GetEpoch() uint64 {
@@ -974,6 +1109,20 @@ func (x *SendResponse) GetReplies() []*Reply {
 		return x.Replies
 	}
 	return nil
+}
+
+func (x *SendResponse) GetUnsaved() []*Unsaved {
+	if x != nil {
+		return x.Unsaved
+	}
+	return nil
+}
+
+func (x *SendResponse) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
 }
 
 type Reply struct {
@@ -995,7 +1144,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_reprise_v1_api_proto_msgTypes[17]
+	mi := &file_reprise_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1156,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[17]
+	mi := &file_reprise_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1169,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Reply) GetJob() uint64 {
@@ -1103,7 +1252,7 @@ type RepliesRequest struct {
 
 func (x *RepliesRequest) Reset() {
 	*x = RepliesRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[18]
+	mi := &file_reprise_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1264,7 @@ func (x *RepliesRequest) String() string {
 func (*RepliesRequest) ProtoMessage() {}
 
 func (x *RepliesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[18]
+	mi := &file_reprise_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1277,7 @@ func (x *RepliesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepliesRequest.ProtoReflect.Descriptor instead.
 func (*RepliesRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RepliesRequest) GetSession() string {
@@ -1215,7 +1364,7 @@ type ReceivedReply struct {
 
 func (x *ReceivedReply) Reset() {
 	*x = ReceivedReply{}
-	mi := &file_reprise_v1_api_proto_msgTypes[19]
+	mi := &file_reprise_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1376,7 @@ func (x *ReceivedReply) String() string {
 func (*ReceivedReply) ProtoMessage() {}
 
 func (x *ReceivedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[19]
+	mi := &file_reprise_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1389,7 @@ func (x *ReceivedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceivedReply.ProtoReflect.Descriptor instead.
 func (*ReceivedReply) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReceivedReply) GetAddress() uint64 {
@@ -1287,7 +1436,7 @@ type ReadRepliesRequest struct {
 
 func (x *ReadRepliesRequest) Reset() {
 	*x = ReadRepliesRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[20]
+	mi := &file_reprise_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1448,7 @@ func (x *ReadRepliesRequest) String() string {
 func (*ReadRepliesRequest) ProtoMessage() {}
 
 func (x *ReadRepliesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[20]
+	mi := &file_reprise_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1461,7 @@ func (x *ReadRepliesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRepliesRequest.ProtoReflect.Descriptor instead.
 func (*ReadRepliesRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadRepliesRequest) GetSessions() []string {
@@ -1361,7 +1510,7 @@ type RepliesResponse struct {
 
 func (x *RepliesResponse) Reset() {
 	*x = RepliesResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[21]
+	mi := &file_reprise_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1522,7 @@ func (x *RepliesResponse) String() string {
 func (*RepliesResponse) ProtoMessage() {}
 
 func (x *RepliesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[21]
+	mi := &file_reprise_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1535,7 @@ func (x *RepliesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepliesResponse.ProtoReflect.Descriptor instead.
 func (*RepliesResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RepliesResponse) GetReplies() []*Reply {
@@ -1445,7 +1594,7 @@ type LogsRequest struct {
 
 func (x *LogsRequest) Reset() {
 	*x = LogsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[22]
+	mi := &file_reprise_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1606,7 @@ func (x *LogsRequest) String() string {
 func (*LogsRequest) ProtoMessage() {}
 
 func (x *LogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[22]
+	mi := &file_reprise_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1619,7 @@ func (x *LogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsRequest.ProtoReflect.Descriptor instead.
 func (*LogsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LogsRequest) GetJob() uint64 {
@@ -1529,7 +1678,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_reprise_v1_api_proto_msgTypes[23]
+	mi := &file_reprise_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1690,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[23]
+	mi := &file_reprise_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1703,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Block) GetEpoch() uint64 {
@@ -1604,7 +1753,7 @@ type LogsResponse struct {
 
 func (x *LogsResponse) Reset() {
 	*x = LogsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[24]
+	mi := &file_reprise_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1765,7 @@ func (x *LogsResponse) String() string {
 func (*LogsResponse) ProtoMessage() {}
 
 func (x *LogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[24]
+	mi := &file_reprise_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1778,7 @@ func (x *LogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsResponse.ProtoReflect.Descriptor instead.
 func (*LogsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LogsResponse) GetBlocks() []*Block {
@@ -1661,7 +1810,7 @@ type ListDevicesRequest struct {
 
 func (x *ListDevicesRequest) Reset() {
 	*x = ListDevicesRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[25]
+	mi := &file_reprise_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1822,7 @@ func (x *ListDevicesRequest) String() string {
 func (*ListDevicesRequest) ProtoMessage() {}
 
 func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[25]
+	mi := &file_reprise_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1835,7 @@ func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesRequest.ProtoReflect.Descriptor instead.
 func (*ListDevicesRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 type ListDevicesResponse struct {
@@ -1698,7 +1847,7 @@ type ListDevicesResponse struct {
 
 func (x *ListDevicesResponse) Reset() {
 	*x = ListDevicesResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[26]
+	mi := &file_reprise_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1859,7 @@ func (x *ListDevicesResponse) String() string {
 func (*ListDevicesResponse) ProtoMessage() {}
 
 func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[26]
+	mi := &file_reprise_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1872,7 @@ func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesResponse.ProtoReflect.Descriptor instead.
 func (*ListDevicesResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListDevicesResponse) GetDevices() []*Device {
@@ -1755,7 +1904,7 @@ type ControlDeviceRequest struct {
 
 func (x *ControlDeviceRequest) Reset() {
 	*x = ControlDeviceRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[27]
+	mi := &file_reprise_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1916,7 @@ func (x *ControlDeviceRequest) String() string {
 func (*ControlDeviceRequest) ProtoMessage() {}
 
 func (x *ControlDeviceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[27]
+	mi := &file_reprise_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1929,7 @@ func (x *ControlDeviceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDeviceRequest.ProtoReflect.Descriptor instead.
 func (*ControlDeviceRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ControlDeviceRequest) GetTarget() string {
@@ -1833,7 +1982,7 @@ type ControlDeviceResponse struct {
 
 func (x *ControlDeviceResponse) Reset() {
 	*x = ControlDeviceResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	mi := &file_reprise_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1994,7 @@ func (x *ControlDeviceResponse) String() string {
 func (*ControlDeviceResponse) ProtoMessage() {}
 
 func (x *ControlDeviceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	mi := &file_reprise_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +2007,7 @@ func (x *ControlDeviceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDeviceResponse.ProtoReflect.Descriptor instead.
 func (*ControlDeviceResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 type ListReservationsRequest struct {
@@ -1875,7 +2024,7 @@ type ListReservationsRequest struct {
 
 func (x *ListReservationsRequest) Reset() {
 	*x = ListReservationsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[29]
+	mi := &file_reprise_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +2036,7 @@ func (x *ListReservationsRequest) String() string {
 func (*ListReservationsRequest) ProtoMessage() {}
 
 func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[29]
+	mi := &file_reprise_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +2049,7 @@ func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsRequest.ProtoReflect.Descriptor instead.
 func (*ListReservationsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListReservationsRequest) GetDevice() string {
@@ -1947,7 +2096,7 @@ type ListReservationsResponse struct {
 
 func (x *ListReservationsResponse) Reset() {
 	*x = ListReservationsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[30]
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2108,7 @@ func (x *ListReservationsResponse) String() string {
 func (*ListReservationsResponse) ProtoMessage() {}
 
 func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[30]
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2121,7 @@ func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsResponse.ProtoReflect.Descriptor instead.
 func (*ListReservationsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListReservationsResponse) GetReservations() []*Reservation {
@@ -1996,7 +2145,7 @@ type ListFaultsRequest struct {
 
 func (x *ListFaultsRequest) Reset() {
 	*x = ListFaultsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2157,7 @@ func (x *ListFaultsRequest) String() string {
 func (*ListFaultsRequest) ProtoMessage() {}
 
 func (x *ListFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2170,7 @@ func (x *ListFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFaultsRequest.ProtoReflect.Descriptor instead.
 func (*ListFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListFaultsRequest) GetFault() uint64 {
@@ -2063,7 +2212,7 @@ type ListFaultsResponse struct {
 
 func (x *ListFaultsResponse) Reset() {
 	*x = ListFaultsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2224,7 @@ func (x *ListFaultsResponse) String() string {
 func (*ListFaultsResponse) ProtoMessage() {}
 
 func (x *ListFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2237,7 @@ func (x *ListFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFaultsResponse.ProtoReflect.Descriptor instead.
 func (*ListFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListFaultsResponse) GetFaults() []*Fault {
@@ -2114,7 +2263,7 @@ type ReplayJobRequest struct {
 
 func (x *ReplayJobRequest) Reset() {
 	*x = ReplayJobRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2275,7 @@ func (x *ReplayJobRequest) String() string {
 func (*ReplayJobRequest) ProtoMessage() {}
 
 func (x *ReplayJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2288,7 @@ func (x *ReplayJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayJobRequest.ProtoReflect.Descriptor instead.
 func (*ReplayJobRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReplayJobRequest) GetJob() uint64 {
@@ -2164,7 +2313,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2325,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2338,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Divergence) GetEpoch() uint64 {
@@ -2250,7 +2399,7 @@ type ReplayJobResponse struct {
 
 func (x *ReplayJobResponse) Reset() {
 	*x = ReplayJobResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2411,7 @@ func (x *ReplayJobResponse) String() string {
 func (*ReplayJobResponse) ProtoMessage() {}
 
 func (x *ReplayJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2424,7 @@ func (x *ReplayJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayJobResponse.ProtoReflect.Descriptor instead.
 func (*ReplayJobResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReplayJobResponse) GetEpochsVerified() uint64 {
@@ -2329,7 +2478,7 @@ type ExportJobRequest struct {
 
 func (x *ExportJobRequest) Reset() {
 	*x = ExportJobRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2490,7 @@ func (x *ExportJobRequest) String() string {
 func (*ExportJobRequest) ProtoMessage() {}
 
 func (x *ExportJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2503,7 @@ func (x *ExportJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportJobRequest.ProtoReflect.Descriptor instead.
 func (*ExportJobRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExportJobRequest) GetJob() uint64 {
@@ -2375,7 +2524,7 @@ type ExportJobResponse struct {
 
 func (x *ExportJobResponse) Reset() {
 	*x = ExportJobResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2536,7 @@ func (x *ExportJobResponse) String() string {
 func (*ExportJobResponse) ProtoMessage() {}
 
 func (x *ExportJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2549,7 @@ func (x *ExportJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportJobResponse.ProtoReflect.Descriptor instead.
 func (*ExportJobResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ExportJobResponse) GetOffset() uint64 {
@@ -2428,7 +2577,7 @@ type ExportTelemetryRequest struct {
 
 func (x *ExportTelemetryRequest) Reset() {
 	*x = ExportTelemetryRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2589,7 @@ func (x *ExportTelemetryRequest) String() string {
 func (*ExportTelemetryRequest) ProtoMessage() {}
 
 func (x *ExportTelemetryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2602,7 @@ func (x *ExportTelemetryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportTelemetryRequest.ProtoReflect.Descriptor instead.
 func (*ExportTelemetryRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ExportTelemetryRequest) GetJob() uint64 {
@@ -2481,7 +2630,7 @@ type ExportTelemetryResponse struct {
 
 func (x *ExportTelemetryResponse) Reset() {
 	*x = ExportTelemetryResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2642,7 @@ func (x *ExportTelemetryResponse) String() string {
 func (*ExportTelemetryResponse) ProtoMessage() {}
 
 func (x *ExportTelemetryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2655,7 @@ func (x *ExportTelemetryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportTelemetryResponse.ProtoReflect.Descriptor instead.
 func (*ExportTelemetryResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ExportTelemetryResponse) GetOffset() uint64 {
@@ -2531,7 +2680,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[40]
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2692,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[40]
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2705,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 type CheckpointResponse struct {
@@ -2568,7 +2717,7 @@ type CheckpointResponse struct {
 
 func (x *CheckpointResponse) Reset() {
 	*x = CheckpointResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	mi := &file_reprise_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2729,7 @@ func (x *CheckpointResponse) String() string {
 func (*CheckpointResponse) ProtoMessage() {}
 
 func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	mi := &file_reprise_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2742,7 @@ func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CheckpointResponse) GetEpoch() uint64 {
@@ -2619,7 +2768,7 @@ type GetClusterRequest struct {
 
 func (x *GetClusterRequest) Reset() {
 	*x = GetClusterRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[42]
+	mi := &file_reprise_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2780,7 @@ func (x *GetClusterRequest) String() string {
 func (*GetClusterRequest) ProtoMessage() {}
 
 func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[42]
+	mi := &file_reprise_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2793,7 @@ func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetClusterRequest) GetWithNodes() bool {
@@ -2694,7 +2843,7 @@ type GetClusterResponse struct {
 
 func (x *GetClusterResponse) Reset() {
 	*x = GetClusterResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[43]
+	mi := &file_reprise_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2706,7 +2855,7 @@ func (x *GetClusterResponse) String() string {
 func (*GetClusterResponse) ProtoMessage() {}
 
 func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[43]
+	mi := &file_reprise_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2719,7 +2868,7 @@ func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetClusterResponse) GetEpoch() uint64 {
@@ -2859,7 +3008,7 @@ type LaneStatus struct {
 
 func (x *LaneStatus) Reset() {
 	*x = LaneStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[44]
+	mi := &file_reprise_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +3020,7 @@ func (x *LaneStatus) String() string {
 func (*LaneStatus) ProtoMessage() {}
 
 func (x *LaneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[44]
+	mi := &file_reprise_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +3033,7 @@ func (x *LaneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneStatus.ProtoReflect.Descriptor instead.
 func (*LaneStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LaneStatus) GetLane() uint32 {
@@ -3007,7 +3156,7 @@ type ListNodeUsageRequest struct {
 
 func (x *ListNodeUsageRequest) Reset() {
 	*x = ListNodeUsageRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[45]
+	mi := &file_reprise_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3168,7 @@ func (x *ListNodeUsageRequest) String() string {
 func (*ListNodeUsageRequest) ProtoMessage() {}
 
 func (x *ListNodeUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[45]
+	mi := &file_reprise_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3181,7 @@ func (x *ListNodeUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListNodeUsageRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 type ListNodeUsageResponse struct {
@@ -3045,7 +3194,7 @@ type ListNodeUsageResponse struct {
 
 func (x *ListNodeUsageResponse) Reset() {
 	*x = ListNodeUsageResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[46]
+	mi := &file_reprise_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3057,7 +3206,7 @@ func (x *ListNodeUsageResponse) String() string {
 func (*ListNodeUsageResponse) ProtoMessage() {}
 
 func (x *ListNodeUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[46]
+	mi := &file_reprise_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3070,7 +3219,7 @@ func (x *ListNodeUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListNodeUsageResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListNodeUsageResponse) GetNodes() []*NodeUsage {
@@ -3103,7 +3252,7 @@ type NodeUsage struct {
 
 func (x *NodeUsage) Reset() {
 	*x = NodeUsage{}
-	mi := &file_reprise_v1_api_proto_msgTypes[47]
+	mi := &file_reprise_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3115,7 +3264,7 @@ func (x *NodeUsage) String() string {
 func (*NodeUsage) ProtoMessage() {}
 
 func (x *NodeUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[47]
+	mi := &file_reprise_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3128,7 +3277,7 @@ func (x *NodeUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUsage.ProtoReflect.Descriptor instead.
 func (*NodeUsage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *NodeUsage) GetNode() string {
@@ -3215,7 +3364,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[48]
+	mi := &file_reprise_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3227,7 +3376,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[48]
+	mi := &file_reprise_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +3389,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -3287,7 +3436,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[49]
+	mi := &file_reprise_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3448,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[49]
+	mi := &file_reprise_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,7 +3461,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -3365,7 +3514,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[50]
+	mi := &file_reprise_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3526,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[50]
+	mi := &file_reprise_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3539,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 type WhoAmIResponse struct {
@@ -3403,7 +3552,7 @@ type WhoAmIResponse struct {
 
 func (x *WhoAmIResponse) Reset() {
 	*x = WhoAmIResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[51]
+	mi := &file_reprise_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +3564,7 @@ func (x *WhoAmIResponse) String() string {
 func (*WhoAmIResponse) ProtoMessage() {}
 
 func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[51]
+	mi := &file_reprise_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3428,7 +3577,7 @@ func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIResponse.ProtoReflect.Descriptor instead.
 func (*WhoAmIResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *WhoAmIResponse) GetUser() string {
@@ -3459,7 +3608,7 @@ type TokenInfo struct {
 
 func (x *TokenInfo) Reset() {
 	*x = TokenInfo{}
-	mi := &file_reprise_v1_api_proto_msgTypes[52]
+	mi := &file_reprise_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3471,7 +3620,7 @@ func (x *TokenInfo) String() string {
 func (*TokenInfo) ProtoMessage() {}
 
 func (x *TokenInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[52]
+	mi := &file_reprise_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3484,7 +3633,7 @@ func (x *TokenInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenInfo.ProtoReflect.Descriptor instead.
 func (*TokenInfo) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *TokenInfo) GetId() string {
@@ -3535,7 +3684,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[53]
+	mi := &file_reprise_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3547,7 +3696,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[53]
+	mi := &file_reprise_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3560,7 +3709,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CreateTokenRequest) GetUser() string {
@@ -3595,7 +3744,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[54]
+	mi := &file_reprise_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3607,7 +3756,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[54]
+	mi := &file_reprise_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3620,7 +3769,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CreateTokenResponse) GetInfo() *TokenInfo {
@@ -3645,7 +3794,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[55]
+	mi := &file_reprise_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3657,7 +3806,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[55]
+	mi := &file_reprise_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3670,7 +3819,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 type ListTokensResponse struct {
@@ -3682,7 +3831,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[56]
+	mi := &file_reprise_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3694,7 +3843,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[56]
+	mi := &file_reprise_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3707,7 +3856,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListTokensResponse) GetTokens() []*TokenInfo {
@@ -3726,7 +3875,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[57]
+	mi := &file_reprise_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3738,7 +3887,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[57]
+	mi := &file_reprise_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3751,7 +3900,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -3769,7 +3918,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[58]
+	mi := &file_reprise_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3781,7 +3930,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[58]
+	mi := &file_reprise_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3794,7 +3943,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 // Device time that a project's members may book in each period.
@@ -3812,7 +3961,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_reprise_v1_api_proto_msgTypes[59]
+	mi := &file_reprise_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3824,7 +3973,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[59]
+	mi := &file_reprise_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3837,7 +3986,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Quota) GetProject() string {
@@ -3881,7 +4030,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[60]
+	mi := &file_reprise_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3893,7 +4042,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[60]
+	mi := &file_reprise_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3906,7 +4055,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SetQuotaRequest) GetQuota() *Quota {
@@ -3938,7 +4087,7 @@ type SetQuotaResponse struct {
 
 func (x *SetQuotaResponse) Reset() {
 	*x = SetQuotaResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[61]
+	mi := &file_reprise_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3950,7 +4099,7 @@ func (x *SetQuotaResponse) String() string {
 func (*SetQuotaResponse) ProtoMessage() {}
 
 func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[61]
+	mi := &file_reprise_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3963,7 +4112,7 @@ func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaResponse.ProtoReflect.Descriptor instead.
 func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 type Usage struct {
@@ -3977,7 +4126,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_reprise_v1_api_proto_msgTypes[62]
+	mi := &file_reprise_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3989,7 +4138,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[62]
+	mi := &file_reprise_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4002,7 +4151,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Usage) GetQuota() *Quota {
@@ -4034,7 +4183,7 @@ type ListUsageRequest struct {
 
 func (x *ListUsageRequest) Reset() {
 	*x = ListUsageRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[63]
+	mi := &file_reprise_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4046,7 +4195,7 @@ func (x *ListUsageRequest) String() string {
 func (*ListUsageRequest) ProtoMessage() {}
 
 func (x *ListUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[63]
+	mi := &file_reprise_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4059,7 +4208,7 @@ func (x *ListUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListUsageRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 type ListUsageResponse struct {
@@ -4071,7 +4220,7 @@ type ListUsageResponse struct {
 
 func (x *ListUsageResponse) Reset() {
 	*x = ListUsageResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[64]
+	mi := &file_reprise_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4083,7 +4232,7 @@ func (x *ListUsageResponse) String() string {
 func (*ListUsageResponse) ProtoMessage() {}
 
 func (x *ListUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[64]
+	mi := &file_reprise_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4096,7 +4245,7 @@ func (x *ListUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListUsageResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListUsageResponse) GetUsage() []*Usage {
@@ -4123,7 +4272,7 @@ type SetMaintenanceRequest struct {
 
 func (x *SetMaintenanceRequest) Reset() {
 	*x = SetMaintenanceRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[65]
+	mi := &file_reprise_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4135,7 +4284,7 @@ func (x *SetMaintenanceRequest) String() string {
 func (*SetMaintenanceRequest) ProtoMessage() {}
 
 func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[65]
+	mi := &file_reprise_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4148,7 +4297,7 @@ func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SetMaintenanceRequest) GetRequestId() string {
@@ -4197,7 +4346,7 @@ type SetMaintenanceResponse struct {
 
 func (x *SetMaintenanceResponse) Reset() {
 	*x = SetMaintenanceResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[66]
+	mi := &file_reprise_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4209,7 +4358,7 @@ func (x *SetMaintenanceResponse) String() string {
 func (*SetMaintenanceResponse) ProtoMessage() {}
 
 func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[66]
+	mi := &file_reprise_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4222,7 +4371,7 @@ func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceResponse.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *SetMaintenanceResponse) GetOverlapped() []*Reservation {
@@ -4254,7 +4403,7 @@ type GetVersionRequest struct {
 
 func (x *GetVersionRequest) Reset() {
 	*x = GetVersionRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[67]
+	mi := &file_reprise_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4266,7 +4415,7 @@ func (x *GetVersionRequest) String() string {
 func (*GetVersionRequest) ProtoMessage() {}
 
 func (x *GetVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[67]
+	mi := &file_reprise_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4279,7 +4428,7 @@ func (x *GetVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionRequest.ProtoReflect.Descriptor instead.
 func (*GetVersionRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GetVersionRequest) GetChange() isGetVersionRequest_Change {
@@ -4362,7 +4511,7 @@ type GetVersionResponse struct {
 
 func (x *GetVersionResponse) Reset() {
 	*x = GetVersionResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[68]
+	mi := &file_reprise_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4374,7 +4523,7 @@ func (x *GetVersionResponse) String() string {
 func (*GetVersionResponse) ProtoMessage() {}
 
 func (x *GetVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[68]
+	mi := &file_reprise_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4387,7 +4536,7 @@ func (x *GetVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionResponse.ProtoReflect.Descriptor instead.
 func (*GetVersionResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GetVersionResponse) GetVersion() string {
@@ -4408,7 +4557,7 @@ type ReadRepliesRequest_Job struct {
 
 func (x *ReadRepliesRequest_Job) Reset() {
 	*x = ReadRepliesRequest_Job{}
-	mi := &file_reprise_v1_api_proto_msgTypes[69]
+	mi := &file_reprise_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4420,7 +4569,7 @@ func (x *ReadRepliesRequest_Job) String() string {
 func (*ReadRepliesRequest_Job) ProtoMessage() {}
 
 func (x *ReadRepliesRequest_Job) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[69]
+	mi := &file_reprise_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4433,7 +4582,7 @@ func (x *ReadRepliesRequest_Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRepliesRequest_Job.ProtoReflect.Descriptor instead.
 func (*ReadRepliesRequest_Job) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{20, 0}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *ReadRepliesRequest_Job) GetId() uint64 {
@@ -4510,16 +4659,28 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"want_reply\x18\a \x01(\bR\twantReply\x12-\n" +
 	"\apayload\x18\b \x01(\v2\x13.reprise.v1.PayloadR\apayload\x12\x1f\n" +
 	"\vafter_epoch\x18\t \x01(\x04R\n" +
-	"afterEpoch\"\x98\x01\n" +
+	"afterEpoch\"\x9f\x02\n" +
 	"\vSendRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x125\n" +
 	"\bmessages\x18\x02 \x03(\v2\x19.reprise.v1.ClientMessageR\bmessages\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\x04R\n" +
 	"afterEpoch\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"Q\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x126\n" +
+	"\x06partly\x18\x05 \x01(\x0e2\x1e.reprise.v1.SendRequest.PartlyR\x06partly\"M\n" +
+	"\x06Partly\x12\x10\n" +
+	"\fPARTLY_NEVER\x10\x00\x12\x17\n" +
+	"\x13PARTLY_FOR_BACKLOGS\x10\x01\x12\x18\n" +
+	"\x14PARTLY_FOR_LANES_TOO\x10\x02\"U\n" +
+	"\aUnsaved\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
+	"\x04part\x18\x02 \x01(\rR\x04part\x12\x10\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
+	"\x04lane\x18\x04 \x01(\rR\x04lane\"\xa6\x01\n" +
 	"\fSendResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
-	"\areplies\x18\x02 \x03(\v2\x11.reprise.v1.ReplyR\areplies\"\xc5\x01\n" +
+	"\areplies\x18\x02 \x03(\v2\x11.reprise.v1.ReplyR\areplies\x12-\n" +
+	"\aunsaved\x18\x03 \x03(\v2\x13.reprise.v1.UnsavedR\aunsaved\x12$\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\xc5\x01\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x16\n" +
@@ -4841,266 +5002,271 @@ func file_reprise_v1_api_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_api_proto_rawDescData
 }
 
-var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_reprise_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_reprise_v1_api_proto_goTypes = []any{
-	(*SubmitRequest)(nil),            // 0: reprise.v1.SubmitRequest
-	(*SubmitResponse)(nil),           // 1: reprise.v1.SubmitResponse
-	(*GetJobRequest)(nil),            // 2: reprise.v1.GetJobRequest
-	(*GetJobResponse)(nil),           // 3: reprise.v1.GetJobResponse
-	(*ListJobsRequest)(nil),          // 4: reprise.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),         // 5: reprise.v1.ListJobsResponse
-	(*WatchJobsRequest)(nil),         // 6: reprise.v1.WatchJobsRequest
-	(*WatchJobsResponse)(nil),        // 7: reprise.v1.WatchJobsResponse
-	(*CancelRequest)(nil),            // 8: reprise.v1.CancelRequest
-	(*CancelResponse)(nil),           // 9: reprise.v1.CancelResponse
-	(*FinishRequest)(nil),            // 10: reprise.v1.FinishRequest
-	(*FinishResponse)(nil),           // 11: reprise.v1.FinishResponse
-	(*ShareRequest)(nil),             // 12: reprise.v1.ShareRequest
-	(*ShareResponse)(nil),            // 13: reprise.v1.ShareResponse
-	(*ClientMessage)(nil),            // 14: reprise.v1.ClientMessage
-	(*SendRequest)(nil),              // 15: reprise.v1.SendRequest
-	(*SendResponse)(nil),             // 16: reprise.v1.SendResponse
-	(*Reply)(nil),                    // 17: reprise.v1.Reply
-	(*RepliesRequest)(nil),           // 18: reprise.v1.RepliesRequest
-	(*ReceivedReply)(nil),            // 19: reprise.v1.ReceivedReply
-	(*ReadRepliesRequest)(nil),       // 20: reprise.v1.ReadRepliesRequest
-	(*RepliesResponse)(nil),          // 21: reprise.v1.RepliesResponse
-	(*LogsRequest)(nil),              // 22: reprise.v1.LogsRequest
-	(*Block)(nil),                    // 23: reprise.v1.Block
-	(*LogsResponse)(nil),             // 24: reprise.v1.LogsResponse
-	(*ListDevicesRequest)(nil),       // 25: reprise.v1.ListDevicesRequest
-	(*ListDevicesResponse)(nil),      // 26: reprise.v1.ListDevicesResponse
-	(*ControlDeviceRequest)(nil),     // 27: reprise.v1.ControlDeviceRequest
-	(*ControlDeviceResponse)(nil),    // 28: reprise.v1.ControlDeviceResponse
-	(*ListReservationsRequest)(nil),  // 29: reprise.v1.ListReservationsRequest
-	(*ListReservationsResponse)(nil), // 30: reprise.v1.ListReservationsResponse
-	(*ListFaultsRequest)(nil),        // 31: reprise.v1.ListFaultsRequest
-	(*ListFaultsResponse)(nil),       // 32: reprise.v1.ListFaultsResponse
-	(*ReplayJobRequest)(nil),         // 33: reprise.v1.ReplayJobRequest
-	(*Divergence)(nil),               // 34: reprise.v1.Divergence
-	(*ReplayJobResponse)(nil),        // 35: reprise.v1.ReplayJobResponse
-	(*ExportJobRequest)(nil),         // 36: reprise.v1.ExportJobRequest
-	(*ExportJobResponse)(nil),        // 37: reprise.v1.ExportJobResponse
-	(*ExportTelemetryRequest)(nil),   // 38: reprise.v1.ExportTelemetryRequest
-	(*ExportTelemetryResponse)(nil),  // 39: reprise.v1.ExportTelemetryResponse
-	(*CheckpointRequest)(nil),        // 40: reprise.v1.CheckpointRequest
-	(*CheckpointResponse)(nil),       // 41: reprise.v1.CheckpointResponse
-	(*GetClusterRequest)(nil),        // 42: reprise.v1.GetClusterRequest
-	(*GetClusterResponse)(nil),       // 43: reprise.v1.GetClusterResponse
-	(*LaneStatus)(nil),               // 44: reprise.v1.LaneStatus
-	(*ListNodeUsageRequest)(nil),     // 45: reprise.v1.ListNodeUsageRequest
-	(*ListNodeUsageResponse)(nil),    // 46: reprise.v1.ListNodeUsageResponse
-	(*NodeUsage)(nil),                // 47: reprise.v1.NodeUsage
-	(*ReplicaStatus)(nil),            // 48: reprise.v1.ReplicaStatus
-	(*ShardStatus)(nil),              // 49: reprise.v1.ShardStatus
-	(*WhoAmIRequest)(nil),            // 50: reprise.v1.WhoAmIRequest
-	(*WhoAmIResponse)(nil),           // 51: reprise.v1.WhoAmIResponse
-	(*TokenInfo)(nil),                // 52: reprise.v1.TokenInfo
-	(*CreateTokenRequest)(nil),       // 53: reprise.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 54: reprise.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 55: reprise.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 56: reprise.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 57: reprise.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 58: reprise.v1.RevokeTokenResponse
-	(*Quota)(nil),                    // 59: reprise.v1.Quota
-	(*SetQuotaRequest)(nil),          // 60: reprise.v1.SetQuotaRequest
-	(*SetQuotaResponse)(nil),         // 61: reprise.v1.SetQuotaResponse
-	(*Usage)(nil),                    // 62: reprise.v1.Usage
-	(*ListUsageRequest)(nil),         // 63: reprise.v1.ListUsageRequest
-	(*ListUsageResponse)(nil),        // 64: reprise.v1.ListUsageResponse
-	(*SetMaintenanceRequest)(nil),    // 65: reprise.v1.SetMaintenanceRequest
-	(*SetMaintenanceResponse)(nil),   // 66: reprise.v1.SetMaintenanceResponse
-	(*GetVersionRequest)(nil),        // 67: reprise.v1.GetVersionRequest
-	(*GetVersionResponse)(nil),       // 68: reprise.v1.GetVersionResponse
-	(*ReadRepliesRequest_Job)(nil),   // 69: reprise.v1.ReadRepliesRequest.Job
-	nil,                              // 70: reprise.v1.ControlDeviceRequest.SettingsEntry
-	(*JobSpec)(nil),                  // 71: reprise.v1.JobSpec
-	(*Job)(nil),                      // 72: reprise.v1.Job
-	(*Payload)(nil),                  // 73: reprise.v1.Payload
-	(*timestamppb.Timestamp)(nil),    // 74: google.protobuf.Timestamp
-	(*Record)(nil),                   // 75: reprise.v1.Record
-	(*Device)(nil),                   // 76: reprise.v1.Device
-	(*Reservation)(nil),              // 77: reprise.v1.Reservation
-	(*Fault)(nil),                    // 78: reprise.v1.Fault
-	(*Basis)(nil),                    // 79: reprise.v1.Basis
-	(*NodeStatus)(nil),               // 80: reprise.v1.NodeStatus
-	(*NodeNames)(nil),                // 81: reprise.v1.NodeNames
-	(*ProblemGroup)(nil),             // 82: reprise.v1.ProblemGroup
-	(*Tolerance)(nil),                // 83: reprise.v1.Tolerance
-	(*durationpb.Duration)(nil),      // 84: google.protobuf.Duration
-	(*SetShareRequest)(nil),          // 85: reprise.v1.SetShareRequest
-	(*DescribeDeviceRequest)(nil),    // 86: reprise.v1.DescribeDeviceRequest
-	(*InspectRequest)(nil),           // 87: reprise.v1.InspectRequest
-	(*WhyRequest)(nil),               // 88: reprise.v1.WhyRequest
-	(*DiffRequest)(nil),              // 89: reprise.v1.DiffRequest
-	(*GetScriptRequest)(nil),         // 90: reprise.v1.GetScriptRequest
-	(*WhatIfRequest)(nil),            // 91: reprise.v1.WhatIfRequest
-	(*ListCommandsRequest)(nil),      // 92: reprise.v1.ListCommandsRequest
-	(*RerunRequest)(nil),             // 93: reprise.v1.RerunRequest
-	(*ContinueRequest)(nil),          // 94: reprise.v1.ContinueRequest
-	(*ChangeTopologyRequest)(nil),    // 95: reprise.v1.ChangeTopologyRequest
-	(*DeclareLostRequest)(nil),       // 96: reprise.v1.DeclareLostRequest
-	(*ListSharesRequest)(nil),        // 97: reprise.v1.ListSharesRequest
-	(*TrySharesRequest)(nil),         // 98: reprise.v1.TrySharesRequest
-	(*DescribeDeviceResponse)(nil),   // 99: reprise.v1.DescribeDeviceResponse
-	(*InspectResponse)(nil),          // 100: reprise.v1.InspectResponse
-	(*WhyResponse)(nil),              // 101: reprise.v1.WhyResponse
-	(*DiffResponse)(nil),             // 102: reprise.v1.DiffResponse
-	(*GetScriptResponse)(nil),        // 103: reprise.v1.GetScriptResponse
-	(*WhatIfResponse)(nil),           // 104: reprise.v1.WhatIfResponse
-	(*ListCommandsResponse)(nil),     // 105: reprise.v1.ListCommandsResponse
-	(*RerunResponse)(nil),            // 106: reprise.v1.RerunResponse
-	(*ContinueResponse)(nil),         // 107: reprise.v1.ContinueResponse
-	(*ChangeTopologyResponse)(nil),   // 108: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostResponse)(nil),      // 109: reprise.v1.DeclareLostResponse
-	(*SetShareResponse)(nil),         // 110: reprise.v1.SetShareResponse
-	(*ListSharesResponse)(nil),       // 111: reprise.v1.ListSharesResponse
-	(*TrySharesResponse)(nil),        // 112: reprise.v1.TrySharesResponse
+	(SendRequest_Partly)(0),          // 0: reprise.v1.SendRequest.Partly
+	(*SubmitRequest)(nil),            // 1: reprise.v1.SubmitRequest
+	(*SubmitResponse)(nil),           // 2: reprise.v1.SubmitResponse
+	(*GetJobRequest)(nil),            // 3: reprise.v1.GetJobRequest
+	(*GetJobResponse)(nil),           // 4: reprise.v1.GetJobResponse
+	(*ListJobsRequest)(nil),          // 5: reprise.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),         // 6: reprise.v1.ListJobsResponse
+	(*WatchJobsRequest)(nil),         // 7: reprise.v1.WatchJobsRequest
+	(*WatchJobsResponse)(nil),        // 8: reprise.v1.WatchJobsResponse
+	(*CancelRequest)(nil),            // 9: reprise.v1.CancelRequest
+	(*CancelResponse)(nil),           // 10: reprise.v1.CancelResponse
+	(*FinishRequest)(nil),            // 11: reprise.v1.FinishRequest
+	(*FinishResponse)(nil),           // 12: reprise.v1.FinishResponse
+	(*ShareRequest)(nil),             // 13: reprise.v1.ShareRequest
+	(*ShareResponse)(nil),            // 14: reprise.v1.ShareResponse
+	(*ClientMessage)(nil),            // 15: reprise.v1.ClientMessage
+	(*SendRequest)(nil),              // 16: reprise.v1.SendRequest
+	(*Unsaved)(nil),                  // 17: reprise.v1.Unsaved
+	(*SendResponse)(nil),             // 18: reprise.v1.SendResponse
+	(*Reply)(nil),                    // 19: reprise.v1.Reply
+	(*RepliesRequest)(nil),           // 20: reprise.v1.RepliesRequest
+	(*ReceivedReply)(nil),            // 21: reprise.v1.ReceivedReply
+	(*ReadRepliesRequest)(nil),       // 22: reprise.v1.ReadRepliesRequest
+	(*RepliesResponse)(nil),          // 23: reprise.v1.RepliesResponse
+	(*LogsRequest)(nil),              // 24: reprise.v1.LogsRequest
+	(*Block)(nil),                    // 25: reprise.v1.Block
+	(*LogsResponse)(nil),             // 26: reprise.v1.LogsResponse
+	(*ListDevicesRequest)(nil),       // 27: reprise.v1.ListDevicesRequest
+	(*ListDevicesResponse)(nil),      // 28: reprise.v1.ListDevicesResponse
+	(*ControlDeviceRequest)(nil),     // 29: reprise.v1.ControlDeviceRequest
+	(*ControlDeviceResponse)(nil),    // 30: reprise.v1.ControlDeviceResponse
+	(*ListReservationsRequest)(nil),  // 31: reprise.v1.ListReservationsRequest
+	(*ListReservationsResponse)(nil), // 32: reprise.v1.ListReservationsResponse
+	(*ListFaultsRequest)(nil),        // 33: reprise.v1.ListFaultsRequest
+	(*ListFaultsResponse)(nil),       // 34: reprise.v1.ListFaultsResponse
+	(*ReplayJobRequest)(nil),         // 35: reprise.v1.ReplayJobRequest
+	(*Divergence)(nil),               // 36: reprise.v1.Divergence
+	(*ReplayJobResponse)(nil),        // 37: reprise.v1.ReplayJobResponse
+	(*ExportJobRequest)(nil),         // 38: reprise.v1.ExportJobRequest
+	(*ExportJobResponse)(nil),        // 39: reprise.v1.ExportJobResponse
+	(*ExportTelemetryRequest)(nil),   // 40: reprise.v1.ExportTelemetryRequest
+	(*ExportTelemetryResponse)(nil),  // 41: reprise.v1.ExportTelemetryResponse
+	(*CheckpointRequest)(nil),        // 42: reprise.v1.CheckpointRequest
+	(*CheckpointResponse)(nil),       // 43: reprise.v1.CheckpointResponse
+	(*GetClusterRequest)(nil),        // 44: reprise.v1.GetClusterRequest
+	(*GetClusterResponse)(nil),       // 45: reprise.v1.GetClusterResponse
+	(*LaneStatus)(nil),               // 46: reprise.v1.LaneStatus
+	(*ListNodeUsageRequest)(nil),     // 47: reprise.v1.ListNodeUsageRequest
+	(*ListNodeUsageResponse)(nil),    // 48: reprise.v1.ListNodeUsageResponse
+	(*NodeUsage)(nil),                // 49: reprise.v1.NodeUsage
+	(*ReplicaStatus)(nil),            // 50: reprise.v1.ReplicaStatus
+	(*ShardStatus)(nil),              // 51: reprise.v1.ShardStatus
+	(*WhoAmIRequest)(nil),            // 52: reprise.v1.WhoAmIRequest
+	(*WhoAmIResponse)(nil),           // 53: reprise.v1.WhoAmIResponse
+	(*TokenInfo)(nil),                // 54: reprise.v1.TokenInfo
+	(*CreateTokenRequest)(nil),       // 55: reprise.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 56: reprise.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 57: reprise.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 58: reprise.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 59: reprise.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 60: reprise.v1.RevokeTokenResponse
+	(*Quota)(nil),                    // 61: reprise.v1.Quota
+	(*SetQuotaRequest)(nil),          // 62: reprise.v1.SetQuotaRequest
+	(*SetQuotaResponse)(nil),         // 63: reprise.v1.SetQuotaResponse
+	(*Usage)(nil),                    // 64: reprise.v1.Usage
+	(*ListUsageRequest)(nil),         // 65: reprise.v1.ListUsageRequest
+	(*ListUsageResponse)(nil),        // 66: reprise.v1.ListUsageResponse
+	(*SetMaintenanceRequest)(nil),    // 67: reprise.v1.SetMaintenanceRequest
+	(*SetMaintenanceResponse)(nil),   // 68: reprise.v1.SetMaintenanceResponse
+	(*GetVersionRequest)(nil),        // 69: reprise.v1.GetVersionRequest
+	(*GetVersionResponse)(nil),       // 70: reprise.v1.GetVersionResponse
+	(*ReadRepliesRequest_Job)(nil),   // 71: reprise.v1.ReadRepliesRequest.Job
+	nil,                              // 72: reprise.v1.ControlDeviceRequest.SettingsEntry
+	(*JobSpec)(nil),                  // 73: reprise.v1.JobSpec
+	(*Job)(nil),                      // 74: reprise.v1.Job
+	(*Payload)(nil),                  // 75: reprise.v1.Payload
+	(*timestamppb.Timestamp)(nil),    // 76: google.protobuf.Timestamp
+	(*Record)(nil),                   // 77: reprise.v1.Record
+	(*Device)(nil),                   // 78: reprise.v1.Device
+	(*Reservation)(nil),              // 79: reprise.v1.Reservation
+	(*Fault)(nil),                    // 80: reprise.v1.Fault
+	(*Basis)(nil),                    // 81: reprise.v1.Basis
+	(*NodeStatus)(nil),               // 82: reprise.v1.NodeStatus
+	(*NodeNames)(nil),                // 83: reprise.v1.NodeNames
+	(*ProblemGroup)(nil),             // 84: reprise.v1.ProblemGroup
+	(*Tolerance)(nil),                // 85: reprise.v1.Tolerance
+	(*durationpb.Duration)(nil),      // 86: google.protobuf.Duration
+	(*SetShareRequest)(nil),          // 87: reprise.v1.SetShareRequest
+	(*DescribeDeviceRequest)(nil),    // 88: reprise.v1.DescribeDeviceRequest
+	(*InspectRequest)(nil),           // 89: reprise.v1.InspectRequest
+	(*WhyRequest)(nil),               // 90: reprise.v1.WhyRequest
+	(*DiffRequest)(nil),              // 91: reprise.v1.DiffRequest
+	(*GetScriptRequest)(nil),         // 92: reprise.v1.GetScriptRequest
+	(*WhatIfRequest)(nil),            // 93: reprise.v1.WhatIfRequest
+	(*ListCommandsRequest)(nil),      // 94: reprise.v1.ListCommandsRequest
+	(*RerunRequest)(nil),             // 95: reprise.v1.RerunRequest
+	(*ContinueRequest)(nil),          // 96: reprise.v1.ContinueRequest
+	(*ChangeTopologyRequest)(nil),    // 97: reprise.v1.ChangeTopologyRequest
+	(*DeclareLostRequest)(nil),       // 98: reprise.v1.DeclareLostRequest
+	(*ListSharesRequest)(nil),        // 99: reprise.v1.ListSharesRequest
+	(*TrySharesRequest)(nil),         // 100: reprise.v1.TrySharesRequest
+	(*DescribeDeviceResponse)(nil),   // 101: reprise.v1.DescribeDeviceResponse
+	(*InspectResponse)(nil),          // 102: reprise.v1.InspectResponse
+	(*WhyResponse)(nil),              // 103: reprise.v1.WhyResponse
+	(*DiffResponse)(nil),             // 104: reprise.v1.DiffResponse
+	(*GetScriptResponse)(nil),        // 105: reprise.v1.GetScriptResponse
+	(*WhatIfResponse)(nil),           // 106: reprise.v1.WhatIfResponse
+	(*ListCommandsResponse)(nil),     // 107: reprise.v1.ListCommandsResponse
+	(*RerunResponse)(nil),            // 108: reprise.v1.RerunResponse
+	(*ContinueResponse)(nil),         // 109: reprise.v1.ContinueResponse
+	(*ChangeTopologyResponse)(nil),   // 110: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostResponse)(nil),      // 111: reprise.v1.DeclareLostResponse
+	(*SetShareResponse)(nil),         // 112: reprise.v1.SetShareResponse
+	(*ListSharesResponse)(nil),       // 113: reprise.v1.ListSharesResponse
+	(*TrySharesResponse)(nil),        // 114: reprise.v1.TrySharesResponse
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
-	71,  // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
-	72,  // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
-	72,  // 2: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
-	72,  // 3: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
-	72,  // 4: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
-	72,  // 5: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
-	72,  // 6: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
-	72,  // 7: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
-	73,  // 8: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
-	14,  // 9: reprise.v1.SendRequest.messages:type_name -> reprise.v1.ClientMessage
-	17,  // 10: reprise.v1.SendResponse.replies:type_name -> reprise.v1.Reply
-	73,  // 11: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
-	19,  // 12: reprise.v1.RepliesRequest.received:type_name -> reprise.v1.ReceivedReply
-	69,  // 13: reprise.v1.ReadRepliesRequest.jobs:type_name -> reprise.v1.ReadRepliesRequest.Job
-	17,  // 14: reprise.v1.RepliesResponse.replies:type_name -> reprise.v1.Reply
-	74,  // 15: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
-	75,  // 16: reprise.v1.Block.records:type_name -> reprise.v1.Record
-	23,  // 17: reprise.v1.LogsResponse.blocks:type_name -> reprise.v1.Block
-	74,  // 18: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
-	76,  // 19: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
-	70,  // 20: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
-	74,  // 21: reprise.v1.ListReservationsRequest.from:type_name -> google.protobuf.Timestamp
-	74,  // 22: reprise.v1.ListReservationsRequest.until:type_name -> google.protobuf.Timestamp
-	77,  // 23: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
-	78,  // 24: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
-	34,  // 25: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
-	79,  // 26: reprise.v1.ReplayJobResponse.basis:type_name -> reprise.v1.Basis
-	44,  // 27: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
-	80,  // 28: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
-	81,  // 29: reprise.v1.GetClusterResponse.names:type_name -> reprise.v1.NodeNames
-	82,  // 30: reprise.v1.GetClusterResponse.causes:type_name -> reprise.v1.ProblemGroup
-	83,  // 31: reprise.v1.GetClusterResponse.tolerance:type_name -> reprise.v1.Tolerance
-	48,  // 32: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
-	49,  // 33: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
-	47,  // 34: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
-	74,  // 35: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
-	52,  // 36: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
-	52,  // 37: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
-	84,  // 38: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
-	84,  // 39: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
-	59,  // 40: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
-	59,  // 41: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
-	84,  // 42: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
-	74,  // 43: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
-	62,  // 44: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
-	74,  // 45: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
-	74,  // 46: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
-	77,  // 47: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
-	60,  // 48: reprise.v1.GetVersionRequest.quota:type_name -> reprise.v1.SetQuotaRequest
-	65,  // 49: reprise.v1.GetVersionRequest.maintenance:type_name -> reprise.v1.SetMaintenanceRequest
-	27,  // 50: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
-	85,  // 51: reprise.v1.GetVersionRequest.share:type_name -> reprise.v1.SetShareRequest
-	0,   // 52: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	2,   // 53: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
-	4,   // 54: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
-	6,   // 55: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
-	8,   // 56: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	10,  // 57: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
-	12,  // 58: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
-	15,  // 59: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
-	18,  // 60: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
-	20,  // 61: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
-	22,  // 62: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
-	25,  // 63: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
-	86,  // 64: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
-	27,  // 65: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
-	29,  // 66: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	31,  // 67: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
-	33,  // 68: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	36,  // 69: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
-	38,  // 70: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
-	87,  // 71: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
-	88,  // 72: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
-	89,  // 73: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
-	90,  // 74: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
-	91,  // 75: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
-	92,  // 76: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
-	93,  // 77: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
-	94,  // 78: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
-	40,  // 79: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	42,  // 80: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	95,  // 81: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	96,  // 82: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
-	45,  // 83: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	50,  // 84: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	53,  // 85: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	55,  // 86: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	57,  // 87: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	60,  // 88: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	63,  // 89: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	85,  // 90: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
-	97,  // 91: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
-	98,  // 92: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
-	65,  // 93: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	67,  // 94: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
-	1,   // 95: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	3,   // 96: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	5,   // 97: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	7,   // 98: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	9,   // 99: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	11,  // 100: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	13,  // 101: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	16,  // 102: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	21,  // 103: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	21,  // 104: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
-	24,  // 105: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	26,  // 106: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	99,  // 107: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
-	28,  // 108: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	30,  // 109: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	32,  // 110: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	35,  // 111: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	37,  // 112: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	39,  // 113: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
-	100, // 114: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	101, // 115: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	102, // 116: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	103, // 117: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
-	104, // 118: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	105, // 119: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
-	106, // 120: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
-	107, // 121: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
-	41,  // 122: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	43,  // 123: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	108, // 124: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	109, // 125: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
-	46,  // 126: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	51,  // 127: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	54,  // 128: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	56,  // 129: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	58,  // 130: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	61,  // 131: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	64,  // 132: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	110, // 133: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
-	111, // 134: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
-	112, // 135: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
-	66,  // 136: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	68,  // 137: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
-	95,  // [95:138] is the sub-list for method output_type
-	52,  // [52:95] is the sub-list for method input_type
-	52,  // [52:52] is the sub-list for extension type_name
-	52,  // [52:52] is the sub-list for extension extendee
-	0,   // [0:52] is the sub-list for field type_name
+	73,  // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
+	74,  // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
+	74,  // 2: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
+	74,  // 3: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
+	74,  // 4: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
+	74,  // 5: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
+	74,  // 6: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
+	74,  // 7: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
+	75,  // 8: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
+	15,  // 9: reprise.v1.SendRequest.messages:type_name -> reprise.v1.ClientMessage
+	0,   // 10: reprise.v1.SendRequest.partly:type_name -> reprise.v1.SendRequest.Partly
+	19,  // 11: reprise.v1.SendResponse.replies:type_name -> reprise.v1.Reply
+	17,  // 12: reprise.v1.SendResponse.unsaved:type_name -> reprise.v1.Unsaved
+	75,  // 13: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
+	21,  // 14: reprise.v1.RepliesRequest.received:type_name -> reprise.v1.ReceivedReply
+	71,  // 15: reprise.v1.ReadRepliesRequest.jobs:type_name -> reprise.v1.ReadRepliesRequest.Job
+	19,  // 16: reprise.v1.RepliesResponse.replies:type_name -> reprise.v1.Reply
+	76,  // 17: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
+	77,  // 18: reprise.v1.Block.records:type_name -> reprise.v1.Record
+	25,  // 19: reprise.v1.LogsResponse.blocks:type_name -> reprise.v1.Block
+	76,  // 20: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
+	78,  // 21: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
+	72,  // 22: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
+	76,  // 23: reprise.v1.ListReservationsRequest.from:type_name -> google.protobuf.Timestamp
+	76,  // 24: reprise.v1.ListReservationsRequest.until:type_name -> google.protobuf.Timestamp
+	79,  // 25: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
+	80,  // 26: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
+	36,  // 27: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
+	81,  // 28: reprise.v1.ReplayJobResponse.basis:type_name -> reprise.v1.Basis
+	46,  // 29: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
+	82,  // 30: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
+	83,  // 31: reprise.v1.GetClusterResponse.names:type_name -> reprise.v1.NodeNames
+	84,  // 32: reprise.v1.GetClusterResponse.causes:type_name -> reprise.v1.ProblemGroup
+	85,  // 33: reprise.v1.GetClusterResponse.tolerance:type_name -> reprise.v1.Tolerance
+	50,  // 34: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
+	51,  // 35: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
+	49,  // 36: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
+	76,  // 37: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
+	54,  // 38: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
+	54,  // 39: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
+	86,  // 40: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
+	86,  // 41: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
+	61,  // 42: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
+	61,  // 43: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
+	86,  // 44: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
+	76,  // 45: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
+	64,  // 46: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
+	76,  // 47: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
+	76,  // 48: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
+	79,  // 49: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
+	62,  // 50: reprise.v1.GetVersionRequest.quota:type_name -> reprise.v1.SetQuotaRequest
+	67,  // 51: reprise.v1.GetVersionRequest.maintenance:type_name -> reprise.v1.SetMaintenanceRequest
+	29,  // 52: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
+	87,  // 53: reprise.v1.GetVersionRequest.share:type_name -> reprise.v1.SetShareRequest
+	1,   // 54: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	3,   // 55: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
+	5,   // 56: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
+	7,   // 57: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
+	9,   // 58: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	11,  // 59: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
+	13,  // 60: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
+	16,  // 61: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
+	20,  // 62: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
+	22,  // 63: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
+	24,  // 64: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
+	27,  // 65: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
+	88,  // 66: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
+	29,  // 67: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
+	31,  // 68: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	33,  // 69: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
+	35,  // 70: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
+	38,  // 71: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
+	40,  // 72: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
+	89,  // 73: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
+	90,  // 74: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
+	91,  // 75: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
+	92,  // 76: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
+	93,  // 77: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	94,  // 78: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
+	95,  // 79: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
+	96,  // 80: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
+	42,  // 81: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	44,  // 82: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	97,  // 83: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	98,  // 84: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
+	47,  // 85: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	52,  // 86: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	55,  // 87: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	57,  // 88: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	59,  // 89: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	62,  // 90: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	65,  // 91: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	87,  // 92: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
+	99,  // 93: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
+	100, // 94: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
+	67,  // 95: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	69,  // 96: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
+	2,   // 97: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	4,   // 98: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	6,   // 99: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	8,   // 100: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	10,  // 101: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	12,  // 102: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	14,  // 103: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	18,  // 104: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	23,  // 105: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	23,  // 106: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
+	26,  // 107: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	28,  // 108: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	101, // 109: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
+	30,  // 110: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	32,  // 111: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	34,  // 112: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	37,  // 113: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	39,  // 114: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	41,  // 115: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	102, // 116: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	103, // 117: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	104, // 118: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	105, // 119: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
+	106, // 120: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	107, // 121: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
+	108, // 122: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
+	109, // 123: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
+	43,  // 124: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	45,  // 125: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	110, // 126: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	111, // 127: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
+	48,  // 128: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	53,  // 129: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	56,  // 130: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	58,  // 131: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	60,  // 132: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	63,  // 133: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	66,  // 134: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	112, // 135: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
+	113, // 136: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
+	114, // 137: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
+	68,  // 138: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	70,  // 139: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
+	97,  // [97:140] is the sub-list for method output_type
+	54,  // [54:97] is the sub-list for method input_type
+	54,  // [54:54] is the sub-list for extension type_name
+	54,  // [54:54] is the sub-list for extension extendee
+	0,   // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }
@@ -5116,7 +5282,7 @@ func file_reprise_v1_api_proto_init() {
 	file_reprise_v1_script_proto_init()
 	file_reprise_v1_shares_proto_init()
 	file_reprise_v1_types_proto_init()
-	file_reprise_v1_api_proto_msgTypes[67].OneofWrappers = []any{
+	file_reprise_v1_api_proto_msgTypes[68].OneofWrappers = []any{
 		(*GetVersionRequest_Quota)(nil),
 		(*GetVersionRequest_Maintenance)(nil),
 		(*GetVersionRequest_Device)(nil),
@@ -5127,13 +5293,14 @@ func file_reprise_v1_api_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_api_proto_rawDesc), len(file_reprise_v1_api_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   71,
+			NumEnums:      1,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_reprise_v1_api_proto_goTypes,
 		DependencyIndexes: file_reprise_v1_api_proto_depIdxs,
+		EnumInfos:         file_reprise_v1_api_proto_enumTypes,
 		MessageInfos:      file_reprise_v1_api_proto_msgTypes,
 	}.Build()
 	File_reprise_v1_api_proto = out.File

@@ -543,8 +543,10 @@ type Overload struct {
 	Owners []string `protobuf:"bytes,2,rep,name=owners,proto3" json:"owners,omitempty"`
 	// How slowly, if that is less than usual.
 	NewcomerMillicores uint32 `protobuf:"varint,3,opt,name=newcomer_millicores,json=newcomerMillicores,proto3" json:"newcomer_millicores,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// These owners' jobs are given more than the workers get through, so they get no new windows for now. Since semantics 4.
+	Backlogged    []string `protobuf:"bytes,4,rep,name=backlogged,proto3" json:"backlogged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Overload) Reset() {
@@ -596,6 +598,13 @@ func (x *Overload) GetNewcomerMillicores() uint32 {
 		return x.NewcomerMillicores
 	}
 	return 0
+}
+
+func (x *Overload) GetBacklogged() []string {
+	if x != nil {
+		return x.Backlogged
+	}
+	return nil
 }
 
 // A recovery or a restore has given up entries of these lanes, or may have. The control lane stands for all.
@@ -1995,11 +2004,14 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"seen_epoch\x183 \x01(\x04R\tseenEpoch\x12\x1a\n" +
 	"\breplaces\x18F \x01(\tR\breplaces\x12*\n" +
 	"\x06author\x18G \x01(\v2\x12.reprise.v1.AuthorR\x06authorB\x06\n" +
-	"\x04kind\"\xd4\x01\n" +
+	"\x04kind\"\xf4\x01\n" +
 	"\bOverload\x12@\n" +
 	"\bceilings\x18\x01 \x03(\v2$.reprise.journal.v1.Overload.CeilingR\bceilings\x12\x16\n" +
 	"\x06owners\x18\x02 \x03(\tR\x06owners\x12/\n" +
-	"\x13newcomer_millicores\x18\x03 \x01(\rR\x12newcomerMillicores\x1a=\n" +
+	"\x13newcomer_millicores\x18\x03 \x01(\rR\x12newcomerMillicores\x12\x1e\n" +
+	"\n" +
+	"backlogged\x18\x04 \x03(\tR\n" +
+	"backlogged\x1a=\n" +
 	"\aCeiling\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x1e\n" +
 	"\n" +

@@ -1479,6 +1479,7 @@ type Decision struct {
 	//	*Decision_Settle
 	//	*Decision_Slow
 	//	*Decision_Back
+	//	*Decision_Postponed
 	Kind isDecision_Kind `protobuf_oneof:"kind"`
 	// Who asked for a stop or a finish, if a client did. Since semantics 4.
 	Author        *reprisev1.Author `protobuf:"bytes,70,opt,name=author,proto3" json:"author,omitempty"`
@@ -1703,6 +1704,15 @@ func (x *Decision) GetBack() string {
 	return ""
 }
 
+func (x *Decision) GetPostponed() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Decision_Postponed); ok {
+			return x.Postponed
+		}
+	}
+	return 0
+}
+
 func (x *Decision) GetAuthor() *reprisev1.Author {
 	if x != nil {
 		return x.Author
@@ -1806,6 +1816,11 @@ type Decision_Back struct {
 	Back string `protobuf:"bytes,40,opt,name=back,proto3,oneof"`
 }
 
+type Decision_Postponed struct {
+	// The grid has not looked at this request, as the job's owner overloads the workers. The cell asks again later. Since semantics 4.
+	Postponed uint64 `protobuf:"varint,41,opt,name=postponed,proto3,oneof"`
+}
+
 func (*Decision_Start) isDecision_Kind() {}
 
 func (*Decision_Granted) isDecision_Kind() {}
@@ -1845,6 +1860,8 @@ func (*Decision_Settle) isDecision_Kind() {}
 func (*Decision_Slow) isDecision_Kind() {}
 
 func (*Decision_Back) isDecision_Kind() {}
+
+func (*Decision_Postponed) isDecision_Kind() {}
 
 // The windows on a provider's devices have passed to another agent.
 type Succession struct {
@@ -3004,7 +3021,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x06result\x18\x02 \x01(\v2\x13.reprise.v1.PayloadR\x06result\x12'\n" +
 	"\x0funused_outcomes\x18\x03 \x01(\rR\x0eunusedOutcomes\"G\n" +
 	"\tDecisions\x12:\n" +
-	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\xe3\x06\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\x83\a\n" +
 	"\bDecision\x121\n" +
 	"\x05start\x18\x01 \x01(\v2\x19.reprise.journal.v1.StartH\x00R\x05start\x127\n" +
 	"\agranted\x18\x02 \x01(\v2\x1b.reprise.journal.v1.GrantedH\x00R\agranted\x127\n" +
@@ -3028,7 +3045,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x06missed\x18\x11 \x01(\x04H\x00R\x06missed\x12\x18\n" +
 	"\x06settle\x18\x12 \x01(\x03H\x00R\x06settle\x12.\n" +
 	"\x04slow\x18\x1e \x01(\v2\x18.reprise.journal.v1.SlowH\x00R\x04slow\x12\x14\n" +
-	"\x04back\x18( \x01(\tH\x00R\x04back\x12*\n" +
+	"\x04back\x18( \x01(\tH\x00R\x04back\x12\x1e\n" +
+	"\tpostponed\x18) \x01(\x04H\x00R\tpostponed\x12*\n" +
 	"\x06author\x18F \x01(\v2\x12.reprise.v1.AuthorR\x06authorB\x06\n" +
 	"\x04kind\">\n" +
 	"\n" +
@@ -3281,6 +3299,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Decision_Settle)(nil),
 		(*Decision_Slow)(nil),
 		(*Decision_Back)(nil),
+		(*Decision_Postponed)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

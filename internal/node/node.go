@@ -36,6 +36,8 @@ type Options struct {
 	ID      model.NodeID
 	// DataDir, if set, replaces the node's folder in the configuration.
 	DataDir string
+	// Zone, if set, replaces the topology's for a node other than a journal node.
+	Zone string
 	// ListenHost, if set, is where a journal node listens, in place of its addresses' hosts.
 	ListenHost string
 	// Dial holds addresses to use for journal nodes that are reached through a proxy.
@@ -169,7 +171,7 @@ func runWorker(ctx context.Context, o Options, credentials *pki.Credentials, mem
 	mesh.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor { return witness.New(env, fs, members.Topology) })
 	mesh.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
 		return worker.New(env, worker.Config{
-			Topology: members.Topology(), Disk: fs, TelemetryBytes: o.Cluster.TelemetryMiB << 20,
+			Topology: members.Topology(), Zone: o.Zone, Disk: fs, TelemetryBytes: o.Cluster.TelemetryMiB << 20,
 			Threads:     runtime.GOMAXPROCS(0),
 			Cores:       busyCores(o.Cluster, runtime.NumCPU(), runtime.GOMAXPROCS(0)),
 			MemoryBytes: MemoryBudget(o.Cluster), Heap: new(processHeap), Post: mesh.Post,

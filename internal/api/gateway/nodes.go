@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
+	"github.com/reprise-grid/reprise/internal/journal/zones"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -64,7 +65,7 @@ func addNodes(status *reprisev1.GetClusterResponse, topology *journalpb.Topology
 	for _, id := range slices.Sorted(maps.Keys(latest)) {
 		node := latest[id]
 		node.Ready, node.Drained = node.Ready && node.Up, slices.Contains(topology.Drained, uint32(id))
-		if !node.Up {
+		if node.Zone = zones.OfWorker(topology, uint32(id), node.Zone); !node.Up {
 			node.Copies = 0
 		}
 		status.Nodes = append(status.Nodes, node)

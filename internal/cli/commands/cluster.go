@@ -29,6 +29,7 @@ func newClusterCommand() *cobra.Command {
 	}, showCluster)
 	command.AddCommand(newWaitCommand(), newMayStopCommand(), newTargetsCommand(), newRestartCommand(), newAcceptClocksCommand())
 	command.AddCommand(newLaneCommands()...)
+	command.AddCommand(newZoneCommands()...)
 	command.AddCommand(newMemberCommands()...)
 	command.AddCommand(newCredentialCommands()...)
 	return command

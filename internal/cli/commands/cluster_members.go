@@ -81,12 +81,20 @@ func (f folder) bringUp(id model.NodeID, here bool) error {
 	return nil
 }
 
-func (f folder) addWorker(ctx context.Context, id model.NodeID, wait bool) error {
+// addWorker waits for one on another machine only if that takes the place of another.
+func (f folder) addWorker(ctx context.Context, id, replaced model.NodeID) error {
 	here := f.Running()
+	zone, err := f.zoneFor(ctx, id, replaced, here)
+	if zone != "" {
+		err = f.live.Change(ctx, zoneRequest(zone, id.String()))
+	}
+	if err != nil {
+		return err
+	}
 	if err := f.Issue(pki.Identity{Node: id}); err != nil {
 		return err
 	}
-	if err := f.bringUp(id, here); err != nil || !wait && !here {
+	if err := f.bringUp(id, here); err != nil || replaced == 0 && !here {
 		return err
 	}
 	return f.live.AwaitReady(ctx, id, time.Time{})
@@ -151,6 +159,9 @@ func (f folder) addJournal(ctx context.Context, hosts []string, replaced model.N
 		return 0, fmt.Errorf("%s is already at work at %s; name another host, or if it is the successor, finish with `reprise cluster remove %s`", id, j.API, replaced)
 	}
 	add := &reprisev1.AddJournal{Node: j.Name, ApiAddress: j.API, MeshAddress: j.Mesh}
+	if add.Zone, err = f.zoneFor(ctx, id, replaced, len(hosts) == 0); err != nil {
+		return 0, err
+	}
 	err = f.live.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_AddJournal{AddJournal: add}})
 	if err == nil && entry < 0 {
 		if err = f.AddJournal(j); err != nil {
@@ -176,7 +187,7 @@ func (f folder) addLaneFor(ctx context.Context, added model.NodeID) (int, error)
 	suits := func(without model.NodeID) int {
 		return config.DefaultLanes(slices.DeleteFunc(slices.Clone(f.Journals), func(j config.Journal) bool {
 			return config.ID(j.Name) == without || !slices.ContainsFunc(status.Nodes, func(n *reprisev1.NodeStatus) bool { return n.Node == j.Name && !n.Drained })
-		}), runtime.GOMAXPROCS(0))
+		}), f.Workers, runtime.GOMAXPROCS(0))
 	}
 	lanes, wanted := len(status.Lanes)-1, suits(0)
 	if lanes != suits(added) || lanes == wanted {
@@ -204,7 +215,8 @@ func newAddCommand(role model.Role) *cobra.Command {
 		Long:  fmt.Sprintf("Issue credentials for one more %s, or COUNT. In a cluster from `reprise up`, start them too.", role),
 		Args:  cobra.MaximumNArgs(1),
 	}
-	offline := offlineFlag(command)
+	offline := offlineFlag(withZone(command))
+	command.MarkFlagsMutuallyExclusive("offline", "zone")
 	return withFolder(command, func(ctx context.Context, f folder, args []string) (string, error) {
 		count, err := parseCount(fmt.Sprintf("number of %ss", role), append(args, "1")[0])
 		if err != nil {
@@ -213,7 +225,7 @@ func newAddCommand(role model.Role) *cobra.Command {
 		var names []string
 		id, _, err := f.newNames(ctx, role, count, *offline)
 		for ; count > 0 && err == nil; id, count = id+1, count-1 {
-			names, err = append(names, id.String()), f.addWorker(ctx, id, false)
+			names, err = append(names, id.String()), f.addWorker(ctx, id, 0)
 		}
 		return "Added " + strings.Join(names, ", ") + ".", err
 	})
@@ -309,7 +321,9 @@ func newMemberCommands() []*cobra.Command {
 		return fmt.Sprintf("The cluster serves without %s. Next, run `reprise cluster replace %s HOST`.", strings.Join(args, ", "), args[0]),
 			cluster.DeclareLost(ctx, args)
 	})
-	return []*cobra.Command{newAddCommand(model.Worker), newAddCommand(model.Runner), newAddAgentCommand(), addJournal, drain, resume, remove, lost, replace}
+	return []*cobra.Command{
+		newAddCommand(model.Worker), newAddCommand(model.Runner), newAddAgentCommand(), withZone(addJournal), drain, resume, remove, lost, withZone(replace),
+	}
 }
 
 func replaceNode(ctx context.Context, f folder, args []string) (string, error) {
@@ -328,7 +342,7 @@ func replaceNode(ctx context.Context, f folder, args []string) (string, error) {
 		added, err = f.addJournal(ctx, args[1:], old)
 	case old.Role() == model.Worker || old.Role() == model.Runner:
 		if added, _, err = f.newNames(ctx, old.Role(), 1, false); err == nil {
-			err = f.addWorker(ctx, added, true)
+			err = f.addWorker(ctx, added, old)
 		}
 	default:
 		err = fmt.Errorf("%s runs at its provider: issue its successor's credentials with `cluster add-agent`, remove it, and then start the successor", old)

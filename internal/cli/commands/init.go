@@ -1,9 +1,11 @@
 package commands
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -24,17 +26,22 @@ func newInitCommand() *cobra.Command {
 		shape local.Shape
 	)
 	command := &cobra.Command{
-		Use:   "init HOST[:PORT]...",
+		Use:   "init [ZONE=]HOST[:PORT]...",
 		Short: "Create the configuration and credentials of a cluster on several machines",
 		Long: "Create the configuration and credentials of a cluster with a journal node on each HOST.\n\n" +
 			"A journal node serves the API on PORT (default 7400) and other nodes on the next port.\n" +
+			"ZONE names its rack or site, so that the cluster outlives the loss of one. Give workers theirs with `reprise node --zone`.\n" +
 			"Copy reprise.toml and its own credentials to each machine, and run `reprise node` there.\n" +
 			"The first `reprise cluster wait` with the new client.json then founds the cluster.",
-		Example: "  reprise init --dir grid --workers 20 j1.example.org j2.example.org j3.example.org",
+		Example: "  reprise init --dir grid --workers 20 rack-1=j1.example.org rack-2=j2.example.org rack-3=j3.example.org",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, hosts []string) error {
 			journals := make([]config.Journal, len(hosts))
+			zoneOf := map[int]string{}
 			for i, host := range hosts {
+				if zone, rest, found := strings.Cut(host, "="); found {
+					zoneOf[i], host = zone, rest
+				}
 				api, mesh, err := journalAddresses(host)
 				if err != nil {
 					return err
@@ -44,7 +51,13 @@ func newInitCommand() *cobra.Command {
 			if shape.Replicas == 0 && len(hosts) >= productionReplicas {
 				shape.Replicas = productionReplicas
 			}
+			if len(zoneOf) > 0 && (len(zoneOf) < len(hosts) || shape.Zones > 0) {
+				return errors.New("once a host has a zone, give each its own as ZONE=HOST, and leave out --zones")
+			}
 			cluster := shape.Config(journals)
+			for i := range len(zoneOf) {
+				cluster.PutInZone(zoneOf[i], journals[i].Name)
+			}
 			if err := config.Create(dir, cluster, shape.Providers, founding.NewRight()); err != nil {
 				return err
 			}

@@ -30,6 +30,9 @@ func newNodeCommand() *cobra.Command {
 			if options.ID, err = model.ParseNode(args[0]); err != nil {
 				return err
 			}
+			if options.Zone != "" && options.ID.Role() == model.Journal {
+				return fmt.Errorf("--zone: a journal node's zone must be known while it is down, so set it with `reprise cluster zone %s %s`", options.Zone, options.ID)
+			}
 			if options.Cluster, err = config.Load(path); err != nil {
 				return err
 			}
@@ -75,6 +78,7 @@ func newNodeCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&path, "cluster", config.FileName, "the cluster's configuration file")
 	flags.StringVar(&options.DataDir, "data", "", "the node's data folder (default: as in the configuration)")
+	flags.Var((*zoneName)(&options.Zone), "zone", "the zone of this machine, such as its rack; not for journal nodes (default: as the cluster has it)")
 	flags.StringVar(&options.ListenHost, "listen", "", "the host that a journal node listens on (default: that of its address)")
 	flags.StringVar(&options.Metrics, "metrics", "", "serve metrics and health checks at `HOST:PORT` (default: as in the configuration)")
 	flags.Uint32Var(&options.Runner.Cores, "cores", 0, "the cores that a runner offers (default: all that it may use)")

@@ -37,6 +37,8 @@ type Config struct {
 	// Topology may be out of date, as long as one of its nodes still runs.
 	Topology *journalpb.Topology
 	Disk     disk.FS
+	// Zone, if set, replaces the topology's.
+	Zone string
 	// TelemetryBytes bounds the cache on disk; 0 means the default.
 	TelemetryBytes int64
 	// MemoryBytes is the worker's budget; 0 means no limit. Heap is as for budget.New.
@@ -61,6 +63,7 @@ type Manager struct {
 	holdings  holdings
 	// millicores is what its lanes share. They spread once they use half, which must be before busy cells are slowed.
 	millicores int
+	zone       string
 
 	lanes []*servedLane
 	// closing holds the ports of dismissed copies until they have given back their memory.
@@ -117,6 +120,7 @@ func New(env actor.Env, cfg Config) *Manager {
 	env.Send(env.Self(), helloTick{})
 	m := &Manager{
 		env:        env,
+		zone:       cfg.Zone,
 		producer:   producer.New(env, cfg.Topology),
 		programs:   new(cell.Programs),
 		millicores: min(1000*max(1, cfg.Threads, cfg.Cores), 1500*max(1, cfg.Cores)),
@@ -233,7 +237,7 @@ func (m *Manager) tick() {
 			m.producer.Refresh()
 		}
 		enlist := &meshpb.Enlist{
-			ShareBytes: uint64(m.means.pool.Share()), Holdings: m.countHoldings(),
+			ShareBytes: uint64(m.means.pool.Share()), Holdings: m.countHoldings(), Zone: m.zone,
 			Cores: uint32(m.overload.planner.Cores()), Crowding: m.overload.planner.Crowding(),
 		}
 		for _, lane := range m.lanes {
@@ -256,7 +260,7 @@ func (m *Manager) tick() {
 
 func (m *Manager) hello(lane *servedLane) {
 	hello := &meshpb.Hello{Leaving: lane.leaving, RoomBytes: uint64(m.roomFor(lane)), Unanswered: int64(m.env.Uptime() - lane.answeredAt)}
-	hello.Millicores = uint32(m.millicores / len(m.lanes))
+	hello.Millicores, hello.Zone = uint32(m.millicores/len(m.lanes)), m.zone
 	for shard, c := range lane.copies {
 		if c != nil {
 			hello.Running = append(hello.Running, &meshpb.Running{

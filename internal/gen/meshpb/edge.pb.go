@@ -1618,7 +1618,9 @@ type Sealed struct {
 	Shortage    string        `protobuf:"bytes,5,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	WrongClocks []*WrongClock `protobuf:"bytes,6,rep,name=wrong_clocks,json=wrongClocks,proto3" json:"wrong_clocks,omitempty"`
 	// The data lanes that have fallen silent, each with the last epoch that it is known to have begun. Set in the answer to GetSealed.
-	SilentLanes   map[uint32]uint64 `protobuf:"bytes,20,rep,name=silent_lanes,json=silentLanes,proto3" json:"silent_lanes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	SilentLanes map[uint32]uint64 `protobuf:"bytes,20,rep,name=silent_lanes,json=silentLanes,proto3" json:"silent_lanes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Why more lanes would help, if they would. Set in the answer to GetSealed.
+	LaneAdvice    string `protobuf:"bytes,50,opt,name=lane_advice,json=laneAdvice,proto3" json:"lane_advice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1700,6 +1702,13 @@ func (x *Sealed) GetSilentLanes() map[uint32]uint64 {
 		return x.SilentLanes
 	}
 	return nil
+}
+
+func (x *Sealed) GetLaneAdvice() string {
+	if x != nil {
+		return x.LaneAdvice
+	}
+	return ""
 }
 
 type WrongClock struct {
@@ -2150,7 +2159,7 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x04time\x18\x05 \x01(\x03R\x04time\"\x0f\n" +
 	"\rGetLaneStatus\"\x10\n" +
 	"\x0eTakeCheckpoint\"\v\n" +
-	"\tGetSealed\"\x82\x03\n" +
+	"\tGetSealed\"\xa3\x03\n" +
 	"\x06Sealed\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rchained_epoch\x18\x02 \x01(\x04R\fchainedEpoch\x12\x1a\n" +
@@ -2158,7 +2167,9 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\btopology\x18\x04 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x12\x1a\n" +
 	"\bshortage\x18\x05 \x01(\tR\bshortage\x12>\n" +
 	"\fwrong_clocks\x18\x06 \x03(\v2\x1b.reprise.mesh.v1.WrongClockR\vwrongClocks\x12K\n" +
-	"\fsilent_lanes\x18\x14 \x03(\v2(.reprise.mesh.v1.Sealed.SilentLanesEntryR\vsilentLanes\x1a>\n" +
+	"\fsilent_lanes\x18\x14 \x03(\v2(.reprise.mesh.v1.Sealed.SilentLanesEntryR\vsilentLanes\x12\x1f\n" +
+	"\vlane_advice\x182 \x01(\tR\n" +
+	"laneAdvice\x1a>\n" +
 	"\x10SilentLanesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"6\n" +

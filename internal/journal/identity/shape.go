@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/internal/journal/zones"
 )
 
 // firstEntries are as many of the control lane's as may precede its first topology: an empty one for each leader that failed.
@@ -20,7 +22,7 @@ const firstEntries = 256
 func shape(founding *journalpb.Topology) string {
 	var founders []string
 	for _, node := range founding.GetNodes() {
-		founders = append(founders, model.NodeID(node.Id).String())
+		founders = append(founders, strings.TrimSuffix(model.NodeID(node.Id).String()+" in "+zones.Of(founding, node.Id), " in "))
 	}
 	replicas := 0
 	if len(founding.GetLanes()) > 0 {
@@ -34,6 +36,9 @@ func (r *Record) checkShape(founded *journalpb.Topology) error {
 	if was, is := shape(founded), shape(r.Founding); was != is {
 		return fmt.Errorf("the cluster was founded with %s, but this node's configuration says %s; "+
 			"put that back, and change the cluster with `reprise cluster`", was, is)
+	}
+	if !slices.EqualFunc(founded.GetZones(), r.Founding.GetZones(), func(a, b *journalpb.Zone) bool { return proto.Equal(a, b) }) {
+		return errors.New("the cluster was founded with other zones than this node's configuration has; put those back, and use `reprise cluster zone`")
 	}
 	return nil
 }

@@ -32,6 +32,14 @@ func Of(topology *journalpb.Topology, node uint32) string {
 	return ""
 }
 
+// OfWorker is Of for a node that may have been started in a zone, which then holds.
+func OfWorker(topology *journalpb.Topology, node uint32, said string) string {
+	if said != "" && wellNamed.MatchString(said) {
+		return said
+	}
+	return Of(topology, node)
+}
+
 // Assign moves nodes to a zone, or with "", to none.
 func Assign(topology *journalpb.Topology, name string, nodes ...uint32) {
 	if name != "" && !slices.ContainsFunc(topology.Zones, func(z *journalpb.Zone) bool { return z.Name == name }) {

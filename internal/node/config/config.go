@@ -52,10 +52,14 @@ type Cluster struct {
 	KeepLocal Duration `toml:"keep_local,omitempty"`
 	// ScrubEvery is how often a journal node reads its whole log, looking for damage; 0 means the default.
 	ScrubEvery Duration `toml:"scrub_every,omitempty"`
+	// ReplaceAfter is how long a journal node is silent before its replicas move; 0 means the default.
+	ReplaceAfter Duration `toml:"replace_after,omitempty"`
 	// Metrics is where each node serves metrics and health checks; empty means a free port on loopback.
 	Metrics string `toml:"metrics,omitempty"`
 
 	OperatorTokenHash string `toml:"operator_token_hash" comment:"The SHA-256 of the first operator's token."`
+
+	Zones map[string][]string `toml:"zones,omitempty" comment:"The zones that the cluster is founded with. Afterwards, change them with reprise cluster zone."`
 
 	Journals []Journal `toml:"journal"`
 	Agents   []Agent   `toml:"agent,omitempty"`
@@ -154,8 +158,8 @@ func (c *Cluster) validate() error {
 		return errors.New("epoch must be from 1ms to 250ms")
 	case c.NodeMemoryMiB != 0 && (c.NodeMemoryMiB < 1<<10 || c.NodeMemoryMiB > 1<<30):
 		return fmt.Errorf("node_memory_mib is %d; it must be from 1024 to 1073741824, or left out", c.NodeMemoryMiB)
-	case c.TelemetryMiB < 0 || min(c.CheckpointEvery.Duration, c.KeepLocal.Duration, c.ScrubEvery.Duration) < 0:
-		return errors.New("checkpoint_every, telemetry_mib, keep_local and scrub_every cannot be negative")
+	case c.TelemetryMiB < 0 || min(c.CheckpointEvery.Duration, c.KeepLocal.Duration, c.ScrubEvery.Duration, c.ReplaceAfter.Duration) < 0:
+		return errors.New("checkpoint_every, telemetry_mib, keep_local, replace_after and scrub_every cannot be negative")
 	}
 	seen := map[string]bool{}
 	named := func(name string, role model.Role) error {
@@ -165,7 +169,7 @@ func (c *Cluster) validate() error {
 		seen[name] = true
 		return nil
 	}
-	var errs []error
+	errs := []error{c.checkZones()}
 	if _, _, err := net.SplitHostPort(c.Metrics); c.Metrics != "" && err != nil {
 		errs = append(errs, fmt.Errorf(`metrics must be like ":7402" or "10.0.0.5:7402": %w`, err))
 	}

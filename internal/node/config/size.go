@@ -2,6 +2,8 @@ package config
 
 import (
 	"net"
+
+	"github.com/reprise-grid/reprise/internal/journal/lane/placement"
 )
 
 const (
@@ -22,17 +24,19 @@ func (j Journal) OnLoopback() bool {
 	return j.Host() == "localhost" || net.ParseIP(j.Host()).IsLoopback()
 }
 
-// DefaultLanes returns how many data lanes suit those journal nodes, given the cores of this machine.
-func DefaultLanes(journals []Journal, cores int) int {
+// DefaultLanes returns how many data lanes suit those journal nodes and that many workers, given the cores of this machine.
+func DefaultLanes(journals []Journal, workers, cores int) int {
 	machines := map[string]bool{}
 	for _, j := range journals {
 		if j.OnLoopback() {
-			return max(1, min(cores/coresPerLane, len(journals)))
+			return max(placement.LanesFor(workers), min(cores/coresPerLane, len(journals)))
 		}
 		machines[j.Host()] = true
 	}
-	return LanesOnMachines(len(machines))
+	return LanesOnMachines(len(machines), workers)
 }
 
 // LanesOnMachines is DefaultLanes for journal nodes on that many separate machines.
-func LanesOnMachines(machines int) int { return max(1, machines/machinesPerLane) }
+func LanesOnMachines(machines, workers int) int {
+	return max(placement.LanesFor(workers), machines/machinesPerLane)
+}

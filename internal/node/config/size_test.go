@@ -23,8 +23,16 @@ func TestLanesFollowTheMachines(t *testing.T) {
 		for i := range c.nodes {
 			journals = append(journals, Journal{Mesh: fmt.Sprintf(c.address, i+1)})
 		}
-		if got := DefaultLanes(journals, c.cores); got != c.want {
+		if got := DefaultLanes(journals, 3, c.cores); got != c.want {
 			t.Errorf("%d nodes at %s, from a machine of %d cores, get %d lanes, want %d", c.nodes, c.address, c.cores, got, c.want)
+		}
+	}
+}
+
+func TestLanesSufficeForTheWorkers(t *testing.T) {
+	for workers, want := range map[int]int{2: 1, 48: 1, 49: 2, 395: 9} {
+		if got := DefaultLanes([]Journal{{Mesh: "j.example.org:7401"}}, workers, 8); got != want {
+			t.Errorf("%d workers get %d lanes, want %d", workers, got, want)
 		}
 	}
 }

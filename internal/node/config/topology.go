@@ -23,7 +23,7 @@ import (
 // Topology returns the one that the cluster was founded with.
 func (c *Cluster) Topology() *journalpb.Topology {
 	founding, _ := rules.For(c.Semantics) // The first seal of an unknown version stops the node.
-	topology := lane.FirstTopology(c.journalNodes(false), c.Lanes, c.Replicas, founding)
+	topology := lane.FirstTopology(c.journalNodes(false), c.Lanes, c.Replicas, founding, c.foundingZones()...)
 	// A later release must not take its own version for the cluster's.
 	topology.Semantics = max(c.Semantics, 1)
 	return topology

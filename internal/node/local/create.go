@@ -14,8 +14,9 @@ import (
 // Shape sizes a new cluster. A zero field takes its default.
 type Shape struct {
 	Journals, Replicas, Lanes, Workers int
-	// Runners has no default.
+	// Runners and Zones have no default.
 	Runners int
+	Zones   uint16
 	// Providers names the providers of simulated devices. Each gets two quantum devices and an analog one.
 	Providers              []string
 	Epoch, CheckpointEvery time.Duration
@@ -31,9 +32,9 @@ var DefaultProviders = []string{"alpha", "beta"}
 
 // Config returns the configuration of a cluster of that shape with those journal nodes.
 func (s Shape) Config(journals []config.Journal) *config.Cluster {
-	lanes := config.DefaultLanes(journals, runtime.GOMAXPROCS(0))
+	lanes := config.DefaultLanes(journals, s.Workers, runtime.GOMAXPROCS(0))
 	if s.Apart {
-		lanes = config.LanesOnMachines(len(journals))
+		lanes = config.LanesOnMachines(len(journals), s.Workers)
 	}
 	c := &config.Cluster{
 		Journals: journals, Lanes: cmp.Or(s.Lanes, lanes), Replicas: cmp.Or(s.Replicas, min(3, len(journals))), Workers: cmp.Or(s.Workers, 3),
@@ -47,6 +48,7 @@ func (s Shape) Config(journals []config.Journal) *config.Cluster {
 		}
 		c.Agents = append(c.Agents, agent)
 	}
+	c.DealZones(int(s.Zones))
 	return c
 }
 

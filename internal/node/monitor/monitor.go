@@ -42,6 +42,8 @@ type Config struct {
 	// Seeds are journal nodes to try when none in the topology answers. The mesh knows their addresses.
 	Seeds   []model.NodeID
 	Release string
+	// Zone is the one that the node was started in, if any.
+	Zone string
 	// ClockID is as in the node's clock samples.
 	ClockID uint64
 	// Address is where the node serves Handler.
@@ -113,7 +115,7 @@ func (m *Monitor) notedWithin(d time.Duration) bool {
 func (m *Monitor) Status(ctx context.Context) *reprisev1.NodeStatus {
 	status := &reprisev1.NodeStatus{
 		Node: m.Mesh.ID().String(), Release: m.Release, Semantics: model.Semantics, StartedAt: timestamppb.New(m.started),
-		Up: true, Ready: true, TopologyVersion: m.Members.Topology().Version, MetricsAddress: m.Address,
+		Up: true, Ready: true, TopologyVersion: m.Members.Topology().Version, MetricsAddress: m.Address, Zone: m.Zone,
 	}
 	describeCredentials(status, m.Mesh.Credentials().Summary(), time.Now())
 	if m.Reloading != nil {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/zones"
 )
 
 const (
@@ -35,7 +36,7 @@ func (s Survey) Handover(limits Limits, topology *journalpb.Topology) (best Hand
 	var worst, left float64
 	for i, load := range s.Loads {
 		from := led[s.Leaders[i]]
-		for _, id := range topology.Lanes[i+1].Replicas[1:] {
+		for _, id := range zones.Leaders(topology, topology.Lanes[i+1].Replicas) {
 			after := max(from-load.BytesPerS, led[model.NodeID(id)]+load.BytesPerS)
 			worthwhile := from > busyShare*limits.BytesPerS && after < relievedTo*from && !slices.Contains(topology.Drained, id)
 			if worthwhile && (from > worst || from == worst && after < left) {

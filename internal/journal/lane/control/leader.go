@@ -115,6 +115,7 @@ func (c *Leader) receiveFromJournal(from actor.Addr, msg any) {
 			Shortage:    c.intake.shortage(),
 			WrongClocks: c.pilot.WrongClocks(),
 			SilentLanes: c.silentLanes(),
+			LaneAdvice:  c.laneAdvice(),
 		})
 	case *meshpb.SetTopology:
 		c.changeTopology(from, m)

@@ -39,8 +39,9 @@ func (in *intake) journalShortage(coming int64) string {
 }
 
 func (in *intake) tick(drained []uint32) {
-	in.room, in.crowding = in.roster.Room(drained), in.roster.Crowding()
-	in.rushes.tick(in.roster.Cores(), in.log.Env.Uptime())
+	usable := in.roster.Usable(drained)
+	in.room, in.crowding = usable.Room(in.lanes), usable.Crowding(in.lanes)
+	in.rushes.tick(usable.Cores(in.lanes), in.log.Env.Uptime())
 }
 
 // Screen implements admission.Policy.

@@ -9,6 +9,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/lane/placement"
+	"github.com/reprise-grid/reprise/internal/journal/zones"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -55,6 +56,9 @@ func (s *staff) enlist(node model.NodeID, m *meshpb.Enlist, topology *journalpb.
 	}
 	w, isNew := s.roster.Enlist(node, m.Lanes)
 	reseated := w.Review(s.env.Uptime(), isNew, func(lane uint32) placement.Standing { return s.standby.standing(node, lane) })
+	if zone := zones.OfWorker(topology, uint32(node), m.Zone); zone != w.Zone {
+		w.Zone, reseated = zone, true
+	}
 	s.unbalanced, w.Share, w.Crowding = s.unbalanced || isNew || reseated, int64(m.ShareBytes), m.Crowding
 	w.Cores, w.Holdings = int(m.Cores), make(map[string]int64, len(m.Holdings))
 	for _, holding := range m.Holdings {

@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/lane/placement"
 	"github.com/reprise-grid/reprise/internal/journal/lane/reach"
+	"github.com/reprise-grid/reprise/internal/journal/zones"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -105,8 +106,10 @@ func (c *Crew) Describe(status *reprisev1.LaneStatus) {
 			Shard: uint32(i), VerifiedEpoch: uint64(agreed.Agreed), Quarantined: agreed.Disputed != nil,
 			Millicores: uint32(c.describe(i).Millicores),
 		}
-		for _, node := range c.Placement.Workers[i] {
-			shard.Workers = append(shard.Workers, node.String())
+		for _, run := range c.copiesOf(i) {
+			if shard.Workers = append(shard.Workers, run.Worker.String()); !run.KeepsUp {
+				shard.CatchingUp = append(shard.CatchingUp, run.Worker.String())
+			}
 		}
 		status.Shards = append(status.Shards, shard)
 	}
@@ -150,6 +153,7 @@ func (c *Crew) Hello(from actor.Addr, m *meshpb.Hello) {
 	c.Placement.Hello(from.Node, m.Leaving, running)
 	c.Placement.Memory(from.Node, int64(m.RoomBytes), &sizes)
 	c.Placement.Cores(from.Node, int(m.Millicores))
+	c.Placement.Zone(from.Node, zones.OfWorker(c.log.Topology, uint32(from.Node), m.Zone))
 
 	now, followers := c.env.Uptime(), c.links.FeedersOf(from.Node)
 	c.Placement.NoteDelay(from.Node, c.timeHello(from.Node, m))

@@ -4,10 +4,12 @@ import (
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/journal/zones"
 )
 
 // Each worker that runs any of a lane's shards costs packets and wake-ups at every beat. So a lane keeps its copies on as few
 // workers as carry them with ease, which is three at first. Only where none is at ease does it even out their loads.
+// Keeping a shard's copies in different zones comes before both, and after a worker's health and memory.
 
 // ease is the part of its cores and of its memory that a worker may use: one in so many.
 type ease struct{ cores, memory int }
@@ -23,21 +25,39 @@ func (m *member) bears(e ease, millicores int, bytes int64) bool {
 // Cores notes the millicores that a worker which has said Hello has for the lane.
 func (l *Lane) Cores(node model.NodeID, millicores int) { l.member(node).millicores = millicores }
 
-// unwanted reports whether a worker gets a copy of a shard only if nobody else can run it.
-func (l *Lane) unwanted(shard int, m *member) bool {
-	return m.leaving || m.node == l.outvoted[shard].node || l.Standing(m.node) != Sound
+// Zone notes that of a worker which has said Hello.
+func (l *Lane) Zone(node model.NodeID, zone string) { l.member(node).zone = zone }
+
+// zonesBesides tallies the zones of a shard's other copies.
+func (l *Lane) zonesBesides(shard int, leavers ...model.NodeID) zones.Tally {
+	tally := zones.Tally{}
+	for _, node := range l.Workers[shard] {
+		if !slices.Contains(leavers, node) {
+			tally[l.member(node).zone]++
+		}
+	}
+	return tally
 }
 
-// choose returns the best worker for another copy of a shard, or nil. Every new copy goes where it says.
-func (l *Lane) choose(shard int, s *Shard) *member {
-	const lastResort = 1 << 30
+// unwanted reports whether a worker gets a copy of a shard only if nobody else can run it.
+func (l *Lane) unwanted(shard int, m *member) bool {
+	return m.leaving || m.node == l.outvoted[shard].node || l.standingOf(m) != Sound
+}
+
+// choose returns the best worker for another copy of a shard that some workers may leave, or nil. Every new copy goes where it says.
+func (l *Lane) choose(shard int, s *Shard, leavers ...model.NodeID) *member {
+	const sharedZone, lastResort = 1 << 24, 1 << 30
+	if len(l.members) == len(l.Workers[shard]) {
+		return nil
+	}
 	var best *member
-	bestCost := 0
+	bestCost, staying := 0, l.zonesBesides(shard, leavers...)
 	for _, m := range l.members {
 		cost := m.load + m.crowdingCost(l.bytes[shard])
 		if m.bears(atEase, s.Millicores, l.bytes[shard]) {
 			cost = -1 - m.copies
 		}
+		cost += sharedZone * staying.With(m.zone)
 		if l.unwanted(shard, m) {
 			cost += lastResort
 		}
@@ -58,12 +78,12 @@ func (l *Lane) startMoves(shards *[model.ShardsPerLane]Shard) {
 	}
 	for shard := range shards {
 		s := &shards[shard]
-		from, to := l.bestMove(shard, s)
+		from, to, spreads := l.bestMove(shard, s)
 		if from == nil {
 			continue
 		}
 		// The cores that a new copy catches up on are spare if its worker is at ease, so relief need not wait its turn.
-		cheap := l.cheap(shard, s) || !from.bears(atEase, 0, 0) && to.bears(atEase, s.Millicores, l.bytes[shard])
+		cheap := l.cheap(shard, s) || (spreads || !from.bears(atEase, 0, 0)) && to.bears(atEase, s.Millicores, l.bytes[shard])
 		wanted = wanted || !cheap
 		if cheap || !moving && (from.leaving || l.uneven >= patience) {
 			l.add(shard, to, s)
@@ -77,22 +97,39 @@ func (l *Lane) startMoves(shards *[model.ShardsPerLane]Shard) {
 	}
 }
 
-// bestMove returns the workers between which one copy of a shard is worth moving, or nil.
-func (l *Lane) bestMove(shard int, s *Shard) (from, to *member) {
-	to = l.choose(shard, s)
-	if to == nil || l.excluded(shard, to) || len(l.Workers[shard]) != l.wanted[shard] {
-		return nil, nil
+// bestMove returns the workers between which one copy of a shard is worth moving, or nil. spreads says that it is for the sake of the zones.
+func (l *Lane) bestMove(shard int, s *Shard) (from, to *member, spreads bool) {
+	if len(l.Workers[shard]) != l.wanted[shard] {
+		return nil, nil, false
 	}
 	for _, node := range l.Workers[shard] {
-		m := l.member(node)
-		if m.leaving {
-			return m, to
+		m, next, bytes := l.member(node), l.choose(shard, s, node), l.bytes[shard]
+		switch {
+		case next == nil || l.excluded(shard, next):
+			continue
+		case m.leaving:
+			return m, next, false
+		case l.unwanted(shard, next):
+			continue
 		}
-		if !l.unwanted(shard, to) && worthMoving(s, l.bytes[shard], m, to) && (from == nil || m.busy > from.busy) {
-			from = m
+		staying := l.zonesBesides(shard, node)
+		switch nearer := staying.With(next.zone) - staying.With(m.zone); {
+		case nearer < 0 && next.carriesAsWell(m, s, bytes):
+			// The worker that stood in gives its copies back.
+			if !spreads || m.copies <= from.copies {
+				from, to, spreads = m, next, true
+			}
+		case spreads || nearer > 0 && !m.relievedOf(bytes):
+		case worthMoving(s, bytes, m, next) && (from == nil || m.busy > from.busy):
+			from, to = m, next
 		}
 	}
-	return from, to
+	return from, to, spreads
+}
+
+// carriesAsWell reports whether a worker has the memory for another's copy, and the cores, or at least as many as that one.
+func (m *member) carriesAsWell(other *member, s *Shard, bytes int64) bool {
+	return m.crowdingCost(bytes) == 0 && (m.busy+s.Millicores <= max(m.millicores, other.busy))
 }
 
 func worthMoving(s *Shard, bytes int64, from, to *member) bool {

@@ -250,7 +250,7 @@ func (l *Lane) relieve(shard int, s *Shard) {
 	if len(laggards) == 0 {
 		return
 	}
-	to := l.choose(shard, s)
+	to := l.choose(shard, s, laggards...)
 	spare := to != nil && !l.unwanted(shard, to)
 	if len(laggards) > 1 && len(l.Workers[shard]) > l.wanted[shard] && spare {
 		l.remove(shard, laggards[len(laggards)-1])

@@ -13,8 +13,8 @@ const (
 	relievedTo = 0.8
 	// It gives them back once its own would need under returnBelow each.
 	returnBelow = lendAbove / 2
-	// mostWorkers is one for each copy of a lane's shards.
-	mostWorkers = Copies * model.ShardsPerLane
+	// MostWorkers is one for each copy of a lane's shards.
+	MostWorkers = Copies * model.ShardsPerLane
 )
 
 // Loan gives a busy lane some workers beyond its even share. They go on serving their other lanes.
@@ -46,10 +46,20 @@ func (r *Roster) BestLoan(millicores []float64, drained []uint32) (best Loan) {
 	byLoad := func(a, b *Enlisted) int { return cmp.Compare(loads[a], loads[b]) }
 	own := r.serving(best.Lane)
 	others := slices.DeleteFunc(slices.Clone(r.workers), func(w *Enlisted) bool { return slices.Contains(own, w) || slices.Contains(drained, uint32(w.Node)) })
-	slices.SortStableFunc(others, byLoad)
+	// Among equals, the zones take turns.
+	type kind struct {
+		zone string
+		load float64
+	}
+	turn, seen := map[*Enlisted]int{}, map[kind]int{}
+	for _, w := range others {
+		seen[kind{w.Zone, loads[w]}]++
+		turn[w] = seen[kind{w.Zone, loads[w]}]
+	}
+	slices.SortStableFunc(others, func(a, b *Enlisted) int { return cmp.Or(byLoad(a, b), turn[a]-turn[b]) })
 	busiest := loads[slices.MaxFunc(own, byLoad)]
 	least := relievedTo * busiest
-	for n := 1; busiest > lendAbove && n <= min(len(others), mostWorkers-len(own)); n++ {
+	for n := 1; busiest > lendAbove && n <= min(len(others), MostWorkers-len(own)); n++ {
 		each := heaviest * float64(len(own)) / float64(len(own)+n)
 		if after := max(busiest-heaviest, loads[others[n-1]]) + each; after < least {
 			best.Workers, least = others[:n], after

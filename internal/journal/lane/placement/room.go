@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -8,22 +9,57 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/fair"
 )
 
-// Room returns how much the cells may hold, counting one copy of each, so that they
-// still fit when the largest worker is lost. There is no limit unless every worker has one.
-func (r *Roster) Room(drained []uint32) int64 {
-	var shares []int64
-	for _, w := range r.workers {
-		if slices.Contains(drained, uint32(w.Node)) {
+// LanesFor returns how many lanes it takes to give that many workers a copy each.
+func LanesFor(workers int) int { return max(1, (workers+MostWorkers-1)/MostWorkers) }
+
+// Usable are workers that can be given copies.
+type Usable []*Enlisted
+
+// Usable leaves out the drained workers, and those that none of their lanes hears.
+func (r *Roster) Usable(drained []uint32) Usable {
+	return slices.DeleteFunc(slices.Clone(r.workers), func(w *Enlisted) bool {
+		heard := len(w.Lanes) == 0 || slices.ContainsFunc(w.Lanes, func(lane uint32) bool { return w.absences[lane].cause != Unheard })
+		return !heard || slices.Contains(drained, uint32(w.Node))
+	})
+}
+
+// largest returns, in order, as many of the workers' amounts as those lanes have copies for.
+func largest(amounts []int64, lanes int) []int64 {
+	slices.Sort(amounts)
+	return amounts[max(0, len(amounts)-max(1, lanes)*MostWorkers):]
+}
+
+// Room returns how much the cells of that many lanes may hold, counting one copy of each, so that they still fit when the
+// largest worker is lost, or the largest of three zones or more. There is no limit unless every worker has one.
+func (u Usable) Room(lanes int) int64 {
+	if len(u) == 0 || slices.ContainsFunc(u, func(w *Enlisted) bool { return w.Share <= 0 || w.Share > math.MaxInt64>>16 }) {
+		return math.MaxInt64
+	}
+	inZone, largestZone := map[string]int64{}, ""
+	for _, w := range u {
+		if w.Zone == "" {
 			continue
 		}
-		if w.Share <= 0 || w.Share > math.MaxInt64>>16 {
-			return math.MaxInt64
+		if inZone[w.Zone] += w.Share; inZone[w.Zone] > inZone[largestZone] {
+			largestZone = w.Zone
 		}
-		shares = append(shares, w.Share)
 	}
-	if slices.Sort(shares); len(shares) > 1 {
-		shares = shares[:len(shares)-1]
+	largestWorker := slices.MaxFunc(u, func(a, b *Enlisted) int { return cmp.Compare(a.Share, b.Share) })
+	room := u.roomWithout(lanes, func(w *Enlisted) bool { return w == largestWorker && len(u) > 1 })
+	if len(inZone) >= Copies {
+		room = min(room, u.roomWithout(lanes, func(w *Enlisted) bool { return w.Zone == largestZone }))
 	}
+	return room
+}
+
+func (u Usable) roomWithout(lanes int, lost func(*Enlisted) bool) int64 {
+	var shares []int64
+	for _, w := range u {
+		if !lost(w) {
+			shares = append(shares, w.Share)
+		}
+	}
+	shares = largest(shares, lanes)
 	// A worker runs at most one copy of everything, however large it is. The smaller ones must hold the other copies.
 	room, sum := int64(math.MaxInt64), int64(0)
 	for i, share := range shares {
@@ -35,20 +71,25 @@ func (r *Roster) Room(drained []uint32) int64 {
 	return room
 }
 
-// Cores returns how many busy cells can run at once, with all their copies.
-func (r *Roster) Cores() (cores int) {
-	for _, w := range r.workers {
-		cores += w.Cores
+// Cores returns how many busy cells of that many lanes can run at once, with all their copies.
+func (u Usable) Cores(lanes int) (cores int) {
+	var each []int64
+	for _, w := range u {
+		each = append(each, int64(w.Cores))
 	}
-	return cores / min(Copies, max(Quorum, len(r.workers)))
+	for _, n := range largest(each, lanes) {
+		cores += int(n)
+	}
+	return cores / min(Copies, max(Quorum, len(u)))
 }
 
-// Crowding lists the owners whose busy jobs get too little of the cores of at least half of the workers. One slow worker does not count.
-func (r *Roster) Crowding() (owners []string) {
+// Crowding lists the owners whose busy jobs get too little of the cores of at least half of the workers that those lanes can use.
+// One slow worker does not count.
+func (u Usable) Crowding(lanes int) (owners []string) {
 	workers := map[string]int{}
-	for _, w := range r.workers {
+	for _, w := range u {
 		for _, owner := range w.Crowding {
-			if workers[owner]++; workers[owner] == (len(r.workers)+1)/2 {
+			if workers[owner]++; workers[owner] == (min(len(u), lanes*MostWorkers)+1)/2 {
 				owners = append(owners, owner)
 			}
 		}

@@ -30,7 +30,7 @@ func TestRoomIsWhatFitsWithTheLargestWorkerLost(t *testing.T) {
 			w, _ := r.Enlist(model.NodeOf(model.Worker, i+1), nil)
 			w.Share = share
 		}
-		if got := r.Room(c.drained); got != c.want {
+		if got := r.Usable(c.drained).Room(1); got != c.want {
 			t.Errorf("workers with %v, of which %d are drained, have room for %d, want %d", c.shares, len(c.drained), got, c.want)
 		}
 	}
@@ -42,7 +42,7 @@ func TestAnOwnerWaitsOnlyIfItCrowdsHalfOfTheWorkers(t *testing.T) {
 		w, _ := r.Enlist(model.NodeOf(model.Worker, i+1), nil)
 		w.Crowding = owners
 	}
-	if got := r.Crowding(); len(got) != 1 || got[0] != "ada" {
+	if got := r.Usable(nil).Crowding(1); len(got) != 1 || got[0] != "ada" {
 		t.Errorf("%v must wait", got)
 	}
 }

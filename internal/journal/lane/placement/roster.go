@@ -7,7 +7,7 @@ import (
 )
 
 // Roster decides which lanes each worker serves: as few as still gives every
-// lane enough workers, since a worker is fed every marker of each.
+// lane enough workers and zones, since a worker is fed every marker of each.
 type Roster struct {
 	workers []*Enlisted
 	byNode  map[model.NodeID]*Enlisted
@@ -18,6 +18,7 @@ type Roster struct {
 // Enlisted is one worker.
 type Enlisted struct {
 	Node model.NodeID
+	Zone string
 	// Lanes is replaced, and never changed in place.
 	Lanes []uint32
 	// Share is what its cells may hold, or 0 if that is unknown.
@@ -63,7 +64,7 @@ func (r *Roster) Age(limit int) bool {
 
 // Balance spreads the workers over that many data lanes with few changes, and returns those that changed.
 func (r *Roster) Balance(lanes int, drained []uint32) (changed []*Enlisted) {
-	b := balance{serving: make([][]*Enlisted, lanes+1)}
+	b := newSeating(lanes)
 	// vacant counts the seats that do not count. It is bounded, since the fault may be the lane's own.
 	vacant := make([]int, lanes+1)
 	for _, w := range r.workers {
@@ -71,31 +72,28 @@ func (r *Roster) Balance(lanes int, drained []uint32) (changed []*Enlisted) {
 		for _, lane := range w.Lanes {
 			if isDrained || lane == 0 || int(lane) > lanes {
 				b.leave(w, lane)
-			} else if !w.countsIn(lane) && vacant[lane] < mostWorkers {
+			} else if !w.countsIn(lane) && vacant[lane] < MostWorkers {
 				vacant[lane]++
 			} else {
-				b.serving[lane] = append(b.serving[lane], w)
+				b.count(w, lane)
 			}
 		}
 		if !isDrained {
 			b.workers = append(b.workers, w)
 		}
 	}
-	quota := func(lane int) int {
-		return min(len(b.workers)-vacant[lane], evenShare(lane, lanes, len(b.workers))+r.lent[uint32(lane)])
+	quota := func(lane uint32) int {
+		return min(len(b.workers)-vacant[lane], evenShare(int(lane), lanes, len(b.workers))+r.lent[lane])
 	}
-	for lane := 1; lane <= lanes; lane++ {
-		for len(b.serving[lane]) > quota(lane) {
-			b.leave(slices.MaxFunc(b.serving[lane], byLanes), uint32(lane))
+	for _, step := range []func(uint32, int){b.trim, b.fill, b.trim} {
+		for lane := uint32(1); int(lane) <= lanes; lane++ {
+			step(lane, quota(lane))
 		}
 	}
-	for lane := 1; lane <= lanes; lane++ {
-		for len(b.serving[lane]) < quota(lane) {
-			free := slices.DeleteFunc(slices.Clone(b.workers), func(w *Enlisted) bool { return slices.Contains(w.Lanes, uint32(lane)) })
-			b.join(slices.MinFunc(free, byLanes), uint32(lane))
-		}
+	for uneven := true; uneven; {
+		uneven = b.level()
 	}
-	b.level()
+	b.mix()
 	return b.changed
 }
 
@@ -103,48 +101,4 @@ func (r *Roster) Balance(lanes int, drained []uint32) (changed []*Enlisted) {
 func evenShare(lane, lanes, workers int) int {
 	seats := max(workers, lanes*min(workers, Copies))
 	return (seats + lanes - lane) / lanes
-}
-
-type balance struct {
-	workers []*Enlisted
-	serving [][]*Enlisted // by lane
-	changed []*Enlisted
-}
-
-func byLanes(a, b *Enlisted) int { return len(a.Lanes) - len(b.Lanes) }
-
-// level hands lanes from the busiest worker to the idlest until they differ by one at most.
-func (b *balance) level() {
-	for len(b.workers) > 0 {
-		from, to := slices.MaxFunc(b.workers, byLanes), slices.MinFunc(b.workers, byLanes)
-		if byLanes(from, to) < 2 {
-			return
-		}
-		at := slices.IndexFunc(from.Lanes, func(lane uint32) bool { return from.countsIn(lane) && !slices.Contains(to.Lanes, lane) })
-		if at < 0 {
-			return
-		}
-		lane := from.Lanes[at]
-		b.leave(from, lane)
-		b.join(to, lane)
-	}
-}
-
-func (b *balance) join(w *Enlisted, lane uint32) {
-	b.serving[lane] = append(b.serving[lane], w)
-	b.set(w, append(slices.Clip(w.Lanes), lane))
-}
-
-func (b *balance) leave(w *Enlisted, lane uint32) {
-	if int(lane) < len(b.serving) {
-		b.serving[lane] = slices.DeleteFunc(b.serving[lane], func(other *Enlisted) bool { return other == w })
-	}
-	delete(w.absences, lane)
-	b.set(w, slices.DeleteFunc(slices.Clone(w.Lanes), func(l uint32) bool { return l == lane }))
-}
-
-func (b *balance) set(w *Enlisted, lanes []uint32) {
-	if w.Lanes = lanes; !slices.Contains(b.changed, w) {
-		b.changed = append(b.changed, w)
-	}
 }

@@ -78,6 +78,7 @@ type loser struct {
 
 type member struct {
 	node    model.NodeID
+	zone    string
 	leaving bool
 	silent  int
 	// load is the weight of its copies, of which they really use busy. The worker has so many millicores for the lane.
@@ -229,10 +230,7 @@ func (l *Lane) finishMove(shard int, s *Shard) {
 		return
 	}
 	if l.retiring[shard] == 0 {
-		l.retiring[shard] = workers[len(workers)-1]
-		if at := slices.IndexFunc(workers, func(n model.NodeID) bool { return l.excluded(shard, l.member(n)) }); at >= 0 {
-			l.retiring[shard] = workers[at]
-		}
+		l.retiring[shard] = l.surplus(shard)
 	}
 	if !l.replaced(shard, s) {
 		return
@@ -243,6 +241,26 @@ func (l *Lane) finishMove(shard int, s *Shard) {
 		return
 	}
 	l.remove(shard, l.retiring[shard])
+}
+
+// surplus returns the worker that a shard with one copy too many can best do without.
+// That is the last, which is the newest or slow, unless another shares its zone with more.
+func (l *Lane) surplus(shard int) model.NodeID {
+	workers := l.Workers[shard]
+	if at := slices.IndexFunc(workers, func(n model.NodeID) bool { return l.excluded(shard, l.member(n)) }); at >= 0 {
+		return workers[at]
+	}
+	last := workers[len(workers)-1]
+	if l.slow(last) || l.trial == (trial{shard, last}) {
+		return last
+	}
+	beside := func(n model.NodeID) int { return l.zonesBesides(shard, n).With(l.member(n).zone) }
+	for _, node := range slices.Backward(workers) {
+		if beside(node) > beside(last) {
+			last = node
+		}
+	}
+	return last
 }
 
 // replaced reports whether the copies that stay can do without the one that retires. Two that have caught up wait for no laggard.

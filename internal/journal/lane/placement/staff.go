@@ -5,18 +5,15 @@ import "slices"
 // Staff gives a lane the idlest workers until it has enough, and returns those. Unlike Balance,
 // it takes no lane from anyone, so it does little harm while some workers have yet to enlist.
 func (r *Roster) Staff(lane uint32, drained []uint32) []*Enlisted {
-	b := balance{serving: make([][]*Enlisted, lane+1)}
+	b := newSeating(int(lane))
 	for _, w := range r.workers {
 		if slices.Contains(w.Lanes, lane) {
-			b.serving[lane] = append(b.serving[lane], w)
+			b.count(w, lane)
 		} else if !slices.Contains(drained, uint32(w.Node)) {
 			b.workers = append(b.workers, w)
 		}
 	}
-	slices.SortStableFunc(b.workers, byLanes)
-	for _, w := range b.workers[:min(len(b.workers), max(0, Copies-len(b.serving[lane])))] {
-		b.join(w, lane)
-	}
+	b.fill(lane, Copies)
 	return b.changed
 }
 

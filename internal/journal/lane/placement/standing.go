@@ -27,13 +27,15 @@ const (
 )
 
 // Standing returns the verdict on a worker.
-func (l *Lane) Standing(node model.NodeID) Standing {
-	switch m := l.member(node); {
+func (l *Lane) Standing(node model.NodeID) Standing { return l.standingOf(l.member(node)) }
+
+func (l *Lane) standingOf(m *member) Standing {
+	switch {
 	case m == nil:
 		return Unheard
-	case l.slow(node) && m.delayed:
+	case l.slow(m.node) && m.delayed:
 		return Deaf
-	case l.slow(node):
+	case l.slow(m.node):
 		return Slow
 	case m.silent > heardTicks:
 		return Quiet
@@ -49,7 +51,7 @@ func (l *Lane) slow(node model.NodeID) bool { return l.now < l.shunned[node].unt
 // Those returns the workers that say hello and have one of some standings.
 func (l *Lane) Those(standings ...Standing) (nodes []model.NodeID) {
 	for _, m := range l.members {
-		if slices.Contains(standings, l.Standing(m.node)) {
+		if slices.Contains(standings, l.standingOf(m)) {
 			nodes = append(nodes, m.node)
 		}
 	}

@@ -9,6 +9,7 @@ package reprisev1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -422,6 +423,8 @@ type ChangeTopologyRequest struct {
 	//	*ChangeTopologyRequest_Revoke
 	//	*ChangeTopologyRequest_TrueTime
 	//	*ChangeTopologyRequest_Claim
+	//	*ChangeTopologyRequest_PauseRepair
+	//	*ChangeTopologyRequest_LeaseStop
 	//	*ChangeTopologyRequest_Zone
 	//	*ChangeTopologyRequest_LeaderZone
 	Change        isChangeTopologyRequest_Change `protobuf_oneof:"change"`
@@ -556,6 +559,24 @@ func (x *ChangeTopologyRequest) GetClaim() *ClaimNames {
 	return nil
 }
 
+func (x *ChangeTopologyRequest) GetPauseRepair() *durationpb.Duration {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeTopologyRequest_PauseRepair); ok {
+			return x.PauseRepair
+		}
+	}
+	return nil
+}
+
+func (x *ChangeTopologyRequest) GetLeaseStop() *LeaseStop {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeTopologyRequest_LeaseStop); ok {
+			return x.LeaseStop
+		}
+	}
+	return nil
+}
+
 func (x *ChangeTopologyRequest) GetZone() *SetZone {
 	if x != nil {
 		if x, ok := x.Change.(*ChangeTopologyRequest_Zone); ok {
@@ -623,6 +644,15 @@ type ChangeTopologyRequest_Claim struct {
 	Claim *ClaimNames `protobuf:"bytes,22,opt,name=claim,proto3,oneof"`
 }
 
+type ChangeTopologyRequest_PauseRepair struct {
+	// For so long, the cluster replaces no silent journal node. 0 ends a pause.
+	PauseRepair *durationpb.Duration `protobuf:"bytes,60,opt,name=pause_repair,json=pauseRepair,proto3,oneof"`
+}
+
+type ChangeTopologyRequest_LeaseStop struct {
+	LeaseStop *LeaseStop `protobuf:"bytes,61,opt,name=lease_stop,json=leaseStop,proto3,oneof"`
+}
+
 type ChangeTopologyRequest_Zone struct {
 	Zone *SetZone `protobuf:"bytes,50,opt,name=zone,proto3,oneof"`
 }
@@ -652,9 +682,86 @@ func (*ChangeTopologyRequest_TrueTime) isChangeTopologyRequest_Change() {}
 
 func (*ChangeTopologyRequest_Claim) isChangeTopologyRequest_Change() {}
 
+func (*ChangeTopologyRequest_PauseRepair) isChangeTopologyRequest_Change() {}
+
+func (*ChangeTopologyRequest_LeaseStop) isChangeTopologyRequest_Change() {}
+
 func (*ChangeTopologyRequest_Zone) isChangeTopologyRequest_Change() {}
 
 func (*ChangeTopologyRequest_LeaderZone) isChangeTopologyRequest_Change() {}
+
+// Asks for the right to stop a node, or a zone's journal nodes and workers. It is granted once the cluster can do without them.
+// Until they have restarted and caught up, they are not replaced, and no node that stands in for them may stop.
+type LeaseStop struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of these is set.
+	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Zone string `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The lease ends after so long in any case. 0 gives it back.
+	Lasts *durationpb.Duration `protobuf:"bytes,3,opt,name=lasts,proto3" json:"lasts,omitempty"`
+	// Grants it also if the cluster is too small to do without them.
+	AllowStall    bool `protobuf:"varint,4,opt,name=allow_stall,json=allowStall,proto3" json:"allow_stall,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseStop) Reset() {
+	*x = LeaseStop{}
+	mi := &file_reprise_v1_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseStop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseStop) ProtoMessage() {}
+
+func (x *LeaseStop) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseStop.ProtoReflect.Descriptor instead.
+func (*LeaseStop) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LeaseStop) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *LeaseStop) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *LeaseStop) GetLasts() *durationpb.Duration {
+	if x != nil {
+		return x.Lasts
+	}
+	return nil
+}
+
+func (x *LeaseStop) GetAllowStall() bool {
+	if x != nil {
+		return x.AllowStall
+	}
+	return false
+}
 
 // Keeps names for new workers or agents. They must come after every name of their role that the cluster knows.
 type ClaimNames struct {
@@ -669,7 +776,7 @@ type ClaimNames struct {
 
 func (x *ClaimNames) Reset() {
 	*x = ClaimNames{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[3]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +788,7 @@ func (x *ClaimNames) String() string {
 func (*ClaimNames) ProtoMessage() {}
 
 func (x *ClaimNames) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[3]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +801,7 @@ func (x *ClaimNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimNames.ProtoReflect.Descriptor instead.
 func (*ClaimNames) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClaimNames) GetFirst() string {
@@ -731,7 +838,7 @@ type NodeNames struct {
 
 func (x *NodeNames) Reset() {
 	*x = NodeNames{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[4]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +850,7 @@ func (x *NodeNames) String() string {
 func (*NodeNames) ProtoMessage() {}
 
 func (x *NodeNames) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[4]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +863,7 @@ func (x *NodeNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeNames.ProtoReflect.Descriptor instead.
 func (*NodeNames) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeNames) GetLast() []string {
@@ -783,7 +890,7 @@ type ProviderAgent struct {
 
 func (x *ProviderAgent) Reset() {
 	*x = ProviderAgent{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[5]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +902,7 @@ func (x *ProviderAgent) String() string {
 func (*ProviderAgent) ProtoMessage() {}
 
 func (x *ProviderAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[5]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +915,7 @@ func (x *ProviderAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProviderAgent.ProtoReflect.Descriptor instead.
 func (*ProviderAgent) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProviderAgent) GetNode() string {
@@ -836,7 +943,7 @@ type RevokeCertificates struct {
 
 func (x *RevokeCertificates) Reset() {
 	*x = RevokeCertificates{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[6]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +955,7 @@ func (x *RevokeCertificates) String() string {
 func (*RevokeCertificates) ProtoMessage() {}
 
 func (x *RevokeCertificates) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[6]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +968,7 @@ func (x *RevokeCertificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCertificates.ProtoReflect.Descriptor instead.
 func (*RevokeCertificates) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RevokeCertificates) GetNode() string {
@@ -889,7 +996,7 @@ type SetReplicas struct {
 
 func (x *SetReplicas) Reset() {
 	*x = SetReplicas{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[7]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1008,7 @@ func (x *SetReplicas) String() string {
 func (*SetReplicas) ProtoMessage() {}
 
 func (x *SetReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[7]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1021,7 @@ func (x *SetReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicas.ProtoReflect.Descriptor instead.
 func (*SetReplicas) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetReplicas) GetLane() uint32 {
@@ -943,7 +1050,7 @@ type AddJournal struct {
 
 func (x *AddJournal) Reset() {
 	*x = AddJournal{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1062,7 @@ func (x *AddJournal) String() string {
 func (*AddJournal) ProtoMessage() {}
 
 func (x *AddJournal) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1075,7 @@ func (x *AddJournal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddJournal.ProtoReflect.Descriptor instead.
 func (*AddJournal) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AddJournal) GetNode() string {
@@ -1010,7 +1117,7 @@ type SetZone struct {
 
 func (x *SetZone) Reset() {
 	*x = SetZone{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1129,7 @@ func (x *SetZone) String() string {
 func (*SetZone) ProtoMessage() {}
 
 func (x *SetZone) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1142,7 @@ func (x *SetZone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetZone.ProtoReflect.Descriptor instead.
 func (*SetZone) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetZone) GetZone() string {
@@ -1069,7 +1176,7 @@ type Tolerance struct {
 
 func (x *Tolerance) Reset() {
 	*x = Tolerance{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1188,7 @@ func (x *Tolerance) String() string {
 func (*Tolerance) ProtoMessage() {}
 
 func (x *Tolerance) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1201,7 @@ func (x *Tolerance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tolerance.ProtoReflect.Descriptor instead.
 func (*Tolerance) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Tolerance) GetJournals() int32 {
@@ -1144,7 +1251,7 @@ type ZoneStatus struct {
 
 func (x *ZoneStatus) Reset() {
 	*x = ZoneStatus{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[11]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1263,7 @@ func (x *ZoneStatus) String() string {
 func (*ZoneStatus) ProtoMessage() {}
 
 func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[11]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1276,7 @@ func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneStatus.ProtoReflect.Descriptor instead.
 func (*ZoneStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ZoneStatus) GetZone() string {
@@ -1205,7 +1312,7 @@ type ProblemGroup struct {
 
 func (x *ProblemGroup) Reset() {
 	*x = ProblemGroup{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[12]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1324,7 @@ func (x *ProblemGroup) String() string {
 func (*ProblemGroup) ProtoMessage() {}
 
 func (x *ProblemGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[12]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1337,7 @@ func (x *ProblemGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProblemGroup.ProtoReflect.Descriptor instead.
 func (*ProblemGroup) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProblemGroup) GetCause() string {
@@ -1259,7 +1366,7 @@ type DrainNode struct {
 
 func (x *DrainNode) Reset() {
 	*x = DrainNode{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[13]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1378,7 @@ func (x *DrainNode) String() string {
 func (*DrainNode) ProtoMessage() {}
 
 func (x *DrainNode) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[13]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1391,7 @@ func (x *DrainNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNode.ProtoReflect.Descriptor instead.
 func (*DrainNode) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DrainNode) GetNode() string {
@@ -1309,7 +1416,7 @@ type BalanceReplicas struct {
 
 func (x *BalanceReplicas) Reset() {
 	*x = BalanceReplicas{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[14]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1428,7 @@ func (x *BalanceReplicas) String() string {
 func (*BalanceReplicas) ProtoMessage() {}
 
 func (x *BalanceReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[14]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1441,7 @@ func (x *BalanceReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceReplicas.ProtoReflect.Descriptor instead.
 func (*BalanceReplicas) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 type ChangeTopologyResponse struct {
@@ -1349,7 +1456,7 @@ type ChangeTopologyResponse struct {
 
 func (x *ChangeTopologyResponse) Reset() {
 	*x = ChangeTopologyResponse{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[15]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1468,7 @@ func (x *ChangeTopologyResponse) String() string {
 func (*ChangeTopologyResponse) ProtoMessage() {}
 
 func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[15]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1481,7 @@ func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeTopologyResponse) GetTopologyVersion() uint64 {
@@ -1401,7 +1508,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[16]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1520,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[16]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1533,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeclareLostRequest) GetNodes() []string {
@@ -1446,7 +1553,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[17]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1565,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[17]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1578,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeclareLostResponse) GetPending() string {
@@ -1486,7 +1593,7 @@ var File_reprise_v1_cluster_proto protoreflect.FileDescriptor
 const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18reprise/v1/cluster.proto\x12\n" +
-	"reprise.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x81\a\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x81\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -1531,7 +1638,7 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"grid_epoch\x18\n" +
 	" \x01(\x04R\tgridEpoch\x12#\n" +
 	"\rlacks_history\x18\v \x01(\bR\flacksHistory\x12$\n" +
-	"\rirreplaceable\x18\f \x01(\bR\rirreplaceable\"\xc0\x04\n" +
+	"\rirreplaceable\x18\f \x01(\bR\rirreplaceable\"\xb8\x05\n" +
 	"\x15ChangeTopologyRequest\x12\x16\n" +
 	"\x05lanes\x18\x01 \x01(\rH\x00R\x05lanes\x125\n" +
 	"\breplicas\x18\x02 \x01(\v2\x17.reprise.v1.SetReplicasH\x00R\breplicas\x129\n" +
@@ -1543,11 +1650,20 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\abalance\x18\a \x01(\v2\x1b.reprise.v1.BalanceReplicasH\x00R\abalance\x128\n" +
 	"\x06revoke\x18\x14 \x01(\v2\x1e.reprise.v1.RevokeCertificatesH\x00R\x06revoke\x129\n" +
 	"\ttrue_time\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\btrueTime\x12.\n" +
-	"\x05claim\x18\x16 \x01(\v2\x16.reprise.v1.ClaimNamesH\x00R\x05claim\x12)\n" +
+	"\x05claim\x18\x16 \x01(\v2\x16.reprise.v1.ClaimNamesH\x00R\x05claim\x12>\n" +
+	"\fpause_repair\x18< \x01(\v2\x19.google.protobuf.DurationH\x00R\vpauseRepair\x126\n" +
+	"\n" +
+	"lease_stop\x18= \x01(\v2\x15.reprise.v1.LeaseStopH\x00R\tleaseStop\x12)\n" +
 	"\x04zone\x182 \x01(\v2\x13.reprise.v1.SetZoneH\x00R\x04zone\x12!\n" +
 	"\vleader_zone\x183 \x01(\tH\x00R\n" +
 	"leaderZoneB\b\n" +
-	"\x06changeJ\x04\b\b\x10\t\"N\n" +
+	"\x06changeJ\x04\b\b\x10\t\"\x85\x01\n" +
+	"\tLeaseStop\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\x12/\n" +
+	"\x05lasts\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05lasts\x12\x1f\n" +
+	"\vallow_stall\x18\x04 \x01(\bR\n" +
+	"allowStall\"N\n" +
 	"\n" +
 	"ClaimNames\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\tR\x05first\x12\x12\n" +
@@ -1613,49 +1729,54 @@ func file_reprise_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_cluster_proto_rawDescData
 }
 
-var file_reprise_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_reprise_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_reprise_v1_cluster_proto_goTypes = []any{
 	(*NodeStatus)(nil),             // 0: reprise.v1.NodeStatus
 	(*LocalReplica)(nil),           // 1: reprise.v1.LocalReplica
 	(*ChangeTopologyRequest)(nil),  // 2: reprise.v1.ChangeTopologyRequest
-	(*ClaimNames)(nil),             // 3: reprise.v1.ClaimNames
-	(*NodeNames)(nil),              // 4: reprise.v1.NodeNames
-	(*ProviderAgent)(nil),          // 5: reprise.v1.ProviderAgent
-	(*RevokeCertificates)(nil),     // 6: reprise.v1.RevokeCertificates
-	(*SetReplicas)(nil),            // 7: reprise.v1.SetReplicas
-	(*AddJournal)(nil),             // 8: reprise.v1.AddJournal
-	(*SetZone)(nil),                // 9: reprise.v1.SetZone
-	(*Tolerance)(nil),              // 10: reprise.v1.Tolerance
-	(*ZoneStatus)(nil),             // 11: reprise.v1.ZoneStatus
-	(*ProblemGroup)(nil),           // 12: reprise.v1.ProblemGroup
-	(*DrainNode)(nil),              // 13: reprise.v1.DrainNode
-	(*BalanceReplicas)(nil),        // 14: reprise.v1.BalanceReplicas
-	(*ChangeTopologyResponse)(nil), // 15: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostRequest)(nil),     // 16: reprise.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),    // 17: reprise.v1.DeclareLostResponse
-	(*timestamppb.Timestamp)(nil),  // 18: google.protobuf.Timestamp
+	(*LeaseStop)(nil),              // 3: reprise.v1.LeaseStop
+	(*ClaimNames)(nil),             // 4: reprise.v1.ClaimNames
+	(*NodeNames)(nil),              // 5: reprise.v1.NodeNames
+	(*ProviderAgent)(nil),          // 6: reprise.v1.ProviderAgent
+	(*RevokeCertificates)(nil),     // 7: reprise.v1.RevokeCertificates
+	(*SetReplicas)(nil),            // 8: reprise.v1.SetReplicas
+	(*AddJournal)(nil),             // 9: reprise.v1.AddJournal
+	(*SetZone)(nil),                // 10: reprise.v1.SetZone
+	(*Tolerance)(nil),              // 11: reprise.v1.Tolerance
+	(*ZoneStatus)(nil),             // 12: reprise.v1.ZoneStatus
+	(*ProblemGroup)(nil),           // 13: reprise.v1.ProblemGroup
+	(*DrainNode)(nil),              // 14: reprise.v1.DrainNode
+	(*BalanceReplicas)(nil),        // 15: reprise.v1.BalanceReplicas
+	(*ChangeTopologyResponse)(nil), // 16: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostRequest)(nil),     // 17: reprise.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),    // 18: reprise.v1.DeclareLostResponse
+	(*timestamppb.Timestamp)(nil),  // 19: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 20: google.protobuf.Duration
 }
 var file_reprise_v1_cluster_proto_depIdxs = []int32{
-	18, // 0: reprise.v1.NodeStatus.started_at:type_name -> google.protobuf.Timestamp
+	19, // 0: reprise.v1.NodeStatus.started_at:type_name -> google.protobuf.Timestamp
 	1,  // 1: reprise.v1.NodeStatus.replicas:type_name -> reprise.v1.LocalReplica
-	18, // 2: reprise.v1.NodeStatus.credentials_expire_at:type_name -> google.protobuf.Timestamp
-	18, // 3: reprise.v1.NodeStatus.certificate_ends_at:type_name -> google.protobuf.Timestamp
-	7,  // 4: reprise.v1.ChangeTopologyRequest.replicas:type_name -> reprise.v1.SetReplicas
-	8,  // 5: reprise.v1.ChangeTopologyRequest.add_journal:type_name -> reprise.v1.AddJournal
-	13, // 6: reprise.v1.ChangeTopologyRequest.drain:type_name -> reprise.v1.DrainNode
-	14, // 7: reprise.v1.ChangeTopologyRequest.balance:type_name -> reprise.v1.BalanceReplicas
-	6,  // 8: reprise.v1.ChangeTopologyRequest.revoke:type_name -> reprise.v1.RevokeCertificates
-	18, // 9: reprise.v1.ChangeTopologyRequest.true_time:type_name -> google.protobuf.Timestamp
-	3,  // 10: reprise.v1.ChangeTopologyRequest.claim:type_name -> reprise.v1.ClaimNames
-	9,  // 11: reprise.v1.ChangeTopologyRequest.zone:type_name -> reprise.v1.SetZone
-	5,  // 12: reprise.v1.NodeNames.agents:type_name -> reprise.v1.ProviderAgent
-	18, // 13: reprise.v1.RevokeCertificates.ending_before:type_name -> google.protobuf.Timestamp
-	11, // 14: reprise.v1.Tolerance.zones:type_name -> reprise.v1.ZoneStatus
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	19, // 2: reprise.v1.NodeStatus.credentials_expire_at:type_name -> google.protobuf.Timestamp
+	19, // 3: reprise.v1.NodeStatus.certificate_ends_at:type_name -> google.protobuf.Timestamp
+	8,  // 4: reprise.v1.ChangeTopologyRequest.replicas:type_name -> reprise.v1.SetReplicas
+	9,  // 5: reprise.v1.ChangeTopologyRequest.add_journal:type_name -> reprise.v1.AddJournal
+	14, // 6: reprise.v1.ChangeTopologyRequest.drain:type_name -> reprise.v1.DrainNode
+	15, // 7: reprise.v1.ChangeTopologyRequest.balance:type_name -> reprise.v1.BalanceReplicas
+	7,  // 8: reprise.v1.ChangeTopologyRequest.revoke:type_name -> reprise.v1.RevokeCertificates
+	19, // 9: reprise.v1.ChangeTopologyRequest.true_time:type_name -> google.protobuf.Timestamp
+	4,  // 10: reprise.v1.ChangeTopologyRequest.claim:type_name -> reprise.v1.ClaimNames
+	20, // 11: reprise.v1.ChangeTopologyRequest.pause_repair:type_name -> google.protobuf.Duration
+	3,  // 12: reprise.v1.ChangeTopologyRequest.lease_stop:type_name -> reprise.v1.LeaseStop
+	10, // 13: reprise.v1.ChangeTopologyRequest.zone:type_name -> reprise.v1.SetZone
+	20, // 14: reprise.v1.LeaseStop.lasts:type_name -> google.protobuf.Duration
+	6,  // 15: reprise.v1.NodeNames.agents:type_name -> reprise.v1.ProviderAgent
+	19, // 16: reprise.v1.RevokeCertificates.ending_before:type_name -> google.protobuf.Timestamp
+	12, // 17: reprise.v1.Tolerance.zones:type_name -> reprise.v1.ZoneStatus
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_cluster_proto_init() }
@@ -1674,6 +1795,8 @@ func file_reprise_v1_cluster_proto_init() {
 		(*ChangeTopologyRequest_Revoke)(nil),
 		(*ChangeTopologyRequest_TrueTime)(nil),
 		(*ChangeTopologyRequest_Claim)(nil),
+		(*ChangeTopologyRequest_PauseRepair)(nil),
+		(*ChangeTopologyRequest_LeaseStop)(nil),
 		(*ChangeTopologyRequest_Zone)(nil),
 		(*ChangeTopologyRequest_LeaderZone)(nil),
 	}
@@ -1683,7 +1806,7 @@ func file_reprise_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_cluster_proto_rawDesc), len(file_reprise_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

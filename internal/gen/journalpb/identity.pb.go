@@ -206,8 +206,11 @@ func (x *Identity) GetOrigin() []byte {
 type Growth struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Journals uint32                 `protobuf:"varint,2,opt,name=journals,proto3" json:"journals,omitempty"`
-	// An HMAC of those and the cluster's name, under the key that signs evidence.
-	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Of the number and the cluster's name, by the certificate's key. Earlier releases made an HMAC under the key that signs evidence.
+	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// That of the journal node that gave the word, in DER.
+	Certificate   []byte `protobuf:"bytes,4,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Lineage       string `protobuf:"bytes,5,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +257,20 @@ func (x *Growth) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *Growth) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *Growth) GetLineage() string {
+	if x != nil {
+		return x.Lineage
+	}
+	return ""
 }
 
 // An archive's object "cluster".
@@ -383,10 +400,12 @@ const file_reprise_journal_v1_identity_proto_rawDesc = "" +
 	"\boutgrown\x18\a \x01(\v2\x1a.reprise.journal.v1.GrowthR\boutgrown\x12\x14\n" +
 	"\x05ended\x18\t \x03(\tR\x05ended\x12\x18\n" +
 	"\acontrol\x18\x1e \x03(\rR\acontrol\x12\x16\n" +
-	"\x06origin\x18\x1f \x01(\fR\x06originJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15\"H\n" +
+	"\x06origin\x18\x1f \x01(\fR\x06originJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15\"\x84\x01\n" +
 	"\x06Growth\x12\x1a\n" +
 	"\bjournals\x18\x02 \x01(\rR\bjournals\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignatureJ\x04\b\x01\x10\x02\"[\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12 \n" +
+	"\vcertificate\x18\x04 \x01(\fR\vcertificate\x12\x18\n" +
+	"\alineage\x18\x05 \x01(\tR\alineageJ\x04\b\x01\x10\x02\"[\n" +
 	"\fArchiveOwner\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x123\n" +
 	"\x04name\x18\x02 \x01(\v2\x1f.reprise.journal.v1.ClusterNameR\x04name\"V\n" +

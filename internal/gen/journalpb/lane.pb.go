@@ -46,6 +46,11 @@ type Topology struct {
 	Lineage string `protobuf:"bytes,30,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The notices of other lineages whose refusals it has taken over.
 	Heeded []*Heeded `protobuf:"bytes,31,rep,name=heeded,proto3" json:"heeded,omitempty"`
+	// The journal nodes that the cluster has drained because they were silent. It resumes each that answers again.
+	Silent []uint32 `protobuf:"varint,60,rep,packed,name=silent,proto3" json:"silent,omitempty"`
+	// Until this logical time, in nanoseconds, the cluster replaces no silent node.
+	RepairPausedUntil int64        `protobuf:"varint,61,opt,name=repair_paused_until,json=repairPausedUntil,proto3" json:"repair_paused_until,omitempty"`
+	StopLeases        []*StopLease `protobuf:"bytes,62,rep,name=stop_leases,json=stopLeases,proto3" json:"stop_leases,omitempty"`
 	// In the order of their names.
 	Zones []*Zone `protobuf:"bytes,50,rep,name=zones,proto3" json:"zones,omitempty"`
 	// The zone that should lead each lane that has a replica there, if any.
@@ -175,6 +180,27 @@ func (x *Topology) GetHeeded() []*Heeded {
 	return nil
 }
 
+func (x *Topology) GetSilent() []uint32 {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
+}
+
+func (x *Topology) GetRepairPausedUntil() int64 {
+	if x != nil {
+		return x.RepairPausedUntil
+	}
+	return 0
+}
+
+func (x *Topology) GetStopLeases() []*StopLease {
+	if x != nil {
+		return x.StopLeases
+	}
+	return nil
+}
+
 func (x *Topology) GetZones() []*Zone {
 	if x != nil {
 		return x.Zones
@@ -242,6 +268,131 @@ func (x *Zone) GetNodes() []uint32 {
 	return nil
 }
 
+// Lets an operator stop a node, or a zone's nodes.
+type StopLease struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Like "journal-2" or "zone b".
+	Name  string        `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Nodes []*LeasedNode `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// It ends at this logical time, in nanoseconds, unless the nodes are back sooner.
+	Until         int64 `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopLease) Reset() {
+	*x = StopLease{}
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopLease) ProtoMessage() {}
+
+func (x *StopLease) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopLease.ProtoReflect.Descriptor instead.
+func (*StopLease) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StopLease) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StopLease) GetNodes() []*LeasedNode {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *StopLease) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+type LeasedNode struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// When the node had last started, by its own clock, in nanoseconds.
+	StartedAt int64 `protobuf:"varint,2,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	// It was down already, so a zone's lease does not wait for it.
+	Down          bool `protobuf:"varint,3,opt,name=down,proto3" json:"down,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeasedNode) Reset() {
+	*x = LeasedNode{}
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeasedNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeasedNode) ProtoMessage() {}
+
+func (x *LeasedNode) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeasedNode.ProtoReflect.Descriptor instead.
+func (*LeasedNode) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LeasedNode) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *LeasedNode) GetStartedAt() int64 {
+	if x != nil {
+		return x.StartedAt
+	}
+	return 0
+}
+
+func (x *LeasedNode) GetDown() bool {
+	if x != nil {
+		return x.Down
+	}
+	return false
+}
+
 // A lineage's notices of refusals, through some version.
 type Heeded struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -253,7 +404,7 @@ type Heeded struct {
 
 func (x *Heeded) Reset() {
 	*x = Heeded{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +416,7 @@ func (x *Heeded) String() string {
 func (*Heeded) ProtoMessage() {}
 
 func (x *Heeded) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +429,7 @@ func (x *Heeded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heeded.ProtoReflect.Descriptor instead.
 func (*Heeded) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Heeded) GetLineage() string {
@@ -305,7 +456,7 @@ type NameClaim struct {
 
 func (x *NameClaim) Reset() {
 	*x = NameClaim{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +468,7 @@ func (x *NameClaim) String() string {
 func (*NameClaim) ProtoMessage() {}
 
 func (x *NameClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +481,7 @@ func (x *NameClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameClaim.ProtoReflect.Descriptor instead.
 func (*NameClaim) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NameClaim) GetNode() uint32 {
@@ -358,7 +509,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +521,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +534,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Revocation) GetNode() uint32 {
@@ -401,17 +552,19 @@ func (x *Revocation) GetEndingBefore() int64 {
 }
 
 type JournalNode struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	MeshAddress   string                 `protobuf:"bytes,2,opt,name=mesh_address,json=meshAddress,proto3" json:"mesh_address,omitempty"`
-	ApiAddress    string                 `protobuf:"bytes,3,opt,name=api_address,json=apiAddress,proto3" json:"api_address,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	MeshAddress string                 `protobuf:"bytes,2,opt,name=mesh_address,json=meshAddress,proto3" json:"mesh_address,omitempty"`
+	ApiAddress  string                 `protobuf:"bytes,3,opt,name=api_address,json=apiAddress,proto3" json:"api_address,omitempty"`
+	// While it is drained: the node that an operator has chosen to take its replicas.
+	Successor     uint32 `protobuf:"varint,10,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JournalNode) Reset() {
 	*x = JournalNode{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +576,7 @@ func (x *JournalNode) String() string {
 func (*JournalNode) ProtoMessage() {}
 
 func (x *JournalNode) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +589,7 @@ func (x *JournalNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalNode.ProtoReflect.Descriptor instead.
 func (*JournalNode) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JournalNode) GetId() uint32 {
@@ -458,6 +611,13 @@ func (x *JournalNode) GetApiAddress() string {
 		return x.ApiAddress
 	}
 	return ""
+}
+
+func (x *JournalNode) GetSuccessor() uint32 {
+	if x != nil {
+		return x.Successor
+	}
+	return 0
 }
 
 type LaneConfig struct {
@@ -484,7 +644,7 @@ type LaneConfig struct {
 
 func (x *LaneConfig) Reset() {
 	*x = LaneConfig{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +656,7 @@ func (x *LaneConfig) String() string {
 func (*LaneConfig) ProtoMessage() {}
 
 func (x *LaneConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +669,7 @@ func (x *LaneConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneConfig.ProtoReflect.Descriptor instead.
 func (*LaneConfig) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LaneConfig) GetReplicas() []uint32 {
@@ -581,7 +741,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +753,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +766,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Kept) GetTerm() uint64 {
@@ -649,7 +809,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +821,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +834,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Digests) GetFromEpoch() uint64 {
@@ -733,7 +893,7 @@ type StateDigest struct {
 
 func (x *StateDigest) Reset() {
 	*x = StateDigest{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +905,7 @@ func (x *StateDigest) String() string {
 func (*StateDigest) ProtoMessage() {}
 
 func (x *StateDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +918,7 @@ func (x *StateDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateDigest.ProtoReflect.Descriptor instead.
 func (*StateDigest) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StateDigest) GetShard() uint32 {
@@ -800,7 +960,7 @@ type Hashes struct {
 
 func (x *Hashes) Reset() {
 	*x = Hashes{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +972,7 @@ func (x *Hashes) String() string {
 func (*Hashes) ProtoMessage() {}
 
 func (x *Hashes) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +985,7 @@ func (x *Hashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hashes.ProtoReflect.Descriptor instead.
 func (*Hashes) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Hashes) GetFromEpoch() uint64 {
@@ -862,7 +1022,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1034,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1047,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Chunk) GetShard() uint32 {
@@ -955,7 +1115,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1127,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1140,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Layout) GetPacks() []*Pack {
@@ -1026,7 +1186,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1198,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1211,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Pack) GetShard() uint32 {
@@ -1094,7 +1254,7 @@ type ShardCheckpoint struct {
 
 func (x *ShardCheckpoint) Reset() {
 	*x = ShardCheckpoint{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1266,7 @@ func (x *ShardCheckpoint) String() string {
 func (*ShardCheckpoint) ProtoMessage() {}
 
 func (x *ShardCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1279,7 @@ func (x *ShardCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCheckpoint.ProtoReflect.Descriptor instead.
 func (*ShardCheckpoint) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardCheckpoint) GetState() []byte {
@@ -1155,7 +1315,7 @@ type CheckpointRef struct {
 
 func (x *CheckpointRef) Reset() {
 	*x = CheckpointRef{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1327,7 @@ func (x *CheckpointRef) String() string {
 func (*CheckpointRef) ProtoMessage() {}
 
 func (x *CheckpointRef) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1340,7 @@ func (x *CheckpointRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRef.ProtoReflect.Descriptor instead.
 func (*CheckpointRef) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckpointRef) GetShard() uint32 {
@@ -1283,7 +1443,7 @@ type LaneState struct {
 
 func (x *LaneState) Reset() {
 	*x = LaneState{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1455,7 @@ func (x *LaneState) String() string {
 func (*LaneState) ProtoMessage() {}
 
 func (x *LaneState) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1468,7 @@ func (x *LaneState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneState.ProtoReflect.Descriptor instead.
 func (*LaneState) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LaneState) GetIndex() uint64 {
@@ -1499,7 +1659,7 @@ type Receipts struct {
 
 func (x *Receipts) Reset() {
 	*x = Receipts{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1671,7 @@ func (x *Receipts) String() string {
 func (*Receipts) ProtoMessage() {}
 
 func (x *Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1684,7 @@ func (x *Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
 func (*Receipts) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Receipts) GetCells() []uint64 {
@@ -1568,7 +1728,7 @@ type Audits struct {
 
 func (x *Audits) Reset() {
 	*x = Audits{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1740,7 @@ func (x *Audits) String() string {
 func (*Audits) ProtoMessage() {}
 
 func (x *Audits) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1753,7 @@ func (x *Audits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audits.ProtoReflect.Descriptor instead.
 func (*Audits) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Audits) GetBeforeIndex() uint64 {
@@ -1624,7 +1784,7 @@ type CellAgents struct {
 
 func (x *CellAgents) Reset() {
 	*x = CellAgents{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1796,7 @@ func (x *CellAgents) String() string {
 func (*CellAgents) ProtoMessage() {}
 
 func (x *CellAgents) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1809,7 @@ func (x *CellAgents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellAgents.ProtoReflect.Descriptor instead.
 func (*CellAgents) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CellAgents) GetSteps() []int64 {
@@ -1691,7 +1851,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1863,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1876,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{20}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Stream) GetKind() uint32 {
@@ -1765,7 +1925,7 @@ var File_reprise_journal_v1_lane_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/journal/v1/lane.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\"\xca\x04\n" +
+	"\x1dreprise/journal/v1/lane.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\"\xd2\x05\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1f.reprise.journal.v1.JournalNodeR\x05nodes\x124\n" +
@@ -1779,13 +1939,27 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\x06claims\x18\x16 \x03(\v2\x1d.reprise.journal.v1.NameClaimR\x06claims\x12\x1a\n" +
 	"\bunwanted\x18\x18 \x03(\rR\bunwanted\x12\x18\n" +
 	"\alineage\x18\x1e \x01(\tR\alineage\x122\n" +
-	"\x06heeded\x18\x1f \x03(\v2\x1a.reprise.journal.v1.HeededR\x06heeded\x12.\n" +
+	"\x06heeded\x18\x1f \x03(\v2\x1a.reprise.journal.v1.HeededR\x06heeded\x12\x16\n" +
+	"\x06silent\x18< \x03(\rR\x06silent\x12.\n" +
+	"\x13repair_paused_until\x18= \x01(\x03R\x11repairPausedUntil\x12>\n" +
+	"\vstop_leases\x18> \x03(\v2\x1d.reprise.journal.v1.StopLeaseR\n" +
+	"stopLeases\x12.\n" +
 	"\x05zones\x182 \x03(\v2\x18.reprise.journal.v1.ZoneR\x05zones\x12\x1f\n" +
 	"\vleader_zone\x183 \x01(\tR\n" +
 	"leaderZoneJ\x04\b\x17\x10\x18\"0\n" +
 	"\x04Zone\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\rR\x05nodes\"<\n" +
+	"\x05nodes\x18\x02 \x03(\rR\x05nodes\"k\n" +
+	"\tStopLease\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x1e.reprise.journal.v1.LeasedNodeR\x05nodes\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"O\n" +
+	"\n" +
+	"LeasedNode\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
+	"\n" +
+	"started_at\x18\x02 \x01(\x03R\tstartedAt\x12\x12\n" +
+	"\x04down\x18\x03 \x01(\bR\x04down\"<\n" +
 	"\x06Heeded\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\tR\alineage\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"7\n" +
@@ -1795,12 +1969,14 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12#\n" +
-	"\rending_before\x18\x02 \x01(\x03R\fendingBefore\"a\n" +
+	"\rending_before\x18\x02 \x01(\x03R\fendingBefore\"\x7f\n" +
 	"\vJournalNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12!\n" +
 	"\fmesh_address\x18\x02 \x01(\tR\vmeshAddress\x12\x1f\n" +
 	"\vapi_address\x18\x03 \x01(\tR\n" +
-	"apiAddress\"\x99\x02\n" +
+	"apiAddress\x12\x1c\n" +
+	"\tsuccessor\x18\n" +
+	" \x01(\rR\tsuccessor\"\x99\x02\n" +
 	"\n" +
 	"LaneConfig\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12\x1a\n" +
@@ -1927,57 +2103,61 @@ func file_reprise_journal_v1_lane_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_lane_proto_rawDescData
 }
 
-var file_reprise_journal_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_reprise_journal_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_reprise_journal_v1_lane_proto_goTypes = []any{
 	(*Topology)(nil),        // 0: reprise.journal.v1.Topology
 	(*Zone)(nil),            // 1: reprise.journal.v1.Zone
-	(*Heeded)(nil),          // 2: reprise.journal.v1.Heeded
-	(*NameClaim)(nil),       // 3: reprise.journal.v1.NameClaim
-	(*Revocation)(nil),      // 4: reprise.journal.v1.Revocation
-	(*JournalNode)(nil),     // 5: reprise.journal.v1.JournalNode
-	(*LaneConfig)(nil),      // 6: reprise.journal.v1.LaneConfig
-	(*Kept)(nil),            // 7: reprise.journal.v1.Kept
-	(*Digests)(nil),         // 8: reprise.journal.v1.Digests
-	(*StateDigest)(nil),     // 9: reprise.journal.v1.StateDigest
-	(*Hashes)(nil),          // 10: reprise.journal.v1.Hashes
-	(*Chunk)(nil),           // 11: reprise.journal.v1.Chunk
-	(*Layout)(nil),          // 12: reprise.journal.v1.Layout
-	(*Pack)(nil),            // 13: reprise.journal.v1.Pack
-	(*ShardCheckpoint)(nil), // 14: reprise.journal.v1.ShardCheckpoint
-	(*CheckpointRef)(nil),   // 15: reprise.journal.v1.CheckpointRef
-	(*LaneState)(nil),       // 16: reprise.journal.v1.LaneState
-	(*Receipts)(nil),        // 17: reprise.journal.v1.Receipts
-	(*Audits)(nil),          // 18: reprise.journal.v1.Audits
-	(*CellAgents)(nil),      // 19: reprise.journal.v1.CellAgents
-	(*Stream)(nil),          // 20: reprise.journal.v1.Stream
-	(*Divergence)(nil),      // 21: reprise.journal.v1.Divergence
+	(*StopLease)(nil),       // 2: reprise.journal.v1.StopLease
+	(*LeasedNode)(nil),      // 3: reprise.journal.v1.LeasedNode
+	(*Heeded)(nil),          // 4: reprise.journal.v1.Heeded
+	(*NameClaim)(nil),       // 5: reprise.journal.v1.NameClaim
+	(*Revocation)(nil),      // 6: reprise.journal.v1.Revocation
+	(*JournalNode)(nil),     // 7: reprise.journal.v1.JournalNode
+	(*LaneConfig)(nil),      // 8: reprise.journal.v1.LaneConfig
+	(*Kept)(nil),            // 9: reprise.journal.v1.Kept
+	(*Digests)(nil),         // 10: reprise.journal.v1.Digests
+	(*StateDigest)(nil),     // 11: reprise.journal.v1.StateDigest
+	(*Hashes)(nil),          // 12: reprise.journal.v1.Hashes
+	(*Chunk)(nil),           // 13: reprise.journal.v1.Chunk
+	(*Layout)(nil),          // 14: reprise.journal.v1.Layout
+	(*Pack)(nil),            // 15: reprise.journal.v1.Pack
+	(*ShardCheckpoint)(nil), // 16: reprise.journal.v1.ShardCheckpoint
+	(*CheckpointRef)(nil),   // 17: reprise.journal.v1.CheckpointRef
+	(*LaneState)(nil),       // 18: reprise.journal.v1.LaneState
+	(*Receipts)(nil),        // 19: reprise.journal.v1.Receipts
+	(*Audits)(nil),          // 20: reprise.journal.v1.Audits
+	(*CellAgents)(nil),      // 21: reprise.journal.v1.CellAgents
+	(*Stream)(nil),          // 22: reprise.journal.v1.Stream
+	(*Divergence)(nil),      // 23: reprise.journal.v1.Divergence
 }
 var file_reprise_journal_v1_lane_proto_depIdxs = []int32{
-	5,  // 0: reprise.journal.v1.Topology.nodes:type_name -> reprise.journal.v1.JournalNode
-	6,  // 1: reprise.journal.v1.Topology.lanes:type_name -> reprise.journal.v1.LaneConfig
-	4,  // 2: reprise.journal.v1.Topology.revoked:type_name -> reprise.journal.v1.Revocation
-	3,  // 3: reprise.journal.v1.Topology.claims:type_name -> reprise.journal.v1.NameClaim
-	2,  // 4: reprise.journal.v1.Topology.heeded:type_name -> reprise.journal.v1.Heeded
-	1,  // 5: reprise.journal.v1.Topology.zones:type_name -> reprise.journal.v1.Zone
-	7,  // 6: reprise.journal.v1.LaneConfig.recoveries:type_name -> reprise.journal.v1.Kept
-	9,  // 7: reprise.journal.v1.Digests.states:type_name -> reprise.journal.v1.StateDigest
-	12, // 8: reprise.journal.v1.Chunk.layout:type_name -> reprise.journal.v1.Layout
-	13, // 9: reprise.journal.v1.Layout.packs:type_name -> reprise.journal.v1.Pack
-	12, // 10: reprise.journal.v1.CheckpointRef.layout:type_name -> reprise.journal.v1.Layout
-	20, // 11: reprise.journal.v1.LaneState.streams:type_name -> reprise.journal.v1.Stream
-	15, // 12: reprise.journal.v1.LaneState.checkpoints:type_name -> reprise.journal.v1.CheckpointRef
-	15, // 13: reprise.journal.v1.LaneState.uploads:type_name -> reprise.journal.v1.CheckpointRef
-	21, // 14: reprise.journal.v1.LaneState.divergences:type_name -> reprise.journal.v1.Divergence
-	0,  // 15: reprise.journal.v1.LaneState.topology:type_name -> reprise.journal.v1.Topology
-	9,  // 16: reprise.journal.v1.LaneState.states:type_name -> reprise.journal.v1.StateDigest
-	15, // 17: reprise.journal.v1.LaneState.lasting:type_name -> reprise.journal.v1.CheckpointRef
-	19, // 18: reprise.journal.v1.LaneState.cell_agents:type_name -> reprise.journal.v1.CellAgents
-	18, // 19: reprise.journal.v1.LaneState.audits:type_name -> reprise.journal.v1.Audits
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	7,  // 0: reprise.journal.v1.Topology.nodes:type_name -> reprise.journal.v1.JournalNode
+	8,  // 1: reprise.journal.v1.Topology.lanes:type_name -> reprise.journal.v1.LaneConfig
+	6,  // 2: reprise.journal.v1.Topology.revoked:type_name -> reprise.journal.v1.Revocation
+	5,  // 3: reprise.journal.v1.Topology.claims:type_name -> reprise.journal.v1.NameClaim
+	4,  // 4: reprise.journal.v1.Topology.heeded:type_name -> reprise.journal.v1.Heeded
+	2,  // 5: reprise.journal.v1.Topology.stop_leases:type_name -> reprise.journal.v1.StopLease
+	1,  // 6: reprise.journal.v1.Topology.zones:type_name -> reprise.journal.v1.Zone
+	3,  // 7: reprise.journal.v1.StopLease.nodes:type_name -> reprise.journal.v1.LeasedNode
+	9,  // 8: reprise.journal.v1.LaneConfig.recoveries:type_name -> reprise.journal.v1.Kept
+	11, // 9: reprise.journal.v1.Digests.states:type_name -> reprise.journal.v1.StateDigest
+	14, // 10: reprise.journal.v1.Chunk.layout:type_name -> reprise.journal.v1.Layout
+	15, // 11: reprise.journal.v1.Layout.packs:type_name -> reprise.journal.v1.Pack
+	14, // 12: reprise.journal.v1.CheckpointRef.layout:type_name -> reprise.journal.v1.Layout
+	22, // 13: reprise.journal.v1.LaneState.streams:type_name -> reprise.journal.v1.Stream
+	17, // 14: reprise.journal.v1.LaneState.checkpoints:type_name -> reprise.journal.v1.CheckpointRef
+	17, // 15: reprise.journal.v1.LaneState.uploads:type_name -> reprise.journal.v1.CheckpointRef
+	23, // 16: reprise.journal.v1.LaneState.divergences:type_name -> reprise.journal.v1.Divergence
+	0,  // 17: reprise.journal.v1.LaneState.topology:type_name -> reprise.journal.v1.Topology
+	11, // 18: reprise.journal.v1.LaneState.states:type_name -> reprise.journal.v1.StateDigest
+	17, // 19: reprise.journal.v1.LaneState.lasting:type_name -> reprise.journal.v1.CheckpointRef
+	21, // 20: reprise.journal.v1.LaneState.cell_agents:type_name -> reprise.journal.v1.CellAgents
+	20, // 21: reprise.journal.v1.LaneState.audits:type_name -> reprise.journal.v1.Audits
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_lane_proto_init() }
@@ -1992,7 +2172,7 @@ func file_reprise_journal_v1_lane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_lane_proto_rawDesc), len(file_reprise_journal_v1_lane_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

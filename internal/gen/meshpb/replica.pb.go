@@ -604,7 +604,9 @@ func (x *RaftSnapshot) GetMembers() *journalpb.Members {
 type ReplicaProbe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest that the sender has heard of.
-	Absence       *journalpb.Absence `protobuf:"bytes,1,opt,name=absence,proto3" json:"absence,omitempty"`
+	Absence *journalpb.Absence `protobuf:"bytes,1,opt,name=absence,proto3" json:"absence,omitempty"`
+	// Asks a receiver that has no leader to leave every term before this one.
+	LeastTerm     uint64 `protobuf:"varint,2,opt,name=least_term,json=leastTerm,proto3" json:"least_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -646,6 +648,13 @@ func (x *ReplicaProbe) GetAbsence() *journalpb.Absence {
 	return nil
 }
 
+func (x *ReplicaProbe) GetLeastTerm() uint64 {
+	if x != nil {
+		return x.LeastTerm
+	}
+	return 0
+}
+
 type ReplicaReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stamp of the probe that this answers.
@@ -666,7 +675,11 @@ type ReplicaReport struct {
 	// The founders that the lane began without.
 	Latecomers []uint32 `protobuf:"varint,11,rep,packed,name=latecomers,proto3" json:"latecomers,omitempty"`
 	// The voters as of last_index.
-	LastVoters    []uint32 `protobuf:"varint,12,rep,packed,name=last_voters,json=lastVoters,proto3" json:"last_voters,omitempty"`
+	LastVoters []uint32 `protobuf:"varint,12,rep,packed,name=last_voters,json=lastVoters,proto3" json:"last_voters,omitempty"`
+	// The sender leads, or follows a leader.
+	HasLeader bool `protobuf:"varint,20,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	// A term that the sender has written to its disk since it started.
+	SavedTerm     uint64 `protobuf:"varint,21,opt,name=saved_term,json=savedTerm,proto3" json:"saved_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,6 +796,20 @@ func (x *ReplicaReport) GetLastVoters() []uint32 {
 		return x.LastVoters
 	}
 	return nil
+}
+
+func (x *ReplicaReport) GetHasLeader() bool {
+	if x != nil {
+		return x.HasLeader
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetSavedTerm() uint64 {
+	if x != nil {
+		return x.SavedTerm
+	}
+	return 0
 }
 
 // Asks for the entries from an index that the sender cannot read from its own disk.
@@ -1074,9 +1101,11 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x125\n" +
-	"\amembers\x18\x04 \x01(\v2\x1b.reprise.journal.v1.MembersR\amembers\"E\n" +
+	"\amembers\x18\x04 \x01(\v2\x1b.reprise.journal.v1.MembersR\amembers\"d\n" +
 	"\fReplicaProbe\x125\n" +
-	"\aabsence\x18\x01 \x01(\v2\x1b.reprise.journal.v1.AbsenceR\aabsence\"\xcc\x03\n" +
+	"\aabsence\x18\x01 \x01(\v2\x1b.reprise.journal.v1.AbsenceR\aabsence\x12\x1d\n" +
+	"\n" +
+	"least_term\x18\x02 \x01(\x04R\tleastTerm\"\x8a\x04\n" +
 	"\rReplicaReport\x12\x1f\n" +
 	"\vprobe_stamp\x18\x01 \x01(\x03R\n" +
 	"probeStamp\x12\x1b\n" +
@@ -1096,7 +1125,11 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"latecomers\x18\v \x03(\rR\n" +
 	"latecomers\x12\x1f\n" +
 	"\vlast_voters\x18\f \x03(\rR\n" +
-	"lastVoters\"%\n" +
+	"lastVoters\x12\x1d\n" +
+	"\n" +
+	"has_leader\x18\x14 \x01(\bR\thasLeader\x12\x1d\n" +
+	"\n" +
+	"saved_term\x18\x15 \x01(\x04R\tsavedTerm\"%\n" +
 	"\rRepairRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\xbb\x01\n" +
 	"\x06Repair\x124\n" +

@@ -67,6 +67,7 @@ func newBenchCommand() *cobra.Command {
 	// a route p99 of about 21 ms was 140 to 245 ms during a fault (journal/cost-of-correctness.md).
 	flags.BoolVar(&options.NodeFaults, "node-faults", false, "inject the file's node faults")
 	flags.DurationVar(&options.SlowBy, "slow-by", 0, "what a slow node adds to all that it sends, such as 20ms (default 200ms)")
+	flags.UintVar(&options.StruckLane, "strike-lane", 0, "aim the faults of a journal node at the leader of lane `N` (default: the control lane, 0)")
 	// Keeps faults that you cause from failing the checks. Off, as it would excuse idle devices in a healthy run: set it when you fail
 	// nodes yourself. Gain not measured (journal/scale.md).
 	flags.BoolVar(&options.OutsideFaults, "outside-faults", false, "nodes are being failed by other means, so allow idle device time")

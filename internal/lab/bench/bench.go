@@ -50,6 +50,8 @@ type Options struct {
 
 	// NodeFaults injects the workload's node faults into a started cluster.
 	NodeFaults bool
+	// StruckLane is the lane whose leader the faults of a journal node strike.
+	StruckLane uint
 	// SlowBy is what a slow node adds to all that it sends. 0 is the workload format's 200 ms.
 	SlowBy time.Duration
 	// RoundTrip is added between all the nodes, agents and clients of a started cluster, until the load ends.
@@ -96,10 +98,16 @@ func Run(ctx context.Context, o Options) (report *Report, err error) {
 	if o.SlowBy > 0 && !o.NodeFaults {
 		return nil, errors.New("--slow-by is the delay of a slow node fault, so it needs --node-faults")
 	}
+	if o.StruckLane > 0 && !o.NodeFaults {
+		return nil, errors.New("--strike-lane aims node faults, so it needs --node-faults")
+	}
 	if o.Sites < 0 || o.Sites > replay.MaxMachines || o.Sites > 0 && o.Cluster == "" {
 		return nil, fmt.Errorf("--sites needs --cluster, and must be from 1 to %d", replay.MaxMachines)
 	}
 	err = onCluster(ctx, &o, func(r *run) (passed bool, err error) {
+		if o.StruckLane > uint(r.cluster.Lanes) {
+			return false, fmt.Errorf("--strike-lane must be from 0 to %d, the cluster's last lane", r.cluster.Lanes)
+		}
 		if err := r.offer(ctx); err != nil {
 			return false, err
 		}
@@ -230,7 +238,7 @@ func (r *run) injectFaults(ctx context.Context, zero time.Time) error {
 }
 
 func (r *run) victim(fault int, status *reprisev1.GetClusterResponse) model.NodeID {
-	name := status.Lanes[model.ControlLane].Leader
+	name := status.Lanes[r.StruckLane].Leader
 	switch r.Workload.NodeFaults[fault].Target {
 	case workload.RandomNode:
 		return r.cluster.drawn[fault]

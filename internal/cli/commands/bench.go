@@ -68,6 +68,8 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&options.NodeFaults, "node-faults", false, "inject the file's node faults")
 	flags.DurationVar(&options.SlowBy, "slow-by", 0, "what a slow node adds to all that it sends, such as 20ms (default 200ms)")
 	flags.UintVar(&options.StruckLane, "strike-lane", 0, "aim the faults of a journal node at the leader of lane `N` (default: the control lane, 0)")
+	// Measures the loss of a rack. Off, as a workload's faults are of one node: set it to check a change to placement (journal/zones.md).
+	flags.BoolVar(&options.StrikeZone, "strike-zone", false, "let each node fault strike its victim's whole zone")
 	// Keeps faults that you cause from failing the checks. Off, as it would excuse idle devices in a healthy run: set it when you fail
 	// nodes yourself. Gain not measured (journal/scale.md).
 	flags.BoolVar(&options.OutsideFaults, "outside-faults", false, "nodes are being failed by other means, so allow idle device time")

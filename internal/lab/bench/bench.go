@@ -52,6 +52,8 @@ type Options struct {
 	NodeFaults bool
 	// StruckLane is the lane whose leader the faults of a journal node strike.
 	StruckLane uint
+	// StrikeZone has each node fault strike all of its victim's zone.
+	StrikeZone bool
 	// SlowBy is what a slow node adds to all that it sends. 0 is the workload format's 200 ms.
 	SlowBy time.Duration
 	// RoundTrip is added between all the nodes, agents and clients of a started cluster, until the load ends.
@@ -100,6 +102,9 @@ func Run(ctx context.Context, o Options) (report *Report, err error) {
 	}
 	if o.StruckLane > 0 && !o.NodeFaults {
 		return nil, errors.New("--strike-lane aims node faults, so it needs --node-faults")
+	}
+	if o.StrikeZone && (!o.NodeFaults || o.Shape.Zones == 0) {
+		return nil, errors.New("--strike-zone widens node faults to a zone, so it needs --node-faults and --zones")
 	}
 	if o.Sites < 0 || o.Sites > replay.MaxMachines || o.Sites > 0 && o.Cluster == "" {
 		return nil, fmt.Errorf("--sites needs --cluster, and must be from 1 to %d", replay.MaxMachines)
@@ -222,13 +227,17 @@ func (r *run) injectFaults(ctx context.Context, zero time.Time) error {
 			return err
 		}
 		id := r.victim(i, status)
+		name, struck := id.String(), []model.NodeID{id}
+		if r.StrikeZone {
+			name, struck = r.cluster.ZoneMates(id)
+		}
 		r.injected = append(r.injected, NodeFaultReport{
-			Kind: f.Kind, Node: id.String(), Role: roleOf(id, status), Target: f.Target,
+			Kind: f.Kind, Node: name, Role: roleOf(id, status), Target: f.Target,
 			Period: workload.Period{AtS: round(time.Since(zero).Seconds(), 3), ForS: f.ForS},
 		})
 		r.say("%s", &r.injected[len(r.injected)-1])
 		during, cancel := context.WithTimeout(ctx, workload.Seconds(f.ForS))
-		err = r.cluster.faults.Inject(during, f.Kind, id)
+		err = r.cluster.faults.Inject(during, f.Kind, struck...)
 		cancel()
 		if err != nil {
 			return err

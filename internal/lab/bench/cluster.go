@@ -76,7 +76,7 @@ func openCluster(ctx context.Context, o *Options, dir string) (c *cluster, err e
 	c.Binary = o.Binary
 	if c.owned {
 		if o.NodeFaults || o.RoundTrip > 0 {
-			c.planFaults(cmp.Or(o.Workload, new(workload.Workload)))
+			c.planFaults(cmp.Or(o.Workload, new(workload.Workload)), o.StrikeZone)
 			c.faults.Delay(o.RoundTrip, cmp.Or(o.SlowBy, nodefault.DefaultSlowBy))
 		}
 		starting, cancel := context.WithTimeout(ctx, clusterWait)
@@ -93,7 +93,7 @@ func openCluster(ctx context.Context, o *Options, dir string) (c *cluster, err e
 }
 
 // planFaults prepares the nodes that the workload's node faults can strike.
-func (c *cluster) planFaults(w *workload.Workload) {
+func (c *cluster) planFaults(w *workload.Workload, wholeZones bool) {
 	nodes, random := c.Nodes(), rand.New(rand.NewPCG(w.Seed, 0))
 	c.drawn = make([]model.NodeID, len(w.NodeFaults))
 	for i, f := range w.NodeFaults {
@@ -102,7 +102,7 @@ func (c *cluster) planFaults(w *workload.Workload) {
 		}
 	}
 	c.faults = nodefault.Attach(c.Cluster)
-	c.faults.Only(func(kind string, id model.NodeID) bool {
+	aimedAt := func(kind string, id model.NodeID) bool {
 		for i, f := range w.NodeFaults {
 			if f.Kind == kind && (id == c.drawn[i] && id != nodefault.Outside || f.Target == workload.JournalNode && id.Role() == model.Journal ||
 				f.Target == workload.BusiestNode && slices.Contains(nodes, id)) {
@@ -110,6 +110,10 @@ func (c *cluster) planFaults(w *workload.Workload) {
 			}
 		}
 		return false
+	}
+	c.faults.Only(func(kind string, id model.NodeID) bool {
+		_, mates := c.ZoneMates(id)
+		return aimedAt(kind, id) || wholeZones && slices.ContainsFunc(mates, func(mate model.NodeID) bool { return aimedAt(kind, mate) })
 	})
 }
 

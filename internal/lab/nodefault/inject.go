@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
 	"github.com/reprise-grid/reprise/internal/node/local"
@@ -110,17 +112,36 @@ func (in *Injector) Skew(id model.NodeID, ahead time.Duration) error {
 	return disk.WritePath(in.skewFile(id), []byte(ahead.String()), 0o600)
 }
 
-// Inject keeps a node failed in one way until the context ends, and then restores it.
-func (in *Injector) Inject(ctx context.Context, kind string, id model.NodeID) error {
+// Inject keeps some nodes failed together in one way until the context ends, and then restores them.
+func (in *Injector) Inject(ctx context.Context, kind string, ids ...model.NodeID) error {
 	in.mu.Lock()
 	err := in.broken
 	in.mu.Unlock()
 	if err != nil {
 		return err
 	}
-	if !in.may(kind, id) {
-		return fmt.Errorf("%s was not prepared for the fault %q", id, kind)
+	for _, id := range ids {
+		if !in.may(kind, id) {
+			return fmt.Errorf("%s was not prepared for the fault %q", id, kind)
+		}
 	}
+	switch kind {
+	case workload.Isolate:
+		defer in.network.isolate(ids...)()
+	case workload.Slow:
+		defer in.network.slowDown(ids...)()
+	default:
+		var each errgroup.Group
+		for _, id := range ids {
+			each.Go(func() error { return in.failMachine(ctx, kind, id) })
+		}
+		return each.Wait()
+	}
+	<-ctx.Done()
+	return nil
+}
+
+func (in *Injector) failMachine(ctx context.Context, kind string, id model.NodeID) (err error) {
 	var restore func() error
 	switch kind {
 	case workload.Kill:
@@ -129,18 +150,11 @@ func (in *Injector) Inject(ctx context.Context, kind string, id model.NodeID) er
 		err, restore = in.cluster.Signal(id, syscall.SIGSTOP), func() error { return in.cluster.Signal(id, syscall.SIGCONT) }
 	case workload.SlowDisk:
 		err, restore = os.WriteFile(in.slowDiskFile(id), nil, 0o600), func() error { return os.Remove(in.slowDiskFile(id)) }
-	case workload.Isolate:
-		defer in.network.isolate(id)()
-	case workload.Slow:
-		defer in.network.slowDown(id)()
 	default:
 		return fmt.Errorf("%q is no kind of node fault", kind)
 	}
 	if err == nil {
 		<-ctx.Done()
 	}
-	if restore != nil {
-		err = errors.Join(err, restore())
-	}
-	return err
+	return errors.Join(err, restore())
 }

@@ -2,6 +2,7 @@ package nodefault
 
 import (
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,10 +24,10 @@ const (
 type network struct {
 	mu      sync.Mutex
 	changed sync.Cond
-	// oneWay is added to all traffic, and slowBy to what the slow node sends.
+	// oneWay is added to all traffic, and slowBy to what the slow nodes send.
 	oneWay, slowBy time.Duration
-	slow           model.NodeID
-	isolated       model.NodeID
+	// slow and isolated are groups of nodes, which still reach each other as before.
+	slow, isolated []model.NodeID
 	// cut, if set, says whether the link from one node to another is broken, in both directions.
 	cut       func(a, b model.NodeID) bool
 	closed    bool
@@ -64,19 +65,19 @@ func (n *network) route(from, to model.NodeID, address string) (string, error) {
 	return n.listeners[l].Addr().String(), nil
 }
 
-// slowDown delays all that a node sends, until the returned function is called.
-func (n *network) slowDown(node model.NodeID) (heal func()) { return n.set(&n.slow, node) }
+// slowDown delays all that some nodes send to the others, until the returned function is called.
+func (n *network) slowDown(nodes ...model.NodeID) (heal func()) { return n.set(&n.slow, nodes) }
 
-// isolate holds up all that a node sends and receives, as if its packets were
+// isolate holds up all between some nodes and the others, as if the packets were
 // lost, until the returned function is called.
-func (n *network) isolate(node model.NodeID) (heal func()) { return n.set(&n.isolated, node) }
+func (n *network) isolate(nodes ...model.NodeID) (heal func()) { return n.set(&n.isolated, nodes) }
 
-func (n *network) set(condition *model.NodeID, node model.NodeID) func() {
+func (n *network) set(condition *[]model.NodeID, nodes []model.NodeID) func() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	*condition = node
+	*condition = nodes
 	n.changed.Broadcast()
-	return func() { n.set(condition, Outside) }
+	return func() { n.set(condition, nil) }
 }
 
 // close stops listening. Connections end when either side closes them.
@@ -91,7 +92,7 @@ func (n *network) close() {
 }
 
 func (n *network) broken(from, to model.NodeID) bool {
-	return n.isolated != Outside && (n.isolated == from || n.isolated == to) ||
+	return slices.Contains(n.isolated, from) != slices.Contains(n.isolated, to) ||
 		n.cut != nil && (n.cut(from, to) || n.cut(to, from))
 }
 
@@ -111,7 +112,7 @@ func (n *network) admit(from, to model.NodeID) time.Duration {
 	for !n.closed && n.broken(from, to) {
 		n.changed.Wait()
 	}
-	if n.slow != Outside && n.slow == from {
+	if slices.Contains(n.slow, from) && !slices.Contains(n.slow, to) {
 		return n.oneWay + n.slowBy
 	}
 	return n.oneWay

@@ -28,6 +28,16 @@ func (c *Cluster) DealZones(n int) {
 	}
 }
 
+// ZoneMates returns the zone that a node was founded in, and its nodes. A node without one is alone.
+func (c *Cluster) ZoneMates(id model.NodeID) (zone string, nodes []model.NodeID) {
+	for zone, names := range c.Zones {
+		if slices.Contains(names, id.String()) {
+			return zone, slices.DeleteFunc(c.Nodes(), func(other model.NodeID) bool { return !slices.Contains(names, other.String()) })
+		}
+	}
+	return "", []model.NodeID{id}
+}
+
 func (c *Cluster) checkZones() error {
 	seen := map[model.NodeID]bool{}
 	for _, zone := range slices.Sorted(maps.Keys(c.Zones)) {

@@ -63,7 +63,11 @@ type NodeStatus struct {
 	Scripts uint32 `protobuf:"varint,110,opt,name=scripts,proto3" json:"scripts,omitempty"`
 	Offers  string `protobuf:"bytes,111,opt,name=offers,proto3" json:"offers,omitempty"`
 	// Nodes of one zone may fail together. Empty if it has been given none.
-	Zone          string `protobuf:"bytes,50,opt,name=zone,proto3" json:"zone,omitempty"`
+	Zone string `protobuf:"bytes,50,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The lanes of a worker's copies.
+	Lanes []uint32 `protobuf:"varint,51,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`
+	// Of a worker that is down, in words: the lanes that it served, and whether their copies have moved.
+	Handover      string `protobuf:"bytes,52,opt,name=handover,proto3" json:"handover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +266,20 @@ func (x *NodeStatus) GetOffers() string {
 func (x *NodeStatus) GetZone() string {
 	if x != nil {
 		return x.Zone
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetLanes() []uint32 {
+	if x != nil {
+		return x.Lanes
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetHandover() string {
+	if x != nil {
+		return x.Handover
 	}
 	return ""
 }
@@ -1168,7 +1186,7 @@ type Tolerance struct {
 	// It has zones, and could lose any one of them.
 	AnyZone bool          `protobuf:"varint,3,opt,name=any_zone,json=anyZone,proto3" json:"any_zone,omitempty"`
 	Zones   []*ZoneStatus `protobuf:"bytes,4,rep,name=zones,proto3" json:"zones,omitempty"`
-	// The same in a sentence.
+	// The same in words.
 	Summary       string `protobuf:"bytes,5,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1593,7 +1611,7 @@ var File_reprise_v1_cluster_proto protoreflect.FileDescriptor
 const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18reprise/v1/cluster.proto\x12\n" +
-	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x81\a\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb3\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -1622,7 +1640,9 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\x13certificate_ends_at\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\x11certificateEndsAt\x12\x18\n" +
 	"\ascripts\x18n \x01(\rR\ascripts\x12\x16\n" +
 	"\x06offers\x18o \x01(\tR\x06offers\x12\x12\n" +
-	"\x04zone\x182 \x01(\tR\x04zone\"\xfa\x02\n" +
+	"\x04zone\x182 \x01(\tR\x04zone\x12\x14\n" +
+	"\x05lanes\x183 \x03(\rR\x05lanes\x12\x1a\n" +
+	"\bhandover\x184 \x01(\tR\bhandover\"\xfa\x02\n" +
 	"\fLocalReplica\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +

@@ -35,7 +35,7 @@ func (g *Gateway) Metrics() []prometheus.Collector {
 		}, func() float64 { return float64(count(g.records.logs.Counts())) })
 	}
 	return []prometheus.Collector{
-		g.metrics.calls, g.metrics.seconds,
+		g.metrics.calls, g.metrics.seconds, toleranceMetrics{g},
 		blocks("cache", func(cached, _ int64) int64 { return cached }), blocks("replay", func(_, derived int64) int64 { return derived }),
 	}
 }

@@ -2,19 +2,14 @@ package commands
 
 import (
 	"context"
-	"fmt"
-	"slices"
 	"strings"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
-	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/cli/format"
 	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/journal/reshape"
 	"github.com/reprise-grid/reprise/internal/node/founding"
 )
 
@@ -22,119 +17,19 @@ func newClusterCommand() *cobra.Command {
 	command := connected(&cobra.Command{
 		Use:   "cluster",
 		Short: "Show leaders, lag, nodes and anything unhealthy; or change the cluster",
-		Long: "Show each lane's leader, replicas and progress, each node and its release, and anything unhealthy.\n" +
+		Long: "Show each lane's leader, replicas and progress, the nodes, what loss the cluster would survive, and its problems by cause.\n" +
 			"Only operators see the nodes. The subcommands change the cluster while it runs.",
 		Example: "  reprise cluster\n  reprise cluster --json\n  reprise cluster wait --timeout 30s",
 		Args:    cobra.NoArgs,
 	}, showCluster)
+	// Off, so that a large cluster fits a screen: set it to find one node. It has no gain to measure (journal/zones.md).
+	command.Flags().Bool("all", false, "list every lane, node and problem of a large cluster")
 	command.AddCommand(newWaitCommand(), newMayStopCommand(), newTargetsCommand(), newRestartCommand(), newAcceptClocksCommand())
 	command.AddCommand(newLaneCommands()...)
 	command.AddCommand(newZoneCommands()...)
 	command.AddCommand(newMemberCommands()...)
 	command.AddCommand(newCredentialCommands()...)
 	return command
-}
-
-func showCluster(ctx context.Context, r remote, _ []string) error {
-	status, err := operator.Cluster{API: r.api}.Status(ctx)
-	if connect.CodeOf(err) == connect.CodePermissionDenied {
-		status, err = r.api.Cluster(ctx, &reprisev1.GetClusterRequest{})
-	}
-	if err != nil {
-		return err
-	}
-	sections := []string{
-		fmt.Sprintf("Epoch %d, verified through %d. Topology %d, semantics %d.\n", status.Epoch, status.VerifiedEpoch, status.TopologyVersion, status.Semantics),
-		laneTable(status.Lanes).String(),
-	}
-	if len(status.Nodes) > 0 {
-		sections = append(sections, nodeTable(status).String())
-	}
-	if status.Shortage != "" {
-		sections = append(sections, "Submissions wait: "+format.Text(status.Shortage)+".\n")
-	}
-	for _, node := range status.Nodes {
-		if node.Offers != "" && node.Up {
-			sections = append(sections, node.Node+" offers "+format.Text(node.Offers)+".\n")
-		}
-		if warning := reshape.DiskWarning(node); warning != "" {
-			sections = append(sections, "Warning: "+format.Text(warning)+".\n")
-		}
-	}
-	for _, lane := range status.Lanes {
-		for _, warning := range reshape.SlowWorkers(lane) {
-			sections = append(sections, "Warning: "+format.Text(warning)+".\n")
-		}
-	}
-	verdict := "No problems."
-	if len(status.Problems) > 0 {
-		verdict = "Problems:"
-	}
-	for _, problem := range status.Problems {
-		verdict += "\n  " + format.Text(problem)
-	}
-	return r.result(format.Message(status), strings.Join(append(sections, verdict), "\n"))
-}
-
-func laneTable(lanes []*reprisev1.LaneStatus) *table {
-	rows := newTable("LANE", "LEADER", "EPOCH", "VERIFIED", "CHECKPOINT", "ARCHIVED", "CORES", "REPLICAS (ENTRIES BEHIND)")
-	for _, lane := range lanes {
-		replicas, millicores := lane.WantedReplicas, uint32(0)
-		if lane.Leader != "" {
-			replicas = nil
-		}
-		for _, replica := range lane.Replicas {
-			replicas = append(replicas, describeReplica(lane, replica))
-		}
-		for _, shard := range lane.Shards {
-			millicores += shard.Millicores
-		}
-		rows.add(lane.Lane, lane.Leader, nonZero(lane.Epoch), nonZero(lane.VerifiedEpoch), nonZero(lane.CheckpointEpoch),
-			nonZero(lane.ArchivedEpoch), fmt.Sprintf("%.2f", float64(millicores)/1000), replicas)
-	}
-	return rows
-}
-
-func describeReplica(lane *reprisev1.LaneStatus, replica *reprisev1.ReplicaStatus) string {
-	state := ""
-	switch {
-	case !slices.Contains(lane.WantedReplicas, replica.Node):
-		state = " leaving"
-	case replica.Learner:
-		state = " joining"
-	case !replica.Healthy:
-		state = " unhealthy"
-	}
-	return fmt.Sprintf("%s (%d)%s", replica.Node, replica.Lag, state)
-}
-
-func nodeTable(status *reprisev1.GetClusterResponse) *table {
-	rows := newTable("NODE", "STATE", "RELEASE", "SEMANTICS", "RUNS", "DISK FREE", "STARTED")
-	for _, node := range status.Nodes {
-		state, runs, free := "down", "", ""
-		if node.Ready {
-			state = "ready"
-		} else if node.Up {
-			state = "not ready"
-		} else if slices.Contains(status.Unreached, node.Node) {
-			state = "unreached"
-		}
-		if node.Drained {
-			state += ", drained"
-		}
-		if len(node.Replicas) > 0 {
-			runs = fmt.Sprintf("%d lanes", len(node.Replicas))
-		} else if node.Offers != "" {
-			runs = fmt.Sprintf("%d scripts", node.Scripts)
-		} else if node.Copies > 0 {
-			runs = fmt.Sprintf("%d copies", node.Copies)
-		}
-		if node.DiskFreeBytes > 0 {
-			free = fmt.Sprintf("%.1f GiB", float64(node.DiskFreeBytes)/(1<<30))
-		}
-		rows.add(node.Node, state, node.Release, nonZero(node.Semantics), runs, free, node.StartedAt)
-	}
-	return rows
 }
 
 // clusterFunc is the body of a command that waits for the cluster. It returns what to tell the user.

@@ -77,8 +77,11 @@ func (t Tally) With(zone string) int {
 	return most + t[""]
 }
 
-// Excess returns by how many replicas a zone would be over a minority of a lane of that size, if it took one beside these.
-func (t Tally) Excess(zone string, size int) int { return max(0, t.With(zone)+1-max(1, (size-1)/2)) }
+// Share returns how many of a lane's replicas one zone should have at most: a minority, if there is such a thing.
+func Share(replicas int) int { return max(1, (replicas-1)/2) }
+
+// Excess returns by how many replicas a zone would be over its share of a lane of that size, if it took one beside these.
+func (t Tally) Excess(zone string, size int) int { return max(0, t.With(zone)+1-Share(size)) }
 
 // Choose returns the best of the free nodes for one more replica of a lane that is to have that many, or 0. Every new replica goes where it says.
 // It keeps each zone to a minority as far as it can, and then takes the idlest node, so that a small zone need not serve every lane.

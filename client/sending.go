@@ -32,7 +32,7 @@ func (s *Session) offer(stream *partStream) {
 }
 
 func (s *Session) maySend(p *partStream) bool {
-	return len(p.waiting) > 0 && (len(p.underWay) == 0 || p.bytes <= maxAheadBytes && !p.rewound && s.setBackAt.IsZero())
+	return len(p.waiting) > 0 && !p.resting && (len(p.underWay) == 0 || p.bytes <= maxAheadBytes && !p.rewound && p.most == 0 && s.setBackAt.IsZero())
 }
 
 func (s *Session) recruit() {
@@ -61,7 +61,7 @@ func (s *Session) request(wait time.Duration) {
 	if runs, few := s.take(s.epochAt(now)); err != nil {
 		s.settle(runs, cmp.Or(s.Err(), err))
 	} else if len(runs) > 0 {
-		s.send(runs, few)
+		s.send(runs, few, reprisev1.SendRequest_PARTLY_FOR_LANES_TOO)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -107,20 +107,8 @@ func (s *Session) take(epoch uint64) (runs []*run, few bool) {
 		if stream.listed = false; !s.maySend(stream) {
 			continue
 		}
-		r, n := &run{stream: stream, after: stream.numbered, acknowledged: stream.acknowledged}, 0
-		for ; n < len(stream.waiting) && size+r.bytes < maxRequestBytes; n++ {
-			m := &stream.waiting[n]
-			m.epoch, r.bytes = cmp.Or(m.epoch, epoch), r.bytes+m.size()
-			if m.sent != nil {
-				r.blocked++
-			}
-			if s.replies != nil && s.replies.write(m.Job, m.epoch) {
-				s.readEarlier(m.Job)
-			}
-		}
-		r.messages, stream.waiting = stream.waiting[:n:n], stream.waiting[n:]
-		stream.underWay, stream.bytes, stream.numbered = append(stream.underWay, r), stream.bytes+r.bytes, stream.numbered+uint64(n)
-		runs, size, s.sending[stream] = append(runs, r), size+r.bytes, true
+		r := s.takeRun(stream, epoch, maxRequestBytes-size)
+		runs, size = append(runs, r), size+r.bytes
 	}
 	if len(runs) > 0 {
 		s.offer(runs[len(runs)-1].stream)
@@ -129,8 +117,33 @@ func (s *Session) take(epoch uint64) (runs []*run, few bool) {
 	return runs, s.requests <= freeRequests
 }
 
-func (s *Session) send(runs []*run, few bool) {
-	switch err := s.save(runs, few); {
+// takeRun takes a stream's next messages, until they fill some room. It needs the lock.
+func (s *Session) takeRun(stream *partStream, epoch uint64, room int) *run {
+	r, n := &run{stream: stream, after: stream.numbered, acknowledged: stream.acknowledged}, 0
+	for ; n < len(stream.waiting) && r.bytes < room && (stream.most == 0 || n < stream.most); n++ {
+		m := &stream.waiting[n]
+		if r.bytes += m.size(); m.epoch == 0 { // or else an earlier request may still be reading it
+			m.epoch = epoch
+		}
+		if m.sent != nil {
+			r.blocked++
+		}
+		if s.replies != nil && s.replies.write(m.Job, m.epoch) {
+			s.readEarlier(m.Job)
+		}
+	}
+	r.messages, stream.waiting = stream.waiting[:n], stream.waiting[n:]
+	stream.underWay, stream.bytes, stream.numbered = append(stream.underWay, r), stream.bytes+r.bytes, stream.numbered+uint64(n)
+	s.sending[stream] = true
+	return r
+}
+
+func (s *Session) send(runs []*run, few bool, partly reprisev1.SendRequest_Partly) {
+	response, err := s.save(runs, few, partly)
+	if len(response.GetUnsaved()) > 0 {
+		runs = s.holdBack(runs, response)
+	}
+	switch {
 	case err != nil && s.ctx.Err() != nil:
 		s.settle(runs, s.Err())
 	case errors.Is(err, errOvertook):
@@ -140,7 +153,7 @@ func (s *Session) send(runs []*run, few bool) {
 	default:
 		// One refused job must not fail the messages to others.
 		for i := range runs {
-			s.send(runs[i:i+1], few)
+			s.send(runs[i:i+1], few, partly)
 		}
 	}
 }
@@ -155,19 +168,14 @@ func (s *Session) rewind(early []*run) {
 	}
 	wasted := 0
 	for stream := range s.sending {
-		if stream.rewound && !slices.Contains(early, stream.underWay[0]) {
+		if stream.resting || stream.rewound && !slices.Contains(early, stream.underWay[0]) {
 			continue // It is being sent again already.
-		}
-		var again []queuedMessage
-		for _, r := range stream.underWay {
-			again = append(again, r.messages...)
 		}
 		if wasted += stream.bytes; wasted > maxRequestBytes {
 			s.setBackAt = time.Now()
 		}
-		stream.waiting, stream.underWay, stream.bytes = append(again, stream.waiting...), nil, 0
-		stream.numbered, stream.rewound = stream.acknowledged, true
-		delete(s.sending, stream)
+		s.putBack(stream, 0)
+		stream.rewound = true
 		s.offer(stream)
 	}
 }
@@ -191,8 +199,8 @@ func (s *Session) attempt(ahead bool) Method[reprisev1.SendRequest, reprisev1.Se
 	}
 }
 
-func (s *Session) save(runs []*run, few bool) error {
-	req, ahead := &reprisev1.SendRequest{Session: s.name}, false
+func (s *Session) save(runs []*run, few bool, partly reprisev1.SendRequest_Partly) (*reprisev1.SendResponse, error) {
+	req, ahead := &reprisev1.SendRequest{Session: s.name, Partly: partly}, false
 	for _, r := range runs {
 		ahead = ahead || r.after > r.acknowledged
 		for i := range r.messages {
@@ -219,7 +227,7 @@ func (s *Session) save(runs []*run, few bool) error {
 	}
 	response, err := call(s.ctx, s.client, s.attempt(ahead), req)
 	raise(&s.epoch, response.GetEpoch())
-	return err
+	return response, err
 }
 
 // settle reports the outcome of runs. A success also tells that of the runs before it, and a failure that of all after it.
@@ -241,6 +249,7 @@ func (s *Session) settle(runs []*run, err error) {
 			from, to = at, len(stream.underWay)
 		} else {
 			stream.acknowledged = r.after + uint64(len(r.messages))
+			stream.widen()
 		}
 		earlier := len(settled)
 		for _, over := range stream.underWay[from:to] {

@@ -60,6 +60,9 @@ func (m *Message) size() int {
 //
 // Messages are batched by load, and several requests travel at once. A node puts those
 // that overtake each other back in order.
+//
+// Messages to a part with a backlog wait here for as long as that lasts, and those to a lane that is down
+// until the client gives up. Neither holds up the messages to other parts.
 type Session struct {
 	client *Client
 	name   string
@@ -93,6 +96,8 @@ type Session struct {
 	returned   chan struct{}
 	// sending has the streams with runs under way.
 	sending map[*partStream]bool
+	// resting has the streams that wait for each lane, and under 0 those whose parts have backlogs.
+	resting map[uint32][]*partStream
 }
 
 // partStream holds the unacknowledged messages for one part.
@@ -113,6 +118,7 @@ type partStream struct {
 	resuming bool
 	// abandoned are the Sends that have returned early since the last message was queued.
 	abandoned []*PendingError
+	rest
 }
 
 type queuedMessage struct {
@@ -145,7 +151,7 @@ func (s *Session) Name() string { return s.name }
 
 func (c *Client) openSession(ctx context.Context, name string, resumed bool, onReply func(*reprisev1.Reply), named []uint64) (*Session, error) {
 	s := &Session{client: c, name: name, named: slices.Clone(named), resumed: resumed, streams: map[uint64]map[uint32]*partStream{}, sending: map[*partStream]bool{}}
-	s.room.L, s.returned = &s.mu, make(chan struct{}, 1)
+	s.room.L, s.returned, s.resting = &s.mu, make(chan struct{}, 1), map[uint32][]*partStream{}
 	s.ctx, s.close = context.WithCancelCause(inOneHistory(context.WithoutCancel(ctx)))
 	if onReply != nil {
 		if err := s.listen(ctx, onReply); err != nil {
@@ -193,7 +199,7 @@ func (s *Session) post(m queuedMessage) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.queued > maxQueuedBytes {
+	for s.queued > maxQueuedBytes && s.queued > s.roomFor(s.streams[m.Job][m.Part]) {
 		s.room.Wait()
 	}
 	if err := context.Cause(s.ctx); err != nil {

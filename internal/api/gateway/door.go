@@ -100,6 +100,7 @@ type door struct {
 	held       map[access.Caller]*holdings
 	allowances *uplink.Recent[string, *allowance]
 	order      *streamOrder
+	down       downLanes
 	// strangers are the requests that have not been admitted, oldest first, and holders those that hold answers.
 	strangers  list.List
 	holders    map[*exchange]bool

@@ -26,7 +26,7 @@ const (
 )
 
 // saveRecalling waits for a piece to be saved. If a lane cannot tell whether some of its messages are repeats, the journal is asked.
-func (g *Gateway) saveRecalling(ctx context.Context, saving *uplink.Saving, inputs map[model.LaneID][]byte) (uplink.Saved, error) {
+func (g *Gateway) saveRecalling(ctx context.Context, saving *uplink.Saving, inputs map[model.LaneID][]byte, left *leftovers) (uplink.Saved, error) {
 	saved, err := saving.Wait(ctx)
 	for found, giveUp := (uplink.Saved{}), time.Now().Add(recallFor); ; {
 		doubt, forgotten := errors.AsType[*producer.ForgottenError](err)
@@ -46,7 +46,7 @@ func (g *Gateway) saveRecalling(ctx context.Context, saving *uplink.Saving, inpu
 		if inputs[lane] = withoutRepeats(inputs[lane], doubt, last); len(inputs[lane]) == 0 {
 			delete(inputs, lane)
 		}
-		saved, err = g.uplink.Offer(inputs).Wait(ctx)
+		saved, err = g.offer(inputs, left).Wait(ctx)
 	}
 }
 

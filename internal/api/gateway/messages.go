@@ -47,6 +47,9 @@ func (g *Gateway) Send(ctx context.Context, r *connect.Request[reprisev1.SendReq
 	if err := firstInvalid(atMost("the number of messages", len(req.Messages), maxMessages)); err != nil {
 		return nil, err
 	}
+	if req.WaitMs > 0 && req.Partly != reprisev1.SendRequest_PARTLY_NEVER {
+		return nil, invalid("wait_ms and partly are both set; a request that waits for replies is saved whole")
+	}
 	size := 0
 	for _, m := range req.Messages {
 		size += len(m.Payload.GetRaw()) + len(m.Payload.GetJson())
@@ -93,8 +96,9 @@ func (g *Gateway) Send(ctx context.Context, r *connect.Request[reprisev1.SendReq
 	} else if req.WaitMs > 0 {
 		return nil, invalid("wait_ms is set, but no message has want_reply")
 	}
-	saved, err := g.save(ctx, inputs)
-	return respond(&reprisev1.SendResponse{Epoch: uint64(saved.Last)}, err)
+	left := &leftovers{partly: req.Partly}
+	saved, err := g.saveBut(ctx, inputs, left)
+	return respond(left.response(saved), err)
 }
 
 // pack turns the messages to those jobs into inputs.

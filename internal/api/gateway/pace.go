@@ -44,8 +44,12 @@ func (p *pieces) add(in *model.Input) {
 	last.weight += 1 + len(in.Body)/bytesPerWeight
 }
 
-// save saves one piece after another.
-func (g *Gateway) save(ctx context.Context, all pieces) (saved uplink.Saved, err error) {
+func (g *Gateway) save(ctx context.Context, all pieces) (uplink.Saved, error) {
+	return g.saveBut(ctx, all, new(leftovers))
+}
+
+// saveBut saves one piece after another, but for what may be left.
+func (g *Gateway) saveBut(ctx context.Context, all pieces, left *leftovers) (saved uplink.Saved, err error) {
 	for _, p := range all {
 		if p.found.Repeated {
 			saved.Add(p.found)
@@ -57,9 +61,9 @@ func (g *Gateway) save(ctx context.Context, all pieces) (saved uplink.Saved, err
 			return saved, err
 		}
 		g.door.order.await(ctx, p.spans)
-		saving := g.uplink.Offer(p.inputs)
+		saving := g.offer(p.inputs, left)
 		g.door.order.note(p.spans)
-		more, err := g.saveRecalling(ctx, saving, p.inputs)
+		more, err := g.saveRecalling(ctx, saving, p.inputs, left)
 		if err != nil {
 			return saved, err
 		}

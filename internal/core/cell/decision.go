@@ -46,6 +46,8 @@ func (c *Cell) decide(in *model.Input) {
 			c.settleBills(model.Time(d.Settle))
 		case *journalpb.Decision_Refused:
 			c.refused(d.Refused)
+		case *journalpb.Decision_Postponed:
+			c.postponed(d.Postponed)
 		case *journalpb.Decision_Waiting:
 			c.waiting(d.Waiting)
 		case *journalpb.Decision_Offer:

@@ -42,7 +42,9 @@ const (
 	// A request for a domain that waits for a device tries again after as long as it has waited, within these bounds.
 	firstRetry = model.Time(500 * time.Millisecond)
 	lastRetry  = model.Time(time.Minute)
-	// Instead of such a device, it takes one that is free within soonEnough, or dodgeFactor times as long as it has waited.
+	// A request that the grid has postponed is made again after postponedFor.
+	postponedFor = model.Time(time.Second)
+	// Instead of a device that is down, it takes one that is free within soonEnough, or dodgeFactor times as long as it has waited.
 	soonEnough  = model.Time(3 * time.Second)
 	dodgeFactor = 8
 	// worthMovingUp is the least wait for a window that the grid would shorten, and worthAwaiting the same before semantics 4.

@@ -136,6 +136,19 @@ func (c *Cell) walkPace(k *codec) {
 	})
 }
 
+// clientMail follows the client messages in a cell's mailboxes. It changes no output, and is not saved.
+type clientMail struct {
+	waiting int
+	takenAt model.Time
+}
+
+// count adds a message, which may be nil, if it is a client's.
+func (w *clientMail) count(m *message) {
+	if m != nil && m.kind == kindClient {
+		w.waiting++
+	}
+}
+
 // Strain says what keeps a settled cell from going on. Asking changes nothing.
 type Strain struct {
 	// OutOfFuel says that its own millicores do, and Hindered that a ceiling does.
@@ -144,6 +157,8 @@ type Strain struct {
 	Ceiling int
 	// MailBytes is the size of the messages from outside that no process has taken.
 	MailBytes int64
+	// Clients counts the client messages that wait for the fuel. It is 0 if none has lately been taken, as the fuel then goes on other work.
+	Clients int
 }
 
 // Strain describes the cell as it stands.
@@ -151,6 +166,9 @@ func (c *Cell) Strain() Strain {
 	s := Strain{OutOfFuel: c.runnable() && c.spent() >= c.allowance, MailBytes: c.mailBytes}
 	if len(c.ceilings) > 0 {
 		s.Ceiling, s.Hindered = int(c.paceMillicores()), c.runnable() && c.spent() >= c.paceLimit
+	}
+	if c.runnable() && c.now-c.clients.takenAt < burst {
+		s.Clients = c.clients.waiting
 	}
 	return s
 }

@@ -439,6 +439,8 @@ func (c *Cell) concludeWith(r *reservation, state reservationState, reason repri
 // expire ends a wait for a device, or else the window, then the wait for outcomes, then the memory of it.
 func (r *reservation) expire(c *Cell) {
 	switch {
+	case c.unanswered(r):
+		c.repeatRequest(r)
 	case r.pending():
 		c.retry(r)
 	case r.loss == kept || r.loss == leaving:

@@ -101,8 +101,10 @@ func (c *Cell) load(program *Program, state []byte) error {
 		c.walkProcess(k, p)
 		k.require(p.pid == pid)
 		c.unaskedBytes += p.handed.unaskedSize()
+		c.clients.count(p.handed)
 		for m := p.mailbox.head; m != nil; m = m.next {
 			c.unaskedBytes += m.unaskedSize()
+			c.clients.count(m)
 		}
 	})
 	c.walkSchedule(k)

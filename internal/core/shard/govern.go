@@ -66,6 +66,7 @@ type Governed struct {
 	departing       []*slot   // they leave for another thread when Run ends
 	held, throttled []*slot
 	computers       []*slot // for Loads
+	backlogged      []*slot // for Backlogs
 }
 
 // Govern makes the Set suspend long operations and keep to the Governor's

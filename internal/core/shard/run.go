@@ -38,11 +38,13 @@ type slot struct {
 	saving
 	governed
 	computing
+	backlogged
 	flying
 }
 
 func (sl *slot) spend(fuel int64) {
 	sl.spent, sl.credit, sl.stay = sl.spent+fuel, sl.credit-fuel, sl.stay-fuel
+	sl.tally.Fuel += fuel
 }
 
 type pending struct {

@@ -117,8 +117,8 @@ func (s *Set) queueInput(next pending) *slot {
 	prefetch.Object(sl)
 	if next.input.Kind == model.KindDecision {
 		sl.decided = true
-	} else {
-		sl.arrived++
+	} else if sl.arrived++; s.governed != nil {
+		s.governed.noteArrival(sl, &next.input)
 	}
 	sl.inputs.push(next)
 	s.backlog += next.size()

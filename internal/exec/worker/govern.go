@@ -133,6 +133,7 @@ func (c *shardCopy) review() {
 		g.bytes = max(1, c.cells.Size())
 	}
 	c.sendCensus()
+	c.sendBacklogs()
 	settled := c.subscriber.News.Settled
 	c.outbox.forget(settled)
 	// Only later epochs wait, or the next one could never settle.

@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/exec/copies"
+	"github.com/reprise-grid/reprise/internal/exec/worker/backlog"
 	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
 	"github.com/reprise-grid/reprise/internal/exec/worker/shares"
 	"github.com/reprise-grid/reprise/internal/exec/worker/spill"
@@ -61,6 +62,7 @@ type Manager struct {
 	means     means
 	overload  overload
 	holdings  holdings
+	backlogs  backlog.Planner
 	// millicores is what its lanes share. They spread once they use half, which must be before busy cells are slowed.
 	millicores int
 	zone       string
@@ -92,6 +94,8 @@ type servedLane struct {
 	window      *copies.Window
 	// tapped is what its tap was last told.
 	tapped tapOrders
+	// rations go with each hello, if there are any or have just been.
+	rations *meshpb.Backlogs
 }
 
 // placedCopy is the manager's view of a copy.
@@ -149,10 +153,13 @@ func (m *Manager) Receive(from actor.Addr, msg any) {
 		msg.of.census = msg
 	case loads:
 		m.overload.note(m.env.Uptime(), msg)
+	case backlogs:
+		m.backlogs.Note(m.env.Uptime(), msg.cells, msg.full)
 	case *meshpb.GridAnswer:
 		if from.Node.Role() == model.Journal {
 			m.overload.learn(msg)
 			m.holdings.learn(msg)
+			m.learnBacklogged(msg)
 		}
 	case helloTick:
 		m.tick()
@@ -250,6 +257,7 @@ func (m *Manager) tick() {
 			m.enlistAt = now + helloEvery
 		}
 	}
+	m.planRations()
 	for _, lane := range m.lanes {
 		if !lane.answered {
 			m.producer.Suspect(lane.id)
@@ -273,6 +281,9 @@ func (m *Manager) hello(lane *servedLane) {
 	}
 	lane.answered, lane.greeted = false, m.producer.Term(lane.id)
 	m.producer.Send(lane.id, hello)
+	if lane.rations != nil {
+		m.producer.Send(lane.id, lane.rations)
+	}
 }
 
 func (m *Manager) serve(roster *meshpb.Roster) {

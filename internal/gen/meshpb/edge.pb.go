@@ -37,6 +37,8 @@ const (
 	OfferReply_STATUS_INVALID OfferReply_Status = 4
 	// A client's message may repeat one whose stream the lane has forgotten.
 	OfferReply_STATUS_FORGOTTEN OfferReply_Status = 5
+	// Every input is on a majority, but for the client messages that backlogged names.
+	OfferReply_STATUS_BACKLOG OfferReply_Status = 6
 )
 
 // Enum value maps for OfferReply_Status.
@@ -48,6 +50,7 @@ var (
 		3: "STATUS_BUSY",
 		4: "STATUS_INVALID",
 		5: "STATUS_FORGOTTEN",
+		6: "STATUS_BACKLOG",
 	}
 	OfferReply_Status_value = map[string]int32{
 		"STATUS_SAVED":      0,
@@ -56,6 +59,7 @@ var (
 		"STATUS_BUSY":       3,
 		"STATUS_INVALID":    4,
 		"STATUS_FORGOTTEN":  5,
+		"STATUS_BACKLOG":    6,
 	}
 )
 
@@ -175,7 +179,9 @@ type OfferReply struct {
 	// With STATUS_SAVED: the nanoseconds that the sender is to leave between its offers.
 	Gap int64 `protobuf:"varint,12,opt,name=gap,proto3" json:"gap,omitempty"`
 	// With STATUS_INVALID: only the results for this cell are refused. The sender may offer their numbers again without them.
-	RefusedCell   uint64 `protobuf:"varint,22,opt,name=refused_cell,json=refusedCell,proto3" json:"refused_cell,omitempty"`
+	RefusedCell uint64 `protobuf:"varint,22,opt,name=refused_cell,json=refusedCell,proto3" json:"refused_cell,omitempty"`
+	// With STATUS_BACKLOG: for some cells, the number of the first message that was refused.
+	Backlogged    map[uint64]uint64 `protobuf:"bytes,23,rep,name=backlogged,proto3" json:"backlogged,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +291,13 @@ func (x *OfferReply) GetRefusedCell() uint64 {
 		return x.RefusedCell
 	}
 	return 0
+}
+
+func (x *OfferReply) GetBacklogged() map[uint64]uint64 {
+	if x != nil {
+		return x.Backlogged
+	}
+	return nil
 }
 
 // To a lane's replicas.
@@ -2051,7 +2064,7 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x06inputs\x18\x02 \x01(\fR\x06inputs\x12\x16\n" +
 	"\x06yields\x18\x03 \x01(\bR\x06yields\x12\x18\n" +
 	"\aholders\x18\n" +
-	" \x03(\rR\aholders\"\xd4\x03\n" +
+	" \x03(\rR\aholders\"\xf5\x04\n" +
 	"\n" +
 	"OfferReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
@@ -2064,7 +2077,13 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x0eforgotten_cell\x18\x14 \x01(\x04R\rforgottenCell\x12%\n" +
 	"\x0eforgotten_time\x18\x15 \x01(\x03R\rforgottenTime\x12\x10\n" +
 	"\x03gap\x18\f \x01(\x03R\x03gap\x12!\n" +
-	"\frefused_cell\x18\x16 \x01(\x04R\vrefusedCell\"|\n" +
+	"\frefused_cell\x18\x16 \x01(\x04R\vrefusedCell\x12K\n" +
+	"\n" +
+	"backlogged\x18\x17 \x03(\v2+.reprise.mesh.v1.OfferReply.BackloggedEntryR\n" +
+	"backlogged\x1a=\n" +
+	"\x0fBackloggedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x90\x01\n" +
 	"\x06Status\x12\x10\n" +
 	"\fSTATUS_SAVED\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x0e\n" +
@@ -2072,7 +2091,8 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"STATUS_GAP\x10\x02\x12\x0f\n" +
 	"\vSTATUS_BUSY\x10\x03\x12\x12\n" +
 	"\x0eSTATUS_INVALID\x10\x04\x12\x14\n" +
-	"\x10STATUS_FORGOTTEN\x10\x05\"(\n" +
+	"\x10STATUS_FORGOTTEN\x10\x05\x12\x12\n" +
+	"\x0eSTATUS_BACKLOG\x10\x06\"(\n" +
 	"\bWhoLeads\x12\x1c\n" +
 	"\tunreached\x18\x01 \x03(\rR\tunreached\"<\n" +
 	"\bStranded\x12\x12\n" +
@@ -2207,7 +2227,7 @@ func file_reprise_mesh_v1_edge_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_mesh_v1_edge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_mesh_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_reprise_mesh_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_reprise_mesh_v1_edge_proto_goTypes = []any{
 	(OfferReply_Status)(0),                 // 0: reprise.mesh.v1.OfferReply.Status
 	(*Offer)(nil),                          // 1: reprise.mesh.v1.Offer
@@ -2241,42 +2261,44 @@ var file_reprise_mesh_v1_edge_proto_goTypes = []any{
 	(*SetTopology)(nil),                    // 29: reprise.mesh.v1.SetTopology
 	(*ControlDevice)(nil),                  // 30: reprise.mesh.v1.ControlDevice
 	(*DeviceControlled)(nil),               // 31: reprise.mesh.v1.DeviceControlled
-	nil,                                    // 32: reprise.mesh.v1.Sealed.SilentLanesEntry
-	(*reprisev1.Payload)(nil),              // 33: reprise.v1.Payload
-	(*journalpb.Schedule)(nil),             // 34: reprise.journal.v1.Schedule
-	(*journalpb.Query)(nil),                // 35: reprise.journal.v1.Query
-	(*journalpb.Answer)(nil),               // 36: reprise.journal.v1.Answer
-	(*reprisev1.Job)(nil),                  // 37: reprise.v1.Job
-	(*journalpb.Topology)(nil),             // 38: reprise.journal.v1.Topology
-	(*reprisev1.Author)(nil),               // 39: reprise.v1.Author
-	(*reprisev1.ControlDeviceRequest)(nil), // 40: reprise.v1.ControlDeviceRequest
-	(*reprisev1.DeviceTarget)(nil),         // 41: reprise.v1.DeviceTarget
-	(*journalpb.Standing)(nil),             // 42: reprise.journal.v1.Standing
+	nil,                                    // 32: reprise.mesh.v1.OfferReply.BackloggedEntry
+	nil,                                    // 33: reprise.mesh.v1.Sealed.SilentLanesEntry
+	(*reprisev1.Payload)(nil),              // 34: reprise.v1.Payload
+	(*journalpb.Schedule)(nil),             // 35: reprise.journal.v1.Schedule
+	(*journalpb.Query)(nil),                // 36: reprise.journal.v1.Query
+	(*journalpb.Answer)(nil),               // 37: reprise.journal.v1.Answer
+	(*reprisev1.Job)(nil),                  // 38: reprise.v1.Job
+	(*journalpb.Topology)(nil),             // 39: reprise.journal.v1.Topology
+	(*reprisev1.Author)(nil),               // 40: reprise.v1.Author
+	(*reprisev1.ControlDeviceRequest)(nil), // 41: reprise.v1.ControlDeviceRequest
+	(*reprisev1.DeviceTarget)(nil),         // 42: reprise.v1.DeviceTarget
+	(*journalpb.Standing)(nil),             // 43: reprise.journal.v1.Standing
 }
 var file_reprise_mesh_v1_edge_proto_depIdxs = []int32{
 	0,  // 0: reprise.mesh.v1.OfferReply.status:type_name -> reprise.mesh.v1.OfferReply.Status
-	13, // 1: reprise.mesh.v1.Commands.commands:type_name -> reprise.mesh.v1.Command
-	33, // 2: reprise.mesh.v1.Command.payload:type_name -> reprise.v1.Payload
-	15, // 3: reprise.mesh.v1.Outputs.outputs:type_name -> reprise.mesh.v1.Output
-	33, // 4: reprise.mesh.v1.Output.payload:type_name -> reprise.v1.Payload
-	34, // 5: reprise.mesh.v1.ScheduleUpdate.schedule:type_name -> reprise.journal.v1.Schedule
-	35, // 6: reprise.mesh.v1.GridQuery.query:type_name -> reprise.journal.v1.Query
-	36, // 7: reprise.mesh.v1.GridAnswer.answer:type_name -> reprise.journal.v1.Answer
-	37, // 8: reprise.mesh.v1.GridUpdate.jobs:type_name -> reprise.v1.Job
-	38, // 9: reprise.mesh.v1.Sealed.topology:type_name -> reprise.journal.v1.Topology
-	26, // 10: reprise.mesh.v1.Sealed.wrong_clocks:type_name -> reprise.mesh.v1.WrongClock
-	32, // 11: reprise.mesh.v1.Sealed.silent_lanes:type_name -> reprise.mesh.v1.Sealed.SilentLanesEntry
-	27, // 12: reprise.mesh.v1.Time.question:type_name -> reprise.mesh.v1.GetTime
-	38, // 13: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
-	39, // 14: reprise.mesh.v1.SetTopology.author:type_name -> reprise.v1.Author
-	40, // 15: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
-	41, // 16: reprise.mesh.v1.DeviceControlled.target:type_name -> reprise.v1.DeviceTarget
-	42, // 17: reprise.mesh.v1.DeviceControlled.standing:type_name -> reprise.journal.v1.Standing
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	32, // 1: reprise.mesh.v1.OfferReply.backlogged:type_name -> reprise.mesh.v1.OfferReply.BackloggedEntry
+	13, // 2: reprise.mesh.v1.Commands.commands:type_name -> reprise.mesh.v1.Command
+	34, // 3: reprise.mesh.v1.Command.payload:type_name -> reprise.v1.Payload
+	15, // 4: reprise.mesh.v1.Outputs.outputs:type_name -> reprise.mesh.v1.Output
+	34, // 5: reprise.mesh.v1.Output.payload:type_name -> reprise.v1.Payload
+	35, // 6: reprise.mesh.v1.ScheduleUpdate.schedule:type_name -> reprise.journal.v1.Schedule
+	36, // 7: reprise.mesh.v1.GridQuery.query:type_name -> reprise.journal.v1.Query
+	37, // 8: reprise.mesh.v1.GridAnswer.answer:type_name -> reprise.journal.v1.Answer
+	38, // 9: reprise.mesh.v1.GridUpdate.jobs:type_name -> reprise.v1.Job
+	39, // 10: reprise.mesh.v1.Sealed.topology:type_name -> reprise.journal.v1.Topology
+	26, // 11: reprise.mesh.v1.Sealed.wrong_clocks:type_name -> reprise.mesh.v1.WrongClock
+	33, // 12: reprise.mesh.v1.Sealed.silent_lanes:type_name -> reprise.mesh.v1.Sealed.SilentLanesEntry
+	27, // 13: reprise.mesh.v1.Time.question:type_name -> reprise.mesh.v1.GetTime
+	39, // 14: reprise.mesh.v1.SetTopology.topology:type_name -> reprise.journal.v1.Topology
+	40, // 15: reprise.mesh.v1.SetTopology.author:type_name -> reprise.v1.Author
+	41, // 16: reprise.mesh.v1.ControlDevice.request:type_name -> reprise.v1.ControlDeviceRequest
+	42, // 17: reprise.mesh.v1.DeviceControlled.target:type_name -> reprise.v1.DeviceTarget
+	43, // 18: reprise.mesh.v1.DeviceControlled.standing:type_name -> reprise.journal.v1.Standing
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_edge_proto_init() }
@@ -2290,7 +2312,7 @@ func file_reprise_mesh_v1_edge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_edge_proto_rawDesc), len(file_reprise_mesh_v1_edge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

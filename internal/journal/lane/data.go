@@ -94,6 +94,10 @@ func (d *dataDuties) Receive(from actor.Addr, msg any) {
 			d.crew.Wishes.Ask(from.Node, m, d.env.Uptime())
 			d.sendCeilings()
 		}
+	case *meshpb.Backlogs:
+		if from.Node.Role() == model.Worker {
+			d.desk.Backlogs.Hear(from.Node, m, d.env.Uptime())
+		}
 	default:
 		d.outlet.receive(from, msg)
 	}
@@ -139,6 +143,9 @@ func (d *dataDuties) Tick() {
 	}
 	d.askEnded()
 	d.sendCeilings()
+	if causes := d.crew.Ration(&d.desk.Backlogs); causes != nil {
+		d.outlet.crossings.Send(model.ControlLane, causes)
+	}
 	d.outlet.tick(&d.crew.Placement.Workers, d.log.Ledger)
 	if news || d.ticks%reportTicks == 0 {
 		d.report()

@@ -264,6 +264,9 @@ func (p *Producer) answered(s *stream, reply *meshpb.OfferReply) {
 		}
 		s.repeatable += 2 * len(o.msg.Inputs)
 		p.end(o, model.Epoch(reply.Epoch), nil)
+	case o.request != nil && len(reply.Backlogged) > 0:
+		s.progressAt = p.env.Uptime()
+		p.end(o, model.Epoch(reply.Epoch), BacklogError(reply.Backlogged))
 	case o.request != nil && reply.Status != meshpb.OfferReply_STATUS_NOT_LEADER:
 		p.end(o, 0, o.request.refusal(reply))
 	case reply.Status == meshpb.OfferReply_STATUS_NOT_LEADER, reply.Status == meshpb.OfferReply_STATUS_GAP:

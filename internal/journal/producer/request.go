@@ -1,8 +1,11 @@
 package producer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -32,6 +35,15 @@ type NoRoomError string
 func (e NoRoomError) Error() string { return "the cluster has no room for another job: " + string(e) }
 func (NoRoomError) Unwrap() error   { return ErrBusy }
 
+// BacklogError has the number of the first message that was refused, for each cell with a backlog.
+// All other inputs of the request are saved. It matches ErrBusy.
+type BacklogError map[uint64]uint64
+
+func (e BacklogError) Error() string {
+	return fmt.Sprintf("%v is sent more than it gets through", model.CellID(slices.Min(slices.Collect(maps.Keys(e)))))
+}
+func (BacklogError) Unwrap() error { return ErrBusy }
+
 // NoMajority returns the error of a call whose lane did not answer.
 func NoMajority(lane model.LaneID) error {
 	return fmt.Errorf("%w of lane %d; retry the same request at another node, and see `reprise cluster`", ErrNoMajority, lane)
@@ -50,9 +62,12 @@ type Request struct {
 	Inputs []byte
 	// Yields lets other requests pass it, if the lane has no room for all at once.
 	Yields bool
+	// Longest, if set, replaces LongestWait.
+	Longest time.Duration
 	// Wanted reports whether the caller still waits. Nothing is sent once it does not.
 	Wanted func() bool
-	// Done is called once: with an epoch that no input lies after, or with an error. It must not block, or use the producer.
+	// Done is called once: with an epoch that no saved input lies after, or with an error, or for a BacklogError with both.
+	// It must not block, or use the producer.
 	Done func(model.Epoch, error)
 	// Repeated is set before Done if the lane had some of the inputs already.
 	Repeated bool
@@ -93,7 +108,7 @@ func (p *Producer) expire(s *stream, now time.Duration) {
 			p.end(o, 0, ErrUnwanted)
 		case now-max(r.began, s.progressAt) > Patience && !p.led(r.Lane):
 			p.end(o, 0, NoMajority(r.Lane))
-		case now-r.began > LongestWait:
+		case now-r.began > cmp.Or(r.Longest, LongestWait):
 			p.end(o, 0, TooSlow(r.Lane))
 		}
 	}

@@ -3,6 +3,7 @@
 import operator
 import secrets
 import threading
+import time
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
@@ -102,7 +103,23 @@ class Sender(PerProcess):
         self._settle(part)
 
     def _settle(self, part: int) -> None:
+        """Saves the messages that are in doubt, as fast as their part's backlog allows."""
         request = self._in_doubt[part]
+        messages = request["messages"]
+        most = len(messages)
+        while (done := self._acknowledged.get(part, 0)) < messages[-1]["seq"]:
+            first = done + 1 - messages[0]["seq"]
+            some = messages[first : first + most]
+            response = self._offer(part, request | {"messages": some, "partly": "PARTLY_FOR_BACKLOGS"})
+            if unsaved := response.get("unsaved"):
+                self._acknowledged[part] = int(unsaved[0]["seq"]) - 1
+                most = max(2 * (self._acknowledged[part] - done), 1)
+                time.sleep(response["retryAfterMs"] / 1000)
+            else:
+                self._acknowledged[part], most = some[-1]["seq"], 2 * most
+        self._pass(part)
+
+    def _offer(self, part: int, request: Json) -> Json:
         try:
             response = self._transport.call("Send", request, 0, None, None, self._recovery)
         except ApiError as error:
@@ -115,7 +132,7 @@ class Sender(PerProcess):
             raise ApiError(error.code, f"an interrupted send is too old to be repeated safely; {advice}") from error
         self._saved_epoch = max(self._saved_epoch, int(response.get("epoch", 0)))
         self.seen_epoch = max(self.seen_epoch, self._saved_epoch)
-        self._pass(part)
+        return response
 
     def _pass(self, part: int) -> None:
         self._acknowledged[part] = self._in_doubt[part]["messages"][-1]["seq"]

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
@@ -15,9 +16,20 @@ type Saving struct {
 	node     *live.Node
 	results  chan result
 	unwanted atomic.Bool
+	judge    func(model.LaneID, error) error
+}
+
+// Terms are what a caller may choose about an offer.
+type Terms struct {
+	// Yields and Longest are as in a producer.Request.
+	Yields  bool
+	Longest time.Duration
+	// Judge, if set, is given each lane's outcome within Wait, which goes on if it returns nil.
+	Judge func(model.LaneID, error) error
 }
 
 type result struct {
+	lane  model.LaneID
 	saved Saved
 	err   error
 }
@@ -35,18 +47,19 @@ func (s *Saved) Add(more Saved) {
 }
 
 // Offer sends packed inputs to their lanes, behind those of every earlier call. Wait must follow.
-func (u *Uplink) Offer(inputs map[model.LaneID][]byte) *Saving { return u.offer(inputs, false) }
+func (u *Uplink) Offer(inputs map[model.LaneID][]byte) *Saving { return u.OfferOn(Terms{}, inputs) }
 
-func (u *Uplink) offer(inputs map[model.LaneID][]byte, yields bool) *Saving {
-	s := &Saving{node: u.node, results: make(chan result, len(inputs))}
+// OfferOn is Offer on other terms.
+func (u *Uplink) OfferOn(terms Terms, inputs map[model.LaneID][]byte) *Saving {
+	s := &Saving{node: u.node, results: make(chan result, len(inputs)), judge: terms.Judge}
 	wanted := func() bool { return !s.unwanted.Load() }
 	for lane, packed := range inputs {
-		request := &producer.Request{Lane: lane, Inputs: packed, Wanted: wanted, Yields: yields}
+		request := &producer.Request{Lane: lane, Inputs: packed, Wanted: wanted, Yields: terms.Yields, Longest: terms.Longest}
 		request.Done = func(epoch model.Epoch, err error) {
 			if lane != model.ControlLane {
 				u.departures.ended()
 			}
-			s.results <- result{Saved{epoch, epoch, request.Repeated}, err}
+			s.results <- result{lane, Saved{epoch, epoch, request.Repeated}, err}
 		}
 		if lane == model.ControlLane {
 			u.node.Post(u.self, request) // These wait long for their seal, and would make a crowd that holds up messages.
@@ -64,10 +77,14 @@ func (s *Saving) Wait(ctx context.Context) (all Saved, _ error) {
 	for range cap(s.results) {
 		select {
 		case r := <-s.results:
+			if s.judge != nil {
+				r.err = s.judge(r.lane, r.err)
+			}
 			if r.err != nil {
 				return all, cmp.Or(ctx.Err(), r.err)
+			} else if r.saved != (Saved{}) {
+				all.Add(r.saved)
 			}
-			all.Add(r.saved)
 		case <-ctx.Done():
 			return all, ctx.Err()
 		case <-s.node.Done():
@@ -82,6 +99,6 @@ func (u *Uplink) SaveControls(ctx context.Context, packed []byte, yields bool) (
 	if err := ctx.Err(); err != nil {
 		return 0, err
 	}
-	saved, err := u.offer(map[model.LaneID][]byte{model.ControlLane: packed}, yields).Wait(ctx)
+	saved, err := u.OfferOn(Terms{Yields: yields}, map[model.LaneID][]byte{model.ControlLane: packed}).Wait(ctx)
 	return saved.Last, err
 }

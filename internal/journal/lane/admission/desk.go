@@ -3,12 +3,14 @@
 package admission
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ceilings"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -31,6 +33,9 @@ type Desk struct {
 	held    heldOffers
 	work    gridWork
 	reserve reserve
+
+	// Backlogs rations client messages.
+	Backlogs ceilings.Backlogs
 }
 
 // Policy has a say in which jobs may start. Each method returns a refusal without its id, or nil.
@@ -224,12 +229,21 @@ func (d *Desk) retryHeld() {
 // admit returns the crossings that the epoch has no room for. The offer is answered once there are none.
 func (d *Desk) admit(from actor.Addr, offer *meshpb.Offer, queue queue) (rest []byte) {
 	active, repeated, rest := false, false, offer.Inputs
+	var backlogged map[uint64]uint64
 	for in, packed := range model.Inputs(offer.Inputs) {
 		if queue == crossings && d.spent(queue, rest) {
 			return rest
 		}
 		rest = rest[len(packed):]
-		switch d.writer.Streams.Judge(in) {
+		verdict := d.writer.Streams.Judge(in)
+		if d.exceedsRation(in, verdict) {
+			if backlogged == nil {
+				backlogged = map[uint64]uint64{}
+			}
+			backlogged[uint64(in.Cell)] = min(cmp.Or(backlogged[uint64(in.Cell)], in.Seq), in.Seq)
+			continue
+		}
+		switch verdict {
 		case ledger.Duplicate:
 			repeated = true
 			continue
@@ -271,6 +285,16 @@ func (d *Desk) admit(from actor.Addr, offer *meshpb.Offer, queue queue) (rest []
 	if d.log.Lane == model.ControlLane {
 		epoch++
 	}
-	d.writer.AnswerOnCommit(from, &meshpb.OfferReply{Id: offer.Id, Epoch: uint64(epoch), Repeated: repeated, Gap: int64(d.writer.OfferGap(from))})
+	reply := &meshpb.OfferReply{Id: offer.Id, Epoch: uint64(epoch), Repeated: repeated, Gap: int64(d.writer.OfferGap(from)), Backlogged: backlogged}
+	if backlogged != nil {
+		reply.Status = meshpb.OfferReply_STATUS_BACKLOG
+	}
+	d.writer.AnswerOnCommit(from, reply)
 	return nil
+}
+
+// exceedsRation reports whether an input is a client's message to a cell with a backlog, and is one too many or follows one that was.
+func (d *Desk) exceedsRation(in *model.Input, verdict ledger.Verdict) bool {
+	return in.Kind == model.KindClient && d.Backlogs.Rationed(in.Cell) &&
+		(verdict == ledger.Gap || verdict == ledger.Next && !d.Backlogs.Take(in.Cell, d.env.Uptime()))
 }

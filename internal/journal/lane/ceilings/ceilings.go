@@ -1,4 +1,4 @@
-// Package ceilings decides how far busy cells are slowed. Each worker asks for the pace that its own cores can keep.
+// Package ceilings decides how far busy cells are slowed, and how many messages those with a backlog get. Each worker asks for the pace that its own cores can keep.
 // Every output takes two copies, so a cell gets the pace that two of them can keep, and a third slows nobody.
 package ceilings
 
@@ -87,21 +87,30 @@ func (t *Table) Decide(now time.Duration, copies func(shard int) []Copy) *journa
 
 // pace returns the ceiling that the second fastest copy needs, or 0, and the wishes for that one or a lower one.
 func (s *slowed) pace(copies []Copy) (ceiling uint32, binding []*wish) {
-	for _, c := range copies {
-		if w := s.wishes[c.Worker]; w != nil {
-			binding = append(binding, w)
-		} else if c.KeepsUp {
-			binding = append(binding, &wish{millicores: unlimited})
-		}
-	}
-	slices.SortStableFunc(binding, func(a, b *wish) int { return cmp.Compare(b.millicores, a.millicores) })
-	if len(binding) > 1 {
-		binding = binding[1:]
-	}
-	if len(binding) == 0 || binding[0].millicores == unlimited {
+	binding = fromSecond(copies, &wish{millicores: unlimited}, func(worker model.NodeID) *wish { return s.wishes[worker] }, func(w *wish) uint32 { return w.millicores })
+	if len(binding) == 0 {
 		return 0, nil
 	}
 	return binding[0].millicores, binding
+}
+
+// fromSecond returns the wishes of the second fastest copy and of all slower ones, or nothing if that copy keeps up without any.
+func fromSecond[W any, P cmp.Ordered](copies []Copy, none *W, wishOf func(model.NodeID) *W, pace func(*W) P) (binding []*W) {
+	for _, c := range copies {
+		if w := wishOf(c.Worker); w != nil {
+			binding = append(binding, w)
+		} else if c.KeepsUp {
+			binding = append(binding, none)
+		}
+	}
+	slices.SortStableFunc(binding, func(a, b *W) int { return cmp.Compare(pace(b), pace(a)) })
+	if len(binding) > 1 {
+		binding = binding[1:]
+	}
+	if len(binding) > 0 && binding[0] == none {
+		return nil
+	}
+	return binding
 }
 
 // press adds the owners whom all those workers find short of cores.

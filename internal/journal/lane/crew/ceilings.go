@@ -14,6 +14,19 @@ func (c *Crew) Ceilings() *journalpb.Overload {
 	return c.Wishes.Decide(c.env.Uptime(), c.copiesOf)
 }
 
+// Ration brings the rations of the cells with backlogs up to date at a tick. It returns what the grid is to hear of their owners, or nil.
+func (c *Crew) Ration(backlogs *ceilings.Backlogs) *journalpb.Overload {
+	const renewalTicks = 5
+	backlogs.Decide(c.env.Uptime(), c.copiesOf)
+	for _, worker := range backlogs.Swamped {
+		c.Placement.NoteSwamped(worker)
+	}
+	if len(backlogs.Owners) == 0 || c.ticks%renewalTicks != 0 {
+		return nil
+	}
+	return &journalpb.Overload{Backlogged: backlogs.Owners}
+}
+
 func (c *Crew) copiesOf(shard int) (copies []ceilings.Copy) {
 	have := func(node model.NodeID) model.Epoch {
 		if run := c.shards[shard].Find(node); run != nil && run.Reported {

@@ -15,6 +15,8 @@ type pace struct {
 	gain float64
 	// backlogged says that one of them has missed its goal.
 	backlogged bool
+	// Until the tick swampedUntil, it has been given more than its twins get through either.
+	swampedUntil int
 }
 
 func (p *pace) catchesUp() bool { return p.backlogged && p.gain > 0 }
@@ -22,7 +24,7 @@ func (p *pace) catchesUp() bool { return p.backlogged && p.gain > 0 }
 // notePaces comes before the laps take the copies' new epochs.
 func (l *Lane) notePaces(epoch model.Epoch, reached func(shard int, node model.NodeID) model.Epoch) {
 	for _, m := range l.members {
-		if m.pace = (pace{gain: m.gain * (1 - 1.0/promptTicks)}); l.now+lapTicks < l.surgeEnds {
+		if m.pace = (pace{gain: m.gain * (1 - 1.0/promptTicks), swampedUntil: m.swampedUntil}); l.now+lapTicks < l.surgeEnds {
 			m.gain = 0
 		}
 	}
@@ -41,7 +43,17 @@ func (l *Lane) notePaces(epoch model.Epoch, reached func(shard int, node model.N
 // NoteSurge says that the lane is making up for an outage of its own, at a pace that no worker need match.
 func (l *Lane) NoteSurge() { l.surgeEnds = l.now + lapTicks + promptTicks }
 
+// NoteSwamped says that a worker has a cell for which no two copies have cores enough. Any other worker would be as slow.
+func (l *Lane) NoteSwamped(node model.NodeID) {
+	if m := l.member(node); m != nil {
+		m.swampedUntil = l.now + lapTicks + promptTicks
+	}
+}
+
 // excused reports whether a worker is working off a backlog, and is not alone in that.
 func (l *Lane) excused(node model.NodeID) bool {
+	if m := l.member(node); l.now < m.swampedUntil && !m.delayed {
+		return true
+	}
 	return l.now < l.surgeEnds || l.member(node).catchesUp() && slices.ContainsFunc(l.members, func(m *member) bool { return m.node != node && m.catchesUp() })
 }

@@ -1,0 +1,99 @@
+package ceilings
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+)
+
+const (
+	// backlogLife is how long a worker's word holds, unless it is renewed.
+	backlogLife = 2 * time.Second
+	// A cell's allowance is kept for savedUp, which outlasts the pause of a client that was refused.
+	savedUp = 250 * time.Millisecond
+)
+
+// Backlogs rations the client messages to cells that are given more than two of their copies get through. The zero value is ready.
+type Backlogs struct {
+	words   map[model.NodeID]word
+	rations map[model.CellID]*ration
+	// As of the last Decide, these owners should get no new windows, and these workers are short of cores along with others.
+	Owners  []string
+	Swamped []model.NodeID
+}
+
+type word struct {
+	cells map[model.CellID]*meshpb.Backlogs_Cell
+	until time.Duration
+}
+
+type ration struct {
+	perS, left float64
+	at         time.Duration
+}
+
+func (r *ration) refill(now time.Duration) {
+	r.left, r.at = min(r.left+r.perS*(now-r.at).Seconds(), 1+r.perS*savedUp.Seconds()), now
+}
+
+// Hear replaces a worker's word.
+func (b *Backlogs) Hear(worker model.NodeID, m *meshpb.Backlogs, now time.Duration) {
+	if b.words == nil {
+		b.words = map[model.NodeID]word{}
+	}
+	cells := map[model.CellID]*meshpb.Backlogs_Cell{}
+	for _, c := range m.Cells {
+		cells[model.CellID(c.Cell)] = c
+	}
+	b.words[worker] = word{cells, now + backlogLife}
+}
+
+// Decide brings the rations up to date.
+func (b *Backlogs) Decide(now time.Duration, copies func(shard int) []Copy) {
+	maps.DeleteFunc(b.words, func(_ model.NodeID, w word) bool { return now >= w.until })
+	rations, owners, swamped := map[model.CellID]*ration{}, map[string]bool{}, map[model.NodeID]bool{}
+	for worker, w := range b.words {
+		for id := range w.cells {
+			binding := b.seconded(id, copies(id.Shard()))
+			if binding == nil {
+				continue
+			}
+			r := cmp.Or(b.rations[id], &ration{at: now})
+			r.refill(now)
+			r.perS, rations[id], owners[binding.Owner] = binding.PerS, r, true
+			if binding.ShortOfCores {
+				swamped[worker] = true
+			}
+		}
+	}
+	delete(owners, "")
+	b.rations, b.Owners, b.Swamped = rations, slices.Sorted(maps.Keys(owners)), slices.Sorted(maps.Keys(swamped))
+}
+
+// seconded returns the word of a cell's second fastest copy, or nil if that has no backlog.
+func (b *Backlogs) seconded(id model.CellID, copies []Copy) *meshpb.Backlogs_Cell {
+	none := &meshpb.Backlogs_Cell{PerS: math.Inf(1)}
+	binding := fromSecond(copies, none, func(worker model.NodeID) *meshpb.Backlogs_Cell { return b.words[worker].cells[id] }, (*meshpb.Backlogs_Cell).GetPerS)
+	if len(binding) == 0 {
+		return nil
+	}
+	return binding[0]
+}
+
+// Rationed reports whether a cell has a backlog.
+func (b *Backlogs) Rationed(id model.CellID) bool { return b.rations[id] != nil }
+
+// Take reports whether such a cell may be given one more message, and counts that.
+func (b *Backlogs) Take(id model.CellID, now time.Duration) bool {
+	r := b.rations[id]
+	if r.refill(now); r.left < 1 {
+		return false
+	}
+	r.left--
+	return true
+}

@@ -18,8 +18,6 @@ A plain time limit on calls was not used: a slow but sound store may need minute
 
 **Tests.** `TestAnArchiveThatHangsIsReportedAndHoldsUpNoNode`, `TestAnEmptyNodeFoundsNoClusterBesideAnArchiveThatHangs`, `TestAFolderThatHangsIsDownAndNotEmpty`, `TestALongCallToAFolderThatAnswersSucceeds`.
 
-**Still open.** The fix caused a regression. A server that takes one request at a time looks silent while it syncs, since the probe waits behind that call. If that takes over 20 s, it is taken for down:
-at 25 s for each segment, the lane was reported and never archived, where it had been before. No fix for that was tried.
-`TestALongCallToAFolderThatTakesOneAtATimeSucceeds` is expected to fail. It runs on a fake clock, and stands in for the waiting probe.
-
-**Why the fix stays.** The old bug was worse: a hang that nothing reported, and that blocked replacing a node. The new one needs an unusual server, `reprise cluster` reports it, and the logs keep all that is not archived.
+**A regression, since fixed.** A server that takes one request at a time looks silent while it syncs, since the probe waits behind that call. At 25 s for each segment, the lane was never archived.
+Now only reads, and writes that have not begun, fail at 20 s. A write that has begun goes on to its request's limit, and the patrol reports the silence meanwhile.
+`TestALongCallToAFolderThatTakesOneAtATimeSucceeds` runs on a fake clock, and stands in for the waiting probe. No real server of that kind was tried again.

@@ -1,6 +1,6 @@
 # A missed checkpoint held the log, so a full node stayed full
 
-**Open.** A full disk should have room again, without an operator, once the archive is mended.
+A full disk should have room again, without an operator, once the archive is mended.
 
 **How it showed.** Two of four journal nodes had 400 MiB, and checkpoints came each second. While the archive was down, two parts of 3 MiB took inputs until one node had under 64 MiB, and then went idle.
 150 s after the archive was mended, that node had 70 or 151 MiB free, and "has yet to fetch 4 packs". Its lanes went on with their majority. Nothing was lost, and replay matched.
@@ -17,12 +17,6 @@ The missing packs are only a sign: they are those of passing checkpoints, which 
 
 The ration of 9e00f2c4 did not cause it. `worth.go` is as in ed40cd2. With the ration off, another shard's checkpoints turned passing in the same way, and both small nodes stayed full.
 
-**What to do.** Run `reprise checkpoint` again and again until the node has room, or give it room. With calls 4 s apart, each given 5 s, it recovered in 42 s. A single call had not returned after 20 s, and the node was still full 75 s later, probably because that checkpoint was skipped too.
-By the code, the lasting checkpoint of every 73 minutes also ends it, unless that is skipped, or the node is under 64 MiB by then and cannot fetch it. No run was that long.
+**Fix.** A checkpoint is worth as much as any earlier one that has yet to reach the lane. A restarted copy has lost that count, so a full node also [asks for lasting checkpoints](../full-disks.md).
 
-**Why it is not fixed.** It was found minutes before the release, and no fix was tried.
-
-- Carrying the count over until a lasting checkpoint is committed would meet this case. But it changes how much every cluster keeps and archives, and a restarted copy would have lost the count.
-- A full node could ask for lasting checkpoints once its archive works. That would also meet a shard whose inputs are smaller than its change of state. But each one takes more of the reserve, so they would need a ration.
-
-**Test.** `TestInputsStillCountAfterTheirCheckpointWasMissed` is marked. It checks the count in one copy, since which checkpoint is skipped differs from run to run.
+**Test.** `TestInputsStillCountAfterTheirCheckpointWasMissed`

@@ -14,7 +14,5 @@ lane is compacted, so checkpoints cannot use up the reserve while the archive is
 **Tests.** `TestAFullLaneTakesARationOfCheckpointsForEachCompaction` and `TestUploadsGetARationOfTheReserve`.
 
 **Cost and limits.** Full disks lose that much more room. The count is in memory, so a restart renews it, and each replica that leads has its own for chunks.
-A full lane 0 counts as idle, so its next checkpoint may be 120 periods away; `reprise checkpoint` takes one at once.
 
-**Still open.** A checkpoint that adds more than the ration, or a majority under 64 MiB, still needs an operator to give room. No fix for that was tried.
-`TestAFullLaneTakesACheckpointThatIsLargerThanItsRation` is expected to fail.
+**Later.** A checkpoint that added more than the ration still needed an operator. The ration now [holds only while the archive is behind](../full-disks.md).

@@ -329,7 +329,7 @@ func (f *Subscriber) advance(in *model.Input, index uint64) error {
 	if f.lane != model.ControlLane && f.cutPending {
 		f.uploads.cut(f.epoch, index)
 	}
-	if f.uploads.worth.pass(f.lane, seal); f.lane == model.ControlLane && seal.Checkpoint {
+	if f.uploads.worth.pass(f.lane, seal, f.News.Checkpoint); f.lane == model.ControlLane && seal.Checkpoint {
 		f.uploads.cut(seal.Epoch, index)
 	}
 	f.epoch, f.cutPending = seal.Epoch, seal.Checkpoint

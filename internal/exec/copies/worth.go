@@ -3,6 +3,7 @@ package copies
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -24,9 +25,12 @@ type worth struct {
 	// ofCut and period are for the latest checkpoint that was asked for.
 	ofCut  int64
 	period time.Duration
+	// owed has checkpoints that have yet to reach the lane, in order. Each is worth more than the later ones.
+	owed []checkpoint
 }
 
-func (w *worth) pass(lane model.LaneID, seal model.Seal) {
+// pass takes a seal, and the epoch of the latest checkpoint that has reached the lane.
+func (w *worth) pass(lane model.LaneID, seal model.Seal, reached model.Epoch) {
 	if w.since == 0 {
 		w.since, w.now = seal.Time-1, seal.Time
 	}
@@ -43,5 +47,9 @@ func (w *worth) pass(lane model.LaneID, seal model.Seal) {
 		elapsed, span := float64(w.now-w.since), float64(uint64(1)<<bits.Len64(uint64(w.since^w.now))>>1)
 		w.ofCut = leastWorth + int64(min(w.earned*max(1, span/elapsed), 1<<60))
 	}
+	// An earlier one may be skipped, and this one then takes its place.
+	w.owed = slices.DeleteFunc(w.owed, func(c checkpoint) bool { return c.epoch <= reached || c.worth <= w.ofCut })
+	w.owed = append(w.owed, checkpoint{epoch: seal.Epoch, worth: w.ofCut})
+	w.ofCut = w.owed[0].worth
 	w.earned, w.since, w.period = 0, w.now, time.Duration(w.now-w.since)
 }

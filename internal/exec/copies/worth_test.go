@@ -6,12 +6,10 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // A log is compacted only behind a lasting checkpoint, and a slow or full lane may miss the one that its inputs paid for.
 func TestInputsStillCountAfterTheirCheckpointWasMissed(t *testing.T) {
-	knownbug.Fails(t, "the log keeps those inputs")
 	const inputBytes, stateBytes = 8 << 20, 3 << 20
 	f, _ := started()
 	epoch := model.Epoch(0)

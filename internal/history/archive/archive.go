@@ -90,7 +90,7 @@ func OpenLineage(location, lineage string) (*Archive, error) {
 // Location returns the archive's URL, or the absolute path of its folder.
 func (a *Archive) Location() string { return a.location }
 
-// IsFolder reports whether it is one. Its calls then end with ErrHung if it is silent, and need no time limit.
+// IsFolder reports whether it is one. Its reads then end with ErrHung if it is silent, and need no time limit.
 func (a *Archive) IsFolder() bool { return filepath.IsAbs(a.location) }
 
 // Close releases the archive's connections.

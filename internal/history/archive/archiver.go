@@ -76,6 +76,7 @@ type Archiver struct {
 
 	// segments is the most that archived has been.
 	segments atomic.Uint64
+	caughtUp atomic.Bool
 
 	mu                    sync.Mutex
 	problem, unrestorable error
@@ -90,6 +91,9 @@ func (a *Archiver) Epoch() model.Epoch {
 	defer a.mu.Unlock()
 	return a.epoch
 }
+
+// CaughtUp reports whether the archive has held every closed segment at some time since it last failed to take one.
+func (a *Archiver) CaughtUp() bool { return a.caughtUp.Load() }
 
 // Problem returns why archiving is not getting on, or nil.
 func (a *Archiver) Problem() error {
@@ -163,6 +167,7 @@ func (a *Archiver) Step(ctx context.Context) (busy bool, err error) {
 			err = a.nameOwn(ctx)
 		}
 	}
+	a.caughtUp.Store(err == nil && (a.CaughtUp() || a.archived >= lane.Closed()))
 	confirmed := busy && err == nil
 	return busy, errors.Join(err, a.noteOrigin(confirmed), a.noteFirstToken(ctx, confirmed), a.noteEpoch(), a.compact(ctx))
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -41,8 +42,12 @@ func (a *Archiver) Unrestorable() error {
 
 func (a *Archiver) takeStock(ctx context.Context) error {
 	lost, err := a.Archive.lostSegments(ctx, a.Index.Lane, a.segments.Load())
-	// Archiving reports an archive that is down or not mounted.
-	if err != nil && a.Cluster != nil {
+	// Archiving reports an archive that is down or not mounted, but it may be waiting for one that hangs.
+	if errors.Is(err, ErrHung) {
+		a.report(err)
+		a.caughtUp.Store(false)
+		return err
+	} else if err != nil && a.Cluster != nil {
 		if _, down := a.Archive.Belongs(ctx, a.Cluster); down != nil {
 			return down
 		}

@@ -62,6 +62,8 @@ func (a *Archive) confirm(ctx context.Context, segment *historypb.Summary) error
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
 	return a.store.Sync(ctx, stem+receiptSuffix)
 }
 

@@ -66,7 +66,9 @@ type Config struct {
 	// Term and Snapshot are the log's. They are needed only if it may let entries go.
 	Term     func(lane model.LaneID, index uint64) (uint64, error)
 	Snapshot func(model.LaneID) wal.Snapshot
-	Log      *slog.Logger
+	// Room, if set, lets the keeper free a full disk.
+	Room Room
+	Log  *slog.Logger
 }
 
 // Keeper is the history of one journal node.
@@ -150,7 +152,7 @@ func start(config Config, at *historypb.Origin) (*Keeper, error) {
 	k.follow(ctx, config.Journal.Lanes())
 	go func() {
 		defer close(k.done)
-		for {
+		for asked := new(pleas); ; k.makeRoom(asked) {
 			select {
 			case <-k.missed:
 			case <-time.After(history.UntilBeat(watchLanesEvery)):

@@ -13,7 +13,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // fullLane starts a control lane of one replica, whose disk is just under a reserve of 16 MiB. Its ration is 1 MiB.
@@ -89,9 +88,11 @@ func TestAFullLaneTakesARationOfCheckpointsForEachCompaction(t *testing.T) {
 }
 
 func TestAFullLaneTakesACheckpointThatIsLargerThanItsRation(t *testing.T) {
-	knownbug.Fails(t, "the full lane has no checkpoint to compact behind")
 	sim, grid, lane := fullLane(t)
-	if !offerCheckpoint(sim, grid, lane, 1, 1<<20+1) {
+	if offerCheckpoint(sim, grid, lane, 1, 1<<20+1) {
+		t.Fatal("it used its reserve although nothing can be compacted while the archive is behind")
+	}
+	if lane.log.Store.SetArchived(true); !offerCheckpoint(sim, grid, lane, 1, 1<<20+1) {
 		t.Fatal("the full lane has no checkpoint to compact behind, though its reserve has room for one")
 	}
 }

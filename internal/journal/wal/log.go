@@ -82,6 +82,7 @@ type Log struct {
 	options      Options
 	writable     atomic.Bool
 	exhausted    atomic.Bool
+	archived     atomic.Bool
 	indexes      *lru.Cache[uint64, *journalpb.SegmentIndex] // of segments that have been left
 	patchIndexes *lru.Cache[patchFile, *journalpb.SegmentIndex]
 

@@ -22,5 +22,8 @@ func (r *Ration) Allows(log *Log, lane model.LaneID, lanes int, bytes int64) boo
 	if lane != model.ControlLane {
 		limit /= int64(max(1, lanes-1))
 	}
-	return !log.Exhausted() && r.Used+bytes <= limit
+	return !log.Exhausted() && (log.archived.Load() || r.Used+bytes <= limit)
 }
+
+// SetArchived says whether the archive has caught up with the log. A checkpoint then frees the log before it, and so needs no ration.
+func (l *Log) SetArchived(archived bool) { l.archived.Store(archived) }

@@ -24,7 +24,7 @@ func (f *folder) Location() string { return f.path }
 func (f *folder) Close() error     { return nil }
 
 func (f *folder) Make(ctx context.Context) error {
-	return f.watchdog.do(ctx, func() error { return os.MkdirAll(f.path, 0o700) })
+	return f.watchdog.try(ctx, func() error { return os.MkdirAll(f.path, 0o700) })
 }
 
 func (f *folder) file(key string) string { return filepath.Join(f.path, key) }
@@ -54,7 +54,7 @@ func (f *folder) read(key string, use func(*os.File) error) error {
 func (f *folder) Read(ctx context.Context, key string, to io.Writer) error {
 	lent := &lentWriter{to: to}
 	defer lent.takeBack()
-	return f.watchdog.do(ctx, func() error {
+	return f.watchdog.try(ctx, func() error {
 		return f.read(key, func(file *os.File) error {
 			_, err := io.Copy(lent, file)
 			return err
@@ -128,7 +128,7 @@ func (f *folder) write(ctx context.Context, key string, fill func(io.Writer) err
 func (f *folder) discard(ctx context.Context, temporary *os.File) {
 	gone := make(chan error, 1)
 	go func() { gone <- errors.Join(temporary.Close(), os.Remove(temporary.Name())) }()
-	_ = f.watchdog.do(ctx, func() error { return <-gone })
+	_ = f.watchdog.try(ctx, func() error { return <-gone })
 }
 
 func (f *folder) Sync(ctx context.Context, key string) error {
@@ -169,7 +169,7 @@ type watchedFile struct {
 
 func (w watchedFile) Write(data []byte) (int, error) {
 	data = bytes.Clone(data)
-	return ask(w.ctx, w.watchdog, func() (int, error) { return w.file.Write(data) })
+	return askWithin(w.ctx, w.watchdog, endless, func() (int, error) { return w.file.Write(data) })
 }
 
 // lentWriter keeps a call that was left behind from its caller's writer.

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -22,6 +23,7 @@ const (
 	lateBeats, silentBeats = 8, 80
 	// lingerBeats is how long a caller whose context has ended waits for a folder that answers.
 	lingerBeats = 40
+	endless     = math.MaxInt
 )
 
 // ProbedKey names the small object that a probe reads.
@@ -72,9 +74,14 @@ func (w *watchdog) probe() {
 }
 
 // ask makes a call, which must share nothing that its caller changes afterwards.
-func ask[T any](ctx context.Context, w *watchdog, call func() (T, error)) (none T, _ error) {
+func ask[T any](ctx context.Context, w *watchdog, call func() (T, error)) (T, error) {
+	return askWithin(ctx, w, silentBeats, call)
+}
+
+// askWithin gives up once the probe has waited for so many beats.
+func askWithin[T any](ctx context.Context, w *watchdog, patience int, call func() (T, error)) (none T, _ error) {
 	// Each call that is left behind holds a thread, so a silent folder gets no more.
-	if w.waited(false) >= silentBeats {
+	if w.waited(false) >= patience {
 		return none, ErrHung
 	}
 	var (
@@ -92,7 +99,6 @@ func ask[T any](ctx context.Context, w *watchdog, call func() (T, error)) (none 
 			return result, err
 		case <-time.After(beat):
 		}
-		patience := silentBeats
 		if ctx.Err() != nil {
 			patience, lingered = lateBeats, lingered+1
 		}
@@ -103,8 +109,17 @@ func ask[T any](ctx context.Context, w *watchdog, call func() (T, error)) (none 
 	return none, ErrHung
 }
 
-// do is ask for a call without a result.
+// try is ask for a call without a result.
+func (w *watchdog) try(ctx context.Context, call func() error) error {
+	return w.within(ctx, silentBeats, call)
+}
+
+// do sees a step of a write through for as long as its context lasts. A server that takes one request at a time is silent while it works, and would never finish a write that was begun again.
 func (w *watchdog) do(ctx context.Context, call func() error) error {
-	_, err := ask(ctx, w, func() (struct{}, error) { return struct{}{}, call() })
+	return w.within(ctx, endless, call)
+}
+
+func (w *watchdog) within(ctx context.Context, patience int, call func() error) error {
+	_, err := askWithin(ctx, w, patience, func() (struct{}, error) { return struct{}{}, call() })
 	return err
 }

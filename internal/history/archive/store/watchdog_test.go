@@ -4,8 +4,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func TestALongCallToAFolderThatAnswersSucceeds(t *testing.T) {
@@ -19,7 +17,6 @@ func TestALongCallToAFolderThatAnswersSucceeds(t *testing.T) {
 }
 
 func TestALongCallToAFolderThatTakesOneAtATimeSucceeds(t *testing.T) {
-	knownbug.Fails(t, "a sound server's sync of 25s failed: the folder does not answer")
 	synctest.Test(t, func(t *testing.T) {
 		const syncTime = 25 * time.Second
 		// The probe waits behind the call. A real one that blocks would stop the fake clock, so the call counts its beats.

@@ -52,6 +52,10 @@ func (w *world) scheduleFaults() {
 		w.cutOneSideForGood()
 		return
 	}
+	if w.zoned() {
+		w.loseRacks()
+		return
+	}
 	if w.losesAMachine() {
 		w.loseAMachine()
 		return

@@ -104,7 +104,7 @@ func (j *journal) checkReplicas() {
 		want[lane] = uint64(len(entries))
 	}
 	for _, m := range w.journals {
-		if m.ID() == w.gone {
+		if w.absent(m.ID()) {
 			continue
 		}
 		clear(m.compared)

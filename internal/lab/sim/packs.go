@@ -69,7 +69,7 @@ type laneCheckpoint struct {
 func (j *journal) lacking(c laneCheckpoint) (lacking model.NodeID) {
 	w := j.world
 	for _, m := range w.journals {
-		if m.ID() == w.gone || !slices.Contains(w.latestTopology().Lanes[c.lane].Replicas, uint32(m.ID())) {
+		if w.absent(m.ID()) || !slices.Contains(w.latestTopology().Lanes[c.lane].Replicas, uint32(m.ID())) {
 			continue
 		}
 		for _, pack := range c.Layout.Packs {

@@ -64,6 +64,9 @@ type world struct {
 	journal  *journal
 	// gone is the journal node that is lost for good, if any.
 	gone model.NodeID
+	// dark are the nodes of a rack that is down. unzoned stands for a bug that ignores the zones of some roles.
+	dark    []model.NodeID
+	unzoned []model.Role
 	// rules are those with which the cluster is founded.
 	rules rules.Set
 	// tune, if set, changes the settings that the seed has drawn.
@@ -137,6 +140,8 @@ func (w *world) start() {
 	nodes := make([]*journalpb.JournalNode, w.replicas+pick(w.rand, 0, 0, 1))
 	if w.reshapes() {
 		nodes = make([]*journalpb.JournalNode, w.replicas+pick(w.rand, 1, 3))
+	} else if w.zoned() {
+		nodes, w.crew = make([]*journalpb.JournalNode, racks*perRack), racks*perRack
 	}
 	for i := range nodes {
 		id := model.NodeOf(model.Journal, i+1)
@@ -146,7 +151,7 @@ func (w *world) start() {
 	if w.skewed() {
 		lanes = skewedLanes
 	}
-	if w.topology = lane.FirstTopology(nodes, lanes, w.replicas, w.rules); w.grows() {
+	if w.topology = lane.FirstTopology(nodes, lanes, w.replicas, w.rules, w.zonesOf(nodes)...); w.grows() {
 		w.growth = newGrowth(w, nodes, lanes)
 		w.topology = lane.FirstTopology(nodes[:w.growth.founders], lanes, w.growth.founders, w.rules)
 	}
@@ -172,7 +177,7 @@ func (w *world) start() {
 		w.workers = append(w.workers, w.net.Add(model.NodeOf(model.Worker, i+1), func(n *simnet.Node) {
 			n.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor { return witness.New(env, n.Disk(), w.latestTopology) })
 			n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
-				w.managers[n.ID()] = worker.New(env, worker.Config{Topology: w.topology, Disk: spillCounter{n.Disk(), w}, MemoryBytes: w.workerMemory()})
+				w.managers[n.ID()] = worker.New(env, worker.Config{Topology: w.topology, Zone: w.zoneOf(n.ID()), Disk: spillCounter{n.Disk(), w}, MemoryBytes: w.workerMemory()})
 				return w.managers[n.ID()]
 			})
 		}))

@@ -62,6 +62,8 @@ type NodeStatus struct {
 	// Of a runner: how many scripts it runs, and in words, what it offers.
 	Scripts uint32 `protobuf:"varint,110,opt,name=scripts,proto3" json:"scripts,omitempty"`
 	Offers  string `protobuf:"bytes,111,opt,name=offers,proto3" json:"offers,omitempty"`
+	// Of a journal node: how many files would be on less than a majority of their holders without it.
+	FilesOwed uint32 `protobuf:"varint,112,opt,name=files_owed,json=filesOwed,proto3" json:"files_owed,omitempty"`
 	// Nodes of one zone may fail together. Empty if it has been given none.
 	Zone string `protobuf:"bytes,50,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The lanes of a worker's copies.
@@ -261,6 +263,13 @@ func (x *NodeStatus) GetOffers() string {
 		return x.Offers
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetFilesOwed() uint32 {
+	if x != nil {
+		return x.FilesOwed
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetZone() string {
@@ -1611,7 +1620,7 @@ var File_reprise_v1_cluster_proto protoreflect.FileDescriptor
 const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18reprise/v1/cluster.proto\x12\n" +
-	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb3\a\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd2\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -1639,7 +1648,9 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\x15credentials_expire_at\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\x13credentialsExpireAt\x12J\n" +
 	"\x13certificate_ends_at\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\x11certificateEndsAt\x12\x18\n" +
 	"\ascripts\x18n \x01(\rR\ascripts\x12\x16\n" +
-	"\x06offers\x18o \x01(\tR\x06offers\x12\x12\n" +
+	"\x06offers\x18o \x01(\tR\x06offers\x12\x1d\n" +
+	"\n" +
+	"files_owed\x18p \x01(\rR\tfilesOwed\x12\x12\n" +
 	"\x04zone\x182 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05lanes\x183 \x03(\rR\x05lanes\x12\x1a\n" +
 	"\bhandover\x184 \x01(\tR\bhandover\"\xfa\x02\n" +

@@ -136,7 +136,9 @@ type Script struct {
 	// The last value of each of the first 200 names that were emitted.
 	Emitted []*Variable `protobuf:"bytes,9,rep,name=emitted,proto3" json:"emitted,omitempty"`
 	// Set if an exception ended the script.
-	Traceback     string `protobuf:"bytes,10,opt,name=traceback,proto3" json:"traceback,omitempty"`
+	Traceback string `protobuf:"bytes,10,opt,name=traceback,proto3" json:"traceback,omitempty"`
+	// The last file that was saved under each name, in the order of the names.
+	Outputs       []*ScriptFile `protobuf:"bytes,11,rep,name=outputs,proto3" json:"outputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,15 +243,24 @@ func (x *Script) GetTraceback() string {
 	return ""
 }
 
-// The script, a module or an input.
+func (x *Script) GetOutputs() []*ScriptFile {
+	if x != nil {
+		return x.Outputs
+	}
+	return nil
+}
+
+// The script, a module, an input or an output.
 type ScriptFile struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Size   uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Sha256 string                 `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	Input  bool                   `protobuf:"varint,4,opt,name=input,proto3" json:"input,omitempty"`
-	// Left out for an input, and once the texts have taken 1 MiB.
-	Text          string `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
+	// Only the script and its modules have it, until the texts have taken 1 MiB.
+	Text string `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
+	// What an output was saved from: "bytes", "text", "array" or "json".
+	Kind          string `protobuf:"bytes,6,opt,name=kind,proto3" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +330,119 @@ func (x *ScriptFile) GetText() string {
 	return ""
 }
 
+func (x *ScriptFile) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+// A helper is a job that computes one share of the steps that a script maps. It has that script's files and needs.
+type StartHelperRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	// The strand of the map.
+	Map           string `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
+	Share         uint32 `protobuf:"varint,3,opt,name=share,proto3" json:"share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartHelperRequest) Reset() {
+	*x = StartHelperRequest{}
+	mi := &file_reprise_v1_script_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartHelperRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartHelperRequest) ProtoMessage() {}
+
+func (x *StartHelperRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_script_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartHelperRequest.ProtoReflect.Descriptor instead.
+func (*StartHelperRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_script_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StartHelperRequest) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *StartHelperRequest) GetMap() string {
+	if x != nil {
+		return x.Map
+	}
+	return ""
+}
+
+func (x *StartHelperRequest) GetShare() uint32 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+type StartHelperResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartHelperResponse) Reset() {
+	*x = StartHelperResponse{}
+	mi := &file_reprise_v1_script_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartHelperResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartHelperResponse) ProtoMessage() {}
+
+func (x *StartHelperResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_script_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartHelperResponse.ProtoReflect.Descriptor instead.
+func (*StartHelperResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_script_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StartHelperResponse) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
 // One start of the script. They count from 1.
 type Incarnation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -336,7 +460,7 @@ type Incarnation struct {
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_reprise_v1_script_proto_msgTypes[4]
+	mi := &file_reprise_v1_script_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +472,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_script_proto_msgTypes[4]
+	mi := &file_reprise_v1_script_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +485,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_script_proto_rawDescGZIP(), []int{4}
+	return file_reprise_v1_script_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Incarnation) GetNumber() uint32 {
@@ -423,7 +547,7 @@ type PrintedLine struct {
 
 func (x *PrintedLine) Reset() {
 	*x = PrintedLine{}
-	mi := &file_reprise_v1_script_proto_msgTypes[5]
+	mi := &file_reprise_v1_script_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +559,7 @@ func (x *PrintedLine) String() string {
 func (*PrintedLine) ProtoMessage() {}
 
 func (x *PrintedLine) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_script_proto_msgTypes[5]
+	mi := &file_reprise_v1_script_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +572,7 @@ func (x *PrintedLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrintedLine.ProtoReflect.Descriptor instead.
 func (*PrintedLine) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_script_proto_rawDescGZIP(), []int{5}
+	return file_reprise_v1_script_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PrintedLine) GetText() string {
@@ -486,7 +610,7 @@ type ScriptBatch struct {
 
 func (x *ScriptBatch) Reset() {
 	*x = ScriptBatch{}
-	mi := &file_reprise_v1_script_proto_msgTypes[6]
+	mi := &file_reprise_v1_script_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +622,7 @@ func (x *ScriptBatch) String() string {
 func (*ScriptBatch) ProtoMessage() {}
 
 func (x *ScriptBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_script_proto_msgTypes[6]
+	mi := &file_reprise_v1_script_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +635,7 @@ func (x *ScriptBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScriptBatch.ProtoReflect.Descriptor instead.
 func (*ScriptBatch) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_script_proto_rawDescGZIP(), []int{6}
+	return file_reprise_v1_script_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ScriptBatch) GetLine() string {
@@ -580,7 +704,7 @@ const file_reprise_v1_script_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\"q\n" +
 	"\x11GetScriptResponse\x120\n" +
 	"\bprogress\x18\x01 \x01(\v2\x14.reprise.v1.ProgressR\bprogress\x12*\n" +
-	"\x06script\x18\x02 \x01(\v2\x12.reprise.v1.ScriptR\x06script\"\x9d\x03\n" +
+	"\x06script\x18\x02 \x01(\v2\x12.reprise.v1.ScriptR\x06script\"\xcf\x03\n" +
 	"\x06Script\x12\x12\n" +
 	"\x04main\x18\x01 \x01(\tR\x04main\x12\x12\n" +
 	"\x04args\x18\x02 \x03(\tR\x04args\x12,\n" +
@@ -592,14 +716,22 @@ const file_reprise_v1_script_proto_rawDesc = "" +
 	"\x0fbatches_omitted\x18\b \x01(\x04R\x0ebatchesOmitted\x12.\n" +
 	"\aemitted\x18\t \x03(\v2\x14.reprise.v1.VariableR\aemitted\x12\x1c\n" +
 	"\ttraceback\x18\n" +
-	" \x01(\tR\ttraceback\"v\n" +
+	" \x01(\tR\ttraceback\x120\n" +
+	"\aoutputs\x18\v \x03(\v2\x16.reprise.v1.ScriptFileR\aoutputs\"\x8a\x01\n" +
 	"\n" +
 	"ScriptFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x03 \x01(\tR\x06sha256\x12\x14\n" +
 	"\x05input\x18\x04 \x01(\bR\x05input\x12\x12\n" +
-	"\x04text\x18\x05 \x01(\tR\x04text\"\x97\x02\n" +
+	"\x04text\x18\x05 \x01(\tR\x04text\x12\x12\n" +
+	"\x04kind\x18\x06 \x01(\tR\x04kind\"N\n" +
+	"\x12StartHelperRequest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x10\n" +
+	"\x03map\x18\x02 \x01(\tR\x03map\x12\x14\n" +
+	"\x05share\x18\x03 \x01(\rR\x05share\"'\n" +
+	"\x13StartHelperResponse\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\"\x97\x02\n" +
 	"\vIncarnation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x129\n" +
 	"\n" +
@@ -634,37 +766,40 @@ func file_reprise_v1_script_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_script_proto_rawDescData
 }
 
-var file_reprise_v1_script_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_reprise_v1_script_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_reprise_v1_script_proto_goTypes = []any{
 	(*GetScriptRequest)(nil),      // 0: reprise.v1.GetScriptRequest
 	(*GetScriptResponse)(nil),     // 1: reprise.v1.GetScriptResponse
 	(*Script)(nil),                // 2: reprise.v1.Script
 	(*ScriptFile)(nil),            // 3: reprise.v1.ScriptFile
-	(*Incarnation)(nil),           // 4: reprise.v1.Incarnation
-	(*PrintedLine)(nil),           // 5: reprise.v1.PrintedLine
-	(*ScriptBatch)(nil),           // 6: reprise.v1.ScriptBatch
-	(*Progress)(nil),              // 7: reprise.v1.Progress
-	(*Variable)(nil),              // 8: reprise.v1.Variable
-	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
-	(*Place)(nil),                 // 10: reprise.v1.Place
+	(*StartHelperRequest)(nil),    // 4: reprise.v1.StartHelperRequest
+	(*StartHelperResponse)(nil),   // 5: reprise.v1.StartHelperResponse
+	(*Incarnation)(nil),           // 6: reprise.v1.Incarnation
+	(*PrintedLine)(nil),           // 7: reprise.v1.PrintedLine
+	(*ScriptBatch)(nil),           // 8: reprise.v1.ScriptBatch
+	(*Progress)(nil),              // 9: reprise.v1.Progress
+	(*Variable)(nil),              // 10: reprise.v1.Variable
+	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
+	(*Place)(nil),                 // 12: reprise.v1.Place
 }
 var file_reprise_v1_script_proto_depIdxs = []int32{
-	7,  // 0: reprise.v1.GetScriptResponse.progress:type_name -> reprise.v1.Progress
+	9,  // 0: reprise.v1.GetScriptResponse.progress:type_name -> reprise.v1.Progress
 	2,  // 1: reprise.v1.GetScriptResponse.script:type_name -> reprise.v1.Script
 	3,  // 2: reprise.v1.Script.files:type_name -> reprise.v1.ScriptFile
-	4,  // 3: reprise.v1.Script.incarnations:type_name -> reprise.v1.Incarnation
-	5,  // 4: reprise.v1.Script.output:type_name -> reprise.v1.PrintedLine
-	6,  // 5: reprise.v1.Script.batches:type_name -> reprise.v1.ScriptBatch
-	8,  // 6: reprise.v1.Script.emitted:type_name -> reprise.v1.Variable
-	9,  // 7: reprise.v1.Incarnation.started_at:type_name -> google.protobuf.Timestamp
-	9,  // 8: reprise.v1.Incarnation.interrupted_at:type_name -> google.protobuf.Timestamp
-	9,  // 9: reprise.v1.ScriptBatch.time:type_name -> google.protobuf.Timestamp
-	10, // 10: reprise.v1.ScriptBatch.place:type_name -> reprise.v1.Place
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 3: reprise.v1.Script.incarnations:type_name -> reprise.v1.Incarnation
+	7,  // 4: reprise.v1.Script.output:type_name -> reprise.v1.PrintedLine
+	8,  // 5: reprise.v1.Script.batches:type_name -> reprise.v1.ScriptBatch
+	10, // 6: reprise.v1.Script.emitted:type_name -> reprise.v1.Variable
+	3,  // 7: reprise.v1.Script.outputs:type_name -> reprise.v1.ScriptFile
+	11, // 8: reprise.v1.Incarnation.started_at:type_name -> google.protobuf.Timestamp
+	11, // 9: reprise.v1.Incarnation.interrupted_at:type_name -> google.protobuf.Timestamp
+	11, // 10: reprise.v1.ScriptBatch.time:type_name -> google.protobuf.Timestamp
+	12, // 11: reprise.v1.ScriptBatch.place:type_name -> reprise.v1.Place
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_script_proto_init() }
@@ -679,7 +814,7 @@ func file_reprise_v1_script_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_script_proto_rawDesc), len(file_reprise_v1_script_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -682,7 +682,9 @@ type Hosting struct {
 	Cores       uint32 `protobuf:"varint,2,opt,name=cores,proto3" json:"cores,omitempty"`
 	MemoryMib   uint32 `protobuf:"varint,3,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
 	// How long it may hold a runner, over all its starts.
-	Seconds       uint32 `protobuf:"varint,4,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	Seconds uint32 `protobuf:"varint,4,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	// The job for which it computes mapped steps, and whose record it may read. Only StartHelper sets it.
+	Helps         uint64 `protobuf:"varint,5,opt,name=helps,proto3" json:"helps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,6 +743,13 @@ func (x *Hosting) GetMemoryMib() uint32 {
 func (x *Hosting) GetSeconds() uint32 {
 	if x != nil {
 		return x.Seconds
+	}
+	return 0
+}
+
+func (x *Hosting) GetHelps() uint64 {
+	if x != nil {
+		return x.Helps
 	}
 	return 0
 }
@@ -1942,13 +1951,14 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\rno_freed_time\x18\x10 \x01(\bR\vnoFreedTime\x12\x1c\n" +
 	"\tcontinues\x18\x14 \x01(\x04R\tcontinues\x12+\n" +
 	"\x11continues_through\x18\x1f \x01(\x04R\x10continuesThrough\x12-\n" +
-	"\ahosting\x18n \x01(\v2\x13.reprise.v1.HostingR\ahosting\"z\n" +
+	"\ahosting\x18n \x01(\v2\x13.reprise.v1.HostingR\ahosting\"\x90\x01\n" +
 	"\aHosting\x12 \n" +
 	"\venvironment\x18\x01 \x01(\tR\venvironment\x12\x14\n" +
 	"\x05cores\x18\x02 \x01(\rR\x05cores\x12\x1d\n" +
 	"\n" +
 	"memory_mib\x18\x03 \x01(\rR\tmemoryMib\x12\x18\n" +
-	"\aseconds\x18\x04 \x01(\rR\aseconds\"\xef\a\n" +
+	"\aseconds\x18\x04 \x01(\rR\aseconds\x12\x14\n" +
+	"\x05helps\x18\x05 \x01(\x04R\x05helps\"\xef\a\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12'\n" +

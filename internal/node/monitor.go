@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -51,8 +53,11 @@ func freeBytes(fs disk.FS) uint64 {
 
 func probeWorker(mesh *live.Node, fs disk.FS) func(context.Context, *reprisev1.NodeStatus) []stall.Mark {
 	return func(ctx context.Context, status *reprisev1.NodeStatus) []stall.Mark {
-		copies, answered := monitor.Ask[int](ctx, mesh, actor.PortMain, worker.CountCopies{})
-		status.Copies, status.DiskFreeBytes = uint32(copies), freeBytes(fs)
+		copies, answered := monitor.Ask[map[uint32]int](ctx, mesh, actor.PortMain, worker.CountCopies{})
+		status.Lanes, status.DiskFreeBytes = slices.Sorted(maps.Keys(copies)), freeBytes(fs)
+		for _, n := range copies {
+			status.Copies += uint32(n)
+		}
 		if !answered {
 			monitor.NotReady(status, "it is too busy to answer")
 		}

@@ -116,7 +116,7 @@ type standing struct {
 
 type helloTick struct{}
 
-// CountCopies asks the manager of the same node how many copies of shards it runs. The answer is an int.
+// CountCopies asks the manager of the same node how many copies of shards it runs. The answer is a map[uint32]int, by lane.
 type CountCopies struct{}
 
 // New starts a worker.
@@ -221,15 +221,16 @@ func (m *Manager) lane(id model.LaneID) *servedLane {
 	return nil
 }
 
-func (m *Manager) copies() (n int) {
+func (m *Manager) copies() map[uint32]int {
+	byLane := map[uint32]int{}
 	for _, lane := range m.lanes {
 		for _, c := range lane.copies {
 			if c != nil {
-				n++
+				byLane[uint32(lane.id)]++
 			}
 		}
 	}
-	return n
+	return byLane
 }
 
 func (m *Manager) tick() {

@@ -22,5 +22,23 @@ Idle time is from `TestDevicesStayBusy`. Check 4 is from `tiny-jobs` at `--scale
 
 `tiny-jobs` now idles 1.4 to 1.5%. Of 300 random workloads, we ran the 34 with such windows and long queues. Four idle 1 to 2.3 points more, the others under half a point, and none passes 3.3%.
 
-**What is left.** A `movable` window of 100 to 250 ms can still be lost to news that is later than its length, and any short window to a stall of over 260 ms. Both are logged and refunded, and check 4 may again see no cause.
+## Short jobs
+
+`short-jobs` books its devices only 0.9 s ahead, so its new windows still ended 30 ms after their seal. It failed check 4 once in six runs on an idle machine, and always under overload.
+On six cores it had 24 such faults among 650. The five that were printed were lapses of 55 to 94 ms, and the checks of delivery, answers, order and replay passed. So the cause is the same, and no answer is wrong.
+
+Notice costs idle time: each 10 ms of it idles 1% of a device whose jobs live for a second. The table has `TestDevicesStayBusy` for such jobs, which are the shortest that the format allows.
+Where it gives two figures, the agent confirms after 10 ms and after 30.
+
+| Idle, with windows of | 20 ms | 50 ms | 100 ms |
+|---|---|---|---|
+| Before | 1.5% | 3.2% | 1.3% |
+| Short notice only in time whose release the agent has confirmed | 4.5% | 9.3% | 2.3% |
+| The same, and brief windows move at short notice too ([patch](../experiments/notice-only-in-confirmed-time.patch)) | 2.5%, 10.4% | 2.4%, 4.7% | 2.3%, 4.4% |
+| Notice of a twelfth of how far the device is booked, and no less than its agent's delay | 2.6% | 3.2% | 1.3% |
+
+With confirmations, a lost window would always leave its device idle, which check 4 accepts. But check 5 would fail instead, and no fewer windows would be lost.
+The last row was built, with a sixteenth, since a twelfth idled 3.3% of `short-jobs`. The grid measures an agent's delay by the confirmations that it sends at once, so a distant or overloaded agent loses one round of windows, and then gets more notice.
+
+**What is left.** A sudden stall that is longer than a window's notice still loses the window. That is logged and refunded, and check 4 may again see no cause.
 It would, if the provider reported which windows it opened.

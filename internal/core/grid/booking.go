@@ -171,9 +171,8 @@ func (g *Grid) firstWindow(r *reservation, book *journalpb.Book, d *device, from
 // firstFree is firstWindow without regard for the queue.
 func (g *Grid) firstFree(r *reservation, book *journalpb.Book, d *device, from model.Time) (spans.Span, bool) {
 	free, least, most := g.source(r, d), leastOf(book), model.Time(book.Duration)
-	// A new window would be lost as easily in the time that was too near for a move. Only a device with few windows cannot spare that.
-	if r.movable && least < brief && d.held.End() >= g.now()+Near && g.Rules().MovesWithNotice() {
-		from = max(from, g.now()+hearing-least)
+	if r.movable && g.Rules().MovesWithNotice() {
+		from = max(from, g.now()+g.bookingNotice(d, least)-least)
 	}
 	if least == most || !g.Rules().FillsGapsBeforeMaintenance() {
 		return d.earliest(r.part.job.id, free, from, least, most)

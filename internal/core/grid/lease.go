@@ -25,6 +25,8 @@ type tenure struct {
 	madeGood model.Time
 	// stoppedAt is when its lease ran out for want of a seal. It counts until that has been made good.
 	stoppedAt model.Time
+	// slowUntil is when the delays of its confirmations will have been forgotten.
+	slowUntil model.Time
 }
 
 // doubt is time on a device that is closed to new windows. It is blind state.
@@ -149,13 +151,18 @@ func (g *Grid) heard(id uint64, a *agent, heard *journalpb.Heard) reprisev1.Reas
 	if epoch >= g.Epoch() {
 		return reprisev1.Reason_REASON_MALFORMED
 	}
+	// Any other confirmation may have been sent long after its news came.
+	prompt := heard.Lapse != nil
 	if epoch >= a.switched {
 		a.switched, a.toldUntil = 0, 0
 	}
 	for _, d := range a.devices {
 		if d.doubt.epoch != 0 && epoch >= d.doubt.epoch {
-			d.doubt, d.lookAt = doubt{}, 0
+			d.doubt, d.lookAt, prompt = doubt{}, 0, true
 		}
+	}
+	if prompt {
+		g.noteDelay(a, model.Time(heard.Through))
 	}
 	if heard.Lapse != nil {
 		g.lapsed(id, a, heard.Lapse)

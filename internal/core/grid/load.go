@@ -123,7 +123,7 @@ func (g *Grid) loadDevices(state *journalpb.GridState) error {
 		node := model.NodeID(a.Node)
 		g.agents.Set(node, &agent{node: node, incarnation: a.Incarnation, appliedSeq: a.AppliedSeq, provider: a.Provider, tenure: tenure{
 			switched: model.Epoch(a.Switched), toldUntil: model.Time(a.ToldUntil), madeGood: model.Time(a.MadeGood),
-			stoppedAt: model.Time(a.StoppedAt),
+			stoppedAt: model.Time(a.StoppedAt), slowUntil: model.Time(a.SlowUntil),
 		}})
 	}
 	for _, saved := range state.Devices {

@@ -22,10 +22,6 @@ const (
 
 	// nimbleGain is how much sooner a window must start, to move without an offer although it is not movable.
 	nimbleGain = model.Time(200 * time.Millisecond)
-	// hearing is the least time from a move to the window's new end. An agent that hears later than that never opens the window.
-	hearing = model.Time(250*time.Millisecond) + Handover
-	// A movable window needs that notice only if it is shorter than brief. For longer ones it would idle devices too much.
-	brief = model.Time(100 * time.Millisecond)
 )
 
 // borrow lets the part's movable windows move into spare time.
@@ -102,8 +98,8 @@ func (g *Grid) soonestMove(r *reservation) model.Time {
 	if r.nimble {
 		lead = leadOf(r.Length())
 	}
-	if g.Rules().MovesWithNotice() && (!r.movable || r.Length() < brief) {
-		lead = max(lead, hearing-r.Length())
+	if g.Rules().MovesWithNotice() {
+		lead = max(lead, g.moveNotice(r)-r.Length())
 	}
 	return g.now() + lead
 }

@@ -33,7 +33,7 @@ func (g *Grid) piecesButJobs() (pieces []func() []byte) {
 		head.Agents = append(head.Agents, &journalpb.GridAgent{
 			Node: uint32(a.node), Incarnation: a.incarnation, AppliedSeq: a.appliedSeq, Provider: a.provider,
 			Switched: uint64(a.switched), ToldUntil: int64(a.toldUntil), MadeGood: int64(a.madeGood),
-			StoppedAt: int64(a.stoppedAt),
+			StoppedAt: int64(a.stoppedAt), SlowUntil: int64(a.slowUntil),
 		})
 	}
 	now(head)

@@ -754,9 +754,7 @@ type GridDevice struct {
 	DodgedBy    uint64 `protobuf:"varint,41,opt,name=dodged_by,json=dodgedBy,proto3" json:"dodged_by,omitempty"`
 	DodgedUntil int64  `protobuf:"varint,42,opt,name=dodged_until,json=dodgedUntil,proto3" json:"dodged_until,omitempty"`
 	// Until when the queue waits for the answer to an offer.
-	OfferStands int64 `protobuf:"varint,43,opt,name=offer_stands,json=offerStands,proto3" json:"offer_stands,omitempty"`
-	// Near time that its agent may still hold for windows that have left it. It is closed only to movable ones at short notice.
-	Stale         *GridDoubt `protobuf:"bytes,44,opt,name=stale,proto3" json:"stale,omitempty"`
+	OfferStands   int64 `protobuf:"varint,43,opt,name=offer_stands,json=offerStands,proto3" json:"offer_stands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -971,13 +969,6 @@ func (x *GridDevice) GetOfferStands() int64 {
 		return x.OfferStands
 	}
 	return 0
-}
-
-func (x *GridDevice) GetStale() *GridDoubt {
-	if x != nil {
-		return x.Stale
-	}
-	return nil
 }
 
 // Maintenance of a whole provider, which also holds for devices that come on offer later.
@@ -2153,7 +2144,7 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"stopped_at\x18\t \x01(\x03R\tstoppedAt\x12\x1d\n" +
 	"\n" +
 	"slow_until\x18\n" +
-	" \x01(\x03R\tslowUntil\"\xaa\a\n" +
+	" \x01(\x03R\tslowUntil\"\xf5\x06\n" +
 	"\n" +
 	"GridDevice\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
@@ -2183,8 +2174,7 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\x05gates\x18( \x03(\tR\x05gates\x12\x1b\n" +
 	"\tdodged_by\x18) \x01(\x04R\bdodgedBy\x12!\n" +
 	"\fdodged_until\x18* \x01(\x03R\vdodgedUntil\x12!\n" +
-	"\foffer_stands\x18+ \x01(\x03R\vofferStands\x123\n" +
-	"\x05stale\x18, \x01(\v2\x1d.reprise.journal.v1.GridDoubtR\x05stale\"l\n" +
+	"\foffer_stands\x18+ \x01(\x03R\vofferStands\"l\n" +
 	"\vGridClosure\x12A\n" +
 	"\vmaintenance\x18\x01 \x01(\v2\x1f.reprise.journal.v1.MaintenanceR\vmaintenance\x12\x1a\n" +
 	"\bexcepted\x18\x02 \x03(\tR\bexcepted\"[\n" +
@@ -2354,28 +2344,27 @@ var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
 	11, // 21: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
 	9,  // 22: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
 	10, // 23: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
-	9,  // 24: reprise.journal.v1.GridDevice.stale:type_name -> reprise.journal.v1.GridDoubt
-	29, // 25: reprise.journal.v1.GridClosure.maintenance:type_name -> reprise.journal.v1.Maintenance
-	13, // 26: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
-	30, // 27: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
-	31, // 28: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
-	32, // 29: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
-	15, // 30: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
-	14, // 31: reprise.journal.v1.GridPart.bills:type_name -> reprise.journal.v1.GridBill
-	33, // 32: reprise.journal.v1.GridPart.late_pauses:type_name -> reprise.journal.v1.Paused
-	3,  // 33: reprise.journal.v1.GridPart.waiters:type_name -> reprise.journal.v1.GridWaiter
-	34, // 34: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
-	35, // 35: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
-	36, // 36: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
-	37, // 37: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
-	38, // 38: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
-	19, // 39: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
-	4,  // 40: reprise.journal.v1.GridProject.advances:type_name -> reprise.journal.v1.GridAdvance
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	29, // 24: reprise.journal.v1.GridClosure.maintenance:type_name -> reprise.journal.v1.Maintenance
+	13, // 25: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
+	30, // 26: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
+	31, // 27: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
+	32, // 28: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
+	15, // 29: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
+	14, // 30: reprise.journal.v1.GridPart.bills:type_name -> reprise.journal.v1.GridBill
+	33, // 31: reprise.journal.v1.GridPart.late_pauses:type_name -> reprise.journal.v1.Paused
+	3,  // 32: reprise.journal.v1.GridPart.waiters:type_name -> reprise.journal.v1.GridWaiter
+	34, // 33: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
+	35, // 34: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
+	36, // 35: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
+	37, // 36: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
+	38, // 37: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
+	19, // 38: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
+	4,  // 39: reprise.journal.v1.GridProject.advances:type_name -> reprise.journal.v1.GridAdvance
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_grid_proto_init() }

@@ -19,17 +19,15 @@ def scan(angles):
     window = book("quantum", 2.0)
     if not window.ok:
         fail("no window:", window.error)
-    points = []
-    for theta in angles:
-        outcome = run(window, RABI, shots = SHOTS, inputs = {"theta": theta})
-        if not outcome.ok:
-            fail("no result:", outcome.error)
-        points.append([theta, outcome.value["counts"].get("1", 0) / SHOTS])
+    outcome = run(window, RABI, shots = SHOTS, inputs = {"theta": angles})
+    if not outcome.ok:
+        fail("no result:", outcome.error)
     release(window)
-    return points
+    return [[theta, row["counts"].get("1", 0) / SHOTS] for theta, row in zip(angles, outcome.value["rows"])]
 
 def main(args):
-    count, devices = args.get("points", 16), args.get("devices", 2)
+    count = args.get("points", 16)
+    devices = min(args.get("devices", 2), count)
     angles = [math.tau * i / count for i in range(count)]
     for i in range(devices):
         spawn(scan, angles[i::devices], domain = "quantum", watch = True)

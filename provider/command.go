@@ -31,7 +31,8 @@ type (
 
 // Command is what a researcher's program asks of a device.
 type Command struct {
-	// ID is JOB.PART.COMMAND, as `reprise commands` numbers them. No command is ever run twice, even across restarts.
+	// ID is JOB.PART.COMMAND, as `reprise commands` numbers them. Each row of a sweep is a Command of its own,
+	// whose ID has .ROW after that. No command is ever run twice, even across restarts.
 	ID string
 	// Program is JSON: a string of OpenQASM for a quantum device, and an object for an analog one.
 	Program json.RawMessage
@@ -51,6 +52,8 @@ type Command struct {
 	// together is how many shots must fit in the window for any to be kept.
 	together int
 	streamed int
+	// packing, if set, takes the shots instead of the journal.
+	packing *runner.Row
 	// lostShot says why a shot could not be reported. It is the command's outcome, whatever Run returns.
 	lostShot error
 }
@@ -63,7 +66,7 @@ func (c *Command) Circuit() (*Circuit, error) { return c.circuit() }
 func (c *Command) Fits(shotSeconds float64) error { return c.task.CheckLength(c.together, shotSeconds) }
 
 // LongestShot is the most seconds that [Command.Fits] accepts.
-func (c *Command) LongestShot() float64 { return c.task.Room().Seconds() / float64(c.together) }
+func (c *Command) LongestShot() float64 { return c.task.LongestShot(c.together) }
 
 // Shot reports the next shot, if the command is streamed. A quantum device's has the key "bits", and an analog one's "phases".
 // It waits while the journal is behind, and returns an error once the command is to stop. It is not safe for concurrent use.
@@ -76,7 +79,11 @@ func (c *Command) report(values map[string]any) error {
 	if c.lostShot != nil {
 		return c.lostShot
 	}
-	if c.Stream {
+	if c.packing != nil {
+		if c.lostShot = c.pack(values["bits"]); c.lostShot != nil {
+			return c.lostShot
+		}
+	} else if c.Stream {
 		shot := map[string]any{"shot": c.streamed}
 		maps.Copy(shot, values)
 		payload, err := readable(c.streamed, shot)
@@ -88,6 +95,17 @@ func (c *Command) report(values map[string]any) error {
 	c.streamed++
 	c.task.Shots.Store(int64(c.streamed))
 	return nil
+}
+
+// pack takes bits of any type that JSON writes as a string.
+func (c *Command) pack(value any) error {
+	bits, isString := value.(string)
+	if !isString {
+		if text, err := json.Marshal(value); value == nil || err != nil || json.Unmarshal(text, &bits) != nil {
+			return fmt.Errorf("shot %d has no bits, so it cannot be packed", c.streamed)
+		}
+	}
+	return c.packing.Pack(bits)
 }
 
 // readable encodes a shot. A cell would drop one that it cannot read, and the rest would pass for a fair sample.
@@ -145,21 +163,37 @@ func (dev *device) execute(t *runner.Task) (outcome []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	window, status := t.Command.Window, dev.status.Load()
+	if r.IsSweep() {
+		return dev.sweep(t, r)
+	}
+	t.Whole.Store(!r.Stream)
+	if outcome, err = dev.carryOut(dev.command(t, r)); len(outcome) > model.MaxOutcome && !r.Stream {
+		return nil, runner.TooLarge(r.Shots * runner.ResultRoom / len(outcome))
+	}
+	return outcome, err
+}
+
+func (dev *device) command(t *runner.Task, r runner.Request) *Command {
+	window := t.Command.Window
 	c := &Command{
 		ID:      fmt.Sprintf("%d.%d.%d", window.Cell.Job(), window.Cell.Part(), t.Command.Tag),
-		Program: r.Program, Shots: r.Shots, Inputs: r.Inputs, Stream: r.Stream,
+		Program: r.Program, Shots: r.Shots, Inputs: r.Inputs.Fixed, Stream: r.Stream,
 		Deadline: time.Now().Add(t.Left()), Fence: window.Fence, Seed: rand.Uint64() >> 1,
 		task: t, together: r.Shots, circuit: sync.OnceValues(func() (*Circuit, error) { return dev.read(t, r) }),
 	}
 	if r.Stream && dev.Streams {
 		c.together = 1
 	}
-	t.Whole.Store(!r.Stream)
+	return c
+}
+
+// carryOut calls Run, unless the command cannot fit or is to stop, and returns its value as JSON.
+func (dev *device) carryOut(c *Command) ([]byte, error) {
+	t, status := c.task, dev.status.Load()
 	t.Shots.Store(-1)
 	t.SetSettings(status.settings)
-	if r.Shots < 1 || r.Shots > quantum.MaxShots {
-		return nil, fmt.Errorf("shots is %d; it must be from 1 to %d", r.Shots, quantum.MaxShots)
+	if c.Shots < 1 || c.Shots > quantum.MaxShots {
+		return nil, fmt.Errorf("shots is %d; it must be from 1 to %d", c.Shots, quantum.MaxShots)
 	}
 	if err := c.Fits(c.leastShotSeconds(status.target)); err != nil {
 		return nil, err
@@ -171,10 +205,7 @@ func (dev *device) execute(t *runner.Task) (outcome []byte, err error) {
 	if err = cmp.Or(c.lostShot, err); err != nil {
 		return nil, err
 	}
-	if outcome, err = json.Marshal(value); len(outcome) > model.MaxOutcome && !r.Stream {
-		return nil, runner.TooLarge(r.Shots * runner.ResultRoom / len(outcome))
-	}
-	return outcome, err
+	return json.Marshal(value)
 }
 
 func (dev *device) read(t *runner.Task, r runner.Request) (*Circuit, error) {
@@ -182,7 +213,7 @@ func (dev *device) read(t *runner.Task, r runner.Request) (*Circuit, error) {
 	if err != nil {
 		return nil, err
 	}
-	circuit, err := program.List(t.Context(), r.Inputs)
+	circuit, err := program.List(t.Context(), r.Inputs.Fixed)
 	if err == nil && circuit.Qubits > dev.Size {
 		return nil, fmt.Errorf("the circuit needs %d qubits, and %s has %d", circuit.Qubits, t.Device.GetName(), dev.Size)
 	}

@@ -29,7 +29,7 @@ const (
 )
 
 // programFiles make up the program of a script's job.
-var programFiles = []string{"script.star", "session.star", "windows.star"}
+var programFiles = []string{"script.star", "session.star", "windows.star", "sweeps.star"}
 
 // Submission returns the request for a script's job. If the spec asks for a runner, Upload must follow it.
 func Submission(b *Bundle, spec *reprisev1.JobSpec) (*reprisev1.SubmitRequest, error) {

@@ -26,3 +26,10 @@ def main(args):
     spawn(hold, args, domain = "quantum", watch = True)
     return recv(kind = "exit").value
 """
+
+# Its one outcome is n, in binary.
+SPELL = """
+input uint[10] n; qubit[10] q; bit[10] c;
+for int i in [0:9] { if (((n >> i) & 1) == 1) x q[i]; }
+c = measure q;
+"""

@@ -112,6 +112,17 @@ class Ones(provider.Device):
     check = Scripted.check
 
 
+class Speller(provider.Device):
+    """Measures its input n. While FOLDER/stuck exists, it never finishes 5."""
+
+    def run(self, command):
+        count(n := int(command.inputs["n"]))
+        if n == 5 and (folder / "stuck").exists():
+            command.abandoned.wait()
+        time.sleep(command.shots / 1000)
+        return provider.Sampled([f"{n:010b}"] * command.shots)
+
+
 def tally():
     from qiskit_aer import AerSimulator
 
@@ -228,6 +239,6 @@ elif kind == "tally":
     provider.serve([tally()], node, cluster)
 elif kind == "odd":
     ones = [Ones(name, 1) for name in ("counts", "rich", "sifted", "mute", "live", "half")]
-    provider.serve([Scripted("scripted", 1, "analog"), *ones], node, cluster)
+    provider.serve([Scripted("scripted", 1, "analog"), Speller("speller", 10), *ones], node, cluster)
 else:
     provider.serve(backends(), node, cluster)

@@ -1,11 +1,12 @@
 """Devices that return more or less than the simulated ones do."""
 
 import pytest
-from cluster import granted
+from cluster import eventually, granted
 from qiskit import QuantumCircuit
 from qiskit.exceptions import QiskitError
 from qiskit.primitives import BackendSamplerV2
 from qiskit.providers import JobStatus
+from script_runs import Scripts, finished, job_of
 from test_providers import client, grid, provide  # noqa: F401
 
 import reprise
@@ -13,6 +14,7 @@ from reprise.qiskit import Estimator, Sampler, get_backend
 
 MEASURE = "qubit q; bit c; c = measure q;"
 ONE = QuantumCircuit(1).measure_all(inplace=False)
+DIAL = "input float a; qubit q; bit c; rx(a) q; c = measure q;"
 # Too many for a window of 2 s.
 MANY = 4000
 
@@ -252,6 +254,34 @@ def test_qiskit_passes_over_what_else_a_device_says(backend):
 
 def test_an_estimate_is_over_the_shots_that_the_device_kept(backend):
     assert Estimator(backend("sifted")).run([(QuantumCircuit(1), "Z")], precision=0.1).result(60)[0].data.evs == -1
+
+
+@pytest.mark.parametrize("device", ["live", "half", "rich"])
+def test_a_device_that_knows_no_sweeps_runs_their_rows(client, odd, device):  # noqa: F811
+    with client.session("odd/" + device) as session:
+        counted, packed = (session.run(DIAL, {"a": [0, 1]}, shots=6, stream=each, timeout=60) for each in (False, True))
+    assert [row.counts for row in counted.rows + packed.rows] == [{"1": 6}] * 4
+    assert [row.shots for row in packed.rows] == [["1"] * 6] * 2
+    if device == "rich":
+        assert [row.value["extra"] for row in counted.rows] == [[{"ticket": f"{session.id}.0.1.{n}"}] for n in (0, 1)]
+
+
+def test_a_scripts_sweep_runs_no_row_twice_when_its_agent_dies(odd, tmp_path):
+    scripts, before = Scripts(odd.cluster, "ada", tmp_path), len(odd.runs())
+    script = scripts.write("""
+        (outcome,) = client.session("odd/speller").submit([reprise.Command("", {"n": range(9)})], shots=2).result()
+        print([int(*row.counts, 2) for row in outcome.rows], outcome.error)
+    """)
+    with odd.being("stuck"):
+        host = scripts.start(script)
+        job = odd.cluster.operator.job(job_of(host))
+        eventually(lambda: "5" in odd.runs()[before:] and sum(len(each.streamed) for each in job.commands()) == 5)
+        odd.agent().kill()
+        odd.stop()
+    odd.start()
+    assert finished(host).lines == ["[0, 1, 2, 3, 4] outcome_unknown"]
+    assert odd.runs()[before:] == list("012345")
+    odd.await_up()
 
 
 def test_each_command_has_a_seed_of_its_own(run):

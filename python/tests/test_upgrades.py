@@ -1,6 +1,7 @@
 """Bookings that a release's client made on a release's cluster go on under this source."""
 
 import dataclasses
+import math
 import os
 import subprocess
 import sys
@@ -10,8 +11,11 @@ from pathlib import Path
 import pytest
 from cluster import ROOT, events, eventually, granted
 from programs import BELL
+from qiskit import QuantumCircuit
+from qiskit.circuit import Parameter
 
 import reprise
+from reprise.qiskit import Sampler, get_backend
 
 FIRST, SECOND, THIRD = "6c412bb", "ed40cd2", "09fbddb7"
 
@@ -75,6 +79,11 @@ def test_an_open_booking_streams_and_takes_back_its_rest_after_an_upgrade(upgrad
         assert sum(client.batch(batch).result(60)[0].counts.values()) == 7
         booking = client.attach(int(job))
         assert len(booking.run(BELL, shots=3, stream=True, timeout=60).shots) == 3
+        turned = QuantumCircuit(1)
+        turned.rx(Parameter("a"), 0)
+        pub = turned.measure_all(inplace=False), [[0], [math.pi]], 99
+        (swept,) = Sampler(get_backend(booking)).run([pub]).result(60)
+        assert swept.data.meas.array.mean(axis=(1, 2)) == pytest.approx([0, 1], abs=0.1)
         client.admin.fail("alpha/q1")
         eventually(lambda: client.device("alpha/q1").down)
         batch = booking.submit([BELL])

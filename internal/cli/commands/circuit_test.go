@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"io"
 	"math"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -47,6 +49,34 @@ func TestCircuitRepeatsSamplesOnlyForASeed(t *testing.T) {
 	}
 	if first, second := sample(), sample(); first == second {
 		t.Errorf("two runs both gave\n%s", first)
+	}
+}
+
+func TestCircuitSweepsAFileAsASpreadsheetSavesIt(t *testing.T) {
+	table := filepath.Join(t.TempDir(), "größe 1.csv")
+	sweep := func(content string) (string, error) {
+		if err := os.WriteFile(table, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return runCircuit(t, "h2_ansatz.v3.qasm", "--sweep", table, "--input", "basis=0,0", "--exact", "--json")
+	}
+	output, err := sweep("\ufeff\"theta\"\r\n0.4\r\n 1.3 \r\n\r\n")
+	var report struct{ Rows []circuitReport }
+	if err != nil || json.Unmarshal([]byte(output), &report) != nil || len(report.Rows) != 2 {
+		t.Fatalf("got %s and %v", output, err)
+	}
+	for i, theta := range []float64{0.4, 1.3} {
+		if row := report.Rows[i]; row.Inputs["theta"] != theta || math.Abs(row.Probabilities["10"]-math.Pow(math.Sin(theta/2), 2)) > 1e-12 {
+			t.Errorf("row %d is %v", i, row)
+		}
+	}
+	for content, want := range map[string]string{
+		"theta\n1\nNaN": `row 1 of input "theta" is "NaN"`, "theta\n1\n2,3": "line 3: wrong number of fields", "theta": "names the inputs",
+		"theta\n1\n2\n3": `"basis" has 2 values, and "theta" has 3`, "theta,basis\n1,0\n2,0": `"basis" is given twice`,
+	} {
+		if _, err := sweep(content); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gave %v, want %s", content, err, want)
+		}
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // host is the functions that programs can call. Languages before the queue had fewer parameters, and their errors say so.
-var host, hostBeforeQueue = newHost(", queue?, priority?, deadline?, idle?, needs?", ", wait?", ", once?"), newHost("", "", "")
+var host, hostBeforeQueue = newHost(", queue?, priority?, deadline?, idle?, needs?", ", wait?", ", once?, packed?"), newHost("", "", "")
 
 func hostOf(language rules.Set) *vm.Host {
 	if language.QueuesFairly() {

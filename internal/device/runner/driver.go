@@ -121,9 +121,7 @@ func (d *Driver) Launch(now model.Time, command *agent.Command, run func(*Task))
 	d.workers.Go(func() {
 		dev.busy.Lock()
 		defer dev.busy.Unlock()
-		for t.ctx.Err() == nil && !command.MayStart(now+model.Time(t.Elapsed())) {
-			time.Sleep(PollInterval)
-		}
+		t.AwaitNews(t.ctx)
 		if t.ctx.Err() == nil && t.Left() > 0 {
 			t.waited.Store(int64(t.Elapsed()))
 			run(t)

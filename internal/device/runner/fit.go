@@ -14,12 +14,19 @@ import (
 // ResultRoom leaves space for the JSON around an outcome's entries.
 const ResultRoom = model.MaxOutcome - 1<<17
 
-// misfit words a refusal. Clients read its ending to split the command.
-func misfit(fit int, cause string) error {
-	if fit < 1 {
-		return fmt.Errorf("%s; not one shot fits", cause)
+// misfitError is a refusal. Clients read its ending to split the command.
+type misfitError struct {
+	fit   int
+	cause string
+}
+
+func misfit(fit int, cause string) error { return misfitError{fit, cause} }
+
+func (e misfitError) Error() string {
+	if e.fit < 1 {
+		return e.cause + "; not one shot fits"
 	}
-	return fmt.Errorf("%s; shots that fit: %d", cause, fit)
+	return fmt.Sprintf("%s; shots that fit: %d", e.cause, e.fit)
 }
 
 // TooLarge refuses a command whose outcome has room for only so many shots.
@@ -41,17 +48,23 @@ func (t *Task) lateness() (late time.Duration, slight bool) {
 
 func (t *Task) isSlight(loss time.Duration) bool { return loss <= t.length/10 }
 
-// Room is the longest that the command may need.
-func (t *Task) Room() time.Duration {
-	if late, _ := t.lateness(); t.Command.MayEndEarly && t.length-late >= worthSaving {
+// room is the longest that the command, or its row, may need.
+func (t *Task) room() time.Duration {
+	if late, _ := t.lateness(); t.Command.MayEndEarly && (t.byRow || t.length-late >= worthSaving) {
 		return t.length - late
 	}
 	return t.length
 }
 
-// CheckLength refuses shots that take longer than the command has room for, at so many seconds each.
+// LongestShot is the most seconds that [Task.CheckLength] accepts for so many shots.
+func (t *Task) LongestShot(shots int) float64 {
+	return t.room().Seconds() / float64(shots) / float64(t.rowsTogether.Load())
+}
+
+// CheckLength refuses shots that take longer than the command has room for, at so many seconds each. In a sweep they are each row's.
 func (t *Task) CheckLength(shots int, each float64) error {
-	need, window, room := float64(shots)*each, t.length.Seconds(), t.Room().Seconds()
+	each *= float64(t.rowsTogether.Load())
+	need, window, room := float64(shots)*each, t.length.Seconds(), t.room().Seconds()
 	if need <= room {
 		return nil
 	}
@@ -85,6 +98,7 @@ func (t *Task) failIfOverlong(now model.Time) {
 	if shots < 0 {
 		t.finishAt(window.End-1, errors.New(cause))
 	} else {
+		shots /= int(t.rowsTogether.Load())
 		t.finishAt(window.End-1, misfit(max(min(shots, 1), shots*advisedTenths/10), cause)) // The last may have finished too late.
 	}
 }

@@ -3,10 +3,6 @@ package runner
 import (
 	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,12 +11,11 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
-	"github.com/reprise-grid/reprise/internal/device/qasm"
 )
 
-// maxUnreported bounds the answers that wait for a poll. A command that
+// These bound the answers that wait for a poll. A command that
 // streams faster than the journal takes them is held back.
-const maxUnreported = 4096
+const maxUnreported, maxUnreportedBytes = 4096, 64 << 20
 
 // Task is one command, running on its own goroutine.
 type Task struct {
@@ -30,6 +25,9 @@ type Task struct {
 	Shots atomic.Int64
 	// Whole says that the shots are lost unless all that are wanted finish.
 	Whole atomic.Bool
+	// rowsTogether is how many rows must all finish for any to be kept. With byRow, a sweep's rows are fitted to the window singly.
+	rowsTogether atomic.Int64
+	byRow        bool
 
 	// Answers count until cancel ends ctx. The device is to work until that, or stop, ends work.
 	ctx, work    context.Context
@@ -37,7 +35,7 @@ type Task struct {
 	// The task began at startAt on the agent's clock, and at began on the monotonic one.
 	startAt model.Time
 	began   time.Time
-	// waited is how long the command before kept the device, or -1 while it still does.
+	// waited is how long the command or rows before kept the device, or -1 while it still does.
 	waited atomic.Int64
 	// end is the window's, which the agent's thread may change.
 	end model.Time
@@ -49,16 +47,15 @@ type Task struct {
 	// An answer gets its time and joins the queue in one step. Otherwise a poll
 	// could miss an answer older than itself, and the window close without it.
 	mu       sync.Mutex
-	answers  []agent.Result
+	answers  []answer
+	bytes    int
 	settings []byte
 }
 
-// Request is the JSON that a program's run() sends.
-type Request struct {
-	Program json.RawMessage    `json:"program"`
-	Shots   int                `json:"shots"`
-	Inputs  map[string]float64 `json:"inputs"`
-	Stream  bool               `json:"stream"`
+// answer has the settings that it was made under.
+type answer struct {
+	agent.Result
+	settings []byte
 }
 
 func newTask(now model.Time, command *agent.Command, device *reprisev1.Device) *Task {
@@ -73,44 +70,15 @@ func newTask(now model.Time, command *agent.Command, device *reprisev1.Device) *
 	t.devicePulse.patience = t.agentPulse.patience
 	t.agentPulse.beat()
 	t.waited.Store(-1)
+	t.rowsTogether.Store(1)
 	return t
 }
 
-// DecodeStrictly reads JSON, and refuses keys that it does not know.
-func DecodeStrictly(data []byte, into any) error {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	return decoder.Decode(into)
-}
-
-// Request decodes the command.
-func (t *Task) Request() (r Request, err error) {
-	var decoded struct {
-		Request
-		// A plain float would take null for 0.
-		Inputs map[string]*float64 `json:"inputs"`
+// AwaitNews waits until the agent's news is recent enough to start work on the device, or the context ends.
+func (t *Task) AwaitNews(ctx context.Context) {
+	for ctx.Err() == nil && !t.Command.MayStart(t.startAt+model.Time(t.Elapsed())) {
+		time.Sleep(PollInterval)
 	}
-	if err := DecodeStrictly([]byte(t.Command.Payload.GetJson()), &decoded); err != nil {
-		return r, fmt.Errorf("a command is a JSON object with program, shots, inputs and stream: %w", err)
-	}
-	r = decoded.Request
-	r.Inputs = make(map[string]float64, len(decoded.Inputs))
-	for _, name := range slices.Sorted(maps.Keys(decoded.Inputs)) {
-		if decoded.Inputs[name] == nil {
-			return r, fmt.Errorf("input %.100q is None; give a number", name)
-		}
-		r.Inputs[name] = *decoded.Inputs[name]
-	}
-	return r, nil
-}
-
-// Circuit parses the program of a command to a quantum device.
-func (r Request) Circuit() (*qasm.Program, error) {
-	var source string
-	if json.Unmarshal(r.Program, &source) != nil {
-		return nil, errors.New("a quantum device's program is OpenQASM text")
-	}
-	return qasm.Parse(source)
 }
 
 // Context ends when the command is abandoned.
@@ -138,16 +106,19 @@ func (t *Task) SetSettings(json []byte) {
 // report hands over the answers so far, and returns the outcome if they included it.
 func (t *Task) report(report agent.Reporter, announced *[]byte) (outcome *agent.Result) {
 	t.mu.Lock()
-	answers, settings := t.answers, t.settings
-	t.answers = nil
+	answers := t.answers
+	t.answers, t.bytes = nil, 0
 	t.mu.Unlock()
-	if len(answers) > 0 && settings != nil && !bytes.Equal(settings, *announced) {
-		*announced = settings
-		report.Settings(t.Command.Window, settings)
-	}
 	for i := range answers {
-		if report.Answer(t.Command, &answers[i]); answers[i].Flags&model.FlagLast != 0 {
-			outcome = &answers[i]
+		a := &answers[i]
+		if a.settings != nil && !bytes.Equal(a.settings, *announced) {
+			report.Settings(t.Command.Window, a.settings)
+		}
+		if a.settings != nil { // Comparing a slice with itself takes no time.
+			*announced = a.settings
+		}
+		if report.Answer(t.Command, &a.Result); a.Flags&model.FlagLast != 0 {
+			outcome = &a.Result
 		}
 	}
 	return outcome
@@ -159,9 +130,10 @@ func (t *Task) Answer(flags model.Flags, key int, payload []byte) {
 	defer t.mu.Unlock()
 	if t.ctx.Err() == nil {
 		at := t.startAt + model.Time(t.Elapsed())
-		t.answers = append(t.answers, agent.Result{At: at, Flags: flags, Key: uint64(key), Payload: payload})
+		t.bytes += len(payload)
+		t.answers = append(t.answers, answer{agent.Result{At: at, Flags: flags, Key: uint64(key), Payload: payload}, t.settings})
 	}
-	for flags&model.FlagLast == 0 && len(t.answers) >= maxUnreported && t.ctx.Err() == nil {
+	for flags&model.FlagLast == 0 && (len(t.answers) >= maxUnreported || t.bytes >= maxUnreportedBytes) && t.ctx.Err() == nil {
 		t.mu.Unlock()
 		t.Sleep(PollInterval)
 		t.mu.Lock()
@@ -176,8 +148,8 @@ func (t *Task) finishAt(at model.Time, err error) {
 	t.cancel()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !slices.ContainsFunc(t.answers, func(answer agent.Result) bool { return answer.At <= at }) {
-		t.answers = []agent.Result{{At: at, Flags: model.FlagLast | model.FlagError, Payload: []byte(err.Error())}}
+	if !slices.ContainsFunc(t.answers, func(a answer) bool { return a.At <= at }) {
+		t.answers = []answer{{agent.Result{At: at, Flags: model.FlagLast | model.FlagError, Payload: []byte(err.Error())}, t.settings}}
 	}
 }
 

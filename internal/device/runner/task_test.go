@@ -13,7 +13,7 @@ func TestAnInputOfNoneIsRefused(t *testing.T) {
 		payload := &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: `{"program": "", "shots": 3, "inputs": ` + inputs + `}`}}
 		return (&Task{Command: &agent.Command{Payload: payload}}).Request()
 	}
-	if r, err := request(`{"phi": 0.5}`); err != nil || r.Inputs["phi"] != 0.5 || r.Shots != 3 {
+	if r, err := request(`{"phi": 0.5}`); err != nil || r.Inputs.Fixed["phi"] != 0.5 || r.Shots != 3 {
 		t.Errorf("a number gave %v and %v", r, err)
 	}
 	if _, err := request(`{"phi": 0.5, "theta": null}`); err == nil || !strings.Contains(err.Error(), `"theta" is None`) {

@@ -2,6 +2,7 @@ package simulated
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/device/analog"
+	"github.com/reprise-grid/reprise/internal/device/qasm"
 	"github.com/reprise-grid/reprise/internal/device/quantum"
 	"github.com/reprise-grid/reprise/internal/device/runner"
 )
@@ -42,7 +44,9 @@ func (t *task) execute() (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.wanted = r.Shots
+	if t.wanted = r.Shots; r.IsSweep() {
+		return t.Sweep(r, t.runRow, func(number int, row []byte) { t.answer(0, number, row) })
+	}
 	t.Whole.Store(!r.Stream)
 	least := r.Shots
 	if r.Stream {
@@ -57,20 +61,57 @@ func (t *task) execute() (any, error) {
 	return t.runOscillators(r)
 }
 
-func (t *task) runCircuit(r runner.Request) (any, error) {
+func (t *task) bind(r runner.Request) (*qasm.Circuit, error) {
 	program, err := r.Circuit()
 	if err != nil {
 		return nil, err
 	}
-	circuit, err := program.BindContext(t.Context(), r.Inputs)
+	circuit, err := program.BindContext(t.Context(), r.Inputs.Fixed)
 	if err != nil {
 		return nil, err
 	}
 	if circuit.Qubits > int(t.Device.GetSize()) {
 		return nil, fmt.Errorf("the circuit's gates act on %d qubits, and %s has %d", circuit.Qubits, t.Device.GetName(), t.Device.GetSize())
 	}
+	return circuit, nil
+}
+
+func (t *task) runRow(_ int, r runner.Request) (*runner.Row, error) {
+	if err := t.CheckLength(r.Shots, t.settings.shotSeconds); err != nil {
+		return nil, err
+	}
+	circuit, err := t.bind(r)
+	if err != nil {
+		return nil, err
+	}
+	var sizes []int
+	for _, register := range circuit.Registers {
+		sizes = append(sizes, len(register.Cells))
+	}
+	if err := t.CheckRowSize(r, sizes); err != nil {
+		return nil, err
+	}
+	if !r.Packed {
+		outcome, err := t.count(circuit, r)
+		return &runner.Row{Shots: r.Shots, Counts: outcome.Counts}, err
+	}
+	row := new(runner.Row)
+	return row, quantum.Sample(t.Context(), circuit, r.Shots, t.settings.noise, t.random, func(bits string) error {
+		return cmp.Or(row.Pack(bits), t.finishShot(nil))
+	})
+}
+
+func (t *task) runCircuit(r runner.Request) (any, error) {
+	circuit, err := t.bind(r)
+	if err != nil {
+		return nil, err
+	}
+	return t.count(circuit, r)
+}
+
+func (t *task) count(circuit *qasm.Circuit, r runner.Request) (quantumOutcome, error) {
 	var seen runner.Tally
-	err = quantum.Sample(t.Context(), circuit, r.Shots, t.settings.noise, t.random, func(bits string) error {
+	err := quantum.Sample(t.Context(), circuit, r.Shots, t.settings.noise, t.random, func(bits string) error {
 		fits := seen.Add(bits)
 		if r.Stream {
 			return t.finishShot(quantumShot{int(t.Shots.Load()), bits})
@@ -84,7 +125,7 @@ func (t *task) runCircuit(r runner.Request) (any, error) {
 }
 
 func (t *task) runOscillators(r runner.Request) (any, error) {
-	if len(r.Inputs) > 0 {
+	if len(r.Inputs.Fixed) > 0 {
 		return nil, errors.New("an analog program takes no inputs: put the numbers in the program")
 	}
 	problem, err := decodeProblem(r.Program)

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"hash"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -115,25 +116,33 @@ func (d *dialogue) request(at spot, asker string, tag int64, content string) []e
 	return sorted
 }
 
-// sortReply gives each outcome a thread of its own, since a retry changes their order.
+// sortReply gives each outcome a thread of its own, since a retry changes their order. A sweep's has each of its rows.
 func (d *dialogue) sortReply(at spot, r *reprisev1.Record) []entry {
 	reply, tag := script.ReplyOf(r), r.GetSent().Tag
 	if reply.Index == nil {
 		return nil
 	}
 	command := [2]int64{tag, int64(*reply.Index)}
-	if d.ahead[command] == nil || reply.Shots != nil && reply.From == 0 {
+	if d.ahead[command] == nil || (reply.Shots != nil || reply.Row != nil) && reply.From == 0 {
 		d.ahead[command] = sha256.New()
 	}
 	sum := d.ahead[command]
+	var row struct{ Packed string }
+	if reply.Row != nil && json.Unmarshal(reply.Part, &row) == nil && row.Packed != "" {
+		reply.Part = []byte(row.Packed)
+	}
 	for _, piece := range append(reply.Shots, reply.Part) {
 		sum.Write(piece)
 	}
-	if reply.Total == 0 {
+	switch {
+	case reply.Total != 0:
+		sum.Write([]byte(r.GetSent().Payload.GetJson()))
+	case reply.Row != nil && !reply.More:
+		sum.Write([]byte(reply.Device))
+	default:
 		return nil
 	}
 	delete(d.ahead, command)
-	sum.Write([]byte(r.GetSent().Payload.GetJson()))
 	t, known := d.requests[tag]
 	t.id = uint64(*reply.Index)
 	outcome := entry{spot: at, thread: t, essence: sum.Sum(nil)}
@@ -199,6 +208,9 @@ func (s *Session) wholeRequest(ctx context.Context, at spot, e *script.Entry) (s
 	return whole.String(), err
 }
 
+// inputList matches a request up to the start of a swept input's values. A session may have had it as text, with its quotes escaped.
+var inputList = regexp.MustCompile(`"inputs\\?": ?\{[^{}]*"([^"\\]+)\\?": ?\[$`)
+
 // firstChange names the first word or number in which two texts differ.
 func firstChange(a, b string) string {
 	const leadBytes = 48
@@ -216,6 +228,10 @@ func firstChange(a, b string) string {
 			end = max(same+rest, start+1)
 		}
 		return cmp.Or(abbreviate(text[start:end]), "nothing")
+	}
+	head := strings.TrimRight(a[:start], "0123456789.eE+-, ")
+	if list := inputList.FindStringSubmatch(head[max(strings.LastIndex(head, "{")-leadBytes, 0):]); list != nil {
+		return fmt.Sprintf("row %d of %q: %s became %s", strings.Count(a[len(head):start], ","), abbreviate(list[1]), word(a), word(b))
 	}
 	return fmt.Sprintf("%s became %s, after: %s", word(a), word(b), strings.ToValidUTF8(a[max(start-leadBytes, 0):start], ""))
 }

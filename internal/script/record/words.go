@@ -103,6 +103,10 @@ type Reply struct {
 	From  int               `json:"from"`
 	Shots []json.RawMessage `json:"shots"`
 	Part  json.RawMessage   `json:"part"`
+	// Row says that Part is a row of a sweep, which that Device ran. More of the row is to follow, From a later shot.
+	Row    *int   `json:"row"`
+	Device string `json:"device"`
+	More   bool   `json:"more"`
 }
 
 // ReplyOf returns the zero Reply unless a record is a session's reply about a command.

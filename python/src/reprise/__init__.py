@@ -8,11 +8,13 @@ from .errors import ApiError, ConfigError, DeviceError, JobEnded, JobFailed, Not
 from .evidence import Evidence
 from .job import Job
 from .messages import Connection, Reply
+from .outcomes import Outcome
+from .packed import PackedShots
 from .past import Comparison, Counterfactual, Explanation, Inspection, RecordedCommand, Rerun
 from .queueing import Needs, QueuePlace, Share, Trial
 from .records import Record
 from .script import emit, now, set_result, sleep, step
-from .session import Batch, Command, Outcome, Session, Together, Window
+from .session import Batch, Command, Session, Together, Window
 from .target import DeviceTarget, NativeInstruction, Qubit
 from .views import Author, Device, Divergence, Fault, Replay, Reservation, State, Status, Usage
 
@@ -43,6 +45,7 @@ __all__ = [
     "Needs",
     "NotFound",
     "Outcome",
+    "PackedShots",
     "Qubit",
     "QueuePlace",
     "Record",

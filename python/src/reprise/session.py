@@ -5,25 +5,24 @@ import os
 import re
 import secrets
 import time
-from bisect import bisect_left
-from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from functools import partial
 from itertools import chain
-from numbers import Complex, Integral
 from typing import Any, Self
 
-from ._channel import Channel, Posted
+from ._channel import Channel
 from ._ending import is_clean_exit
 from ._farewell import error_text, left_open
+from ._inputs import Inputs, encode_inputs
 from ._pickling import Portable, Recipe
 from ._transport import Transport
 from ._wire import MAX_PAYLOAD_BYTES, Deadline, Json, Seconds, decode_payload, encode_json
 from .errors import ApiError, DeviceError, JobEnded, JobFailed, RepriseError, Unavailable
 from .job import Job
+from .outcomes import Outcome, _Answers
 from .records import LogReader, Record, records_of
 
 Program = str | Mapping[str, Any]
@@ -45,12 +44,19 @@ _ROOM_PATIENCE_S, _ROOM_POLL_S = 5.0, 0.5
 
 @dataclass(frozen=True)
 class Command:
-    """A program with the values of its ``input``s. ``label`` is any JSON value, and returns with the outcome."""
+    """A program with the values of its ``input``s. ``label`` is any JSON value, and returns with the outcome.
+
+    It is a sweep if an input is a list or array: the circuit then runs for each row, with ``shots`` in each.
+    ``packed`` gives each row's single shots. It makes any other circuit a sweep of one row.
+    """
 
     program: Program
-    inputs: Mapping[str, float] = field(default_factory=dict)
+    inputs: Inputs = field(default_factory=dict)
     shots: int | None = None
     label: Any = None
+    # Gives shots in order, at nearly the speed of counts. Off, as counts are smaller: set it if the order matters
+    # (journal/sweeps.md).
+    packed: bool = False
 
 
 @dataclass(frozen=True)
@@ -61,100 +67,6 @@ class Window:
     device: str
     start: datetime
     end: datetime
-
-
-@dataclass(frozen=True)
-class Outcome:
-    """What became of one command. ``shots`` has each shot in the device's order, if they were streamed.
-
-    A shot is its bits or its phases, or a dict if the device says more of it. A device may report no single shots.
-    ``noisy`` says that the device distrusts some of it, and ``noisy_shots`` gives the positions of such shots.
-    ``settings`` are what the device reported of itself, such as its calibration. If they changed while a command
-    ran in pieces, ``later_settings`` has those that followed.
-    """
-
-    value: Any
-    error: str | None
-    device: str | None
-    noisy: bool
-    label: Any
-    shots: list[Any] = field(repr=False)
-    noisy_shots: list[int] = field(default_factory=list, repr=False)
-    settings: Any = field(default=None, repr=False)
-    later_settings: list[Any] = field(default_factory=list, repr=False)
-
-    @property
-    def ok(self) -> bool:
-        return self.error is None
-
-    @property
-    def counts(self) -> dict[str, int]:
-        """A circuit's counts, in Qiskit's bit order. Raises DeviceError if it failed."""
-        if self.error is not None:
-            raise DeviceError("the command failed", self.error)
-        if not isinstance(self.value, dict) or self.value.get("counts") is None:
-            raise DeviceError("the command has no counts", f"device_error: {self.device} gave none; see its value")
-        counts: dict[str, int] = self.value["counts"]
-        return counts
-
-
-class _Answers:
-    """The replies to one request. Adding the latest again changes nothing, wherever its first try was interrupted."""
-
-    def __init__(self, total: int | None = None) -> None:
-        self.total, self.pid = total, os.getpid()
-        self.outcomes: dict[int, Outcome] = {}
-        self.hold: Json | None = None
-        self.posted: Posted | None = None
-        """The request, if the job may yet reject it."""
-        self._shots: dict[int, list[Any]] = {}
-        self._noisy: dict[int, list[int]] = {}
-        self._parts: dict[int, dict[int, Json]] = {}
-        self._settings: dict[str, Any] = {}
-
-    @property
-    def complete(self) -> bool:
-        return self.hold is not None or len(self.outcomes) == self.total
-
-    def add(self, number: int, body: Json) -> None:
-        if (index := body.get("index")) is None:
-            self.hold = body
-        elif "shots" in body:
-            # A command that moves to another device starts from shot 0.
-            if body["from"] == 0:
-                self._parts.pop(index, None)
-            self._shots.setdefault(index, [])[body["from"] :] = body["shots"]
-            noisy = self._noisy.setdefault(index, [])
-            noisy[bisect_left(noisy, body["from"]) :] = body.get("noisy", ())
-        elif "settings" in body:
-            self._settings[body["id"]] = _parsed(body["settings"])
-        elif "part" in body:
-            self._parts.setdefault(index, {})[number] = body["part"]
-        elif index not in self.outcomes:
-            shots = self._shots.get(index, [])
-            settings = [self._settings[each] for each in body.get("under", ())]
-            self.total = body["total"]
-            self.outcomes[index] = Outcome(
-                value=_whole(body.get("value"), self._parts.get(index, {}).values(), shots),
-                error=body["error"],
-                device=body.get("device"),
-                noisy=body.get("noisy", False),
-                label=body["label"],
-                shots=shots,
-                noisy_shots=self._noisy.get(index, []),
-                settings=settings[0] if settings else None,
-                later_settings=settings[1:],
-            )
-            for ahead in self._shots, self._noisy, self._parts:
-                ahead.pop(index, None)
-
-
-def _parsed(settings: str) -> Any:
-    """An agent that is not built on a kit may report any text."""
-    try:
-        return json.loads(settings)
-    except (ValueError, RecursionError):
-        return settings
 
 
 _Receipts = dict[int, dict[int, Json]]
@@ -170,30 +82,6 @@ def _note_receipt(receipts: _Receipts, reply: Json) -> None:
 def _only_own(requests: dict[int, _Answers], reattached: bool) -> bool:
     """Says whether a session wants no replies but those to this process. A forked child may await its parent's."""
     return not reattached and all(answers.pid == os.getpid() for answers in requests.copy().values())
-
-
-def _whole(value: Any, parts: Iterable[Json], shots: list[Any]) -> Any:
-    """Puts back into a value what came ahead of it."""
-    ahead: Json = {}
-    for key, some in chain.from_iterable(part.items() for part in parts):
-        if isinstance(some, list):
-            ahead.setdefault(key, []).extend(some)
-        else:
-            sums = ahead.setdefault(key, {})
-            sums.update({name: sums[name] + count if name in sums else count for name, count in some.items()})
-    if value is not None and not isinstance(value, dict):
-        return value
-    if "counts" not in ahead and (value or {}).get("counts") is None and (bits := bits_of(shots)):
-        ahead["counts"] = Counter(bits)
-    if isinstance(ahead.get("counts"), dict):
-        ahead["counts"] = dict(sorted(ahead["counts"].items()))
-    return (value or {}) | ahead if ahead else value
-
-
-def bits_of(shots: list[Any]) -> list[str]:
-    """The bits of each shot, or nothing unless all have some."""
-    bits: list[Any] = [shot.get("bits") if isinstance(shot, dict) else shot for shot in shots]
-    return bits if all(isinstance(each, str) for each in bits) else []
 
 
 class Batch:
@@ -245,9 +133,16 @@ class Batch:
 
     def so_far(self) -> dict[int, Outcome]:
         """The outcomes that there are now, by position. It works on a cancelled or untrusted session too."""
+        return dict(sorted(self._now().outcomes.copy().items()))
+
+    def rows_so_far(self) -> dict[int, list[Outcome]]:
+        """The rows that each sweep has finished, by the sweep's position, whether or not it has its outcome."""
+        return {index: sweep.rows for index, sweep in self._now().begun().items()}
+
+    def _now(self) -> _Answers:
         with suppress(JobEnded):
             self.done()
-        return dict(sorted(self._answers.outcomes.copy().items()))
+        return self._answers
 
 
 def _batch_id(session: int, tag: int) -> str:
@@ -312,6 +207,11 @@ class Session(Portable):
     def _reattach(self, key: int | None) -> "Session":
         return Session(self._transport, self.job, self._args, key, True, self._channel.recovery)
 
+    @property
+    def _takes_sweeps(self) -> bool:
+        """They came in the same release as ``move``."""
+        return "move" in self._args
+
     def _reader(self) -> "Session":
         """This session, as one that can be asked for any batch."""
         if self._reattached:
@@ -365,7 +265,7 @@ class Session(Portable):
     def run(
         self,
         program: Program,
-        inputs: Mapping[str, float] | None = None,
+        inputs: Inputs | None = None,
         *,
         shots: int = 1024,
         # Gives single shots in order, and keeps those taken before a window's end. Off, as counts are faster: 4.3 s
@@ -373,12 +273,13 @@ class Session(Portable):
         stream: bool = False,
         timeout: Seconds | None = None,
     ) -> Outcome:
-        """Runs one program and waits. Raises DeviceError if it fails."""
+        """Runs one program, or with lists as inputs a sweep of it, and waits. Raises DeviceError if it fails."""
         deadline = Deadline(timeout)
         batch = self._submit([Command(program, inputs or {})], shots, {"stream": stream}, deadline)
         (outcome,) = batch._result(deadline)
         if outcome.error is not None:
-            raise DeviceError("the command failed", outcome.error)
+            kept = f" at row {len(outcome.rows)}, and batch {batch.id} has the rows before it" if outcome.rows else ""
+            raise DeviceError("the command failed" + kept, outcome.error)
         return outcome
 
     # stream is as for run, which says when to set it (journal/python-sessions.md).
@@ -394,7 +295,10 @@ class Session(Portable):
     ) -> Batch:
         if isinstance(commands, str | Mapping):
             raise TypeError("submit takes a list of programs; use run for one")
-        encoded = [_encode(each if isinstance(each, Command) else Command(each), shots) for each in commands]
+        given = (each if isinstance(each, Command) else Command(each) for each in commands)
+        encoded = [_encode(each, shots, rules["stream"]) for each in given]
+        if not self._takes_sweeps and any("rows" in each for each in encoded):
+            raise ValueError(f"an earlier release opened session {self.id}; submit a command for each row of a sweep")
         if not encoded:
             raise ValueError("there is nothing to run; give at least one program")
         return self._queue(_messages(encoded, rules), deadline or Deadline(None))
@@ -567,22 +471,7 @@ def tags_in(records: Iterable[Record]) -> list[int]:
     return list(dict.fromkeys(reply.get("tag", 0) for reply in replies if "index" in reply["payload"]))
 
 
-class _NotANumber(TypeError, ValueError):
-    """Text is the wrong type for an input, though ``float`` calls it a wrong value."""
-
-
-def _input(name: str, value: Any) -> float:
-    """Inputs travel as floats. Neither "0110" nor a number that would be rounded may pass for one."""
-    if isinstance(value, str | bytes | bytearray):
-        raise _NotANumber(f"input {name} is {value!r}; give a number, such as 0b0110 for bits")
-    if isinstance(value, Complex) and value.imag:  # NumPy's would lose that part.
-        raise _NotANumber(f"input {name} is {value!r}; give a real number")
-    if isinstance(value, Integral) and (abs(int(value)) >> 1023 or int(float(value)) != int(value)):
-        raise ValueError(f"input {name} is a whole number that a float cannot hold exactly; write it in the circuit")
-    return float(value)
-
-
-def _encode(command: Command, default_shots: int) -> Json:
+def _encode(command: Command, default_shots: int, stream: bool = False) -> Json:
     """Checks here whatever would be a run-time error in the session's program, and so end it."""
     shots = default_shots if command.shots is None else command.shots
     if shots != int(shots) or not 1 <= shots <= MAX_SHOTS:
@@ -590,12 +479,17 @@ def _encode(command: Command, default_shots: int) -> Json:
     if not isinstance(command.program, str | Mapping):
         kind = type(command.program).__name__
         raise TypeError(f"a program is OpenQASM text or a dict, not a {kind}; reprise.qiskit runs Qiskit's circuits")
+    inputs, rows = encode_inputs(command.inputs)
     encoded = {
         "program": command.program if isinstance(command.program, str) else dict(command.program),
-        "inputs": {name: _input(name, value) for name, value in command.inputs.items()},
+        "inputs": inputs,
         "shots": int(shots),
         "label": command.label,
     }
+    if rows or command.packed:
+        if not isinstance(command.program, str):
+            raise ValueError("only circuits can be swept or packed; submit an analog program for each point")
+        encoded |= {"rows": rows or 1, "packed": bool(command.packed or stream)}
     # A generator may change its lists and dicts for the next command.
     snapshot: Json = json.loads(encode_json(encoded))
     return snapshot

@@ -1,5 +1,5 @@
 # Holds device time for a client, and runs its commands in order. Every outcome
-# is a reply, and so is in this job's log. It is joined with windows.star, and with the main of door.star or script.star.
+# is a reply, and so is in this job's log. It is joined with windows.star, sweeps.star, and with the main of door.star or script.star.
 #
 # Requests                                           Replies, under the request's tag
 #   {"hold": true}                                     {"window": {...}} or {"error": ...}
@@ -7,6 +7,7 @@
 #                                                        "device", "noisy", "under", "value" or "error"};
 #                                                        before it, if streamed: {"index", "from", "shots", "noisy"}
 #                                                        or if split or large: {"index", "part"}
+#                                                        or if it has "rows", those of sweeps.star
 #                                                        and for each new id in "under": {"index", "id", "settings"}
 #   {"cancel": true}, under a batch's tag              the error "cancelled", for each command that is left
 #   {"close": true}                                    none
@@ -208,8 +209,11 @@ def start_piece(args, request, task, window):
         reply(request.origin, {"index": task["index"], "from": 0, "shots": []}, tag = request.tag)
         task.update(no_progress(), under = [])
     asked = min(command["shots"] - task["done"], task["most"], STREAMED_IN_FLIGHT if stream else task["most"])
-    task.update(device = window.device, asked = asked, before = task["done"], prompt_until = now() + (window.end - window.start) / PIECES)
-    return run(window, command["program"], shots = task["asked"], inputs = command["inputs"], stream = stream, wait = False, **({"once": True} if args.get("once") else {}))
+    return send_piece(args, task, window, asked, inputs = command["inputs"], stream = stream)
+
+def send_piece(args, task, window, shots, **options):
+    task.update(device = window.device, asked = shots, before = task["done"], prompt_until = now() + (window.end - window.start) / PIECES)
+    return run(window, task["command"]["program"], shots = shots, wait = False, once = bool(args.get("once")), **options)
 
 def split(args, request, task, error):
     """Makes a task's pieces smaller if the device asks for that, and says whether it did."""
@@ -221,7 +225,8 @@ def split(args, request, task, error):
 
     # A device that stalls takes a piece for far longer than it is. Halving ends the tries if it was right.
     task["regain"] = task["asked"] // 2 if "its window" in error and task["most"] < task["command"]["shots"] else 0
-    task["most"] = max(min(int(fit), task["asked"]) // PIECES, 1)
+    is_sure = is_sweep(task) and "its window" not in error and int(fit) < task["asked"] and task["most"] == task["command"]["shots"]
+    task["most"] = max(min(int(fit), task["asked"]) // (1 if is_sure else PIECES), 1)
     log("split", tag = request.tag, index = task["index"], shots = task["most"])
     return True
 
@@ -273,9 +278,18 @@ def lost_all_shots(request, task, value):
     is_analog = type(value) == "dict" and value.get("phases") != None and value.get("samples") == []
     return is_analog and request.value["stream"] and task["done"] == task["before"]
 
+def go_on(task):
+    """Is for a task whose piece has succeeded, and that needs another."""
+    task["attempts"] = 0
+    if now() <= task["prompt_until"]:
+        task["most"] = max(task["most"], min(2 * task["most"], task["regain"]))
+    return True
+
 def take_outcome(args, request, task, m, error, counts):
     """Answers a task, or returns True if it is to run again."""
     wanted, value = task["command"]["shots"], m.value
+    if is_sweep(task):
+        return end_rows(args, request, task, error, counts)
     task["noisy"] = task["noisy"] or m.noisy
     if not error:
         note_settings(request, task, m)
@@ -289,15 +303,9 @@ def take_outcome(args, request, task, m, error, counts):
         if error or task["done"] == wanted:
             answer(request, task, value, error)
             return False
-        task["attempts"] = 0
-        if now() <= task["prompt_until"]:
-            task["most"] = max(task["most"], min(2 * task["most"], task["regain"]))
-        return True
+        return go_on(task)
 
     flush_shots(request, task)  # each command that is to run again would otherwise keep some
-    if error == "outcome_unknown" and args.get("once"):  # it may have run
-        answer(request, task, error = error)
-        return False
     if error == "limit" and request.value["stream"]:
         error = TOO_HEAVY
     if error == "mailbox_full" and task["done"] > task["before"]:  # the device's time for the rest of such a piece is lost
@@ -307,6 +315,13 @@ def take_outcome(args, request, task, m, error, counts):
     if error in TRANSIENT and task["done"] == wanted:  # only the outcome is missing, so the last shot is taken again
         task["done"] -= 1
         task["singly"] = task["singly"] and task["done"] > 0
+    return try_again(args, request, task, value, error, counts)
+
+def try_again(args, request, task, value, error, counts):
+    """Answers a task whose piece has failed, or returns True if another may work."""
+    if error == "outcome_unknown" and args.get("once"):  # it may have run
+        answer(request, task, error = error)
+        return False
     if task["done"] > task["before"]:
         task["attempts"] = 0
     elif counts:
@@ -351,6 +366,23 @@ def cancelled_meanwhile(state, request):
         else:
             put_off(state, m)
 
+def start_round(state, args, request, tasks):
+    """Starts a piece of each of the first tasks. Returns those by their commands' numbers, and how many shots they ask for."""
+    running, shots, rows = {}, 0, 0
+    ahead = max(state["pace"] * AHEAD_SECONDS, 0 if "once" in args else STREAMED_IN_FLIGHT)
+    for task in tasks[:IN_FLIGHT]:
+        if is_sweep(task):
+            running[start_rows(args, task, state["window"], int(ahead))] = task
+            shots, rows = shots + task["rows"] * task["asked"], rows + task["rows"]
+            is_enough = shots >= ahead or rows >= ROWS_IN_FLIGHT or task["done"] + task["rows"] * task["asked"] < all_shots(task)
+        else:
+            running[start_piece(args, request, task, state["window"])] = task
+            shots += task["asked"]
+            is_enough = (request.value["stream"] and shots >= STREAMED_IN_FLIGHT) or ("once" in args and shots >= ahead)
+        if is_enough:
+            break
+    return running, shots
+
 def run_round(state, args, request, tasks):
     """Runs the first tasks in the present window, and returns all that are left."""
     if cancelled_meanwhile(state, request):
@@ -358,13 +390,8 @@ def run_round(state, args, request, tasks):
             answer(request, task, error = "cancelled")
         state["stay"] = None
         return []
-    window, running, shots, began = state["window"], {}, 0, now()
-    for task in tasks[:IN_FLIGHT]:
-        running[start_piece(args, request, task, window)] = task
-        shots += task["asked"]
-        if (request.value["stream"] and shots >= STREAMED_IN_FLIGHT) or ("once" in args and shots >= state["pace"] * AHEAD_SECONDS):
-            break
-
+    window, began = state["window"], now()
+    running, shots = start_round(state, args, request, tasks)
     again, later, lost = [], tasks[len(running):], None
     first = list(running)[0]
     is_remnant = args["renew"] and state["end"] - state["start"] < 0.9 * args["seconds"]
@@ -383,11 +410,14 @@ def run_round(state, args, request, tasks):
             put_off(state, m)
         elif m.command not in running:
             continue
+        elif not m.last and is_sweep(running[m.command]):
+            take_row(request, running[m.command], m)
+            state.update(used = True, seen = window.device)
         elif not m.last:
             take_shot(request, running[m.command], m)
         else:
             task = running.pop(m.command)
-            if m.error not in WINDOW_LOST:
+            if m.error not in WINDOW_LOST or (is_sweep(task) and task["done"] > task["before"]):
                 note_open(state)
                 state["used"] = True
             error = "device_timeout" if m.kind == "timeout" else m.error
@@ -409,7 +439,7 @@ def run_round(state, args, request, tasks):
         let_go(state, args, lost)
     elif all([task["done"] for task in tasks[:len(tasks) - len(later)]]):
         state["pace"] = shots / max(now() - max(began, state["start"]), MOMENT)
-    state["stay"] = window.device if lost in (None, "window_ended") and any([task["done"] for task in again]) else None
+    state["stay"] = window.device if lost in (None, "window_ended") and any([task["done"] % task["command"]["shots"] for task in again]) else None
     return again + later
 
 def run_tasks(state, args, request, tasks):

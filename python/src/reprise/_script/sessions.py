@@ -11,13 +11,14 @@ from .._pickling import Recipe
 from .._transport import Transport
 from .._wire import Deadline, Json, Seconds, decode_payload
 from ..errors import JobEnded, RepriseError
-from ..session import Batch, Outcome, Session, _Answers, tags_in
+from ..outcomes import _Answers
+from ..session import Batch, Session, tags_in
 from ..views import State, Status
 from . import host
 from .jobs import ScriptJob, timeout_of
 
 # Nothing else of a command reaches the device.
-_ASKED = ("inputs", "shots", "program")
+_ASKED = ("inputs", "shots", "packed", "program")
 
 
 class _Taking(PerProcess):
@@ -58,6 +59,7 @@ class ScriptBatch(Batch):
         outcomes = self._outcomes_after[asked.answer["replies"]]
         then = _Answers(self.total if self._labels or outcomes else None)
         then.outcomes = dict(islice(self._answers.outcomes.copy().items(), outcomes))
+        then.share_rows(self._answers, asked.answer["replies"])
         return then, asked.answer.get("ended")
 
     def _take(self, replies: list[str], first: int) -> Self:
@@ -81,8 +83,8 @@ class ScriptBatch(Batch):
         self.session._check_own()
         host.ask("cancel", {"batch": self._tag}, batch=self._tag)
 
-    def so_far(self) -> dict[int, Outcome]:
-        return dict(sorted(self._look(Deadline(0))[0].outcomes.items()))
+    def _now(self) -> _Answers:
+        return self._look(Deadline(0))[0]
 
 
 class ScriptSession(Session):
@@ -115,7 +117,8 @@ class ScriptSession(Session):
 
     def _queue(self, messages: list[Json], deadline: Deadline) -> Batch:
         commands = [command for message in messages for command in message["commands"]]
-        what = {"commands": [{key: each[key] for key in _ASKED} for each in commands], "stream": messages[0]["stream"]}
+        asked = [{key: each[key] for key in _ASKED if key in each} for each in commands]
+        what = {"commands": asked, "stream": messages[0]["stream"]}
         host.check_fits(commands)
         batch = self._ask("submit", what, [each["label"] for each in commands], many=messages, commands=len(commands))
         self._submitted.append(batch._tag)

@@ -5,6 +5,7 @@ import warnings
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
+from numbers import Integral
 from typing import Any, Self, Unpack
 
 from qiskit import QuantumCircuit
@@ -21,10 +22,11 @@ from ..queueing import split_options
 from ..session import Command, Session
 from ..target import DeviceTarget
 from . import aer
-from .errors import BackendNotFound, as_qiskit
+from .errors import BackendNotFound, CannotRun, as_qiskit
 from .export import command_of, metadata_of
 from .job import RepriseJob
 from .needs import placement
+from .sweeps import row_by_row
 from .target import UNRESTRICTED, common_to, target_of
 
 
@@ -81,6 +83,7 @@ class RepriseBackend(BackendV2):
         self._seconds = seconds
         self._move = move
         self._joined: Session | None = None
+        self._may_join = True
         self.client = client
         self.held: Session | None = None
         """The session in which this backend runs, if any."""
@@ -183,15 +186,17 @@ class RepriseBackend(BackendV2):
     @as_qiskit()
     def start(self, commands: Sequence[Command], stream: bool, metadata: Sequence[Json] = ()) -> RepriseJob:
         """Submits circuits that have been exported already."""
+        shared = self.held or (self._own_booking() if self._may_join else None)
+        if shared and not shared._takes_sweeps:
+            commands = list(row_by_row(commands))
         rules: Json = {"stream": stream, "counts_only": True}
         named = {} if self._device == "quantum" else {"device": self._device}
         commands = [replace(each, label=each.label | {"wanted": {"memory": stream} | named}) for each in commands]
         rules |= placement([each.label.pop("needs") for each in commands], self._devices)
-        if self.held:
-            return RepriseJob(self, self.held._submit(commands, self.options.shots, rules), metadata)
-        if booking := self._own_booking():
-            rules |= {"then": seconds_of(self._seconds), "queue": self._queue} | named
-            return RepriseJob(self, booking._submit(commands, self.options.shots, rules), metadata)
+        if shared:
+            if not self.held:
+                rules |= {"then": seconds_of(self._seconds), "queue": self._queue} | named
+            return RepriseJob(self, shared._submit(commands, self.options.shots, rules), metadata)
         session = self.client.session(self._device, self._seconds, expire=60, move=self._move, **self._session_options)
         try:
             batch = session._submit(commands, self.options.shots, rules | {"alone": True})
@@ -200,6 +205,33 @@ class RepriseBackend(BackendV2):
             raise
         session.close()
         return RepriseJob(self, batch, metadata, alone=True)
+
+    def _spread(self, devices: int | Sequence[str]) -> list[Self]:
+        """Returns a backend for each share of a batch. Shares for any device may move, as each row names its own."""
+        if isinstance(devices, Integral):
+            if devices < 1:
+                raise CannotRun(f"devices is {devices}; give 1 or more, or a list of names")
+            if devices == 1:
+                return [self]
+        elif isinstance(devices, str) or not isinstance(devices, Sequence):
+            raise TypeError(f"devices is {devices!r}; give a whole number, or a list of names")
+        if self.held or self._joined or self._device != "quantum":
+            raise CannotRun("this backend has one device; to use several, pass get_backend() itself, outside a session")
+        if isinstance(devices, Sequence):
+            if not devices or len(set(devices)) < len(devices):
+                raise CannotRun(f"devices is {devices!r}; name one or more, each once")
+            return [self._only(name) for name in devices]
+        shares = [copy.copy(self) for _ in range(min(devices, len(self._devices)))]
+        for share in shares:
+            share._move, share._may_join = True, share is shares[0]
+        return shares
+
+    def _only(self, name: str) -> Self:
+        one = copy.copy(self)
+        one._device, one._devices = name, [each for each in self._devices if each.name == name]
+        if not one._devices:
+            raise BackendNotFound("not_found", f"this backend has no device {name!r}; Client.devices() lists them")
+        return one
 
     @as_qiskit()
     def _own_booking(self) -> Session | None:

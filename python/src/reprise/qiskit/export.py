@@ -17,11 +17,11 @@ from .openqasm import dumps
 _METADATA_BYTES = 64 << 10
 
 
-def command_of(circuit: QuantumCircuit) -> Command:
+def command_of(circuit: QuantumCircuit, has_slots: bool = False) -> Command:
     """The label holds what is needed to read the outcome, so that any process can retrieve it."""
     if not isinstance(circuit, QuantumCircuit):
         raise TypeError(f"a backend runs QuantumCircuits, not a {type(circuit).__name__}")
-    if circuit.num_parameters:
+    if circuit.num_parameters and not has_slots:
         names = ", ".join(parameter.name for parameter in circuit.parameters[:5])
         raise CannotRun(f"circuit {circuit.name!r} has unbound parameters ({names}); call assign_parameters")
     check_bindings(circuit)

@@ -13,7 +13,9 @@ from qiskit.result.models import ExperimentResult, ExperimentResultData
 
 from .._wire import Json
 from ..errors import JobEnded
-from ..session import Batch, Outcome, bits_of
+from ..outcomes import Outcome, bits_of
+from ..packed import PackedShots
+from ..session import Batch
 from ..views import State
 from .errors import JobTimeout, as_qiskit
 
@@ -59,22 +61,8 @@ class RepriseJob(JobV1):
 
         One that failed or has not finished raises QiskitError only when its own data is read.
         """
-        missing = "it has not finished"
-        try:
-            if not partial:
-                self.batch.result(timeout)
-        except TimeoutError as error:
-            raise JobTimeout(f"{error}; job {self.job_id()} goes on") from error
-        except JobEnded as ended:
-            missing = str(ended)
-        finished = self.batch.so_far()
-        self.batch.session._check_trust()
-        if not finished and not partial:
-            raise JobError(missing)
-        outcomes = [
-            checked(finished[n]) if n in finished else Outcome(None, missing, None, False, {"name": f"number {n}"}, [])
-            for n in range(self.batch.total or 0)
-        ]
+        commands = self._outcomes(timeout, partial)
+        outcomes = [row for command in commands for row in _circuits_of(command)]
         metadata = self._circuit_metadata or [outcome.label.get("metadata", {}) for outcome in outcomes]
         success = bool(outcomes) and all(outcome.ok for outcome in outcomes)
         failed = not partial and not any(outcome.ok for outcome in outcomes)
@@ -87,6 +75,36 @@ class RepriseJob(JobV1):
             results=[_experiment(*each) for each in zip(outcomes, metadata, strict=True)],
             **provenance([outcome for outcome in outcomes if outcome.ok]),
         )
+
+    @as_qiskit()
+    def _outcomes(self, timeout: float | None, partial: bool = False) -> list[Outcome]:
+        """One for each command, with an error if it has not finished."""
+        missing = "it has not finished"
+        try:
+            if not partial:
+                self.batch.result(timeout)
+        except TimeoutError as error:
+            raise JobTimeout(f"{error}; job {self.job_id()} goes on") from error
+        except JobEnded as ended:
+            missing = str(ended)
+        answers = self.batch._now()
+        known = {} if answers.complete else {n: replace(each, error=missing) for n, each in answers.begun().items()}
+        known |= answers.outcomes.copy()
+        self.batch.session._check_trust()
+        if not known and not partial:
+            raise JobError(missing)
+        return [
+            checked(known[n]) if n in known else Outcome(None, missing, None, False, {"name": f"number {n}"}, [])
+            for n in range(self.batch.total or max(known, default=-1) + 1)
+        ]
+
+
+def _circuits_of(outcome: Outcome) -> list[Outcome]:
+    """Each row of a primitive's sweep counts as a circuit."""
+    if not outcome.rows:
+        return [outcome] * len(outcome.label.get("places", [0]))
+    finished = [checked(replace(row, label=outcome.label)) for row in outcome.rows]
+    return finished + [outcome] * (len(outcome.label["places"]) - len(finished))
 
 
 def provenance(outcomes: Sequence[Outcome]) -> Json:
@@ -114,15 +132,22 @@ def checked(outcome: Outcome) -> Outcome:
     if not outcome.ok:
         return outcome
     wanted = outcome.label.get("wanted", {})
+    error = next(filter(None, (_shortfall(each, wanted) for each in outcome.rows or [outcome])), None)
+    return replace(outcome, error=error) if error else outcome
+
+
+def _shortfall(outcome: Outcome, wanted: Json) -> str | None:
     counts = outcome.value.get("counts") if isinstance(outcome.value, dict) else None
     if wanted.get("device", outcome.device) != outcome.device:  # A booking of an earlier release can do that.
-        return replace(outcome, error=f"it outlasted its booking and ran on {outcome.device}; run it again")
+        return f"it outlasted its booking and ran on {outcome.device}; run it again"
+    if isinstance(outcome.shots, PackedShots):
+        return None
     if not (isinstance(counts, dict) and all(isinstance(n, int) for n in counts.values()) and any(counts.values())):
-        return replace(outcome, error=f"{outcome.device} gave no counts of shots")
+        return f"{outcome.device} gave no counts of shots"
     if wanted.get("memory") and not bits_of(outcome.shots):
         advice = "which samplers and memory=True need; backend.run gives its counts"
-        return replace(outcome, error=f"{outcome.device} gave no single shots, {advice}")
-    return outcome
+        return f"{outcome.device} gave no single shots, {advice}"
+    return None
 
 
 class _NoData(ExperimentResultData):

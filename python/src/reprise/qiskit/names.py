@@ -13,6 +13,9 @@ from qiskit.circuit import Clbit, Gate, Qubit
 from qiskit.qasm3.exporter import QASM3Builder, SymbolTable
 from qiskit.qasm3.printer import BasicPrinter
 
+SLOT = "reprise_slot_5f1c9e_"
+"""Begins the names that stand for a template's angles, which are kept."""
+
 
 def anonymous_text(circuit: QuantumCircuit) -> str:
     """Qubits are named q, q1, q2 and so on, bits c, variables v, and gates that are not standard g."""
@@ -41,7 +44,7 @@ class _Numbered(SymbolTable):
 
     def register_variable(self, name: str, variable: object, *, allow_rename: bool, **options: bool) -> Any:
         # A provider's kit knows the exporter's own copy of a switch's value by its name, as it does physical qubits.
-        if allow_rename and not (variable is None and name == "switch_dummy"):
+        if allow_rename and not (variable is None and name == "switch_dummy") and not name.startswith(SLOT):
             is_qubits, is_bits = (
                 isinstance(variable, Qubit | QuantumRegister),
                 isinstance(variable, Clbit | ClassicalRegister),

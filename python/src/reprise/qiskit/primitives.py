@@ -3,77 +3,94 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from itertools import chain, starmap
 from typing import Any
 from uuid import uuid4
 
 import numpy as np
 from qiskit import ClassicalRegister, QuantumCircuit
+from qiskit.exceptions import QiskitError
 from qiskit.primitives import (
     BaseEstimatorV2,
     BasePrimitiveJob,
     BaseSamplerV2,
-    BitArray,
     DataBin,
     EstimatorPubLike,
     PrimitiveResult,
-    PubResult,
     SamplerPubLike,
-    SamplerPubResult,
 )
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.primitives.containers.sampler_pub import SamplerPub
 from qiskit.providers import JobError, JobStatus
-from qiskit.quantum_info import PauliList, SparseObservable, SparsePauliOp
+from qiskit.quantum_info import Pauli, PauliList, SparseObservable, SparsePauliOp
 
-from .._wire import Json
+from .._wire import Deadline, Json
+from ..outcomes import Outcome
 from ..session import Command
 from .backend import RepriseBackend
-from .binding import bindable
 from .errors import CannotRun
-from .export import command_of, metadata_of, plain_metadata
+from .export import metadata_of, plain_metadata
 from .job import RepriseJob, checked, provenance
+from .readout import estimated, sampled
+from .sweeps import Points, dealt
 
 _MAX_PROJECTORS = 10
+_ID_SEPARATOR = "+"
 
-_Run = tuple[Json, Json]
-"""A circuit's label and its data."""
 _Planned = tuple[SamplerPub | EstimatorPub, Json, list[Command]]
 
 
 class PrimitiveJob(BasePrimitiveJob):
-    """``circuits`` is the backend's job, which has each circuit that has finished."""
+    """``shares`` are the backend's jobs, one for each device asked for. They have each circuit that has finished."""
 
-    def __init__(self, circuits: RepriseJob, metadata: Sequence[Json] = ()) -> None:
-        super().__init__(circuits.job_id())
+    def __init__(self, shares: Sequence[RepriseJob], metadata: Sequence[Json] = ()) -> None:
+        super().__init__(_ID_SEPARATOR.join(each.job_id() for each in shares))
         self._circuit_metadata = metadata
-        self.circuits = circuits
+        self.shares = shares
+
+    @property
+    def circuits(self) -> RepriseJob:
+        """The only share."""
+        if len(self.shares) > 1:
+            raise JobError(f"job {self.job_id()} is spread over several devices; read its shares")
+        return self.shares[0]
 
     def result(self, timeout: float | None = None) -> PrimitiveResult:
         """Waits for every pub. Raises QiskitError if a circuit failed. A timeout cancels nothing."""
-        result = self.circuits.result(timeout)
-        runs = [(each.header, result.data(n)) for n, each in enumerate(result.results)]
-        if "pubs" not in runs[0][0]:
-            raise JobError(f"job {self.job_id()} is not a primitive's; use the backend's retrieve_job")
-        of_pub, outcomes = defaultdict(list), defaultdict(list)
-        for run, outcome in zip(runs, self.circuits.batch.so_far().values(), strict=True):
-            of_pub[run[0]["pub"]].append(run)
-            outcomes[run[0]["pub"]].append(outcome)
-        results = [
-            (_sampled if "registers" in plan else _estimated)(plan, of_pub[n])
-            for n, plan in enumerate(runs[0][0]["pubs"])
-        ]
-        for n, each in enumerate(results):
-            each.metadata.update(provenance(outcomes[n]))
+        outcomes, of_pub = self._outcomes(timeout), defaultdict(list)
+        for outcome in outcomes:
+            of_pub[outcome.label["pub"]].append(outcome)
+        whole = _provenance(outcomes)
+        by_row = "share" in outcomes[0].label or "," in whole["device"]
+        results = []
+        for n, plan in enumerate(outcomes[0].label["pubs"]):
+            results.append((sampled if "registers" in plan else estimated)(plan, of_pub[n], by_row))
+            results[n].metadata.update(_provenance(of_pub[n]))
         for each, metadata in zip(results, self._circuit_metadata, strict=False):
             each.metadata["circuit_metadata"] = metadata
-        return PrimitiveResult(results, metadata={"version": 2} | provenance(list(chain(*outcomes.values()))))
+        return PrimitiveResult(results, metadata={"version": 2} | whole)
+
+    def _outcomes(self, timeout: float | None) -> list[Outcome]:
+        deadline = Deadline(timeout)
+        shares = [each._outcomes(timeout and deadline.remaining(timeout)) for each in self.shares]
+        for outcome in chain(*shares):
+            if not outcome.ok:
+                raise QiskitError(f"circuit {outcome.label['name']!r} failed: {outcome.error}")
+        if [each[0].label.get("share", [0, 1]) for each in shares] != [[n, len(shares)] for n in range(len(shares))]:
+            raise JobError(f"{self.job_id()} is not the whole id of a job; give all of its job_id()")
+        if "pubs" not in shares[0][0].label:
+            raise JobError(f"job {self.job_id()} is not a primitive's; use the backend's retrieve_job")
+        return list(chain(*shares))
 
     def status(self) -> JobStatus:
-        status = self.circuits.status()
-        failed = status == JobStatus.DONE and not all(checked(each).ok for each in self.circuits.batch.result())
-        return JobStatus.ERROR if failed else status
+        """It is final once that of every share is."""
+        statuses = {_status_of(each) for each in self.shares}
+        if len(statuses) > 1 and statuses & {JobStatus.QUEUED, JobStatus.RUNNING}:
+            return JobStatus.RUNNING
+        return next(each for each in (JobStatus.CANCELLED, JobStatus.ERROR, *statuses) if each in statuses)
 
     def done(self) -> bool:
         return bool(self.status() == JobStatus.DONE)
@@ -85,19 +102,31 @@ class PrimitiveJob(BasePrimitiveJob):
         return bool(self.status() == JobStatus.CANCELLED)
 
     def in_final_state(self) -> bool:
-        return bool(self.circuits.in_final_state())
+        return all(each.in_final_state() for each in self.shares)
 
     def cancel(self) -> None:
-        self.circuits.cancel()
+        for each in self.shares:
+            each.cancel()
+
+
+def _status_of(share: RepriseJob) -> JobStatus:
+    status = share.status()
+    failed = status == JobStatus.DONE and not all(checked(each).ok for each in share.batch.result())
+    return JobStatus.ERROR if failed else status
+
+
+def _provenance(outcomes: list[Outcome]) -> Json:
+    return provenance([row for outcome in outcomes for row in outcome.rows or [outcome]])
 
 
 class _Primitive:
-    def __init__(self, backend: RepriseBackend) -> None:
-        self.backend = backend
+    def __init__(self, backend: RepriseBackend, devices: int | Sequence[str]) -> None:
+        backend._spread(devices)  # That checks them.
+        self.backend, self.devices = backend, devices
 
     def retrieve_job(self, job_id: str) -> PrimitiveJob:
         """Finds a job again by its ``job_id()``, from any process."""
-        return PrimitiveJob(self.backend.retrieve_job(job_id))
+        return PrimitiveJob([self.backend.retrieve_job(each) for each in job_id.split(_ID_SEPARATOR)])
 
     def _start(self, pubs: Iterable[_Planned], stream: bool) -> PrimitiveJob:
         """Finishes with each pub before it takes the next, for which a generator may change its arrays."""
@@ -108,26 +137,31 @@ class _Primitive:
             plans.append(plan)
             commands += of_pub
             metadata.append(metadata_of(pub.circuit))
-        if commands:
-            commands[0].label["pubs"] = plans
-        return PrimitiveJob(self.backend.start(commands, stream), metadata)
-
-
-def _bound(pub: SamplerPub | EstimatorPub, point: tuple[int, ...]) -> QuantumCircuit:
-    return pub.parameter_values.bind(bindable(pub.circuit), point)
-
-
-def _command(circuit: QuantumCircuit, shots: int, **label: Any) -> Command:
-    command = command_of(circuit)
-    command.label.pop("metadata", None)  # the pub's plan has it
-    return replace(command, shots=shots, label=command.label | label)
+        if not commands:
+            raise CannotRun("there is nothing to run; give at least one pub with a point")
+        backends = self.backend._spread(self.devices)
+        hands = [each for each in zip(backends, dealt(commands, len(backends)), strict=True) if each[1]]
+        shares = []
+        try:
+            for n, (backend, hand) in enumerate(hands):
+                if n == 0:
+                    hand[0].label["pubs"] = plans
+                if self.devices != 1:
+                    hand[0].label["share"] = [n, len(hands)]
+                shares.append(backend.start(hand, stream))
+        except BaseException:
+            for share in shares:
+                with suppress(QiskitError):  # The first error is the one to show.
+                    share.cancel()
+            raise
+        return PrimitiveJob(shares, metadata)
 
 
 class Sampler(_Primitive, BaseSamplerV2):
-    """Samples circuits' classical registers."""
+    """Samples circuits' classical registers. ``devices`` is as for the :class:`Estimator`."""
 
-    def __init__(self, backend: RepriseBackend, *, default_shots: int = 1024) -> None:
-        super().__init__(backend)
+    def __init__(self, backend: RepriseBackend, *, default_shots: int = 1024, devices: int | Sequence[str] = 1) -> None:
+        super().__init__(backend, devices)
         self.default_shots = default_shots
 
     def run(self, pubs: Iterable[SamplerPubLike], *, shots: int | None = None) -> PrimitiveJob:
@@ -143,27 +177,28 @@ def _plan_sampling(n: int, pub: SamplerPub) -> _Planned:
         except (TypeError, ValueError) as error:
             raise CannotRun(f"a sampler's result cannot hold a register named {register.name!r}; rename it") from error
     registers = [[each.name, [circuit.find_bit(bit).index for bit in each]] for each in circuit.cregs]
-    commands = [_command(_bound(pub, point), pub.shots, pub=n) for point in np.ndindex(pub.shape)]
+    points = Points(n, pub, pub.shots)
+    every = list(range(points.count))
+    commands = [replace(each, packed=True) for each in points.commands(every, every)] if every else []
     return pub, {"registers": registers, "metadata": {"shots": pub.shots}}, commands
 
 
-def _sampled(plan: Json, runs: list[_Run]) -> SamplerPubResult:
-    width = 1 + runs[0][0]["memory_slots"] // 8 if runs else 1
-    packed = b"".join(int(shot, 16).to_bytes(width, "little") for _, data in runs for shot in data["memory"])
-    shape = (*plan["shape"], plan["metadata"]["shots"])
-    bits = np.unpackbits(np.frombuffer(packed, np.uint8).reshape(*shape, width), axis=-1, bitorder="little")
-    registers = {
-        name: BitArray.from_bool_array(bits[..., places] if runs else np.empty((*shape, len(places))), "little")
-        for name, places in plan["registers"]
-    }
-    return SamplerPubResult(DataBin(**registers, shape=shape[:-1]), metadata=dict(plan["metadata"]))
-
-
 class Estimator(_Primitive, BaseEstimatorV2):
-    """Estimates observables, with 1 / precision² shots for each group of terms that can be measured together."""
+    """Estimates observables, with 1 / precision² shots for each group of terms that can be measured together.
 
-    def __init__(self, backend: RepriseBackend, *, default_precision: float = 1 / 64) -> None:
-        super().__init__(backend)
+    A run is spread over up to so many ``devices``, or over those of a list. Each pub's metadata then names them.
+    """
+
+    def __init__(
+        self,
+        backend: RepriseBackend,
+        *,
+        default_precision: float = 1 / 64,
+        # Divides a large run's time by about that number. It is 1, as devices differ in their errors: raise it if
+        # points need not be compared more finely than that (journal/sweeps.md).
+        devices: int | Sequence[str] = 1,
+    ) -> None:
+        super().__init__(backend, devices)
         self.default_precision = default_precision
 
     def run(self, pubs: Iterable[EstimatorPubLike], *, precision: float | None = None) -> PrimitiveJob:
@@ -175,36 +210,52 @@ def _plan_estimation(n: int, pub: EstimatorPub) -> _Planned:
     if pub.precision <= 0:
         raise CannotRun(f"pub {n} has a precision of {pub.precision}; a device needs one above 0")
     shots = math.ceil(pub.precision**-2)
-    commands = [_command(circuit, shots, pub=n, terms=terms) for circuit, terms in _measurements(pub)]
+    commands = list(_measurements(pub, Points(n, pub, shots))) if pub.size else []
     return pub, {"metadata": {"target_precision": float(pub.precision), "shots": shots}}, commands
 
 
-def _measurements(pub: EstimatorPub) -> Iterator[tuple[QuantumCircuit, list[Any]]]:
-    """Yields circuits and their terms. A term is a mask of bits, and the places and weights of their parity."""
-    points = list(np.ndindex(pub.parameter_values.shape))
-    numbers = np.broadcast_to(np.arange(len(points)).reshape(pub.parameter_values.shape), pub.shape)
-    observables = np.broadcast_to(np.asarray(pub.observables), pub.shape)
-    uses: dict[int, dict[str, list[Any]]] = defaultdict(lambda: defaultdict(list))
-    for place, (point, observable) in enumerate(zip(numbers.flat, observables.flat, strict=True)):
-        for pauli, weight in _pauli_terms(observable).items():
-            uses[point][pauli].append([place, weight])
-
-    for point, paulis in uses.items():
-        bound = _bound(pub, points[point])
-        for group in PauliList(sorted(paulis)).group_commuting(qubit_wise=True):
-            x, z = group.x.any(axis=0), group.z.any(axis=0)
-            qubits = np.flatnonzero(x | z).tolist() or [0]
-            circuit, register = bound.copy(), ClassicalRegister(len(qubits), uuid4().hex)
-            circuit.add_register(register)
-            for qubit, bit in zip(qubits, register, strict=True):
-                if x[qubit] and z[qubit]:
-                    circuit.sdg(qubit)
-                if x[qubit]:
-                    circuit.h(qubit)
-                circuit.measure(qubit, bit)
+def _measurements(pub: EstimatorPub, points: Points) -> Iterator[Command]:
+    """A command's ``terms`` are masks of bits, each with its weights in the estimates at offsets from a row's place."""
+    numbers = np.broadcast_to(np.arange(points.count).reshape(pub.parameter_values.shape), pub.shape)
+    places = np.argsort(numbers, axis=None, kind="stable").reshape(points.count, -1)
+    offsets = places[0].tolist()  # Broadcasting gives every point the same.
+    for observables, alike in _by_observables(pub, places).items():
+        uses = defaultdict(list)
+        for offset, observable in zip(offsets, observables, strict=True):
+            for pauli, weight in _pauli_terms(dict(observable)).items():
+                uses[pauli].append([offset, weight])
+        for group in PauliList(sorted(uses)).group_commuting(qubit_wise=True):
+            basis = Pauli((group.z.any(axis=0), group.x.any(axis=0)))
+            qubits = np.flatnonzero(basis.x | basis.z).tolist() or [0]
             masks = [sum(1 << int(n) for n in np.flatnonzero(row[qubits])) for row in group.x | group.z]
             labelled = zip(masks, group.to_labels(), strict=True)
-            yield circuit, [[hex(mask << bound.num_clbits), paulis[pauli]] for mask, pauli in labelled]
+            terms = [[hex(mask << pub.circuit.num_clbits), uses[pauli]] for mask, pauli in labelled]
+            measured = partial(_measured, basis, qubits)
+            yield from points.commands(alike, places[alike, 0].tolist(), basis, measured, terms=terms)
+
+
+def _by_observables(pub: EstimatorPub, places: Any) -> dict[tuple[Any, ...], list[int]]:
+    """Groups the points that have equal observables at their places, and so can share a sweep."""
+    kinds: dict[tuple[Any, ...], int] = {}
+    given = np.asarray(pub.observables)
+    kind_of = np.reshape([kinds.setdefault(tuple(each.items()), len(kinds)) for each in given.flat], given.shape)
+    groups = defaultdict(list)
+    for point, its_kinds in enumerate(np.broadcast_to(kind_of, pub.shape).ravel()[places].tolist()):
+        groups[tuple(its_kinds)].append(point)
+    observables = list(kinds)
+    return {tuple(observables[kind] for kind in key): points for key, points in groups.items()}
+
+
+def _measured(basis: Pauli, qubits: list[int], bare: QuantumCircuit) -> QuantumCircuit:
+    circuit, register = bare.copy(), ClassicalRegister(len(qubits), uuid4().hex)
+    circuit.add_register(register)
+    for qubit, bit in zip(qubits, register, strict=True):
+        if basis.x[qubit] and basis.z[qubit]:
+            circuit.sdg(qubit)
+        if basis.x[qubit]:
+            circuit.h(qubit)
+        circuit.measure(qubit, bit)
+    return circuit
 
 
 def _pauli_terms(observable: Mapping[str, float]) -> dict[str, float]:
@@ -216,26 +267,3 @@ def _pauli_terms(observable: Mapping[str, float]) -> dict[str, float]:
         for pauli, share in SparsePauliOp.from_sparse_observable(SparseObservable(label)).to_list():
             terms[pauli] += float(weight * share.real)
     return terms
-
-
-def _estimated(plan: Json, runs: list[_Run]) -> PubResult:
-    """Each shot gives a value of the terms that its circuit measures. Circuits are independent, so variances add."""
-    shape = tuple(plan["shape"])
-    evs, variances = np.zeros(shape), np.zeros(shape)
-    for label, data in runs:
-        outcomes, counts = [int(bits, 16) for bits in data["counts"]], np.array(list(data["counts"].values()))
-        shots = counts.sum()  # A device may discard some.
-        terms = defaultdict(list)
-        for text, uses in label["terms"]:
-            mask = int(text, 16)
-            signs = np.array([1 - 2 * ((bits & mask).bit_count() % 2) for bits in outcomes], np.int8)
-            for place, weight in uses:
-                terms[place].append((float(weight), signs))
-        for place, weighted in terms.items():
-            values = sum((weight * signs.astype(float) for weight, signs in weighted), np.zeros(len(counts)))
-            mean = counts @ values / shots
-            evs.flat[place] += mean
-            variances.flat[place] += counts @ (values - mean) ** 2 / max(shots - 1, 1) / shots
-    return PubResult(
-        DataBin(evs=evs, stds=np.asarray(np.sqrt(variances)), shape=shape), metadata=dict(plan["metadata"])
-    )

@@ -1,0 +1,122 @@
+"""Turns the outcomes of a pub's commands into its result.
+
+A label's ``places`` say where each row belongs in the flat result. An earlier release's have none: a sampler's circuits
+were then in order, and an estimator's terms counted from place 0.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from itertools import chain
+
+import numpy as np
+from numpy.typing import NDArray
+from qiskit.exceptions import QiskitError
+from qiskit.primitives import BitArray, DataBin, PubResult, SamplerPubResult
+
+from .._wire import Json
+from ..outcomes import Outcome, bits_of
+from ..packed import PackedShots
+
+_Bits = NDArray[np.uint8]
+"""A line for each shot or outcome, and a column for each of the circuit's classical bits."""
+
+
+def _in_circuit_order(printed: _Bits, label: Json) -> _Bits:
+    """A device puts the first bit declared rightmost. A provider's may leave out zeros on the left."""
+    width = label["memory_slots"]
+    bits = printed[:, ::-1][:, :width]
+    if bits.shape[1] < width:
+        bits = np.pad(bits, [(0, 0), (0, width - bits.shape[1])])
+    return bits[:, np.argsort(label["declared"])] if "declared" in label else bits
+
+
+def _of_texts(texts: Iterable[str], label: Json) -> _Bits:
+    width = max(label["memory_slots"], 1)
+    joined = "".join([text.replace(" ", "").zfill(width)[-width:] for text in texts])
+    printed = np.frombuffer(joined.encode("ascii", "replace"), np.uint8).reshape(-1, width) - np.uint8(ord("0"))
+    if printed.max(initial=0) > 1:
+        raise QiskitError(f"circuit {label['name']!r} has outcomes that are not bits")
+    return _in_circuit_order(printed, label)
+
+
+def _of_shots(shots: Sequence[object], label: Json) -> _Bits:
+    if not isinstance(shots, PackedShots):
+        return _of_texts(bits_of(shots), label)
+    packed = np.frombuffer(bytes.fromhex(shots.text + "0" * (len(shots.text) % 2)), np.uint8)
+    return _in_circuit_order(np.unpackbits(packed, count=4 * len(shots.text)).reshape(len(shots), -1), label)
+
+
+def _named(devices: Sequence[Iterable[str | None]], shape: Sequence[int]) -> NDArray[np.str_]:
+    return np.array([", ".join(map(str, dict.fromkeys(each))) for each in devices], str).reshape(shape)
+
+
+def sampled(plan: Json, outcomes: list[Outcome], by_row: bool) -> SamplerPubResult:
+    """With ``by_row``, the metadata names each row's devices, and gives the ``spans`` of a row that has several."""
+    shape, shots = tuple(plan["shape"]), plan["metadata"]["shots"]
+    size, registers = math.prod(shape), dict(plan["registers"])
+    arrays = {name: np.zeros((size, shots, (len(cells) + 7) // 8), np.uint8) for name, cells in registers.items()}
+    devices: list[list[str | None]] = [[] for _ in range(size)]
+    spans = []
+    for number, outcome in sorted(enumerate(outcomes), key=lambda each: each[1].label.get("from", 0)):
+        label, first = outcome.label, outcome.label.get("from", 0)
+        for place, row in zip(label.get("places", [number]), outcome.rows or [outcome], strict=True):
+            bits = _of_shots(row.shots, label)
+            span = slice(first, first + len(bits) if "from" in label else shots)
+            for name, cells in registers.items():
+                arrays[name][place, span] = _big_endian(bits, cells)
+            devices[place].append(row.device)
+            if "from" in label:
+                spans.append((tuple(map(int, np.unravel_index(place, shape))), span, row.device))
+    data = {
+        name: BitArray(array.reshape(*shape, *array.shape[1:]), len(registers[name])) for name, array in arrays.items()
+    }
+    where = {"devices": _named(devices, shape), "spans": spans} if by_row else {}
+    return SamplerPubResult(DataBin(**data, shape=shape), metadata=plan["metadata"] | where)
+
+
+def _big_endian(bits: _Bits, cells: list[int]) -> _Bits:
+    """Packing a flat array is several times faster than packing along an axis."""
+    padding = -len(cells) % 8
+    padded = np.zeros((len(bits), padding + len(cells)), np.uint8)
+    padded[:, padding:] = bits[:, cells[::-1]]
+    return np.packbits(padded.ravel()).reshape(len(bits), padded.shape[1] // 8)
+
+
+def estimated(plan: Json, outcomes: list[Outcome], by_row: bool) -> PubResult:
+    """Each shot gives a value of the terms that its circuit measures. Circuits are independent, so variances add."""
+    shape = tuple(plan["shape"])
+    evs, variances = np.zeros(shape), np.zeros(shape)
+    devices: list[list[str | None]] = [[] for _ in range(evs.size * by_row)]
+    for outcome in outcomes:
+        label, rows = outcome.label, outcome.rows or [outcome]
+        counted = [row.counts for row in rows]
+        lengths = [len(each) for each in counted]
+        starts = np.cumsum([0, *lengths[:-1]])
+        bits = _of_texts(chain.from_iterable(counted), label)
+        counts = np.fromiter(chain.from_iterable(each.values() for each in counted), float)
+        shots = np.add.reduceat(counts, starts)  # A device may discard some.
+        for offset, weighted in _terms(label, bits).items():
+            values = sum((weight * signs.astype(float) for weight, signs in weighted), np.zeros(len(counts)))
+            means = np.add.reduceat(counts * values, starts) / shots
+            squares = np.add.reduceat(counts * (values - np.repeat(means, lengths)) ** 2, starts)
+            places = np.add(label.get("places", [0]), offset)
+            evs.flat[places] += means
+            variances.flat[places] += squares / np.maximum(shots - 1, 1) / shots
+            for place, row in zip(places, rows, strict=True) if by_row else ():
+                devices[place].append(row.device)
+    where = {"devices": _named(devices, shape)} if by_row else {}
+    data = DataBin(evs=evs, stds=np.asarray(np.sqrt(variances)), shape=shape)
+    return PubResult(data, metadata=plan["metadata"] | where)
+
+
+def _terms(label: Json, bits: _Bits) -> dict[int, list[tuple[float, NDArray[np.int8]]]]:
+    """For each offset from a row's place, the weights of its terms, with their signs in each outcome."""
+    terms = defaultdict(list)
+    for text, uses in label["terms"]:
+        mask = int(text, 16)
+        parities = np.bitwise_xor.reduce(bits[:, [n for n in range(mask.bit_length()) if mask >> n & 1]], axis=1)
+        signs = 1 - 2 * parities.astype(np.int8)
+        for offset, weight in uses:
+            terms[offset].append((float(weight), signs))
+    return terms

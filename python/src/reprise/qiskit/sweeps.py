@@ -1,0 +1,128 @@
+"""Makes sweeps of a pub's points, and cuts them up. A command's label has the ``places`` of its rows in the result."""
+
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from dataclasses import replace
+from itertools import accumulate, pairwise
+from typing import Any
+
+import numpy as np
+from qiskit import QuantumCircuit
+from qiskit.primitives.containers.estimator_pub import EstimatorPub
+from qiskit.primitives.containers.sampler_pub import SamplerPub
+
+from ..session import Command
+from .binding import bindable
+from .errors import CannotRun
+from .export import command_of
+from .template import Template
+
+# At 25 bytes each, these fill a batch, and one of a session's messages.
+_MAX_NUMBERS, _COMMAND_NUMBERS = 2_500_000, 20_000
+# A sweep with so many rows for each device is cut evenly, so that all circuits of one point meet on one device.
+_EVEN_ROWS = 8
+
+
+def check_size(numbers: int) -> None:
+    if numbers > _MAX_NUMBERS:
+        raise CannotRun(f"the run needs {numbers:,} numbers, over the limit of {_MAX_NUMBERS:,}; split it into several")
+
+
+class Points:
+    """The parameter values of pub ``n``, numbered as in a flat array."""
+
+    def __init__(self, n: int, pub: SamplerPub | EstimatorPub, shots: int) -> None:
+        self._n, self._circuit, self._shots = n, pub.circuit, shots
+        parameters, self.count = list(pub.circuit.parameters), pub.parameter_values.size
+        check_size(max(self.count * (len(parameters) + 1), pub.size))
+        self._values = pub.parameter_values.as_array(parameters).reshape(self.count, len(parameters))
+        for point, column in np.argwhere(~np.isfinite(self._values))[:1]:
+            where = f"parameter {parameters[column].name} is {self._values[point, column]} at point {point} of pub {n}"
+            raise CannotRun(f"{where}; give a finite number")
+        self._template = Template.of(pub.circuit, self._values)
+        self._exported: dict[Hashable, Command] = {}
+
+    def commands(
+        self,
+        points: Sequence[int],
+        places: Sequence[int],
+        basis: Hashable = None,
+        measured: Callable[[QuantumCircuit], QuantumCircuit] = lambda circuit: circuit,
+        **label: Any,
+    ) -> Iterator[Command]:
+        """Yields what runs the ``measured`` circuit at those points. Calls with one ``basis`` must measure alike."""
+        if template := self._template:
+            if basis not in self._exported:
+                self._exported[basis] = template.command(measured(template.circuit))
+            inputs = {name: column[points] for name, column in template.columns.items()}
+            yield self._labelled(replace(self._exported[basis], inputs=inputs), places=list(places), **label)
+            return
+        for point, place in zip(points, places, strict=True):
+            bound = bindable(self._circuit).assign_parameters(self._values[point])
+            yield self._labelled(command_of(measured(bound)), places=[place], **label)
+
+    def _labelled(self, command: Command, **label: Any) -> Command:
+        label = command.label | label | {"pub": self._n}
+        label.pop("metadata", None)  # the pub's plan has it
+        return replace(command, shots=self._shots, label=label)
+
+
+def _rows(command: Command) -> int:
+    return len(command.label["places"])
+
+
+def _cut(command: Command, start: int, end: int) -> Command:
+    inputs = {name: np.asarray(column)[start:end] for name, column in command.inputs.items()}
+    return replace(command, inputs=inputs, label=command.label | {"places": command.label["places"][start:end]})
+
+
+def _evenly(count: int, parts: int) -> list[int]:
+    return [count * part // parts for part in range(parts + 1)]
+
+
+def dealt(commands: Sequence[Command], devices: int) -> list[list[Command]]:
+    """Gives each device about the same number of shots, in commands that fit a message."""
+    check_size(sum(_rows(each) * (len(each.inputs) + 1) for each in commands))
+    share = sum(_rows(each) * (each.shots or 0) for each in commands) // devices
+    hands: list[list[Command]] = [[] for _ in range(devices)]
+    loads = [0] * devices
+    for command in (piece for whole in commands for piece in _by_shots(whole, share, devices)):
+        rows, step = _rows(command), max(_COMMAND_NUMBERS // (len(command.inputs) + 1), 1)
+        edges = _evenly(rows, devices) if rows >= _EVEN_ROWS * devices else _levelling(rows, command.shots or 0, loads)
+        for device, (first, end) in enumerate(pairwise(edges)):
+            hands[device] += [_cut(command, start, min(start + step, end)) for start in range(first, end, step)]
+            loads[device] += (end - first) * (command.shots or 0)
+    return hands
+
+
+def _levelling(rows: int, shots: int, loads: list[int]) -> list[int]:
+    """Returns the edges that give each row to the device with the least to do."""
+    counts = [0] * len(loads)
+    for _ in range(rows):
+        counts[min(range(len(loads)), key=lambda device: loads[device] + counts[device] * shots)] += 1
+    return [0, *accumulate(counts)]
+
+
+def _by_shots(command: Command, share: int, devices: int) -> Iterator[Command]:
+    """Cuts a sampler's row that alone is more than a device's share. Each piece says which shot it is ``from``."""
+    shots = command.shots or 0
+    pieces = min(-(-shots // max(share, 1)), devices, shots) if command.packed else 1
+    if pieces <= 1:
+        yield command
+        return
+    for first, end in pairwise(_evenly(shots, pieces)):
+        yield replace(command, shots=end - first, label=command.label | {"from": first})
+
+
+def row_by_row(commands: Iterable[Command]) -> Iterator[Command]:
+    """Is for a booking that an earlier release made, which knows no sweeps."""
+    for command in commands:
+        if not command.inputs:
+            yield replace(command, packed=False)
+            continue
+        for row in range(_rows(command)):
+            single = _cut(command, row, row + 1)
+            if row:
+                single.label.pop("pubs", None)
+            yield replace(
+                single, inputs={name: np.asarray(one)[0] for name, one in single.inputs.items()}, packed=False
+            )

@@ -47,7 +47,7 @@ func (o *Options) repeatRefusals(ctx context.Context, api *gateway.Gateway, told
 			o.Log.Warn("this node was removed before the recovery, and the cluster can now do without it; finish that with `reprise cluster replace`")
 			return
 		}
-		if len(known.Unwanted) > 0 || reshape.Heed(known, told.lineage(), told.allRefusals()) != nil {
+		if reshape.Heed(known, told.lineage(), told.allRefusals()) != nil {
 			api.RefuseAgain(ctx, told.lineage(), told.allRefusals())
 		}
 	}

@@ -131,6 +131,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	beside.Go(func() { health.scrub(ctx, cmp.Or(o.Cluster.ScrubEvery.Duration, defaultScrubEvery), o.Log) })
 	beside.Go(func() { recovery.Watch(ctx) })
 	beside.Go(func() { o.inheritTokens(ctx, api) })
+	beside.Go(func() { o.tend(ctx, api, mesh, members) })
 	beside.Go(func() { o.repeatRevocations(ctx, api, told) })
 	beside.Go(func() {
 		o.repeatRefusals(ctx, api, told, credentials)

@@ -84,6 +84,9 @@ func (g *Gateway) survey(ctx context.Context, withNodes bool) (*reprisev1.GetClu
 		addNodes(status, topology, nodes)
 		status.CutOff = status.CutOff || !mostAreUp(lanes[model.ControlLane].WantedReplicas, nodes) // a leader that has yet to step down
 		status.Problems = append(status.Problems, reshape.UnwantedProblems(topology)...)
+		if _, now := g.uplink.Jobs.Seal(); !status.CutOff && now > 0 {
+			status.Warnings = append(status.Warnings, reshape.Notes(topology, status, now)...)
+		}
 		for _, node := range status.Nodes {
 			g.judge(status, node)
 		}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -39,9 +38,10 @@ func (g *Gateway) ChangeTopology(ctx context.Context, req *connect.Request[repri
 	if current == nil {
 		return nil, fmt.Errorf("%w of the control lane; see `reprise cluster`", producer.ErrNoMajority)
 	}
-	wanted, pending, err := reshape.Step(current, status, req.Msg)
+	wanted, pending, err := g.planChange(current, status, req.Msg)
+	var expected *journalpb.Topology
 	if err == nil && wanted != nil {
-		_, err = logbook.NextTopology(current, wanted, 0)
+		expected, err = logbook.NextTopology(current, wanted, 0)
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
@@ -57,22 +57,42 @@ func (g *Gateway) ChangeTopology(ctx context.Context, req *connect.Request[repri
 	if !proto.Equal(saved, current) {
 		g.log.Info("changed the topology", "version", saved.Version, "request", req.Msg.String())
 	}
-	return respond(&reprisev1.ChangeTopologyResponse{TopologyVersion: saved.Version, Pending: "the change is being saved"}, nil)
+	if !reshape.IsGrant(req.Msg) || !proto.Equal(saved, expected) {
+		pending = "the change is being saved"
+	}
+	return respond(&reprisev1.ChangeTopologyResponse{TopologyVersion: saved.Version, Pending: pending}, nil)
 }
 
-// RefuseAgain takes the next step, if one is due, towards the removals and revocations that a recovery gave up. It is to be called until none is left.
-func (g *Gateway) RefuseAgain(ctx context.Context, lineage string, notices []*journalpb.Topology) {
-	status, current := g.survey(ctx, true)
-	if current == nil {
-		return
+func (g *Gateway) planChange(current *journalpb.Topology, status *reprisev1.GetClusterResponse, request *reprisev1.ChangeTopologyRequest) (*journalpb.Topology, string, error) {
+	if _, now := g.uplink.Jobs.Seal(); reshape.IsGrant(request) {
+		return reshape.Grant(current, status, request, now)
 	}
-	wanted := cmp.Or(reshape.Heed(current, lineage, notices), reshape.Dismiss(current, status))
+	return reshape.Step(current, status, request)
+}
+
+// Tend surveys the cluster, and saves the next step that it takes by itself, if one is due.
+func (g *Gateway) Tend(ctx context.Context, tender *reshape.Tender) {
+	status, current := g.survey(ctx, true)
+	if _, now := g.uplink.Jobs.Seal(); current != nil && !status.CutOff && now > 0 {
+		wanted, reason := tender.Step(current, status, now)
+		g.changeUnasked(ctx, wanted, reason)
+	}
+}
+
+// changeUnasked offers a topology, unless that is nil. A step that fails is planned again.
+func (g *Gateway) changeUnasked(ctx context.Context, wanted *journalpb.Topology, reason string) {
 	if wanted == nil {
 		return
 	}
-	saved, err := g.setTopology(ctx, wanted, g.ownAuthor(), "removals and revocations that a recovery gave up")
-	if err == nil && !proto.Equal(saved, current) {
-		g.log.Warn("repeating removals and revocations that a recovery gave up", "version", saved.Version)
+	if saved, err := g.setTopology(ctx, wanted, g.ownAuthor(), reason); err == nil && saved.Version == wanted.Version {
+		g.log.Info("changed the topology", "version", saved.Version, "reason", reason)
+	}
+}
+
+// RefuseAgain has the topology take over the removals and revocations that a recovery gave up. It is to be called until none is left.
+func (g *Gateway) RefuseAgain(ctx context.Context, lineage string, notices []*journalpb.Topology) {
+	if _, current := g.survey(ctx, false); current != nil {
+		g.changeUnasked(ctx, reshape.Heed(current, lineage, notices), "removals and revocations that a recovery gave up")
 	}
 }
 

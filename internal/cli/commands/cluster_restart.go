@@ -1,36 +1,71 @@
 package commands
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
 func newMayStopCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "may-stop NODE",
-		Short: "Wait until a node can be stopped and started again without a stall",
-		Long: "Wait until every other journal node is current and holds its checkpoints, no lane is moving, each of\n" +
-			"a worker's lanes has two others, and two copies of every shard have verified a new epoch.\n" +
-			"Restart one node at a time, and run this before each.",
-		Example: "  reprise cluster may-stop journal-2 && ssh j2 sudo systemctl restart reprise@journal-2",
-		Args:    cobra.ExactArgs(1),
+		Use:   "may-stop (NODE | --zone ZONE)",
+		Short: "Wait for a lease to stop a node or a zone without a stall",
+		Long: "Wait until the other replicas are current and hold their checkpoints, no lane is moving, and two copies of every\n" +
+			"shard would be left and have verified a new epoch. The node or zone then has a lease, which ends once it has\n" +
+			"restarted and caught up. Meanwhile it is not replaced, and no node that stands in for it gets a lease.",
+		Example: "  reprise cluster may-stop journal-2 && ssh j2 sudo systemctl restart reprise@journal-2\n  reprise cluster may-stop --zone rack-2 --for 4h",
+		Args:    cobra.MaximumNArgs(1),
 	}
+	lease := new(reprisev1.LeaseStop)
+	command.Flags().StringVar(&lease.Zone, "zone", "", "stop this zone's journal nodes and workers together")
+	lasts := command.Flags().Duration("for", operator.DefaultLease, "end the lease after this long, even if the nodes are not back")
+	release := command.Flags().Bool("release", false, "give the lease back, as the stop will not happen")
 	// Lets a small cluster restart a node. Off, as inputs or hashes stop while the node is away: set it when such a cluster can bear the
 	// pause. Gain not measured (journal/bugs/may-stop-counted-nobody.md).
-	allowStall := command.Flags().Bool("allow-stall", false, "accept a stall while the node is away, in a cluster with under three replicas or workers")
+	command.Flags().BoolVar(&lease.AllowStall, "allow-stall", false, "accept a stall while the nodes are away, in a cluster that is too small to do without them")
+	command.MarkFlagsMutuallyExclusive("for", "release")
 	return patient(command, func(ctx context.Context, cluster operator.Cluster, args []string) (string, error) {
-		id, err := model.ParseNode(args[0])
-		if err != nil {
-			return "", err
+		if *lasts <= 0 {
+			return "", errors.New("--for must be more than 0s")
 		}
-		return id.String() + " may be stopped.", cluster.AwaitMayStop(ctx, id, *allowStall)
+		lease.Node, lease.Lasts = strings.Join(args, ""), durationpb.New(*lasts)
+		done := " may be stopped."
+		if *release {
+			done, lease.Lasts = " has no lease to stop.", durationpb.New(0)
+		}
+		return cmp.Or(lease.Node, "Zone "+lease.Zone) + done, cluster.LeaseStop(ctx, lease)
+	})
+}
+
+func newPauseRepairCommand() *cobra.Command {
+	return patient(&cobra.Command{
+		Use:     "pause-repair DURATION",
+		Short:   "For a time, replace no silent journal node",
+		Long:    "For this long, up to a week, leave the replicas of silent journal nodes where they are. 0s ends a pause.",
+		Example: "  reprise cluster pause-repair 2h",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, cluster operator.Cluster, args []string) (string, error) {
+		lasts, err := time.ParseDuration(args[0])
+		if err != nil {
+			return "", fmt.Errorf("%q is not a duration like 2h or 30m", args[0])
+		}
+		done := fmt.Sprintf("Repair is paused for %v.", lasts)
+		if lasts == 0 {
+			done = "Repair goes on."
+		}
+		return done, cluster.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_PauseRepair{PauseRepair: durationpb.New(lasts)}})
 	})
 }
 

@@ -119,34 +119,6 @@ func Untrusted(err error) bool {
 	return untrusted
 }
 
-// AwaitMayStop waits until the cluster can carry on without a node, and take it back. A cluster that is too
-// small for that stalls while the node is away, which is an error unless allowStall is set.
-func (c Cluster) AwaitMayStop(ctx context.Context, node model.NodeID, allowStall bool) error {
-	var last *reprisev1.GetClusterResponse
-	err := c.await(ctx, func(status *reprisev1.GetClusterResponse) []string {
-		last = status
-		return reshape.MayStop(status, node)
-	})
-	if err != nil {
-		return err
-	}
-	if old := EarlierRelease(last); old != nil {
-		return fmt.Errorf("%s runs the earlier release %s, which this one cannot work beside; to upgrade, stop every node and agent, and then start them all",
-			old.Node, old.Release)
-	}
-	switch {
-	case slices.ContainsFunc(last.Nodes, func(n *reprisev1.NodeStatus) bool { return n.Node == node.String() }):
-	case node.Role() == model.Journal:
-		return noSuchNode(node)
-	default:
-		return c.CheckName(ctx, node)
-	}
-	if why := reshape.Indispensable(last, node); why != "" && !allowStall {
-		return fmt.Errorf("%s; add a node first, or accept a stall until it is back with --allow-stall", why)
-	}
-	return nil
-}
-
 // EarlierRelease returns a journal node that runs one, if the status shows any.
 func EarlierRelease(status *reprisev1.GetClusterResponse) *reprisev1.NodeStatus {
 	for _, node := range status.GetNodes() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/journal/zones"
 )
 
@@ -29,7 +30,8 @@ func (p *plan) loads() (replicas, leads map[uint32]int) {
 // candidates lists the journal nodes that could take a replica.
 func (p *plan) candidates() (ids []uint32) {
 	for _, node := range p.next.Nodes {
-		if p.node(node.Id).GetUp() && !slices.Contains(p.next.Drained, node.Id) {
+		free := p.node(node.Id).GetDiskFreeBytes() // 0 if it is unknown
+		if p.node(node.Id).GetUp() && (free == 0 || free >= wal.DefaultReserveBytes) && !slices.Contains(p.next.Drained, node.Id) && !p.leased(node.Id) {
 			ids = append(ids, node.Id)
 		}
 	}
@@ -131,11 +133,7 @@ func (p *plan) mendZones() bool {
 
 // balance spreads each lane over the zones, then evens out replicas, and then leaders.
 func (p *plan) balance() {
-	settled := true
-	for lane := range p.next.Lanes {
-		settled = p.awaitSettled(lane) && settled
-	}
-	if !settled || p.mendZones() || p.moveWhere(func(exposure, relief int) bool { return exposure <= 0 && relief >= 2 }) {
+	if !p.awaitAllSettled() || p.mendZones() || p.moveWhere(func(exposure, relief int) bool { return exposure <= 0 && relief >= 2 }) {
 		return
 	}
 	for _, config := range p.next.Lanes {

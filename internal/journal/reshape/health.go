@@ -72,17 +72,17 @@ func movement(lane *reprisev1.LaneStatus) string {
 }
 
 // LaneProblems lists what is wrong with a lane that has a leader.
-func LaneProblems(lane *reprisev1.LaneStatus) []string { return laneProblems(lane, "") }
+func LaneProblems(lane *reprisev1.LaneStatus) []string { return laneProblems(lane) }
 
-// laneProblems leaves out the troubles of one node's own replica.
-func laneProblems(lane *reprisev1.LaneStatus, ignored string) (problems []string) {
+// laneProblems leaves out the troubles of some nodes' own replicas.
+func laneProblems(lane *reprisev1.LaneStatus, ignored ...string) (problems []string) {
 	add := func(format string, args ...any) { problems = append(problems, fmt.Sprintf(format, args...)) }
 	if moving := movement(lane); moving != "" {
 		add("%s", moving)
 	}
 	for _, r := range lane.Replicas {
 		switch {
-		case r.Learner || r.Node == ignored:
+		case r.Learner || slices.Contains(ignored, r.Node):
 		case !r.Healthy:
 			add("lane %d: %s is not keeping up, and is %d entries behind; it may be down, restarting or out of disk", lane.Lane, r.Node, r.Lag)
 		case r.Lag > lagEntries:

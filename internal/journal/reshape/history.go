@@ -3,6 +3,7 @@ package reshape
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
@@ -19,11 +20,11 @@ func localReplica(status *reprisev1.GetClusterResponse, node string, lane int) *
 	return nil
 }
 
-// byHistory sorts those of a lane's replicas that are up, besides one, by whether they have its history.
-func byHistory(status *reprisev1.GetClusterResponse, lane int, besides string) (having, lacking []string) {
+// byHistory sorts those of a lane's replicas that are up, besides some, by whether they have its history.
+func byHistory(status *reprisev1.GetClusterResponse, lane int, besides ...string) (having, lacking []string) {
 	for _, node := range status.Lanes[lane].WantedReplicas {
 		switch r := localReplica(status, node, lane); {
-		case node == besides || !findNode(status, node).GetUp():
+		case slices.Contains(besides, node) || !findNode(status, node).GetUp():
 		case r == nil || r.LacksHistory:
 			lacking = append(lacking, node)
 		default:
@@ -47,11 +48,11 @@ func historyKeeps(status *reprisev1.GetClusterResponse, lane int, leaver string)
 	return ""
 }
 
-// lastWithHistory says so if a lane's other replicas could not answer for one that has its history, or returns "".
-func lastWithHistory(status *reprisev1.GetClusterResponse, lane int, node string) string {
-	own := localReplica(status, node, lane)
-	if having, lacking := byHistory(status, lane, node); own != nil && !own.LacksHistory && len(having) == 0 && len(lacking) > 0 {
-		return fmt.Sprintf("only %s has the history of lane %d; %s has yet to read it, which takes the archive", node, lane, lacking[0])
+// lastWithHistory says so if a lane's other replicas could not answer for some that have its history, or returns "".
+func lastWithHistory(status *reprisev1.GetClusterResponse, lane int, nodes []string) string {
+	all, _ := byHistory(status, lane)
+	if having, lacking := byHistory(status, lane, nodes...); len(all) > 0 && len(having) == 0 && len(lacking) > 0 {
+		return fmt.Sprintf("only %s has the history of lane %d; %s has yet to read it, which takes the archive", strings.Join(all, " or "), lane, lacking[0])
 	}
 	return ""
 }

@@ -24,9 +24,7 @@ func (p *plan) addLanes(total int) error {
 	if have := len(p.next.Lanes) - 1; total < have || total > model.MaxLanes {
 		return fmt.Errorf("the cluster has %d data lanes, and can have from that many to %d: cells stay with their lanes", have, model.MaxLanes)
 	}
-	for lane := range p.next.Lanes {
-		p.awaitSettled(lane)
-	}
+	p.awaitAllSettled()
 	// Epoch hashes wait for every lane, so it needs founders that are up. Those that stay so can begin it without the rest.
 	for size := len(p.next.Lanes[model.ControlLane].Replicas); len(p.next.Lanes) <= total; {
 		free := p.candidates()
@@ -57,6 +55,14 @@ func (p *plan) awaitSettled(lane int) bool {
 		p.await("%s", moving)
 	}
 	return status != nil && movement(status) == ""
+}
+
+func (p *plan) awaitAllSettled() bool {
+	settled := true
+	for lane := range p.next.Lanes {
+		settled = p.awaitSettled(lane) && settled
+	}
+	return settled
 }
 
 // move takes one step of a lane towards those replicas: at most one joins and one leaves.
@@ -141,22 +147,27 @@ func (p *plan) setReplicas(set *reprisev1.SetReplicas) error {
 	return nil
 }
 
-func (p *plan) drainJournal(id uint32, successorName string) error {
-	var successor model.NodeID
-	if successorName != "" {
-		var err error
-		if successor, err = p.member(successorName); err != nil {
-			return err
-		}
+// nameSuccessor saves an operator's choice, since the cluster carries a drain on by itself.
+func (p *plan) nameSuccessor(id uint32, successor string) error {
+	if successor == "" {
+		return nil
 	}
+	named, err := p.member(successor)
+	p.journal(id).Successor = uint32(named)
+	return err
+}
+
+// drainJournal takes a step in each lane that can do so. The error names the first that no node can take.
+func (p *plan) drainJournal(id uint32) (err error) {
 	for lane, config := range p.next.Lanes {
 		target := config.Replicas
 		if slices.Contains(target, id) {
 			to := p.successor(lane, id)
 			if to == 0 {
-				return p.awaitCandidate(lane, id)
+				err = cmp.Or(err, p.awaitCandidate(lane, id))
+				continue
 			}
-			named := uint32(successor)
+			named := p.journal(id).Successor
 			if slices.Contains(p.candidates(), named) && !slices.Contains(target, named) && p.exposure(lane, id, named) <= max(0, p.exposure(lane, id, to)) {
 				to = named
 			}
@@ -167,14 +178,17 @@ func (p *plan) drainJournal(id uint32, successorName string) error {
 	if n := len(p.node(id).GetReplicas()); n > 0 && p.node(id).GetUp() {
 		p.await("%s has yet to delete %d lanes", name(id), n)
 	}
-	return nil
+	if owed := filesOwed(p.node(id)); owed != "" {
+		p.await("%s", owed)
+	}
+	return err
 }
 
 // awaitCandidate waits for a node that could take a leaver's replica, since one may be silent for only a moment.
 func (p *plan) awaitCandidate(lane int, leaver uint32) error {
 	for _, node := range p.next.Nodes {
 		if !slices.Contains(p.next.Drained, node.Id) && !slices.Contains(p.next.Lanes[lane].Replicas, node.Id) {
-			p.await("%s could take lane %d from %s, but is not up; start it, or add another", name(node.Id), lane, name(leaver))
+			p.await("%s could take lane %d from %s, but is down, full or about to stop; mend that, or add another", name(node.Id), lane, name(leaver))
 			return nil
 		}
 	}

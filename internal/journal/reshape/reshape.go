@@ -1,5 +1,5 @@
 // Package reshape decides how a cluster gets from its topology to the one that an
-// operator asks for, and what in its state is unhealthy. It only computes: the
+// operator asks for, how it repairs itself, and what in its state is unhealthy. It only computes: the
 // caller surveys the cluster, saves each step, and asks again until none is left.
 package reshape
 
@@ -28,6 +28,7 @@ type plan struct {
 // the change waits for, and is empty once it is complete. status must list the nodes.
 func Step(current *journalpb.Topology, status *reprisev1.GetClusterResponse, request *reprisev1.ChangeTopologyRequest) (next *journalpb.Topology, pending string, err error) {
 	p := &plan{next: proto.CloneOf(current), status: status}
+	p.resumeReturned()
 	switch change := request.Change.(type) {
 	case *reprisev1.ChangeTopologyRequest_Lanes:
 		err = p.addLanes(int(change.Lanes))
@@ -154,7 +155,10 @@ func (p *plan) drain(drain *reprisev1.DrainNode) error {
 	}
 	switch id.Role() {
 	case model.Journal:
-		err = p.drainJournal(uint32(id), drain.Successor)
+		if err = p.nameSuccessor(uint32(id), drain.Successor); err == nil {
+			err = p.drainJournal(uint32(id))
+		}
+		p.next.Silent = without(p.next.Silent, uint32(id)) // It now stays drained if it returns.
 	case model.Worker:
 		err = p.drainWorker(id)
 	case model.Runner:
@@ -193,6 +197,9 @@ func (p *plan) resume(text string) error {
 	id, err := p.member(text)
 	if slices.Contains(p.next.Unwanted, uint32(id)) {
 		return fmt.Errorf("%s was removed before the recovery, and is being removed again", id)
+	}
+	if node := p.journal(uint32(id)); node != nil {
+		node.Successor = 0
 	}
 	p.next.Drained = without(p.next.Drained, uint32(id))
 	return err

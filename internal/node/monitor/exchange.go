@@ -31,7 +31,7 @@ type exchange struct {
 }
 
 type heard struct {
-	status *reprisev1.NodeStatus
+	status *reprisev1.NodeStatus // nil for a journal node, which is asked directly
 	at     time.Duration
 }
 
@@ -40,6 +40,9 @@ type report struct{ status *reprisev1.NodeStatus }
 
 // getHeard asks for a NodeStatuses without the node's own.
 type getHeard struct{}
+
+// WhoReports asks a control replica's monitor for the journal nodes whose reports keep coming, as a []model.NodeID.
+type WhoReports struct{}
 
 // ping asks the actor to answer with the same.
 type ping struct{}
@@ -51,6 +54,8 @@ func (e *exchange) Receive(from actor.Addr, msg any) {
 		e.env.Send(from, m)
 	case getHeard:
 		e.env.Send(from, e.others())
+	case WhoReports:
+		e.env.Send(from, e.reporting())
 	case report:
 		e.send(m.status)
 		maps.DeleteFunc(e.heard, func(_ model.NodeID, h heard) bool { return e.env.Uptime()-h.at > forgetAfter })
@@ -104,7 +109,9 @@ func (e *exchange) note(from actor.Addr, status *reprisev1.NodeStatus) {
 		reply.Topology = topology
 	}
 	e.env.Send(from, reply)
-	if from.Node.Role() != model.Journal && proto.Size(status) <= maxStatusBytes {
+	if from.Node.Role() == model.Journal {
+		e.heard[from.Node] = heard{at: e.env.Uptime()}
+	} else if proto.Size(status) <= maxStatusBytes {
 		e.heard[from.Node] = heard{status, e.env.Uptime()}
 	}
 }
@@ -125,9 +132,21 @@ func (e *exchange) noted(m *meshpb.StatusNoted) {
 	}
 }
 
+func (e *exchange) reporting() (journals []model.NodeID) {
+	for id, h := range e.heard {
+		if h.status == nil && e.env.Uptime()-h.at < reportEvery*3/2 {
+			journals = append(journals, id)
+		}
+	}
+	return journals
+}
+
 func (e *exchange) others() *meshpb.NodeStatuses {
 	answer := new(meshpb.NodeStatuses)
 	for id, h := range e.heard {
+		if h.status == nil {
+			continue
+		}
 		status := proto.CloneOf(h.status)
 		status.Node, status.Up = id.String(), e.env.Uptime()-h.at < silentAfter
 		answer.Others = append(answer.Others, status)

@@ -1,0 +1,52 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/journal/reshape"
+)
+
+// DefaultLease leaves time to patch and reboot a machine.
+const DefaultLease = 30 * time.Minute
+
+// AwaitMayStop is LeaseStop for one node and the default time.
+func (c Cluster) AwaitMayStop(ctx context.Context, node model.NodeID, allowStall bool) error {
+	return c.LeaseStop(ctx, &reprisev1.LeaseStop{Node: node.String(), Lasts: durationpb.New(DefaultLease), AllowStall: allowStall})
+}
+
+// LeaseStop waits until the cluster can carry on without a node or a zone, and has granted it a lease to stop.
+func (c Cluster) LeaseStop(ctx context.Context, lease *reprisev1.LeaseStop) error {
+	status, err := c.Status(ctx)
+	if err != nil {
+		return err
+	}
+	if old := EarlierRelease(status); old != nil {
+		return fmt.Errorf("%s runs the earlier release %s, which this one cannot work beside; to upgrade, stop every node and agent, and then start them all",
+			old.Node, old.Release)
+	}
+	id, _ := model.ParseNode(lease.Node) // The cluster refuses a bad name.
+	if id != 0 && id.Role() != model.Journal && !slices.ContainsFunc(status.Nodes, func(n *reprisev1.NodeStatus) bool { return n.Node == lease.Node }) {
+		if err := c.CheckName(ctx, id); err != nil {
+			return err
+		}
+	}
+	err = c.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_LeaseStop{LeaseStop: lease}})
+	if err != nil || lease.Lasts.AsDuration() == 0 {
+		return err
+	}
+	// A worker's status is some seconds old, so only a newly verified epoch shows that the others are at work.
+	err = c.await(ctx, func(status *reprisev1.GetClusterResponse) []string {
+		return reshape.MayStop(status, reshape.Stopping(status, lease)...)
+	})
+	if err != nil {
+		return fmt.Errorf("%w; do not stop it yet, but run this again, or give its lease back with --release", err)
+	}
+	return nil
+}

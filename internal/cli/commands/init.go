@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/journal/zones"
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/node/founding"
 	"github.com/reprise-grid/reprise/internal/node/local"
@@ -48,7 +49,7 @@ func newInitCommand() *cobra.Command {
 				}
 				journals[i] = config.Journal{Name: model.NodeOf(model.Journal, i+1).String(), API: api, Mesh: mesh}
 			}
-			if shape.Replicas == 0 && len(hosts) >= productionReplicas {
+			if shape.Replicas == 0 && len(hosts) >= productionReplicas && !crowdsAZone(zoneOf) {
 				shape.Replicas = productionReplicas
 			}
 			if len(zoneOf) > 0 && (len(zoneOf) < len(hosts) || shape.Zones > 0) {
@@ -68,8 +69,19 @@ func newInitCommand() *cobra.Command {
 	command.Flags().StringVar(&dir, "dir", ".", "where to write them")
 	command.Flags().AddFlagSet(shapeFlags(&shape))
 	command.Flags().IntVar(&shape.Runners, "runners", 0, "runners of Python scripts")
-	command.Flags().Lookup("replicas").Usage = "replicas of each lane (default: 5 with five hosts or more, and otherwise up to 3)"
+	command.Flags().Lookup("replicas").Usage = "replicas of each lane (default: 5 if the hosts and their zones allow, and otherwise up to 3)"
 	return command
+}
+
+// crowdsAZone reports whether five replicas would need some zone that three could do without.
+func crowdsAZone(zoneOf map[int]string) bool {
+	hosts, seats := zones.Tally{}, 0
+	for _, zone := range zoneOf {
+		if hosts[zone]++; hosts[zone] <= zones.Share(productionReplicas) {
+			seats++
+		}
+	}
+	return len(hosts) >= 3 && seats < productionReplicas
 }
 
 // journalAddresses reads HOST or HOST:PORT.

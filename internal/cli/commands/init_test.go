@@ -10,7 +10,10 @@ import (
 )
 
 func TestInitUsesFiveReplicasWhereItCan(t *testing.T) {
-	for args, want := range map[string]int{"a": 1, "a b c d": 3, "a b c d e": 5, "a b c d e f g": 5, "--replicas 3 a b c d e": 3} {
+	for args, want := range map[string]int{
+		"a": 1, "a b c d": 3, "a b c d e": 5, "a b c d e f g": 5, "--replicas 3 a b c d e": 3,
+		"x=a x=b y=c y=d z=e": 5, "x=a x=b x=c y=d z=e": 3, "--zones 3 a b c d e": 5,
+	} {
 		dir, command := t.TempDir(), newInitCommand()
 		command.SetOut(io.Discard)
 		command.SetArgs(append(strings.Fields(args), "--dir", dir))

@@ -74,7 +74,7 @@ func zoneRisks(all []*reprisev1.ZoneStatus) (risks []string) {
 		}
 	}
 	if len(risks) > mostAlike {
-		risks = append(risks[:mostAlike], fmt.Sprintf("It also needs %s more.", count(len(risks)-mostAlike, "zone")))
+		risks = append(risks[:mostAlike], fmt.Sprintf("The cluster also depends on %s.", count(len(risks)-mostAlike, "other zone")))
 	}
 	return risks
 }

@@ -85,16 +85,20 @@ func (r *Roster) Balance(lanes int, drained []uint32) (changed []*Enlisted) {
 	quota := func(lane uint32) int {
 		return min(len(b.workers)-vacant[lane], evenShare(int(lane), lanes, len(b.workers))+r.lent[lane])
 	}
-	for _, step := range []func(uint32, int){b.trim, b.fill, b.trim} {
-		for lane := uint32(1); int(lane) <= lanes; lane++ {
-			step(lane, quota(lane))
+	// Mixing may free a seat that a lane kept for its zone. Without a second round, that would move at the next failure.
+	for range 2 {
+		for _, step := range []func(uint32, int){b.trim, b.fill, b.trim} {
+			for lane := uint32(1); int(lane) <= lanes; lane++ {
+				step(lane, quota(lane))
+			}
 		}
+		for uneven := true; uneven; {
+			uneven = b.level()
+		}
+		b.seatTheRest()
+		b.mix()
 	}
-	for uneven := true; uneven; {
-		uneven = b.level()
-	}
-	b.mix()
-	return b.changed
+	return b.moved()
 }
 
 // evenShare returns how many of the workers serve a lane, loans aside.

@@ -15,11 +15,13 @@ type seating struct {
 	// serving holds the seats that count in each lane, and zones tallies them.
 	serving [][]*Enlisted
 	zones   []zones.Tally
+	// before has the lanes of each worker that has been moved.
 	changed []*Enlisted
+	before  map[*Enlisted][]uint32
 }
 
 func newSeating(lanes int) *seating {
-	s := &seating{serving: make([][]*Enlisted, lanes+1)}
+	s := &seating{serving: make([][]*Enlisted, lanes+1), before: map[*Enlisted][]uint32{}}
 	for range s.serving {
 		s.zones = append(s.zones, zones.Tally{})
 	}
@@ -87,6 +89,22 @@ func (s *seating) level() bool {
 
 func (s *seating) keepsZones(lane uint32, from, to *Enlisted) bool {
 	return s.needs(lane, from, 1) == 0 || to.Zone == from.Zone || to.Zone != "" && s.zones[lane][to.Zone] == 0
+}
+
+// seatTheRest is for the workers of a large zone whose seats have gone to smaller zones. They stay where they were, or join the smallest lane.
+func (s *seating) seatTheRest() {
+	for _, w := range s.workers {
+		if len(w.Lanes) > 0 || len(s.serving) == 1 {
+			continue
+		}
+		to := uint32(1)
+		for lane := uint32(2); int(lane) < len(s.serving) && !slices.Contains(s.before[w], to); lane++ {
+			if slices.Contains(s.before[w], lane) || len(s.serving[lane]) < len(s.serving[to]) {
+				to = lane
+			}
+		}
+		s.join(w, to)
+	}
 }
 
 // mix has lanes trade workers until each has about the same share of every zone.
@@ -158,7 +176,13 @@ func (s *seating) leave(w *Enlisted, lane uint32) {
 }
 
 func (s *seating) set(w *Enlisted, lanes []uint32) {
-	if w.Lanes = lanes; !slices.Contains(s.changed, w) {
-		s.changed = append(s.changed, w)
+	if _, moved := s.before[w]; !moved {
+		s.changed, s.before[w] = append(s.changed, w), w.Lanes
 	}
+	w.Lanes = lanes
+}
+
+// moved returns the workers that have other lanes than before.
+func (s *seating) moved() []*Enlisted {
+	return slices.DeleteFunc(s.changed, func(w *Enlisted) bool { return slices.Equal(w.Lanes, s.before[w]) })
 }

@@ -14,7 +14,7 @@ func (r *Roster) Staff(lane uint32, drained []uint32) []*Enlisted {
 		}
 	}
 	b.fill(lane, Copies)
-	return b.changed
+	return b.moved()
 }
 
 // HasIdle reports whether some worker serves no lane, as after its restart.

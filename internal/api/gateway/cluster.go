@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/overview"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
 )
 
@@ -90,9 +91,13 @@ func (g *Gateway) survey(ctx context.Context, withNodes bool) (*reprisev1.GetClu
 		for _, node := range status.Nodes {
 			g.judge(status, node)
 		}
+		if advice := sealed.GetLaneAdvice(); advice != "" {
+			status.Warnings = append(status.Warnings, advice)
+		}
 	} else if g.problems != nil {
 		status.Problems = append(status.Problems, g.problems()...)
 	}
+	overview.Add(status)
 	return status, sealed.GetTopology()
 }
 

@@ -48,19 +48,16 @@ type Env struct {
 	crossing model.Input
 	messages []*message
 	rares    []*rareEffect
-	blocks   [][]byte
+	blocks   spareBlocks
 	bodies   [][]byte
 }
 
 const (
-	pooledMessages = 1024
-	pooledBodies   = 64
-	pooledBlocks   = 256
-	pooledBytes    = 256 << 10 // the largest buffer worth keeping
-	// ReusedBlockBytes is the longest block whose memory is used again after Close.
-	ReusedBlockBytes = pooledBytes
-	pooledDataBytes  = 16 << 10 // of an effect
-	pooledSaveBytes  = 4 << 20
+	pooledMessages  = 1024
+	pooledBodies    = 64
+	pooledBytes     = 256 << 10 // the largest buffer worth keeping
+	pooledDataBytes = 16 << 10  // of an effect
+	pooledSaveBytes = 4 << 20
 )
 
 // Cell is one part of one job. Before its Start decision and after its end it
@@ -73,7 +70,8 @@ type Cell struct {
 	now       model.Time
 	rules     rules.Set // of the open epoch
 	records   []byte
-	sentBytes int // of this epoch's crossings and commands
+	wroteMuch bool // in the last block, which decides only the next one's buffer
+	sentBytes int  // of this epoch's crossings and commands
 
 	input model.Input // its Body is the part not yet taken
 
@@ -154,9 +152,7 @@ func (c *Cell) Program() *Program { return c.program }
 // Begin shows the cell a marker: it earns fuel, and its due timers fire.
 func (c *Cell) Begin(epoch model.Epoch, now model.Time, inForce rules.Set) {
 	c.epoch, c.now, c.rules = epoch, now, inForce
-	if last := len(c.env.blocks) - 1; last >= 0 {
-		c.records, c.env.blocks = c.env.blocks[last], c.env.blocks[:last]
-	}
+	c.openBlock()
 	if c.live {
 		c.causedBy(&model.Input{Kind: model.KindMarker})
 		c.refillPace()
@@ -208,10 +204,8 @@ func (c *Cell) Records() []byte { return c.records }
 
 // Close ends the epoch.
 func (c *Cell) Close() {
-	if n := cap(c.records); n > 0 && n <= pooledBytes && len(c.env.blocks) < pooledBlocks {
-		c.env.blocks = append(c.env.blocks, c.records[:0])
-	}
-	c.records, c.sentBytes, c.written = nil, 0, 0
+	c.closeBlock()
+	c.sentBytes, c.written = 0, 0
 	c.input, c.wreck, c.wrecked = model.Input{}, nil, nil
 }
 

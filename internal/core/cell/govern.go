@@ -1,13 +1,5 @@
 package cell
 
-import (
-	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/vm"
-)
-
-// recordsHeadroom holds what one slice usually writes: its fuel's worth, and one more payload.
-const recordsHeadroom = model.MaxPayload + pooledBytes
-
 // cellBytes is about what a live cell takes before its program has allocated anything, with peerBytes for each part of its job.
 const cellBytes, peerBytes = 2 << 10, 16
 
@@ -46,9 +38,6 @@ func (e *Env) Vacate() {
 	e.Surroundings, e.crossing.Body = Surroundings{}, nil
 }
 
-// TakeBlocks moves the spare buffers for records, which are of use only where epochs begin and end.
-func (e *Env) TakeBlocks(from *Env) { e.blocks, from.blocks = from.blocks, nil }
-
 // Use has the cell work in another Env from now on. It must not be called from within the cell.
 func (c *Cell) Use(env *Env) {
 	if c.env != env {
@@ -63,12 +52,5 @@ func (c *Cell) pace() {
 	if c.m != nil {
 		c.m.Pace(fuelRare)
 		c.growRecords()
-	}
-}
-
-// growRecords makes room in a large block for a slice's records, so that append does not copy it again and again.
-func (c *Cell) growRecords() {
-	if n := len(c.records); n > pooledBytes && c.m != nil && cap(c.records)-n < min(n, recordsHeadroom) {
-		c.records = vm.Grow(c.m, c.records, max(recordsHeadroom, min(3*n, maxEpochBytes+2*recordsHeadroom-n), n/4))
 	}
 }

@@ -56,38 +56,50 @@ type savedCell struct {
 }
 
 // Every shard meets a checkpoint at the same instant. So under a Governor, the cells that have
-// nothing else to do are saved over spreadEach for each, or spreadAtMost. The epoch's hash waits for that.
+// nothing else to do are saved over spreadEach for each, up to spreadMany. Large ones take spreadByte for
+// each byte, up to spreadAtMost, which leaves a worker's other cores to the routes. The epoch's hash waits for that.
 const (
 	spreadEach   = model.Time(4 * time.Millisecond)
-	spreadAtMost = model.Time(200 * time.Millisecond)
+	spreadMany   = model.Time(200 * time.Millisecond)
+	spreadByte   = model.Time(10 * time.Nanosecond)
+	spreadAtMost = model.Time(900 * time.Millisecond)
 )
 
 // spread paces the saving of those cells, in logical time.
 type spread struct {
-	cells int
-	from  model.Time
+	cells      int
+	from, span model.Time
 }
 
 // start opens a cut of those cells, which keeps up to room bytes.
 func (cp *checkpoints) start(at *marker, slots []*slot, room int) {
 	c := &cut{State: State{Sum: term(stateVersion, uint64(at.epoch))}, epoch: at.epoch, missing: len(slots), room: room}
 	cp.cuts = append(cp.cuts, c)
+	var bytes int64
 	for _, sl := range slots {
-		sl.owed = append(sl.owed, c)
+		sl.owed, bytes = append(sl.owed, c), bytes+sl.likelyBytes()
 		if sl.at == nil {
 			cp.unsaved.push(sl)
 		}
 	}
-	cp.spread = spread{cells: cp.unsaved.len(), from: at.time}
+	span := max(min(spreadMany, model.Time(cp.unsaved.len())*spreadEach), min(spreadAtMost, model.Time(bytes)*spreadByte))
+	cp.spread = spread{cells: cp.unsaved.len(), from: at.time, span: span}
+}
+
+// likelyBytes is about how much saving a cell will write.
+func (sl *slot) likelyBytes() int64 {
+	if sl.away {
+		return sl.savedBytes
+	}
+	return sl.cell.Footprint()
 }
 
 // spared returns how many of the unsaved cells may still wait at that time.
 func (s spread) spared(now model.Time) int {
-	span := min(spreadAtMost, model.Time(s.cells)*spreadEach)
-	if now-s.from >= span {
+	if now-s.from >= s.span {
 		return 0
 	}
-	return int(model.Time(s.cells) * (s.from + span - now) / span)
+	return int(model.Time(s.cells) * (s.from + s.span - now) / s.span)
 }
 
 // pay adds a cell to the cuts that it owes of epochs before the given one. saved is nil if it has ended.

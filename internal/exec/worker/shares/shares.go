@@ -44,7 +44,8 @@ const (
 	renewAfter    = cell.CeilingLife / 3
 	// leastNewcomer lets a light job begin at once, however short the cores are.
 	leastNewcomer = 20
-	// It is lifted when the cell has not needed it for liftAfter.
+	// It is lifted when the cell has not needed it for liftAfter. A cell that became busy within that time, and is now
+	// driven, has only had a costly start. Its ceiling is lifted at once, or its first messages would wait.
 	liftAfter = time.Second
 	// An owner whose cells get less than crowded cores each may start no more.
 	crowded = 0.01
@@ -71,7 +72,7 @@ type Planner struct {
 
 type busyCell struct {
 	shard.Standing
-	notedAt time.Duration
+	firstNotedAt, notedAt time.Duration
 	// cores is what it has used of late. Its fuel has taken that many nanoseconds.
 	cores, fuel, nanoseconds float64
 	inputs                   float64
@@ -103,7 +104,7 @@ func (p *Planner) Cores() int { return int(p.cores) }
 func (p *Planner) Note(now time.Duration, load shard.Standing) {
 	c := p.cells[load.Cell]
 	if c == nil {
-		c = &busyCell{Standing: load, notedAt: now - Every}
+		c = &busyCell{Standing: load, firstNotedAt: now, notedAt: now - Every}
 		p.cells[load.Cell] = c
 	}
 	elapsed := max(now-c.notedAt, time.Millisecond)
@@ -234,7 +235,7 @@ func (p *Planner) Plan(now time.Duration) (changes []Ceiling) {
 				cut = max(cut, busyShare) // what it does not run now waits in its mailbox
 			}
 			wanted, c.neededAt = c.millicores(c.share*cut), now
-		} else if now-c.neededAt > liftAfter {
+		} else if now-c.neededAt > liftAfter || c.driven() && now-c.firstNotedAt < liftAfter {
 			wanted = 0
 		}
 		if math.Abs(float64(wanted-c.sent)) > worthChanging*float64(c.sent) || wanted > 0 && now-c.sentAt > renewAfter {

@@ -214,3 +214,14 @@ func TestOnlyOwnersWhoWantMoreThanTheirShareArePressed(t *testing.T) {
 		t.Errorf("with cores to spare, the new jobs of %v are to begin slowly", w.Pressed())
 	}
 }
+
+func TestACostlyStartLeavesNoCeilingOnTheFirstMessages(t *testing.T) {
+	w := newWorker(8, jobs(1, "wide", 1000, 4))
+	if w.run(8*Every, false); w.Slowed() != 1 {
+		t.Fatal("the start had no ceiling")
+	}
+	w.jobs[0].wants, w.jobs[0].cost, w.jobs[0].inputs = 500, 0.5, 20
+	if w.run(4*Every, false); w.Slowed() != 0 {
+		t.Error("the ceiling outlasts the start")
+	}
+}

@@ -13,21 +13,29 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/exec/worker/spill"
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
-// leastLocalBudget keeps a local cluster of many nodes usable: they are seldom all full.
-const leastLocalBudget = 2 << 30
+const (
+	// leastLocalBudget keeps a local cluster of many nodes usable: they are seldom all full.
+	leastLocalBudget = 2 << 30
+	// Workers hold the jobs, so in a local cluster each counts as workerWeight nodes. Journal nodes keep
+	// an equal part all the same, to replay in. The budgets then add up to at most 95% of the machine.
+	workerWeight = 3
+)
 
-// MemoryBudget returns how much memory a node of the cluster may use on this machine.
-func MemoryBudget(cluster *config.Cluster) int64 {
+// MemoryBudget returns how much memory a journal node of the cluster may use on this machine.
+func MemoryBudget(cluster *config.Cluster) int64 { return budgetOf(cluster, model.Journal) }
+
+func budgetOf(cluster *config.Cluster, role model.Role) int64 {
 	if cluster.NodeMemoryMiB > 0 {
 		return cluster.NodeMemoryMiB << 20
 	}
-	return defaultBudget(cluster, machineMemory())
+	return defaultBudget(cluster, role, machineMemory())
 }
 
 func machineMemory() int64 {
@@ -40,12 +48,15 @@ func machineMemory() int64 {
 	return int64(total)
 }
 
-func defaultBudget(cluster *config.Cluster, total int64) int64 {
-	budget := total / 4 * 3
-	if cluster.Journals[0].OnLoopback() {
-		return min(budget, max(leastLocalBudget, budget/int64(len(cluster.Journals)+cluster.Workers)))
+func defaultBudget(cluster *config.Cluster, role model.Role, total int64) int64 {
+	budget, weight := total/4*3, 1
+	if !cluster.Journals[0].OnLoopback() {
+		return budget
 	}
-	return budget
+	if role == model.Worker {
+		weight = workerWeight
+	}
+	return min(budget, max(leastLocalBudget, budget/int64(len(cluster.Journals)+weight*cluster.Workers)*int64(weight)))
 }
 
 // busyCores returns how many cores a worker's busy jobs may take, of the machine's and of those that
@@ -59,10 +70,10 @@ func busyCores(cluster *config.Cluster, machine, process int) int {
 }
 
 // LimitMemory has the collector keep this process within its budget, unless GOMEMLIMIT is set.
-func LimitMemory(cluster *config.Cluster) {
+func LimitMemory(cluster *config.Cluster, role model.Role) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		// The collector's limit is soft, and leaves out the program's own code.
-		debug.SetMemoryLimit(MemoryBudget(cluster) / 4 * 3)
+		debug.SetMemoryLimit(budgetOf(cluster, role) / 4 * 3)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -30,6 +30,8 @@ const (
 	lowerAfter = 2 * time.Minute
 	// leastExtension is the smallest heap for which memory is made ready in advance.
 	leastExtension = 96 << 20
+	// largestArena bounds what Go keeps to describe the arena, which is a thousandth of it.
+	largestArena = 16 << 30
 )
 
 // heapState is the heap just after a collection.
@@ -71,9 +73,9 @@ type pacer struct {
 	neededAt time.Duration
 }
 
-// next returns the GOGC for the coming cycle, and how many bytes to make ready for it. Of the live bytes, extension are only being made ready.
-func (p *pacer) next(h heapState, extension uint64) (percent int, extend uint64) {
-	live, cycle := h.live-min(extension, h.live), h.at-p.last.at
+// next returns the GOGC for the coming cycle, and whether to make the goal's memory ready for it.
+func (p *pacer) next(h heapState) (percent int, extend bool) {
+	live, cycle := h.live, h.at-p.last.at
 	turnover := uint64(float64(h.allocated-p.last.allocated) * float64(collectEvery) / float64(max(cycle, time.Millisecond)))
 	steady := min(turnover, p.turnover) // one burst earns nothing
 	if p.last, p.turnover = h, turnover; p.frugal {
@@ -93,10 +95,7 @@ func (p *pacer) next(h heapState, extension uint64) (percent int, extend uint64)
 		// a heap that has spread to the limit must take from the system on top of that.
 		p.goal = min(p.goal, max(h.limit/2, live+max(h.limit/16, headroomPerLive*h.scanned)))
 	}
-	if p.goal/4*3 >= max(h.resident, leastExtension) && extension == 0 && cycle < 2*collectEvery && (h.limit == 0 || p.goal <= h.limit/3) {
-		extend = p.goal - h.resident
-		p.last.allocated += extend
-	}
+	extend = p.goal/4*3 >= max(h.resident, leastExtension) && cycle < 2*collectEvery && (h.limit == 0 || p.goal <= h.limit/3)
 	// Setting it stops the world, so small changes are rounded away.
 	const step = 10
 	headroom := max(p.goal-min(p.goal, h.live), wanted/4)
@@ -106,7 +105,8 @@ func (p *pacer) next(h heapState, extension uint64) (percent int, extend uint64)
 	return int(max(1, min(100*headroom/max(h.live, 1), mostPercent)/step) * step), extend
 }
 
-// PaceCollector sets the heap's headroom after each collection, until the context ends, unless GOGC is set.
+// PaceCollector sets the heap's headroom after each collection, in the background until the context ends, unless GOGC is set.
+// A process calls it once, before it has allocated much.
 func PaceCollector(ctx context.Context) { pace(ctx, pacer{}) }
 
 // PaceNodesCollector is that for a node. Only a worker gets room for its turnover: a journal
@@ -120,35 +120,33 @@ func PaceNodesCollector(ctx context.Context, role model.Role) {
 	pace(ctx, pacer{early: func() float64 { return rand.Float64() / 4 }})
 }
 
+// processArena is half of what the process may use. The system may fill a huge page that Go has given back in part, and Go does not count that.
+var processArena = sync.OnceValue(func() arena {
+	return reserveArena(uint64(min(largestArena, debug.SetMemoryLimit(-1)/2, machineMemory()/4)))
+})
+
 func pace(ctx context.Context, p pacer) {
-	if os.Getenv("GOGC") != "" {
-		return
+	if os.Getenv("GOGC") == "" {
+		go p.follow(ctx, processArena())
 	}
-	var extension atomic.Uint64
+}
+
+func (p *pacer) follow(ctx context.Context, heap arena) {
 	began, collected := time.Now(), make(chan struct{}, 1)
 	for percent := 100; ; {
-		next, extend := p.next(readHeap(began), extension.Load())
+		runtime.AddCleanup(new(*byte), func(done chan<- struct{}) { done <- struct{}{} }, collected)
+		next, extend := p.next(readHeap(began))
 		if next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
-		if extend > 0 && canPopulate {
-			extension.Store(extend)
-			go extendHeap(extend, func() { extension.Store(0) })
+		if extend {
+			go heap.populate(p.goal)
 		}
-		runtime.AddCleanup(new(*byte), func(done chan<- struct{}) { done <- struct{}{} }, collected)
 		select {
 		case <-ctx.Done():
 			return
 		case <-collected:
 		}
 	}
-}
-
-// extendHeap has the system supply that much more memory now, where no route waits for it. The heap
-// gets it at the next collection, and freed is called then.
-func extendHeap(bytes uint64, freed func()) {
-	block := make([]byte, bytes)
-	runtime.AddCleanup(&block[0], func(freed func()) { freed() }, freed)
-	populate(block)
 }

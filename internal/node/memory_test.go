@@ -18,7 +18,7 @@ func TestOnlyAHeapWithPointersMayTriple(t *testing.T) {
 		{1000 * mib, 125 * mib, 50},
 		{100_000 * mib, mib, 10},
 	} {
-		if got, _ := new(pacer).next(heapState{live: heap.live, scanned: heap.scanned}, 0); got != heap.percent {
+		if got, _ := new(pacer).next(heapState{live: heap.live, scanned: heap.scanned}); got != heap.percent {
 			t.Errorf("%d MiB, of which %d are scanned, may grow by %d%%; want %d%%", heap.live/mib, heap.scanned/mib, got, heap.percent)
 		}
 	}
@@ -27,11 +27,13 @@ func TestOnlyAHeapWithPointersMayTriple(t *testing.T) {
 func TestTheGoalStaysThroughCheckpointsAndComesDownWithTheLoad(t *testing.T) {
 	var p pacer
 	h := heapState{scanned: 50 * mib, resident: 200 * mib, limit: 16 << 30}
-	// run allocates at a rate for two seconds, and returns what is made ready.
-	run := func(live, perSecond uint64) uint64 {
+	// run allocates at a rate for two seconds, and reports whether more is made ready.
+	run := func(live, perSecond uint64) bool {
 		h.live, h.at, h.allocated = live, h.at+2*time.Second, h.allocated+2*perSecond
-		_, extend := p.next(h, 0)
-		h.resident, h.allocated = h.resident+extend, h.allocated+extend
+		_, extend := p.next(h)
+		if extend {
+			h.resident = p.goal
+		}
 		return extend
 	}
 	if run(200*mib, 2000*mib); p.goal != 400*mib {
@@ -41,8 +43,8 @@ func TestTheGoalStaysThroughCheckpointsAndComesDownWithTheLoad(t *testing.T) {
 		t.Fatalf("under load the goal is %d MiB, and %d are ready", p.goal/mib, h.resident/mib)
 	}
 	for i := range uint64(100) {
-		if extend := run((200+i%15/8*150)*mib, 200*mib); p.goal != 1000*mib || extend != 0 {
-			t.Fatalf("a checkpoint moved the goal to %d MiB, and took %d more", p.goal/mib, extend/mib)
+		if extend := run((200+i%15/8*150)*mib, 200*mib); p.goal != 1000*mib || extend {
+			t.Fatalf("a checkpoint moved the goal to %d MiB, or took more: %v", p.goal/mib, extend)
 		}
 	}
 	for range lowerAfter/(2*time.Second) + 1 {
@@ -54,8 +56,8 @@ func TestTheGoalStaysThroughCheckpointsAndComesDownWithTheLoad(t *testing.T) {
 }
 
 func TestANodeNearItsLimitTakesNothingInAdvance(t *testing.T) {
-	if _, extend := new(pacer).next(heapState{live: 300 * mib, scanned: 300 * mib, resident: 400 * mib, limit: 1 << 30}, 0); extend != 0 {
-		t.Errorf("%d MiB are made ready", extend/mib)
+	if _, extend := new(pacer).next(heapState{live: 300 * mib, scanned: 300 * mib, resident: 400 * mib, limit: 1 << 30}); extend {
+		t.Error("memory is made ready")
 	}
 }
 
@@ -63,7 +65,7 @@ func TestAFrugalGoalIgnoresTurnover(t *testing.T) {
 	p, h := pacer{frugal: true}, heapState{live: 200 * mib, scanned: 50 * mib, resident: 200 * mib, limit: 16 << 30}
 	for range 3 {
 		h.at, h.allocated = h.at+time.Second, h.allocated+2000*mib
-		p.next(h, 0)
+		p.next(h)
 	}
 	if p.goal != 400*mib {
 		t.Errorf("the goal is %d MiB", p.goal/mib)
@@ -73,7 +75,7 @@ func TestAFrugalGoalIgnoresTurnover(t *testing.T) {
 func TestGarbageLeavesRoomForALargeArray(t *testing.T) {
 	for _, heap := range []struct{ live, scanned, goal uint64 }{{200, 10, 384}, {400, 10, 448}, {200, 150, 500}} {
 		p := pacer{goal: 750 * mib}
-		if p.next(heapState{live: heap.live * mib, scanned: heap.scanned * mib, limit: 768 * mib}, 0); p.goal != heap.goal*mib {
+		if p.next(heapState{live: heap.live * mib, scanned: heap.scanned * mib, limit: 768 * mib}); p.goal != heap.goal*mib {
 			t.Errorf("%+v MiB: the goal is %d", heap, p.goal/mib)
 		}
 	}
@@ -81,7 +83,7 @@ func TestGarbageLeavesRoomForALargeArray(t *testing.T) {
 
 func TestACycleThatEndsEarlyLeavesTheGoalAlone(t *testing.T) {
 	p := pacer{early: func() float64 { return 0.25 }}
-	if percent, _ := p.next(heapState{live: 1000 * mib, scanned: 700 * mib}, 0); percent != 150 || p.goal != 3000*mib {
+	if percent, _ := p.next(heapState{live: 1000 * mib, scanned: 700 * mib}); percent != 150 || p.goal != 3000*mib {
 		t.Errorf("the heap may grow by %d%%, with a goal of %d MiB", percent, p.goal/mib)
 	}
 }

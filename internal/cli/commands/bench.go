@@ -104,7 +104,7 @@ func addBenchFlags(command *cobra.Command, options *bench.Options, asJSON *bool)
 }
 
 func prepareBench(command *cobra.Command, options *bench.Options) (err error) {
-	go node.PaceCollector(command.Context())
+	node.PaceCollector(command.Context())
 	go node.ProfileOnSignal(command.Context(), ".", slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
 	options.ReplayWorker, options.Progress = []string{replayWorkerCommand}, command.ErrOrStderr()
 	options.Binary, err = os.Executable()
@@ -127,7 +127,7 @@ func newBenchSiteCommand() *cobra.Command {
 		Example: "  reprise bench-site generator.example.org:7410 --cluster /srv/grid",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			go node.PaceCollector(command.Context())
+			node.PaceCollector(command.Context())
 			return bench.ServeSite(command.Context(), dir, args[0], command.ErrOrStderr())
 		},
 	}

@@ -70,8 +70,8 @@ func newNodeCommand() *cobra.Command {
 			if skew != "" {
 				options.Skew, options.SkewFile = node.SkewFrom(ctx, skew), skew
 			}
-			node.LimitMemory(options.Cluster)
-			go node.PaceNodesCollector(ctx, options.ID.Role())
+			node.LimitMemory(options.Cluster, options.ID.Role())
+			node.PaceNodesCollector(ctx, options.ID.Role())
 			return node.Run(ctx, options)
 		},
 	}

@@ -129,7 +129,7 @@ func (o *replayOptions) replayArchive(ctx context.Context, out *printer) error {
 }
 
 func (o *replayOptions) replayGrid(ctx context.Context, out *printer, src history.Source, where origin) error {
-	go node.PaceCollector(ctx)
+	node.PaceCollector(ctx)
 	began := time.Now()
 	options, err := o.placement(out.command.Flags().Changed("workers"))
 	if err != nil {

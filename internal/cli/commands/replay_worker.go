@@ -27,7 +27,7 @@ func newReplayWorkerCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			go node.PaceCollector(command.Context())
+			node.PaceCollector(command.Context())
 			release := func() error { return nil }
 			err := replay.ServeWorker(command.InOrStdin(), command.OutOrStdout(), func(ctx context.Context, encoded []byte) (src history.Source, err error) {
 				var o origin

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package node
-
-const canPopulate = false
-
-func populate([]byte) {}

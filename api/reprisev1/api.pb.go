@@ -4604,7 +4604,7 @@ var File_reprise_v1_api_proto protoreflect.FileDescriptor
 const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14reprise/v1/api.proto\x12\n" +
-	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18reprise/v1/cluster.proto\x1a\x16reprise/v1/debug.proto\x1a\x17reprise/v1/device.proto\x1a\x17reprise/v1/record.proto\x1a\x16reprise/v1/rerun.proto\x1a\x17reprise/v1/script.proto\x1a\x17reprise/v1/shares.proto\x1a\x16reprise/v1/types.proto\"\x8b\x01\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18reprise/v1/cluster.proto\x1a\x16reprise/v1/debug.proto\x1a\x17reprise/v1/device.proto\x1a\x16reprise/v1/files.proto\x1a\x17reprise/v1/record.proto\x1a\x16reprise/v1/rerun.proto\x1a\x17reprise/v1/script.proto\x1a\x17reprise/v1/shares.proto\x1a\x16reprise/v1/types.proto\"\x8b\x01\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
@@ -4938,7 +4938,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05share\x18\x04 \x01(\v2\x1b.reprise.v1.SetShareRequestH\x00R\x05shareB\b\n" +
 	"\x06change\".\n" +
 	"\x12GetVersionResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\tR\aversion2\x9a\x19\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion2\xb4\x1a\n" +
 	"\x0eRepriseService\x12?\n" +
 	"\x06Submit\x12\x19.reprise.v1.SubmitRequest\x1a\x1a.reprise.v1.SubmitResponse\x12?\n" +
 	"\x06GetJob\x12\x19.reprise.v1.GetJobRequest\x1a\x1a.reprise.v1.GetJobResponse\x12E\n" +
@@ -4963,7 +4963,9 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\aInspect\x12\x1a.reprise.v1.InspectRequest\x1a\x1b.reprise.v1.InspectResponse0\x01\x128\n" +
 	"\x03Why\x12\x16.reprise.v1.WhyRequest\x1a\x17.reprise.v1.WhyResponse0\x01\x12;\n" +
 	"\x04Diff\x12\x17.reprise.v1.DiffRequest\x1a\x18.reprise.v1.DiffResponse0\x01\x12J\n" +
-	"\tGetScript\x12\x1c.reprise.v1.GetScriptRequest\x1a\x1d.reprise.v1.GetScriptResponse0\x01\x12A\n" +
+	"\tGetScript\x12\x1c.reprise.v1.GetScriptRequest\x1a\x1d.reprise.v1.GetScriptResponse0\x01\x12H\n" +
+	"\tKeepFiles\x12\x1c.reprise.v1.KeepFilesRequest\x1a\x1d.reprise.v1.KeepFilesResponse\x12N\n" +
+	"\vStartHelper\x12\x1e.reprise.v1.StartHelperRequest\x1a\x1f.reprise.v1.StartHelperResponse\x12A\n" +
 	"\x06WhatIf\x12\x19.reprise.v1.WhatIfRequest\x1a\x1a.reprise.v1.WhatIfResponse0\x01\x12S\n" +
 	"\fListCommands\x12\x1f.reprise.v1.ListCommandsRequest\x1a .reprise.v1.ListCommandsResponse0\x01\x12>\n" +
 	"\x05Rerun\x12\x18.reprise.v1.RerunRequest\x1a\x19.reprise.v1.RerunResponse0\x01\x12G\n" +
@@ -5098,28 +5100,32 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*WhyRequest)(nil),               // 90: reprise.v1.WhyRequest
 	(*DiffRequest)(nil),              // 91: reprise.v1.DiffRequest
 	(*GetScriptRequest)(nil),         // 92: reprise.v1.GetScriptRequest
-	(*WhatIfRequest)(nil),            // 93: reprise.v1.WhatIfRequest
-	(*ListCommandsRequest)(nil),      // 94: reprise.v1.ListCommandsRequest
-	(*RerunRequest)(nil),             // 95: reprise.v1.RerunRequest
-	(*ContinueRequest)(nil),          // 96: reprise.v1.ContinueRequest
-	(*ChangeTopologyRequest)(nil),    // 97: reprise.v1.ChangeTopologyRequest
-	(*DeclareLostRequest)(nil),       // 98: reprise.v1.DeclareLostRequest
-	(*ListSharesRequest)(nil),        // 99: reprise.v1.ListSharesRequest
-	(*TrySharesRequest)(nil),         // 100: reprise.v1.TrySharesRequest
-	(*DescribeDeviceResponse)(nil),   // 101: reprise.v1.DescribeDeviceResponse
-	(*InspectResponse)(nil),          // 102: reprise.v1.InspectResponse
-	(*WhyResponse)(nil),              // 103: reprise.v1.WhyResponse
-	(*DiffResponse)(nil),             // 104: reprise.v1.DiffResponse
-	(*GetScriptResponse)(nil),        // 105: reprise.v1.GetScriptResponse
-	(*WhatIfResponse)(nil),           // 106: reprise.v1.WhatIfResponse
-	(*ListCommandsResponse)(nil),     // 107: reprise.v1.ListCommandsResponse
-	(*RerunResponse)(nil),            // 108: reprise.v1.RerunResponse
-	(*ContinueResponse)(nil),         // 109: reprise.v1.ContinueResponse
-	(*ChangeTopologyResponse)(nil),   // 110: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostResponse)(nil),      // 111: reprise.v1.DeclareLostResponse
-	(*SetShareResponse)(nil),         // 112: reprise.v1.SetShareResponse
-	(*ListSharesResponse)(nil),       // 113: reprise.v1.ListSharesResponse
-	(*TrySharesResponse)(nil),        // 114: reprise.v1.TrySharesResponse
+	(*KeepFilesRequest)(nil),         // 93: reprise.v1.KeepFilesRequest
+	(*StartHelperRequest)(nil),       // 94: reprise.v1.StartHelperRequest
+	(*WhatIfRequest)(nil),            // 95: reprise.v1.WhatIfRequest
+	(*ListCommandsRequest)(nil),      // 96: reprise.v1.ListCommandsRequest
+	(*RerunRequest)(nil),             // 97: reprise.v1.RerunRequest
+	(*ContinueRequest)(nil),          // 98: reprise.v1.ContinueRequest
+	(*ChangeTopologyRequest)(nil),    // 99: reprise.v1.ChangeTopologyRequest
+	(*DeclareLostRequest)(nil),       // 100: reprise.v1.DeclareLostRequest
+	(*ListSharesRequest)(nil),        // 101: reprise.v1.ListSharesRequest
+	(*TrySharesRequest)(nil),         // 102: reprise.v1.TrySharesRequest
+	(*DescribeDeviceResponse)(nil),   // 103: reprise.v1.DescribeDeviceResponse
+	(*InspectResponse)(nil),          // 104: reprise.v1.InspectResponse
+	(*WhyResponse)(nil),              // 105: reprise.v1.WhyResponse
+	(*DiffResponse)(nil),             // 106: reprise.v1.DiffResponse
+	(*GetScriptResponse)(nil),        // 107: reprise.v1.GetScriptResponse
+	(*KeepFilesResponse)(nil),        // 108: reprise.v1.KeepFilesResponse
+	(*StartHelperResponse)(nil),      // 109: reprise.v1.StartHelperResponse
+	(*WhatIfResponse)(nil),           // 110: reprise.v1.WhatIfResponse
+	(*ListCommandsResponse)(nil),     // 111: reprise.v1.ListCommandsResponse
+	(*RerunResponse)(nil),            // 112: reprise.v1.RerunResponse
+	(*ContinueResponse)(nil),         // 113: reprise.v1.ContinueResponse
+	(*ChangeTopologyResponse)(nil),   // 114: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostResponse)(nil),      // 115: reprise.v1.DeclareLostResponse
+	(*SetShareResponse)(nil),         // 116: reprise.v1.SetShareResponse
+	(*ListSharesResponse)(nil),       // 117: reprise.v1.ListSharesResponse
+	(*TrySharesResponse)(nil),        // 118: reprise.v1.TrySharesResponse
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
 	73,  // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
@@ -5199,71 +5205,75 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	90,  // 74: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
 	91,  // 75: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
 	92,  // 76: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
-	93,  // 77: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
-	94,  // 78: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
-	95,  // 79: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
-	96,  // 80: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
-	42,  // 81: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	44,  // 82: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	97,  // 83: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	98,  // 84: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
-	47,  // 85: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	52,  // 86: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	55,  // 87: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	57,  // 88: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	59,  // 89: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	62,  // 90: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	65,  // 91: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	87,  // 92: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
-	99,  // 93: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
-	100, // 94: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
-	67,  // 95: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	69,  // 96: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
-	2,   // 97: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	4,   // 98: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	6,   // 99: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	8,   // 100: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	10,  // 101: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	12,  // 102: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	14,  // 103: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	18,  // 104: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	23,  // 105: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	23,  // 106: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
-	26,  // 107: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	28,  // 108: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	101, // 109: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
-	30,  // 110: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	32,  // 111: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	34,  // 112: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	37,  // 113: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	39,  // 114: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	41,  // 115: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
-	102, // 116: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	103, // 117: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	104, // 118: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	105, // 119: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
-	106, // 120: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	107, // 121: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
-	108, // 122: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
-	109, // 123: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
-	43,  // 124: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	45,  // 125: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	110, // 126: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	111, // 127: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
-	48,  // 128: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	53,  // 129: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	56,  // 130: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	58,  // 131: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	60,  // 132: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	63,  // 133: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	66,  // 134: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	112, // 135: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
-	113, // 136: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
-	114, // 137: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
-	68,  // 138: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	70,  // 139: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
-	97,  // [97:140] is the sub-list for method output_type
-	54,  // [54:97] is the sub-list for method input_type
+	93,  // 77: reprise.v1.RepriseService.KeepFiles:input_type -> reprise.v1.KeepFilesRequest
+	94,  // 78: reprise.v1.RepriseService.StartHelper:input_type -> reprise.v1.StartHelperRequest
+	95,  // 79: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	96,  // 80: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
+	97,  // 81: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
+	98,  // 82: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
+	42,  // 83: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	44,  // 84: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	99,  // 85: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	100, // 86: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
+	47,  // 87: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	52,  // 88: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	55,  // 89: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	57,  // 90: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	59,  // 91: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	62,  // 92: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	65,  // 93: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	87,  // 94: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
+	101, // 95: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
+	102, // 96: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
+	67,  // 97: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	69,  // 98: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
+	2,   // 99: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	4,   // 100: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	6,   // 101: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	8,   // 102: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	10,  // 103: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	12,  // 104: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	14,  // 105: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	18,  // 106: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	23,  // 107: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	23,  // 108: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
+	26,  // 109: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	28,  // 110: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	103, // 111: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
+	30,  // 112: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	32,  // 113: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	34,  // 114: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	37,  // 115: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	39,  // 116: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	41,  // 117: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	104, // 118: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	105, // 119: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	106, // 120: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	107, // 121: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
+	108, // 122: reprise.v1.RepriseService.KeepFiles:output_type -> reprise.v1.KeepFilesResponse
+	109, // 123: reprise.v1.RepriseService.StartHelper:output_type -> reprise.v1.StartHelperResponse
+	110, // 124: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	111, // 125: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
+	112, // 126: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
+	113, // 127: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
+	43,  // 128: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	45,  // 129: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	114, // 130: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	115, // 131: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
+	48,  // 132: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	53,  // 133: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	56,  // 134: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	58,  // 135: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	60,  // 136: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	63,  // 137: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	66,  // 138: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	116, // 139: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
+	117, // 140: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
+	118, // 141: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
+	68,  // 142: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	70,  // 143: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
+	99,  // [99:144] is the sub-list for method output_type
+	54,  // [54:99] is the sub-list for method input_type
 	54,  // [54:54] is the sub-list for extension type_name
 	54,  // [54:54] is the sub-list for extension extendee
 	0,   // [0:54] is the sub-list for field type_name
@@ -5277,6 +5287,7 @@ func file_reprise_v1_api_proto_init() {
 	file_reprise_v1_cluster_proto_init()
 	file_reprise_v1_debug_proto_init()
 	file_reprise_v1_device_proto_init()
+	file_reprise_v1_files_proto_init()
 	file_reprise_v1_record_proto_init()
 	file_reprise_v1_rerun_proto_init()
 	file_reprise_v1_script_proto_init()

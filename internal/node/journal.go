@@ -83,16 +83,21 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	if err != nil {
 		return fmt.Errorf("operator_token_hash: %w", err)
 	}
+	stored, stopFiles, err := o.startFiles(credentials, journal.Topology, fs)
+	if err != nil {
+		return err
+	}
+	defer stopFiles()
 	history, err := keeper.Start(keeper.Config{
 		Self: o.ID, Dir: filepath.Join(o.DataDir, keeper.Folder), Journal: journal, Disk: fs, Changes: &grid.Changes, Mesh: mesh, Log: o.Log,
 		Archive: o.Cluster.ArchiveLocation(), KeepLocal: o.Cluster.KeepLocal.Duration, Term: journal.Log().Term, Snapshot: journal.Log().Snapshot, Room: journal.Log(),
-		Client: &http.Client{Transport: o.identity.Transport(credentials.APITransport())}, Cluster: o.identity, FirstToken: bootstrap[:],
+		Client: &http.Client{Transport: o.identity.Transport(credentials.APITransport())}, Cluster: o.identity, FirstToken: bootstrap[:], SecureFiles: stored.Secure,
 	})
 	if err != nil {
 		return err
 	}
 	defer history.Close()
-	health := &journalHealth{mesh: mesh, journal: journal, history: history, fs: fs, strays: o.identity.Problems, acceptLoss: o.AcceptLoss, founding: o.founding.Problems(journal)}
+	health := &journalHealth{mesh: mesh, journal: journal, history: history, files: stored, fs: fs, strays: o.identity.Problems, acceptLoss: o.AcceptLoss, founding: o.founding.Problems(journal)}
 	watcher, stopWatching, err := o.startMonitor(monitor.Config{Mesh: mesh, Members: members, Probe: health.probe})
 	if err != nil {
 		return err
@@ -115,6 +120,8 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	}
 	defer stopFollowing()
 	api.Remember(told)
+	api.ServeFiles(stored)
+	api.MountInternal(o.identity.Guard(stored.Handler()))
 	api.KeepPartsIn(rerunFiles(fs))
 	api.Mux().Handle(o.founding.Handler(journal))
 	api.MountInternal(o.identity.Guard(history.Handler()))

@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/files"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/server"
@@ -35,6 +36,7 @@ type journalHealth struct {
 	mesh    *live.Node
 	journal *server.Node
 	history *keeper.Keeper
+	files   *files.Store
 	fs      disk.FS
 	// acceptLoss is the flag, which should not outlast the emergency.
 	acceptLoss bool
@@ -48,7 +50,7 @@ type journalHealth struct {
 
 func (h *journalHealth) probe(ctx context.Context, status *reprisev1.NodeStatus) []stall.Mark {
 	lanes, topology := slices.Sorted(slices.Values(h.journal.Lanes())), h.journal.Topology()
-	status.Run = h.journal.Run()
+	status.Run, status.FilesOwed = h.journal.Run(), uint32(h.files.Owed())
 	status.Replicas = make([]*reprisev1.LocalReplica, len(lanes))
 	var asking sync.WaitGroup
 	for i, id := range lanes {
@@ -116,7 +118,7 @@ func (h *journalHealth) marks(status *reprisev1.NodeStatus) (marks []stall.Mark)
 
 // problems lists what needs an operator, but does not keep the node from working.
 func (h *journalHealth) problems() []string {
-	problems := append(h.founding(), h.history.Problems()...)
+	problems := slices.Concat(h.founding(), h.history.Problems(), h.files.Problems())
 	if damage := h.damage.Load(); damage != nil && *damage != nil {
 		problems = append(problems, fmt.Sprintf("%s: %v", h.mesh.ID(), *damage))
 	}
@@ -131,5 +133,6 @@ func (h *journalHealth) scrub(ctx context.Context, every time.Duration, log *slo
 		if repairs > 0 || err != nil {
 			log.Warn("the scrub found damage; check this disk", "repairs", repairs, "error", err)
 		}
+		h.files.Scrub(ctx)
 	}
 }

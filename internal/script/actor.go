@@ -1,6 +1,7 @@
 package script
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,12 +12,13 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
 const (
-	// A longer answer is stored as a file.
-	maxInlineBytes = 16 << 10
+	// An answer over maxInlineBytes is stored as a file. One over maxAnswerBytes is refused, since it is held in memory.
+	maxInlineBytes, maxAnswerBytes = 128 << 10, 64 << 20
 	// Each poll is logged, so one that repeats a fruitless one waits this long for news.
 	pollGap = 20 * time.Millisecond
 	// A thread waits this long for another to claim the recorded commands that it asks for.
@@ -43,8 +45,9 @@ type actor struct {
 	playback *playback
 	outside  *outside
 	lender   *lender
-	// progress is as in Hosted, or nil.
-	progress func()
+	options  Options
+	// helps is set for a helper, whose entries must have all that another job needs to repeat them.
+	helps bool
 	// polled has the time of each batch's last fruitless poll.
 	polled sync.Map
 	// shared has this incarnation's answers in shared strands, by place.
@@ -53,8 +56,9 @@ type actor struct {
 }
 
 func newActor(ctx context.Context, l *link, h *host) (a *actor, err error) {
-	a = &actor{link: l, batches: h.batches, playback: h.playback, outside: newOutside(l, h.record), progress: h.options.Hosted.Progress}
-	if old := h.record.Manifest.Continues; old != 0 {
+	a = &actor{link: l, batches: h.batches, playback: h.playback, outside: &outside{link: l, scratch: h.options.Hosted.Folder}, options: h.options}
+	a.outside.connections, err = newConnections(ctx, l.api, h.record)
+	if old := h.record.Manifest.Continues; old != 0 && err == nil {
 		a.lender, err = newLender(ctx, l.api, old, h.record.Entries)
 	}
 	return a, err
@@ -80,23 +84,26 @@ func (a *actor) act(ctx context.Context, asked *request) ([]byte, error) {
 
 // actOnce sends a request's effects with its entry, so that the job takes both or neither.
 func (a *actor) actOnce(ctx context.Context, asked *request) (answer []byte, err error) {
-	var effects []message
 	entry := &asked.Entry
-	if answer, effects, entry.Borrowed = a.lender.lend(asked); entry.Borrowed {
+	old, effects, lent := a.lender.lend(asked)
+	switch entry.Borrowed = lent; {
+	case lent:
 		a.takeBorrowed(asked, effects)
-	} else if asked.onlyLooks() {
+		answer, err = a.lender.record.AnswerOf(ctx, old)
+	case asked.onlyLooks():
 		return nil, nil
-	} else if answer, effects, err = a.carryOut(ctx, asked); err != nil {
+	default:
+		answer, effects, err = a.carryOut(ctx, asked)
+	}
+	if err != nil {
 		return nil, err
 	}
-	// A step's result comes in base64.
-	if len(answer) > MaxFileBytes/3*4+maxInlineBytes {
-		answer = refusal(connect.CodeResourceExhausted, "the answer is over the %d MiB that a script's record takes; ask for less", MaxFileBytes>>20)
-	}
-	if entry.Answer, entry.AnswerFile = "", ""; len(answer) > maxInlineBytes {
-		entry.AnswerFile = a.link.store(answer)
-	} else {
-		entry.Answer = string(answer)
+	err = a.store(ctx, asked, answer)
+	if refused := RefusalOf(err); refused != nil {
+		answer = refusal(refused.Code(), "%s", refused.Message())
+		entry.Answer, entry.AnswerFile, entry.File = string(answer), nil, nil
+	} else if err != nil {
+		return nil, err
 	}
 	if len(effects) == 0 {
 		effects = []message{{}}
@@ -104,10 +111,34 @@ func (a *actor) actOnce(ctx context.Context, asked *request) (answer []byte, err
 	last := &effects[len(effects)-1]
 	last.Log = append(last.Log, [2]any{record.EntryName, entry})
 	a.link.post(effects...)
-	if a.progress != nil {
-		a.progress()
+	if a.options.Hosted.Progress != nil {
+		a.options.Hosted.Progress()
 	}
 	return answer, nil
+}
+
+// store gives an entry its answer, and the job the files that the entry names.
+func (a *actor) store(ctx context.Context, asked *request, answer []byte) error {
+	var contents []*client.Content
+	if asked.content != nil {
+		contents = append(contents, asked.content)
+	}
+	switch {
+	case len(answer) > maxAnswerBytes:
+		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the answer is over the %d MiB that a script's record takes; ask for less", maxAnswerBytes>>20))
+	case len(answer) > maxInlineBytes:
+		content, err := client.NewContent("the answer", bytes.NewReader(answer), int64(len(answer)))
+		if err != nil {
+			return err
+		}
+		asked.AnswerFile, contents = &record.File{SHA256: content.SHA256(), Size: content.Size()}, append(contents, content)
+	default:
+		asked.Answer = string(answer)
+	}
+	if contents == nil {
+		return nil
+	}
+	return a.options.upload(ctx, a.link.api, a.link.job, contents...)
 }
 
 func (a *actor) takeBorrowed(asked *request, replies []message) {
@@ -136,7 +167,10 @@ func (a *actor) carryOut(ctx context.Context, asked *request) (answer []byte, ef
 	case record.OpClose:
 		effects = []message{{Session: asked.Session, Key: asked.Key, Request: []byte(`{"close":"closed"}`)}}
 	case record.OpEmit:
-		effects = []message{logged(asked.Name, asked.Body)}
+		if effects = []message{logged(asked.Name, asked.Body)}; a.helps {
+			answer = encode(Emitted{asked.Name, asked.Body})
+		}
+	case record.OpSave:
 	case record.OpStep, record.OpOrder:
 		answer = asked.Body
 	case record.OpNow:

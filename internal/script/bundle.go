@@ -1,8 +1,10 @@
 package script
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -15,21 +17,18 @@ import (
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
-const (
-	// MaxFileBytes bounds a script, its modules and its inputs together, and also each answer, since the journal holds them.
-	MaxFileBytes = 32 << 20
-	maxFiles     = 2000
-)
+// maxFiles bounds a manifest, which the journal holds.
+const maxFiles = 2000
 
 // Bundle is a script with all that it needs.
 type Bundle struct {
 	Manifest record.Manifest
-	// Files has their content, by hash.
-	Files map[string][]byte
 	// Folder is where the script lies.
 	Folder string
 
-	bytes int64
+	// here has the files that lie on this machine, by hash. fetch gets the others from a record.
+	here  map[string]localFile
+	fetch func(ctx context.Context, sha256 string, to io.Writer) error
 }
 
 // Pack reads a script, the modules beside it that it imports, and its inputs, which are files or folders.
@@ -42,7 +41,7 @@ func Pack(file string, inputs, args []string) (*Bundle, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Bundle{Folder: folder, Files: map[string][]byte{}}
+	b := &Bundle{Folder: folder, here: map[string]localFile{}}
 	b.Manifest = record.Manifest{Format: record.Version, Main: filepath.Base(file), Args: slices.Clone(args), Threads: 1}
 	if err := b.addModule(b.Manifest.Main); err != nil {
 		return nil, err
@@ -64,7 +63,9 @@ func (b *Bundle) addInput(input string) error {
 	if err := b.addTree(name, input); err != nil {
 		return err
 	}
-	if filepath.IsLocal(input) {
+	if path.Clean(input) == name {
+		return nil
+	} else if filepath.IsLocal(input) {
 		return b.addTree(path.Clean(input), input)
 	}
 	// Any other path means nothing on the next machine.
@@ -78,8 +79,7 @@ func (b *Bundle) addInput(input string) error {
 
 func (b *Bundle) addTree(name, from string) error {
 	if !isFolder(from) {
-		_, err := b.add(name, from, true)
-		return err
+		return b.add(name, from, true)
 	}
 	entries, err := os.ReadDir(from)
 	for _, entry := range entries {
@@ -99,36 +99,24 @@ func (b *Bundle) find(name string) int {
 	return slices.IndexFunc(b.Manifest.Files, func(f record.File) bool { return f.Name == name })
 }
 
-func (b *Bundle) add(name, from string, input bool) ([]byte, error) {
-	tooLarge := fmt.Errorf("with %s, the script and its inputs pass the limit of %d MiB or %d files; have the script read large data from where it lies",
-		from, MaxFileBytes>>20, maxFiles)
-	switch found, err := os.Stat(from); {
-	case err != nil:
-		return nil, err
-	case !found.Mode().IsRegular():
-		return nil, fmt.Errorf("%s is not a plain file", from)
-	case !utf8.ValidString(name):
-		return nil, fmt.Errorf("the name %q is not UTF-8 text; rename the file", name)
-	case found.Size() > MaxFileBytes:
-		return nil, tooLarge
+func (b *Bundle) add(name, from string, input bool) error {
+	if !utf8.ValidString(name) {
+		return fmt.Errorf("the name %q is not UTF-8 text; rename the file", name)
 	}
-	content, err := os.ReadFile(from)
+	local, err := readLocal(from)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	file := record.File{Name: name, SHA256: record.Hash(content), Size: len(content), Input: input}
+	file := record.File{Name: name, SHA256: local.SHA256(), Size: local.Size(), Input: input}
 	if at := b.find(name); at < 0 {
 		b.Manifest.Files = append(b.Manifest.Files, file)
 	} else if b.Manifest.Files[at].SHA256 != file.SHA256 {
-		return nil, fmt.Errorf("two different files would lie beside the script as %s; rename %s", name, from)
+		return fmt.Errorf("two different files would lie beside the script as %s; rename %s", name, from)
 	}
-	if _, stored := b.Files[file.SHA256]; !stored {
-		b.Files[file.SHA256], b.bytes = content, b.bytes+int64(len(content))
+	if b.here[file.SHA256] = local; len(b.Manifest.Files) > maxFiles {
+		return fmt.Errorf("with %s, the script and its inputs pass the limit of %d files; give a folder as one archive, such as a tar file", from, maxFiles)
 	}
-	if b.bytes > MaxFileBytes || len(b.Manifest.Files) > maxFiles {
-		return nil, tooLarge
-	}
-	return content, nil
+	return nil
 }
 
 var (
@@ -139,7 +127,11 @@ var (
 
 // addModule adds a source file, and every module that the words of one of its imports could name.
 func (b *Bundle) addModule(name string) error {
-	source, err := b.add(name, filepath.Join(b.Folder, name), false)
+	from := filepath.Join(b.Folder, name)
+	if err := b.add(name, from, false); err != nil {
+		return err
+	}
+	source, err := os.ReadFile(from)
 	for _, statement := range imports.FindAllString(string(source), -1) {
 		words := append(word.FindAllString(statement, -1), "__init__")
 		// A relative import may start from any folder above the file.

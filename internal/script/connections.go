@@ -54,12 +54,18 @@ type connections struct {
 	all sync.Map
 }
 
-func newConnections(api *client.Client, r *record.Record) *connections {
+func newConnections(ctx context.Context, api *client.Client, r *record.Record) (*connections, error) {
 	s := &connections{api: api, job: r.Job}
 	for _, e := range r.Entries {
-		s.recall(&e, r.AnswerOf(&e))
+		if e.Op == record.OpSend || e.Op == record.OpReceive {
+			answer, err := r.AnswerOf(ctx, &e)
+			if err != nil {
+				return nil, err
+			}
+			s.recall(&e, answer)
+		}
 	}
-	return s
+	return s, nil
 }
 
 // recall takes an answer that was given elsewhere.
@@ -68,7 +74,7 @@ func (s *connections) recall(e *record.Entry, answer []byte) {
 		sender
 		ID string `json:"id"`
 	}
-	if e.Op != record.OpSend && e.Op != record.OpReceive || json.Unmarshal(answer, &given) != nil {
+	if json.Unmarshal(answer, &given) != nil {
 		return
 	}
 	c := s.get(e.Session)

@@ -41,23 +41,23 @@ func (o RerunOptions) bundle(r *record.Record) (*Bundle, error) {
 	if err != nil {
 		return nil, err
 	}
-	changed.Manifest.Threads, changed.Manifest.RetryUnknown = b.Manifest.Threads, b.Manifest.RetryUnknown
+	changed.fetch, changed.Manifest.Threads, changed.Manifest.RetryUnknown = b.fetch, b.Manifest.Threads, b.Manifest.RetryUnknown
 	for _, file := range b.Manifest.Files {
 		if changed.find(file.Name) < 0 {
-			changed.Manifest.Files, changed.Files[file.SHA256] = append(changed.Manifest.Files, file), b.Files[file.SHA256]
+			changed.Manifest.Files = append(changed.Manifest.Files, file)
 		}
 	}
 	return changed, nil
 }
 
 // Unpack writes a record's script, modules and inputs to a new folder.
-func Unpack(r *record.Record, folder string) error {
+func Unpack(ctx context.Context, r *record.Record, folder string, o Options) error {
 	b, err := bundleOf(r)
 	if err == nil {
 		err = os.Mkdir(folder, 0o777)
 	}
 	if err == nil {
-		_, err = b.unpack(folder)
+		_, err = b.unpack(ctx, folder, o)
 	}
 	return err
 }

@@ -1,11 +1,16 @@
 package script
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/reprise-grid/reprise/internal/script/process"
 	"github.com/reprise-grid/reprise/internal/script/record"
@@ -15,16 +20,12 @@ const bytecodeFolder = "__pycache__"
 
 // bundleOf returns the files that a record has.
 func bundleOf(r *record.Record) (*Bundle, error) {
-	b := &Bundle{Manifest: *r.Manifest, Files: map[string][]byte{}}
+	if share := r.Manifest.Helps; share != nil {
+		return nil, fmt.Errorf("job %d only computed steps for job %d, which has their results; use that job", r.Job.GetId(), share.Job)
+	}
+	b := &Bundle{Manifest: *r.Manifest, fetch: r.Fetch}
 	if n := len(r.Environments); n > 0 {
 		b.Folder = r.Environments[0].Folder
-	}
-	for _, file := range b.Manifest.Files {
-		content, saved := r.Files[file.SHA256]
-		if !saved {
-			return nil, fmt.Errorf("job %d stopped before %s was saved, so its script never began; cancel it, and run the script again", r.Job.GetId(), file.Name)
-		}
-		b.Files[file.SHA256] = content
 	}
 	return b, nil
 }
@@ -46,19 +47,47 @@ func (b *Bundle) siteHere(working string) (site, bool) {
 
 func liesIn(folder string, file record.File) bool {
 	path := filepath.Join(folder, file.Name)
-	if found, err := os.Stat(path); err != nil || !found.Mode().IsRegular() || found.Size() != int64(file.Size) {
+	if found, err := os.Stat(path); err != nil || !found.Mode().IsRegular() || found.Size() != file.Size {
 		return false
 	}
-	content, err := os.ReadFile(path)
-	return err == nil && record.Hash(content) == file.SHA256
+	return copyChecked(path, file.SHA256, io.Discard) == nil
 }
 
-func (b *Bundle) unpack(folder string) (site, error) {
-	files := map[string][]byte{}
-	for _, file := range b.Manifest.Files {
-		files[file.Name] = b.Files[file.SHA256]
+func (b *Bundle) unpack(ctx context.Context, folder string, o Options) (site, error) {
+	return site{folder, folder}, b.write(ctx, folder, b.Manifest.Files, o)
+}
+
+// write puts some of the bundle's files below a folder.
+func (b *Bundle) write(ctx context.Context, folder string, files []record.File, o Options) error {
+	const atOnce = 4
+	meter, end := o.meter("unpacked", sizeOf(files))
+	defer end()
+	writing, ctx := errgroup.WithContext(ctx)
+	writing.SetLimit(atOnce)
+	for _, file := range files {
+		writing.Go(func() error {
+			return process.WriteFile(folder, file.Name, func(to io.Writer) error { return b.copy(ctx, file, io.MultiWriter(to, meter)) })
+		})
 	}
-	return site{folder, folder}, process.WriteFiles(folder, files)
+	return writing.Wait()
+}
+
+func sizeOf(files []record.File) (size int64) {
+	for _, file := range files {
+		size += min(max(file.Size, 0), 1<<48) // The sum of a manifest's cannot overflow.
+	}
+	return size
+}
+
+func (b *Bundle) copy(ctx context.Context, file record.File, to io.Writer) error {
+	if local, isHere := b.here[file.SHA256]; isHere {
+		return copyChecked(local.path, file.SHA256, to)
+	}
+	err := b.fetch(ctx, file.SHA256, &boundedWriter{to, file.Size})
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return fmt.Errorf("the job lacks %s, as it stopped before that was saved; cancel it, and run the script again", file.Name)
+	}
+	return err
 }
 
 // clear undoes unpack, but leaves whatever the script has written.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/script/process"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
@@ -30,6 +32,8 @@ type Options struct {
 	Stdout, Stderr io.Writer
 	// Note, if set, gets what the user should know.
 	Note func(text string)
+	// Progress, if set, starts a bar for bytes that are being "saved" or "unpacked".
+	Progress func(done string) (report func(done, total uint64), end func())
 	// Sandbox is as in process.Script.
 	Sandbox bool
 	Hosted  Hosted
@@ -47,6 +51,9 @@ const (
 	opWait   = "wait"
 	opResult = "result"
 	opRaised = "raised"
+	opFetch  = "fetch"
+	opMap    = "map"
+	opHelped = "helped"
 )
 
 // request is what python/src/reprise/_script/host.py sends.
@@ -59,15 +66,20 @@ type request struct {
 	Job uint64 `json:"job"`
 	// Timeout is in seconds. Nil never passes.
 	Timeout *float64 `json:"timeout"`
-	// Name is that of a method, a step's strand, a sender or an emitted value.
+	// Name is that of a method, a step's strand, a sender, an emitted value or an output, or the hash of a file to fetch.
 	Name string            `json:"name"`
 	Body json.RawMessage   `json:"body"`
 	Many []json.RawMessage `json:"many"`
+
+	// passed is the open file that came with it, if any, and content is what that held if it is to be saved.
+	passed  *os.File
+	content *client.Content
 }
 
 type response struct {
 	Answer  json.RawMessage `json:"answer,omitempty"`
 	Replies []string        `json:"replies,omitempty"`
+	File    *record.File    `json:"file,omitempty"`
 }
 
 // refusal is the answer that the script's client raises.
@@ -84,6 +96,11 @@ type host struct {
 	batches  *batches
 	// act answers a request that the record lacks. It is nil in a rerun.
 	act func(context.Context, *request) ([]byte, error)
+	// helpers is nil unless others may compute the script's mapped steps. share is set if this is one of those.
+	helpers *helpers
+	share   *record.Share
+	// outputs has the files that the script has saved, and the names that the record has.
+	outputs outputs
 	// greet gets the script's environment.
 	greet func(record.Environment)
 	// changed says that the program is not the recorded one, so that its steps and emitted values are its own.
@@ -106,7 +123,7 @@ func newHost(r *record.Record, replies *batches, o Options, keep func([]record.L
 			}
 		}
 	}
-	return &host{transcript: newTranscript(r.Output, o, keep), options: o, record: r, playback: newPlayback(r.Entries), batches: replies}
+	return &host{transcript: newTranscript(r.Output, o, keep), options: o, record: r, playback: newPlayback(r.Entries), batches: replies, outputs: outputs{recorded: r.Outputs()}}
 }
 
 // hasReplies reports whether an entry is a request that a session took.
@@ -121,7 +138,7 @@ func (h *host) run(ctx context.Context, python *process.Python, manifest *record
 	defer func() { h.finishLines(err == nil) }()
 	ending, err := python.Run(ctx, process.Script{
 		Path: filepath.Join(at.folder, manifest.Main), Dir: at.working, Args: manifest.Args, Threads: manifest.Threads, Sandbox: h.options.Sandbox,
-		Setting: settingOf(h.record.Job), Isolation: h.options.Hosted.Isolation, MemoryMiB: h.options.Hosted.MemoryMiB,
+		Setting: settingOf(h.record.Job), Isolation: h.options.Hosted.isolation(), MemoryMiB: h.options.Hosted.MemoryMiB, Cores: h.options.Hosted.Cores,
 	}, h)
 	switch {
 	case ctx.Err() != nil:
@@ -150,7 +167,7 @@ func settingOf(job *reprisev1.Job) any {
 		Id: job.Id, Owner: job.Owner, Spec: spec, State: reprisev1.JobState_JOB_STATE_RUNNING,
 		ProgramHash: job.ProgramHash, StartEpoch: job.StartEpoch, SubmittedAt: job.SubmittedAt,
 	}
-	return map[string]any{"seed": record.SeedOf(job), "job": jsonOf(begun), "max_bytes": MaxFileBytes}
+	return map[string]any{"seed": record.SeedOf(job), "job": jsonOf(begun)}
 }
 
 // jsonOf writes a message that has come from the API or the journal, and so is valid.
@@ -159,13 +176,14 @@ func jsonOf(message proto.Message) json.RawMessage {
 }
 
 // Answer is that of process.Host. Any failure ends the script, so that none of its handlers acts on what the record does not show.
-func (h *host) Answer(ctx context.Context, text []byte) []byte {
+func (h *host) Answer(ctx context.Context, text []byte, file *os.File) []byte {
 	var (
 		asked request
 		given response
 	)
+	defer asked.closeFile()
 	err := json.Unmarshal(text, &asked)
-	if err == nil {
+	if asked.passed = file; err == nil {
 		given, err = h.respond(ctx, &asked)
 	}
 	if err == nil {
@@ -186,12 +204,21 @@ func (h *host) respond(ctx context.Context, asked *request) (given response, err
 		return h.wait(ctx, asked)
 	case opHello, opResult, opRaised:
 		return given, h.hear(asked)
+	case opFetch:
+		return given, h.fetch(ctx, asked)
+	case opMap:
+		return h.beginMap(asked)
+	case opHelped:
+		return given, errHelped
+	}
+	if strings.Contains(asked.Strand, mapMark) && !mappable[asked.Op] {
+		return response{Answer: refusal(connect.CodeFailedPrecondition, "a mapped step may run twice, so it cannot use devices or the cluster; use a pool for those")}, nil
 	}
 	h.reach(asked.Place)
 	if given.Answer, err = h.answer(ctx, asked); err != nil {
 		return given, err
 	}
-	switch {
+	switch given.File = asked.File; {
 	case asked.Op == record.OpEmit:
 		err = h.hear(asked)
 	case hasReplies(&asked.Entry):
@@ -217,12 +244,20 @@ func between(replies []string, from, to int) []string {
 
 // answer gives the record's answer if it has one, and otherwise acts.
 func (h *host) answer(ctx context.Context, asked *request) ([]byte, error) {
-	computed := asked.Op == record.OpStep || asked.Op == record.OpEmit
+	if refused, err := h.takeFile(asked); refused != nil || err != nil {
+		return refused, err
+	}
+	computed := isComputed(asked.Op)
 	var found *record.Entry
 	if !computed || !h.changed {
 		var err error
 		if found, err = h.playback.play(&asked.Entry); err != nil {
 			return nil, err
+		}
+	}
+	if found == nil && asked.Op == record.OpStep && asked.onlyLooks() {
+		if answer, err := h.helpers.bring(ctx, asked); answer != nil || err != nil {
+			return answer, err
 		}
 	}
 	h.count(asked, found)
@@ -231,13 +266,22 @@ func (h *host) answer(ctx context.Context, asked *request) ([]byte, error) {
 		if asked.Op == record.OpStep {
 			h.skip(asked.Name)
 		}
-		return h.record.AnswerOf(found), nil
+		if now, then := asked.Output(), found.Output(); h.act != nil && now != nil && then != nil && *now != *then {
+			h.options.note("The script saved other bytes as %s than it did before. The job keeps the earlier ones.", now.Name)
+		}
+		asked.File = found.File
+		return h.record.AnswerOf(ctx, found)
 	case h.act != nil:
 		return h.act(ctx, asked)
 	case computed || asked.Op == record.OpOrder:
 		return nil, nil
 	}
 	return nil, &Difference{Asked: &asked.Entry}
+}
+
+// isComputed reports whether requests of a kind only tell what the script has worked out.
+func isComputed(op string) bool {
+	return op == record.OpStep || op == record.OpEmit || op == record.OpSave
 }
 
 func (h *host) count(asked *request, found *record.Entry) {

@@ -1,15 +1,22 @@
 package script
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
-	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/script/process"
+	"github.com/reprise-grid/reprise/internal/script/record"
 )
+
+// A runner copies copiedBytes of a script's files into its folder, and leaves sparedBytes of its disk, which may be a journal's too.
+const copiedBytes, sparedBytes = 32 << 20, 1 << 30
 
 // Hosted says how a runner starts a script. It is zero anywhere else.
 type Hosted struct {
@@ -17,9 +24,10 @@ type Hosted struct {
 	Turn uint32
 	// Folder is an empty one for the script.
 	Folder string
-	// Isolation and MemoryMiB are as in process.Script.
+	// Isolation, MemoryMiB and Cores are as in process.Script.
 	Isolation *process.Isolation
 	MemoryMiB int64
+	Cores     int
 	// Once the script has run for TimeLeft, its job fails with the Verdict. With none left, the script is not started.
 	TimeLeft time.Duration
 	Verdict  process.Exceeded
@@ -35,45 +43,62 @@ func (h Hosted) limit(ctx context.Context) (context.Context, context.CancelFunc)
 	return context.WithTimeoutCause(ctx, h.TimeLeft, h.Verdict)
 }
 
-// unpack counts each copy of a file, as a record has one however many names it has.
-func (h Hosted) unpack(b *Bundle) (site, error) {
-	var size int64
-	for _, file := range b.Manifest.Files {
-		size += int64(len(b.Files[file.SHA256]))
+// keptOnDisk returns the folder of the files that a script sees only through links.
+func (h Hosted) keptOnDisk() string { return h.Folder + "-inputs" }
+
+func (h Hosted) isolation() *process.Isolation {
+	if h.Isolation == nil {
+		return nil
 	}
-	if size>>20 >= h.MemoryMiB {
-		return site{}, process.Exceeded(fmt.Sprintf("the script's files fill its memory limit of %d MiB; submit it with a higher --memory", h.MemoryMiB))
-	}
-	return b.unpack(h.Folder)
+	return &process.Isolation{Shown: append(slices.Clip(h.Isolation.Shown), h.keptOnDisk()), Hidden: h.Isolation.Hidden}
 }
 
-// Upload gives a job that was submitted for a runner its files, and returns once they are saved. A repeat does no harm.
-func Upload(ctx context.Context, api *client.Client, job uint64, b *Bundle) error {
+// unpack links the files that would take the script's folder past copiedBytes, since a sandbox has that in memory.
+func (h Hosted) unpack(ctx context.Context, b *Bundle) (site, error) {
+	var room syscall.Statfs_t
+	if size := sizeOf(b.Manifest.Files); size > copiedBytes && syscall.Statfs(filepath.Dir(h.Folder), &room) == nil && uint64(size+sparedBytes) > room.Bavail*uint64(room.Bsize) {
+		return site{}, fmt.Errorf("its runner's disk is too full for its %d MiB of files", size>>20)
+	}
+	var copied, linked []record.File
+	left := min(copiedBytes, h.MemoryMiB<<20/4)
+	for _, file := range b.Manifest.Files {
+		if size := max(file.Size, 0); size <= left {
+			copied, left = append(copied, file), left-size
+		} else {
+			linked = append(linked, file)
+		}
+	}
+	// Writing has checked the names, and is over before there is a link that it could follow.
+	err := cmp.Or(b.write(ctx, h.Folder, copied, Options{}), b.write(ctx, h.keptOnDisk(), linked, Options{}))
+	for _, file := range linked {
+		if link := filepath.Join(h.Folder, file.Name); err == nil {
+			err = cmp.Or(os.MkdirAll(filepath.Dir(link), 0o777), os.Symlink(filepath.Join(h.keptOnDisk(), file.Name), link))
+		}
+	}
+	return site{h.Folder, h.Folder}, err
+}
+
+// Upload gives a job that was submitted for a runner its files, and returns once it knows of them. A repeat does no harm.
+func Upload(ctx context.Context, api *client.Client, job uint64, b *Bundle, o Options) error {
 	session, err := api.OpenSession(ctx, nil)
 	if err != nil {
 		return err
 	}
 	defer session.Close()
-	var pieces [][]byte
-	for _, content := range b.contents() {
-		pieces = slices.AppendSeq(pieces, slices.Chunk(content, pieceBytes))
+	word := func(done bool) client.Message {
+		return client.Message{Job: job, Payload: payloadOf(encode(map[string]bool{"uploaded": done}))}
 	}
-	for i, piece := range pieces {
-		payload := &reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: piece}}
-		if err := session.Send(ctx, client.Message{Job: job, Key: uint64(i + 1), Payload: payload}); err != nil {
-			return err
+	uploaded := make(chan error, 1)
+	go func() { uploaded <- b.upload(ctx, api, job, "", o) }()
+	for ticks := time.Tick(beat); ; {
+		select {
+		case <-ticks:
+			_ = session.Post(word(false), func(error) {}) // The last word fails too.
+		case err := <-uploaded:
+			if err != nil {
+				return err
+			}
+			return session.Send(ctx, word(true))
 		}
 	}
-	return nil
-}
-
-// contents returns that of each file, in the manifest's order, and only once if several have the same.
-func (b *Bundle) contents() (all [][]byte) {
-	seen := map[string]bool{}
-	for _, file := range b.Manifest.Files {
-		if !seen[file.SHA256] {
-			seen[file.SHA256], all = true, append(all, b.Files[file.SHA256])
-		}
-	}
-	return all
 }

@@ -40,7 +40,7 @@ func newLender(ctx context.Context, api *client.Client, old uint64, own []record
 }
 
 // ownOps are always carried out by the continuation itself.
-var ownOps = map[string]bool{record.OpOpen: true, record.OpClose: true, record.OpCancel: true, record.OpStep: true, record.OpEmit: true}
+var ownOps = map[string]bool{record.OpOpen: true, record.OpClose: true, record.OpCancel: true, record.OpStep: true, record.OpEmit: true, record.OpSave: true}
 
 func (l *lender) same(e *record.Entry) bool {
 	old := l.entries[e.Place]
@@ -50,7 +50,7 @@ func (l *lender) same(e *record.Entry) bool {
 func (l *lender) note(e *record.Entry, borrowed bool) {
 	if borrowed {
 		l.lent[e.Tag()] = true
-	} else if e.Op != record.OpStep && (!ownOps[e.Op] || !l.same(e)) {
+	} else if e.Op != record.OpStep && (!l.same(e) || !ownOps[e.Op] && l.entries[e.Place].File == nil) {
 		l.parted[e.Strand] = true
 	}
 }
@@ -64,8 +64,8 @@ func (l *lender) diedOf(b *batch) bool {
 	})
 }
 
-// lend returns the old answer to a request, and the messages that log its replies. A nil lender lends nothing.
-func (l *lender) lend(asked *request) (answer []byte, replies []message, lent bool) {
+// lend returns the old entry for a request, and the messages that log its replies. A nil lender lends nothing.
+func (l *lender) lend(asked *request) (old *record.Entry, replies []message, lent bool) {
 	if l == nil {
 		return nil, nil, false
 	}
@@ -77,8 +77,10 @@ func (l *lender) lend(asked *request) (answer []byte, replies []message, lent bo
 	if ownOps[asked.Op] || asked.Op == record.OpSend || l.parted[asked.Strand] || !l.same(&asked.Entry) || pollsOwn {
 		return nil, nil, false
 	}
-	old := l.entries[asked.Place]
-	if hasReplies(old) {
+	old = l.entries[asked.Place]
+	if old.File != nil { // The other job still has it.
+		return nil, nil, false
+	} else if hasReplies(old) {
 		b := newBatch()
 		for _, reply := range l.record.Replies[old.Tag()] {
 			b.add(reply)
@@ -88,5 +90,5 @@ func (l *lender) lend(asked *request) (answer []byte, replies []message, lent bo
 			return nil, nil, false
 		}
 	}
-	return l.record.AnswerOf(old), replies, true
+	return old, replies, true
 }

@@ -6,20 +6,17 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
-	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
 const (
 	// beat is as BEAT in script.star.
-	beat       = time.Second
-	pieceBytes = 512 << 10
+	beat = time.Second
 	// Until the job takes a message, that lies in its mailbox at up to 32 times its size. Twice so many bytes may.
 	untakenBytes = 512 << 10
 	// doorTag is on the replies of script.star itself.
@@ -42,8 +39,6 @@ type message struct {
 	Confirm   bool            `json:"confirm,omitempty"`
 
 	tag int64
-	// piece is sent in place of all that.
-	piece []byte
 }
 
 type ending struct {
@@ -166,11 +161,8 @@ func (l *link) askLocked(m message) <-chan confirmation {
 func (l *link) postLocked(m message) {
 	// A serial is spent even if its message is not sent, so that the job takes none after it.
 	l.serial++
-	payload := &reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: m.piece}}
-	if m.piece == nil {
-		payload.Value = &reprisev1.Payload_Json{Json: string(encode(m))}
-	}
-	l.bytes += len(m.piece) + len(payload.GetJson())
+	payload := payloadOf(encode(m))
+	l.bytes += len(payload.GetJson())
 	saved := func(err error) {
 		if l.unsavedBeats.Store(0); err != nil {
 			l.fail(err)
@@ -194,17 +186,6 @@ func (l *link) confirm(ctx context.Context, m message) (confirmation, error) {
 	case <-ctx.Done():
 		return confirmation{}, context.Cause(ctx)
 	}
-}
-
-// store logs content, and returns its hash.
-func (l *link) store(content []byte) string {
-	var messages []message
-	for piece := range slices.Chunk(content, pieceBytes) {
-		messages = append(messages, message{piece: piece})
-	}
-	hash := record.Hash(content)
-	l.post(append(messages, logged(record.FileName, record.File{SHA256: hash, Size: len(content)}))...)
-	return hash
 }
 
 // encode writes one of this package's values, whose raw parts have been parsed before, on one line.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"reflect"
@@ -22,6 +23,8 @@ import (
 const (
 	// waitMethod is GetJob, once the job has ended or the timeout has passed.
 	waitMethod = "Wait"
+	// downloadMethod makes another job's file one of the script's own.
+	downloadMethod = "Download"
 	// A stream gets this long at one node before another is asked too.
 	streamTime = time.Minute
 )
@@ -30,9 +33,9 @@ const (
 type outside struct {
 	link        *link
 	connections *connections
+	// scratch is as for spool.
+	scratch string
 }
-
-func newOutside(l *link, r *record.Record) *outside { return &outside{l, newConnections(l.api, r)} }
 
 func (o *outside) answer(ctx context.Context, asked *request) ([]byte, error) {
 	// Nothing may rest on an answer that a crash could still take back, or come from an incarnation that has been replaced.
@@ -69,14 +72,14 @@ func (o *outside) call(ctx context.Context, asked *request) ([]json.RawMessage, 
 	if asked.Name == waitMethod {
 		patience, cancel := asked.within(ctx, 0)
 		defer cancel()
-		job, err := o.link.api.Wait(patience, asked.Job)
-		if err != nil && patience.Err() != nil {
-			job, err = o.link.api.Job(ctx, asked.Job)
-		}
+		job, err := waitOrLook(ctx, patience, o.link.api, asked.Job)
 		if err != nil {
 			return nil, err
 		}
 		return []json.RawMessage{jsonOf(&reprisev1.GetJobResponse{Job: job})}, nil
+	}
+	if asked.Name == downloadMethod {
+		return nil, o.download(ctx, asked)
 	}
 	method, found := reflect.TypeFor[client.API]().MethodByName(asked.Name)
 	if !found {
@@ -102,6 +105,25 @@ func (o *outside) call(ctx context.Context, asked *request) ([]json.RawMessage, 
 	return *responses, nil
 }
 
+func (o *outside) download(ctx context.Context, asked *request) error {
+	var sha256 string
+	if err := json.Unmarshal(asked.Body, &sha256); err != nil {
+		return err
+	} else if err := asked.spool(o.scratch, func(to io.Writer) error { return o.link.api.Download(ctx, asked.Job, sha256, to) }); err != nil {
+		return err
+	}
+	return asked.hashFile()
+}
+
+// waitOrLook returns a job once it has ended, or as it is when the patience has.
+func waitOrLook(ctx, patience context.Context, api *client.Client, id uint64) (*reprisev1.Job, error) {
+	job, err := api.Wait(patience, id)
+	if err != nil && patience.Err() != nil {
+		return api.Job(ctx, id)
+	}
+	return job, err
+}
+
 // invoke calls a method of one node's client.API, and reads all its responses.
 func invoke(ctx context.Context, method, message reflect.Value, header http.Header) ([]json.RawMessage, error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -125,7 +147,7 @@ func invoke(ctx context.Context, method, message reflect.Value, header http.Head
 	defer cancel() // or Close would wait for the rest
 	responses := []json.RawMessage{}
 	// An answer that is cut here is over the record's limit too.
-	for size := 0; size <= 2*MaxFileBytes && stream.Receive(); size += len(responses[len(responses)-1]) {
+	for size := 0; size <= maxAnswerBytes && stream.Receive(); size += len(responses[len(responses)-1]) {
 		responses = append(responses, encode(jsonOf(results[0].MethodByName("Msg").Call(nil)[0].Interface().(proto.Message))))
 	}
 	return responses, stream.Err()

@@ -105,6 +105,9 @@ func (p *playback) play(asked *record.Entry) (*record.Entry, error) {
 	return found, nil
 }
 
+// reaches reports whether the record has so many requests of a strand.
+func (p *playback) reaches(strand string, requests int) bool { return p.ends[strand] >= requests }
+
 // entryOf returns the entry whose replies have a tag.
 func (p *playback) entryOf(tag int64) *record.Entry {
 	return &p.earlier[slices.IndexFunc(p.earlier, func(e record.Entry) bool { return e.Tag() == tag })]

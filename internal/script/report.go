@@ -59,6 +59,12 @@ func (o *Outcome) differs(r *record.Record) string {
 			}
 		}
 	}
+	recorded := r.Outputs()
+	for _, name := range slices.Sorted(maps.Keys(o.Saved)) {
+		if ours, theirs := o.Saved[name].SHA256, recorded[name].SHA256; ours != theirs {
+			return fmt.Sprintf("the hash of its file %q is %.16s, and in the job %.16s", name, ours, cmp.Or(theirs, "missing"))
+		}
+	}
 	switch {
 	case r.End == nil:
 		return "the job's script has not reached its end"

@@ -18,6 +18,8 @@ type RerunOptions struct {
 	Program string
 	// Args, unless nil, replace the recorded ones.
 	Args []string
+	// Outputs, if set, is a new folder for the files that the script saves.
+	Outputs string
 }
 
 // The values of Outcome.State.
@@ -39,6 +41,8 @@ type Outcome struct {
 	// Output includes the recorded lines of the steps that were read, and Emitted leaves out their values.
 	Output  []record.Line
 	Emitted []Emitted
+	// Saved has the last file of each name, but for those of steps that were read.
+	Saved map[string]record.File
 }
 
 // Emitted is a value that a script passed to reprise.emit.
@@ -59,10 +63,13 @@ func Rerun(ctx context.Context, r *record.Record, o RerunOptions) (Outcome, erro
 	}
 	defer os.RemoveAll(folder)
 	b, err := o.bundle(r)
+	if err == nil && o.Outputs != "" {
+		err = os.Mkdir(o.Outputs, 0o777)
+	}
 	if err != nil {
 		return Outcome{}, err
 	}
-	at, err := b.unpack(folder)
+	at, err := b.unpack(ctx, folder, o.Options)
 	if err != nil {
 		return Outcome{}, err
 	}
@@ -75,10 +82,10 @@ func Rerun(ctx context.Context, r *record.Record, o RerunOptions) (Outcome, erro
 		defer printing.Unlock()
 		output = append(output, lines...)
 	})
-	h.changed = o.Program != "" || o.Args != nil
+	h.changed, h.outputs.folder = o.Program != "" || o.Args != nil, o.Outputs
 	end, err := h.run(ctx, python, &b.Manifest, at)
 	outcome := h.outcome
-	outcome.Output = output
+	outcome.Output, outcome.Saved = output, h.outputs.saved
 	switch {
 	case errors.As(err, &outcome.Difference):
 		outcome.State, outcome.Error = Stopped, err.Error()

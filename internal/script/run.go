@@ -1,23 +1,21 @@
 package script
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/script/process"
 	"github.com/reprise-grid/reprise/internal/script/record"
-	"github.com/reprise-grid/reprise/python"
 )
 
 const (
@@ -28,29 +26,9 @@ const (
 	linesPerMessage = 8
 )
 
-// programFiles make up the program of a script's job.
-var programFiles = []string{"script.star", "session.star", "windows.star", "sweeps.star"}
-
-// Submission returns the request for a script's job. If the spec asks for a runner, Upload must follow it.
-func Submission(b *Bundle, spec *reprisev1.JobSpec) (*reprisev1.SubmitRequest, error) {
-	b.Manifest.Hosted = spec.GetHosting() != nil
-	var source strings.Builder
-	for _, name := range programFiles {
-		text, err := python.Source.ReadFile("src/reprise/" + name)
-		if err != nil {
-			return nil, err
-		}
-		fmt.Fprintf(&source, "%s\n", text)
-	}
-	whole := &reprisev1.JobSpec{Name: strings.TrimSuffix(b.Manifest.Main, ".py")}
-	proto.Merge(whole, spec)
-	whole.ArgsJson = string(encode(record.Args{Script: &b.Manifest}))
-	return &reprisev1.SubmitRequest{Filename: programFiles[0], Source: source.String(), Spec: whole}, nil
-}
-
 // Submit starts a job for a script, with the given options. Run then runs the script.
 func Submit(ctx context.Context, api *client.Client, b *Bundle, spec *reprisev1.JobSpec) (*reprisev1.Job, error) {
-	request, err := Submission(b, spec)
+	request, err := record.Submission(b.Manifest, spec)
 	if err != nil {
 		return nil, err
 	}
@@ -136,6 +114,9 @@ type incarnation struct {
 	link    *link
 	batches *batches
 	tasks   sync.WaitGroup
+	// begun is the epoch in which it took the job, and result is its script's.
+	begun  uint64
+	result json.RawMessage
 }
 
 // run returns nil once the job has been told of the script's end.
@@ -152,25 +133,13 @@ func (in *incarnation) run(ctx context.Context, b *Bundle) error {
 	if err != nil {
 		return err
 	}
-	if b, err = in.saved(ctx, r, b); err != nil {
-		return err
+	r.FetchFrom(in.api)
+	perform := in.lead
+	if r.Manifest.Helps != nil {
+		perform = in.help
 	}
-	h := newHost(r, in.batches, in.options, in.logOutput)
-	h.follow(r.Output)
-	in.inherit(ctx, r, begun.epoch)
-	actor, err := newActor(ctx, in.link, h)
-	if err != nil {
-		return err
-	}
-	h.act, h.greet = actor.act, func(here record.Environment) { in.link.post(logged(record.EnvironmentName, here)) }
-
-	limited, cancel := in.options.Hosted.limit(ctx)
-	defer cancel()
-	end, err := in.runAtSite(limited, h, b)
-	// Commands that a script leaves behind still run, unless it has failed.
-	if err == nil && end.Error == "" && !in.batches.await(limited, new(request)) {
-		err = context.Cause(limited)
-	}
+	in.begun = begun.epoch
+	end, err := perform(ctx, r, b)
 	if passed, isOver := errors.AsType[process.Exceeded](err); isOver {
 		end, err = record.End{Error: string(passed)}, nil
 	}
@@ -178,9 +147,48 @@ func (in *incarnation) run(ctx context.Context, b *Bundle) error {
 		return err
 	}
 	last := logged(record.EndName, end)
-	last.End = &ending{end.Error, h.results.value()}
+	last.End = &ending{end.Error, in.result}
 	in.link.post(last)
 	return nil
+}
+
+// newHost returns one that goes on from a record.
+func (in *incarnation) newHost(ctx context.Context, r *record.Record) (*host, *actor, error) {
+	h := newHost(r, in.batches, in.options, in.logOutput)
+	h.follow(r.Output)
+	actor, err := newActor(ctx, in.link, h)
+	h.act, h.greet = actor.act, func(here record.Environment) { in.link.post(logged(record.EnvironmentName, here)) }
+	return h, actor, err
+}
+
+// lead runs the job's own script.
+func (in *incarnation) lead(ctx context.Context, r *record.Record, b *Bundle) (end record.End, err error) {
+	if b == nil {
+		commands := 0
+		for _, e := range r.Entries {
+			commands += e.Commands
+		}
+		in.options.note("Job %d goes on from its record. Commands so far: %d.", in.job.Id, commands)
+		if b, err = bundleOf(r); err != nil {
+			return end, err
+		}
+	}
+	h, _, err := in.newHost(ctx, r)
+	if err != nil {
+		return end, err
+	}
+	in.inherit(ctx, r, in.begun)
+	limited, cancel := in.options.Hosted.limit(ctx)
+	var mapping sync.WaitGroup
+	defer mapping.Wait()
+	defer cancel()
+	h.helpers = &helpers{host: h, link: in.link, beside: func(task func(context.Context)) { mapping.Go(func() { task(limited) }) }}
+	end, err = in.runAtSite(limited, h, b)
+	// Commands that a script leaves behind still run, unless it has failed.
+	if in.result = h.results.value(); err == nil && end.Error == "" && !in.batches.await(limited, new(request)) {
+		err = context.Cause(limited)
+	}
+	return end, err
 }
 
 // runAtSite runs the script in a runner's folder, among the user's own files, or from a copy beside those.
@@ -189,9 +197,9 @@ func (in *incarnation) runAtSite(ctx context.Context, h *host, b *Bundle) (end r
 		return end, context.Cause(ctx)
 	}
 	if in.options.Hosted.Folder != "" {
-		at, err := in.options.Hosted.unpack(b)
+		at, err := in.options.Hosted.unpack(ctx, b)
 		if err != nil {
-			return end, err
+			return end, cmp.Or(context.Cause(ctx), err)
 		}
 		return h.run(ctx, in.python, &b.Manifest, at)
 	}
@@ -202,33 +210,32 @@ func (in *incarnation) runAtSite(ctx context.Context, h *host, b *Bundle) (end r
 	at, found := b.siteHere(working)
 	if !found {
 		folder := filepath.Join(working, fmt.Sprintf("reprise-job-%d", in.job.Id))
-		in.options.note("It runs from a copy of its recorded files in %s, where any that it writes will stay.", folder)
 		defer b.clear(folder)
-		if at, err = b.unpack(folder); err != nil {
+		if at, err = b.unpack(ctx, folder, in.options); err != nil {
 			return end, err
 		}
+	}
+	if err := in.save(ctx, h.record, b, at); err != nil {
+		return end, err
+	}
+	if !found {
+		in.options.note("It runs from a copy of its recorded files in %s, where any that it writes will stay.", at.folder)
 	}
 	return h.run(ctx, in.python, &b.Manifest, at)
 }
 
-// saved returns the script's files once the job has them.
-func (in *incarnation) saved(ctx context.Context, r *record.Record, b *Bundle) (*Bundle, error) {
-	if b == nil {
-		commands := 0
-		for _, e := range r.Entries {
-			commands += e.Commands
-		}
-		in.options.note("Job %d goes on from its record. Commands so far: %d.", in.job.Id, commands)
-		return bundleOf(r)
+// save gives the job its files, unless its script has begun before. The job fails if the cluster will not take them.
+func (in *incarnation) save(ctx context.Context, r *record.Record, b *Bundle, at site) error {
+	if len(r.Environments) > 0 {
+		return nil
 	}
-	for _, content := range b.contents() {
-		in.link.store(content)
-	}
-	_, err := in.link.confirm(ctx, message{})
-	if err == nil {
+	err := b.upload(ctx, in.api, in.job.Id, at.folder, in.options)
+	if refused := RefusalOf(err); refused != nil {
+		return process.Exceeded(refused.Message())
+	} else if err == nil && len(r.States) == 0 {
 		in.options.note("Job %d is running. If it is interrupted, `reprise run --resume %d` goes on.", in.job.Id, in.job.Id)
 	}
-	return b, err
+	return err
 }
 
 func (in *incarnation) logOutput(lines []record.Line) {

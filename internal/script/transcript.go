@@ -48,23 +48,28 @@ type transcript struct {
 	positions map[string]int
 	partial   map[source]*partialLine
 	tails     map[source]*tail
-	// within has the recorded lines of each strand but the main one, with those of the strands that it started.
+	// within has the recorded lines of each strand.
 	within map[string][]*record.Line
 	bytes  int
 	timer  *time.Timer
 }
 
 func newTranscript(earlier []record.Line, o Options, keep func([]record.Line)) *transcript {
-	t := &transcript{
+	return &transcript{
 		screens: map[string]io.Writer{record.Stdout: cmp.Or(o.Stdout, io.Discard), record.Stderr: cmp.Or(o.Stderr, io.Discard)}, keep: keep,
-		positions: map[string]int{}, partial: map[source]*partialLine{}, tails: map[source]*tail{}, within: map[string][]*record.Line{},
+		positions: map[string]int{}, partial: map[source]*partialLine{}, tails: map[source]*tail{}, within: linesWithin(earlier),
 	}
-	for i := range earlier {
-		for _, strand := range lineage(earlier[i].Strand) {
-			t.within[strand] = append(t.within[strand], &earlier[i])
+}
+
+// linesWithin returns those of each strand but the main one, with those of the strands that it started.
+func linesWithin(lines []record.Line) map[string][]*record.Line {
+	within := map[string][]*record.Line{}
+	for i := range lines {
+		for _, strand := range lineage(lines[i].Strand) {
+			within[strand] = append(within[strand], &lines[i])
 		}
 	}
-	return t
+	return within
 }
 
 // follow has the transcript go on from lines that are logged already.

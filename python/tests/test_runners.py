@@ -151,7 +151,7 @@ for method, request in [
     [
         ("import os, time\nos.fork()\nheld = b'x' * (80 << 20)\ntime.sleep(600)", {"memory": 150}, "memory limit"),
         pytest.param(LEAVING, {"time": 3}, "time limit of 3s", id="leaving"),
-        pytest.param("#" * (1 << 20), {"memory": 1}, "files fill its memory limit", id="large"),
+        pytest.param("#" * (1 << 20), {"memory": 1}, "memory limit of 1 MiB", id="large"),
         (WRITING, {"memory": 150}, "memory limit"),
         (ASKING, {"memory": 150}, "memory limit"),
         ("import os\nos.posix_fallocate(os.open('x', os.O_CREAT | 1), 0, 200 << 20)", {"memory": 150}, "No space"),
@@ -247,3 +247,79 @@ def test_a_runner_that_is_removed_hands_its_script_to_another(grid, submit):
         with another_runner(grid, flag):
             job.result(PATIENCE_S)
     assert job.output().split() == [str(i) for i in range(50)]
+
+
+def test_an_input_takes_none_of_a_scripts_memory(submit, tmp_path):
+    with (tmp_path / "large").open("wb") as large:
+        large.truncate(150 << 20)
+    source = "import reprise\nreprise.save('copy', __import__('pathlib').Path('large'))"
+    job = submit(source, inputs=[tmp_path / "large"], memory=100)
+    job.result(PATIENCE_S)
+    assert job.outputs.files["copy"].sha256 == job.script().files[1].sha256
+
+
+def test_a_script_gets_no_more_processor_time_than_its_cores(submit):
+    source = """
+import os, time, reprise
+began = time.monotonic()
+for _ in range(4):
+    if os.fork() == 0:
+        while time.process_time() < 1:
+            pass
+        os._exit(0)
+for _ in range(4):
+    os.wait()
+reprise.set_result(time.monotonic() - began)
+"""
+    assert submit(source).result(PATIENCE_S) > 2.4  # It may save up one second, and overshoot by one look.
+
+
+MAPPING = """
+import os, random, sys, time, reprise
+with reprise.connect().session("analog") as session:
+    session.run({"omega": [0], "duration": 0.1}, shots=1)
+offset, here, rng = reprise.step(os.urandom)(4).hex(), os.urandom(4).hex(), random.Random(1)
+print("before")
+
+def work(n):
+    print("working on", n)
+    reprise.emit("n", n)
+    reprise.save(f"part-{n}", [n])
+    time.sleep(float(sys.argv[1 + n]))
+    return n, offset, here, rng.random(), random.random(), bytes(n * 50_000)
+
+done = reprise.map(work, range(len(sys.argv) - 1), shares=2)
+assert [each[:2] + (len(each[5]),) for each in done] == [(n, offset, n * 50_000) for n in range(len(done))]
+assert len({each[3] for each in done} | {each[4] for each in done}) == 2 * len(done)
+assert rng.random() == random.Random(1).random()
+reprise.set_result([each[2] == here for each in done])
+"""
+
+
+def helper_of(grid, job):
+    found = eventually(lambda: [each for each in grid.operator.jobs() if each.name == f"helper of job {job.id}"])
+    return grid.operator.job(found[0].id)
+
+
+def test_mapped_steps_run_in_helpers_and_the_script_does_what_they_leave(grid, submit, monkeypatch):
+    monkeypatch.setenv("PATH", grid.environment["PATH"])
+    job = submit(MAPPING, 0, 1, 0, 2, client=researcher(grid, "mapper"))
+    helper = helper_of(grid, job)
+    eventually(lambda: "working on 3" in helper.output())
+    helper.cancel()
+    *first, last = job.result(PATIENCE_S)
+    assert (first, last) == ([True, True, False], helper.wait().state == "cancelled")
+    assert job.output().splitlines() == ["before", *(f"working on {n}" for n in range(4))]
+    assert dict(job.outputs) == {f"part-{n}": [n] for n in range(4)}
+    assert len(job.telemetry("n")) == 4
+    assert (len(list(job.commands())), list(helper.commands())) == (1, [])
+    rerun = job.rerun()
+    assert (rerun.output, rerun.result) == (job.output(), [False] * 4)
+
+
+def test_a_map_needs_no_free_runner_and_its_steps_use_no_device(grid, submit):
+    job = submit(MAPPING, 0.5, 0, cores=4)
+    assert job.result(PATIENCE_S) == [True, True]
+    assert helper_of(grid, job).wait(PATIENCE_S).state in ("cancelled", "succeeded")
+    with pytest.raises(reprise.JobFailed, match="cannot use devices"):
+        submit("import reprise\nreprise.map(lambda _: reprise.connect().session(), [1, 2])").result(PATIENCE_S)

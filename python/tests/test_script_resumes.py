@@ -271,7 +271,7 @@ def test_a_folder_of_many_inputs(scripts):
 def test_too_large_an_input_starts_no_job(scripts, client):
     with (scripts.folder / "huge").open("wb") as huge:
         huge.truncate(1 << 40)
-    assert "limit of 32 MiB" in scripts.run("", "--input", "huge").report["error"]
+    assert "over the 256 GiB" in scripts.run("", "--input", "huge").report["error"]
     assert not list(client.jobs())
 
 

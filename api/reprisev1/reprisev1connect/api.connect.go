@@ -90,6 +90,12 @@ const (
 	// RepriseServiceGetScriptProcedure is the fully-qualified name of the RepriseService's GetScript
 	// RPC.
 	RepriseServiceGetScriptProcedure = "/reprise.v1.RepriseService/GetScript"
+	// RepriseServiceKeepFilesProcedure is the fully-qualified name of the RepriseService's KeepFiles
+	// RPC.
+	RepriseServiceKeepFilesProcedure = "/reprise.v1.RepriseService/KeepFiles"
+	// RepriseServiceStartHelperProcedure is the fully-qualified name of the RepriseService's
+	// StartHelper RPC.
+	RepriseServiceStartHelperProcedure = "/reprise.v1.RepriseService/StartHelper"
 	// RepriseServiceWhatIfProcedure is the fully-qualified name of the RepriseService's WhatIf RPC.
 	RepriseServiceWhatIfProcedure = "/reprise.v1.RepriseService/WhatIf"
 	// RepriseServiceListCommandsProcedure is the fully-qualified name of the RepriseService's
@@ -188,6 +194,10 @@ type RepriseServiceClient interface {
 	Diff(context.Context, *connect.Request[reprisev1.DiffRequest]) (*connect.ServerStreamForClient[reprisev1.DiffResponse], error)
 	// Summarises the record of a Python script's job.
 	GetScript(context.Context, *connect.Request[reprisev1.GetScriptRequest]) (*connect.ServerStreamForClient[reprisev1.GetScriptResponse], error)
+	// Makes files a script's job's, or says which pieces must be sent first.
+	KeepFiles(context.Context, *connect.Request[reprisev1.KeepFilesRequest]) (*connect.Response[reprisev1.KeepFilesResponse], error)
+	// Submits a helper for a script's job. A repeat returns the same one.
+	StartHelper(context.Context, *connect.Request[reprisev1.StartHelperRequest]) (*connect.Response[reprisev1.StartHelperResponse], error)
 	// Replays the grid without a fault, and lists the caller's jobs that change.
 	WhatIf(context.Context, *connect.Request[reprisev1.WhatIfRequest]) (*connect.ServerStreamForClient[reprisev1.WhatIfResponse], error)
 	// Lists what a job sent to devices, and what came back.
@@ -377,6 +387,18 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(repriseServiceMethods.ByName("GetScript")),
 			connect.WithClientOptions(opts...),
 		),
+		keepFiles: connect.NewClient[reprisev1.KeepFilesRequest, reprisev1.KeepFilesResponse](
+			httpClient,
+			baseURL+RepriseServiceKeepFilesProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("KeepFiles")),
+			connect.WithClientOptions(opts...),
+		),
+		startHelper: connect.NewClient[reprisev1.StartHelperRequest, reprisev1.StartHelperResponse](
+			httpClient,
+			baseURL+RepriseServiceStartHelperProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("StartHelper")),
+			connect.WithClientOptions(opts...),
+		),
 		whatIf: connect.NewClient[reprisev1.WhatIfRequest, reprisev1.WhatIfResponse](
 			httpClient,
 			baseURL+RepriseServiceWhatIfProcedure,
@@ -525,6 +547,8 @@ type repriseServiceClient struct {
 	why              *connect.Client[reprisev1.WhyRequest, reprisev1.WhyResponse]
 	diff             *connect.Client[reprisev1.DiffRequest, reprisev1.DiffResponse]
 	getScript        *connect.Client[reprisev1.GetScriptRequest, reprisev1.GetScriptResponse]
+	keepFiles        *connect.Client[reprisev1.KeepFilesRequest, reprisev1.KeepFilesResponse]
+	startHelper      *connect.Client[reprisev1.StartHelperRequest, reprisev1.StartHelperResponse]
 	whatIf           *connect.Client[reprisev1.WhatIfRequest, reprisev1.WhatIfResponse]
 	listCommands     *connect.Client[reprisev1.ListCommandsRequest, reprisev1.ListCommandsResponse]
 	rerun            *connect.Client[reprisev1.RerunRequest, reprisev1.RerunResponse]
@@ -660,6 +684,16 @@ func (c *repriseServiceClient) Diff(ctx context.Context, req *connect.Request[re
 // GetScript calls reprise.v1.RepriseService.GetScript.
 func (c *repriseServiceClient) GetScript(ctx context.Context, req *connect.Request[reprisev1.GetScriptRequest]) (*connect.ServerStreamForClient[reprisev1.GetScriptResponse], error) {
 	return c.getScript.CallServerStream(ctx, req)
+}
+
+// KeepFiles calls reprise.v1.RepriseService.KeepFiles.
+func (c *repriseServiceClient) KeepFiles(ctx context.Context, req *connect.Request[reprisev1.KeepFilesRequest]) (*connect.Response[reprisev1.KeepFilesResponse], error) {
+	return c.keepFiles.CallUnary(ctx, req)
+}
+
+// StartHelper calls reprise.v1.RepriseService.StartHelper.
+func (c *repriseServiceClient) StartHelper(ctx context.Context, req *connect.Request[reprisev1.StartHelperRequest]) (*connect.Response[reprisev1.StartHelperResponse], error) {
+	return c.startHelper.CallUnary(ctx, req)
 }
 
 // WhatIf calls reprise.v1.RepriseService.WhatIf.
@@ -804,6 +838,10 @@ type RepriseServiceHandler interface {
 	Diff(context.Context, *connect.Request[reprisev1.DiffRequest], *connect.ServerStream[reprisev1.DiffResponse]) error
 	// Summarises the record of a Python script's job.
 	GetScript(context.Context, *connect.Request[reprisev1.GetScriptRequest], *connect.ServerStream[reprisev1.GetScriptResponse]) error
+	// Makes files a script's job's, or says which pieces must be sent first.
+	KeepFiles(context.Context, *connect.Request[reprisev1.KeepFilesRequest]) (*connect.Response[reprisev1.KeepFilesResponse], error)
+	// Submits a helper for a script's job. A repeat returns the same one.
+	StartHelper(context.Context, *connect.Request[reprisev1.StartHelperRequest]) (*connect.Response[reprisev1.StartHelperResponse], error)
 	// Replays the grid without a fault, and lists the caller's jobs that change.
 	WhatIf(context.Context, *connect.Request[reprisev1.WhatIfRequest], *connect.ServerStream[reprisev1.WhatIfResponse]) error
 	// Lists what a job sent to devices, and what came back.
@@ -989,6 +1027,18 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		connect.WithSchema(repriseServiceMethods.ByName("GetScript")),
 		connect.WithHandlerOptions(opts...),
 	)
+	repriseServiceKeepFilesHandler := connect.NewUnaryHandler(
+		RepriseServiceKeepFilesProcedure,
+		svc.KeepFiles,
+		connect.WithSchema(repriseServiceMethods.ByName("KeepFiles")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceStartHelperHandler := connect.NewUnaryHandler(
+		RepriseServiceStartHelperProcedure,
+		svc.StartHelper,
+		connect.WithSchema(repriseServiceMethods.ByName("StartHelper")),
+		connect.WithHandlerOptions(opts...),
+	)
 	repriseServiceWhatIfHandler := connect.NewServerStreamHandler(
 		RepriseServiceWhatIfProcedure,
 		svc.WhatIf,
@@ -1157,6 +1207,10 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 			repriseServiceDiffHandler.ServeHTTP(w, r)
 		case RepriseServiceGetScriptProcedure:
 			repriseServiceGetScriptHandler.ServeHTTP(w, r)
+		case RepriseServiceKeepFilesProcedure:
+			repriseServiceKeepFilesHandler.ServeHTTP(w, r)
+		case RepriseServiceStartHelperProcedure:
+			repriseServiceStartHelperHandler.ServeHTTP(w, r)
 		case RepriseServiceWhatIfProcedure:
 			repriseServiceWhatIfHandler.ServeHTTP(w, r)
 		case RepriseServiceListCommandsProcedure:
@@ -1296,6 +1350,14 @@ func (UnimplementedRepriseServiceHandler) Diff(context.Context, *connect.Request
 
 func (UnimplementedRepriseServiceHandler) GetScript(context.Context, *connect.Request[reprisev1.GetScriptRequest], *connect.ServerStream[reprisev1.GetScriptResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.GetScript is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) KeepFiles(context.Context, *connect.Request[reprisev1.KeepFilesRequest]) (*connect.Response[reprisev1.KeepFilesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.KeepFiles is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) StartHelper(context.Context, *connect.Request[reprisev1.StartHelperRequest]) (*connect.Response[reprisev1.StartHelperResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.StartHelper is not implemented"))
 }
 
 func (UnimplementedRepriseServiceHandler) WhatIf(context.Context, *connect.Request[reprisev1.WhatIfRequest], *connect.ServerStream[reprisev1.WhatIfResponse]) error {

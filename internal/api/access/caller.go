@@ -19,8 +19,13 @@ const MaxNameBytes = 255
 type Caller struct {
 	User     string
 	Operator bool
-	// Job, unless it is 0, is the only one of the researcher's that the caller may use. The caller is then that job's runner.
-	Job uint64
+	// Job, unless it is 0, says that the caller is that job's runner. Helps is set if the job is a helper.
+	Job, Helps uint64
+}
+
+// WorksWith reports whether a job's token may use a job: its own, the one that it helps, or one that helps it.
+func (c Caller) WorksWith(job *reprisev1.Job) bool {
+	return job.Id == c.Job || job.Id == c.Helps || job.GetSpec().GetHosting().GetHelps() == c.Job
 }
 
 // Viewer returns the name by which the grid filters its answers. An operator's is empty.

@@ -20,9 +20,9 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
-// jobMethods are all that a job's token may call. Those that name a job check that it is Caller.Job, and batches take only messages.
+// jobMethods are all that a job's token may call. Those that name a job check Caller.WorksWith, and batches take only messages.
 var jobMethods = []string{
-	"GetJob", "Logs", "Send", "Replies", "ReadReplies", "ChangeJobs", "reprise.v1.Pipe",
+	"GetJob", "Logs", "Send", "Replies", "ReadReplies", "ChangeJobs", "reprise.v1.Pipe", "KeepFiles", "reprise.v1.Files", "StartHelper", "Cancel",
 	"WhoAmI", "GetCluster", "ListDevices", "DescribeDevice", "ListReservations", "ListFaults", "ListUsage", "ListShares",
 }
 
@@ -99,11 +99,12 @@ func (j *jobTokens) identify(ctx context.Context, header http.Header, job uint64
 	if err != nil {
 		return nil, nil, err
 	}
-	caller, err := callerOf(&grant{caller: Caller{User: s.Owner, Job: job}, valid: context.WithoutCancel(ctx)}, header)
+	caller, err := callerOf(&grant{caller: Caller{User: s.Owner, Job: job, Helps: s.Needs.GetHelps()}, valid: context.WithoutCancel(ctx)}, header)
 	if err != nil {
 		return nil, nil, err
 	}
-	ctx, end := context.WithCancelCause(withCaller(ctx, caller, &reprisev1.Author{Node: model.NodeID(s.Runner).String(), ActingFor: s.Owner}))
+	author := &reprisev1.Author{User: model.NodeID(s.Runner).String(), TokenId: fmt.Sprint("job-", job), ActingFor: s.Owner}
+	ctx, end := context.WithCancelCause(withCaller(ctx, caller, author))
 	watch := time.AfterFunc(trustAge, func() {
 		for ; ctx.Err() == nil; time.Sleep(trustAge) {
 			if _, err := j.find(ctx, job, secret); err != nil {

@@ -36,7 +36,7 @@ func (g *Gateway) ExportJob(ctx context.Context, r *connect.Request[reprisev1.Ex
 	out := bufio.NewWriterSize(&pieceWriter{send: func(offset uint64, data []byte) error {
 		return stream.Send(&reprisev1.ExportJobResponse{Offset: offset, Data: data})
 	}}, exportPieceBytes)
-	if err := evidence.Write(ctx, out, g.history, job, g.signer()); cluster.Damaged(err) {
+	if err := evidence.Write(ctx, out, g.history, job, g.signer(), g.neededFiles(ctx, job)); cluster.Damaged(err) {
 		return connect.NewError(connect.CodeDataLoss, err)
 	} else if err != nil {
 		return err

@@ -25,6 +25,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/ahead"
+	"github.com/reprise-grid/reprise/internal/history/files"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
@@ -81,6 +82,7 @@ type Gateway struct {
 	heard    *heardJobs
 	laneNews laneNews
 	scripts  *scriptStates
+	files    *files.Store
 	// unfit, if set, reports whether new requests are refused or held, as this node's history may not be the cluster's.
 	unfit func() bool
 	// growth, if set, returns the value of GrowthHeader.

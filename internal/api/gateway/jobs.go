@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -39,9 +40,6 @@ func (g *Gateway) job(ctx context.Context, id uint64) (*reprisev1.Job, error) {
 	if id == 0 {
 		return nil, invalid("job is missing; `reprise jobs` lists the ids")
 	}
-	if own := access.CallerOf(ctx).Job; own != 0 && own != id {
-		return nil, access.RefuseToJob(fmt.Sprint("on job ", id))
-	}
 	query := &journalpb.Query{Kind: &journalpb.Query_Job{Job: id}}
 	answer, err := g.query(ctx, query)
 	if err == nil && len(answer.Jobs) == 0 && id <= answer.LastJob {
@@ -50,7 +48,9 @@ func (g *Gateway) job(ctx context.Context, id uint64) (*reprisev1.Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(answer.Jobs) == 0 {
+	if caller := access.CallerOf(ctx); caller.Job != 0 && !slices.ContainsFunc(answer.Jobs, caller.WorksWith) {
+		return nil, access.RefuseToJob(fmt.Sprint("on job ", id))
+	} else if len(answer.Jobs) == 0 {
 		return nil, refuse(connect.CodeNotFound, "there is no job %d that %s may see; check `reprise jobs`, or ask its owner to share it", id, access.CallerOf(ctx).User)
 	}
 	return answer.Jobs[0], nil

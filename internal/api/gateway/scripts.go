@@ -110,6 +110,7 @@ func (g *Gateway) GetScript(ctx context.Context, r *connect.Request[reprisev1.Ge
 	progress := func() *reprisev1.GetScriptResponse { return &reprisev1.GetScriptResponse{Progress: session.Progress()} }
 	return runReplay(ctx, g, g.records.replays, stream, progress, func(ctx context.Context) (*reprisev1.GetScriptResponse, error) {
 		summary, err := session.Script(ctx, job)
+		record.AddSources(summary, func(sha256 string, size int64) ([]byte, error) { return g.readSource(ctx, job.Id, sha256, size) })
 		return &reprisev1.GetScriptResponse{Script: summary}, err
 	})
 }

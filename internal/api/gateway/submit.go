@@ -27,6 +27,8 @@ import (
 func (g *Gateway) Submit(ctx context.Context, r *connect.Request[reprisev1.SubmitRequest]) (*connect.Response[reprisev1.SubmitResponse], error) {
 	if r.Msg.GetSpec().GetContinues() != 0 || r.Msg.GetSpec().GetContinuesThrough() != 0 {
 		return nil, invalid("continues cannot be set in a submission; call Continue, or use `reprise rerun --continue`")
+	} else if r.Msg.GetSpec().GetHosting().GetHelps() != 0 {
+		return nil, invalid("helps cannot be set in a submission; call StartHelper, or use reprise.map")
 	}
 	return g.submit(ctx, r.Msg, r.Header().Get(NewSinceHeader), nil)
 }

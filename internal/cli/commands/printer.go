@@ -52,24 +52,29 @@ func (p *printer) note(format string, args ...any) {
 // progress returns a function that reports long work, and one that ends the
 // report. A terminal gets one line that is redrawn; a log gets a line now and then.
 func (p *printer) progress(unit string) (report func(done, total uint64), end func()) {
+	return p.showProgress(func(done, total uint64) string {
+		if total == 0 {
+			return fmt.Sprintf("%d %s", done, unit)
+		}
+		return fmt.Sprintf("%d of %d %s (%d%%)", done, total, unit, 100*done/total)
+	})
+}
+
+func (p *printer) showProgress(line func(done, total uint64) string) (report func(done, total uint64), end func()) {
 	stderr := p.command.ErrOrStderr()
 	pace, start, finish := 5*time.Second, "", "\n"
 	if isTerminal(stderr) {
 		pace, start, finish = 200*time.Millisecond, "\r\x1b[K", ""
 	}
-	last := time.Now()
+	last, wipe := time.Now(), ""
 	report = func(done, total uint64) {
 		if time.Since(last) < pace {
 			return
 		}
-		last = time.Now()
-		if total == 0 {
-			fmt.Fprintf(stderr, "%s%d %s%s", start, done, unit, finish)
-		} else {
-			fmt.Fprintf(stderr, "%s%d of %d %s (%d%%)%s", start, done, total, unit, 100*done/total, finish)
-		}
+		last, wipe = time.Now(), start
+		fmt.Fprint(stderr, start, line(done, total), finish)
 	}
-	return report, func() { fmt.Fprint(stderr, start) }
+	return report, func() { fmt.Fprint(stderr, wipe) }
 }
 
 func isTerminal(w io.Writer) bool {

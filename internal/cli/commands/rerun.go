@@ -127,6 +127,7 @@ func (o *rerunOptions) offline(out *printer, verdict *evidence.Verdict, recordin
 		if err != nil {
 			return err
 		}
+		recorded.Fetch = evidence.Fetcher(out.command.Flags().Arg(0))
 		return o.rerunScript(out, recorded, !isOwnEvidence(out.command, job))
 	}
 	request, err := o.rerunRequest(out.command, job)

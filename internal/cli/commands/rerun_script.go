@@ -20,19 +20,20 @@ import (
 
 // scriptOptions are those of rerun that only a Python script has.
 type scriptOptions struct {
-	python, unpack string
-	trusted        bool
+	python, unpack, outputs string
+	trusted                 bool
 }
 
 func (o *scriptOptions) addScriptFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&o.python, "python", "python3", "for a script, the `interpreter`")
 	flags.StringVar(&o.unpack, "unpack", "", "write a script, its modules and its inputs to this new `folder`, and run nothing")
+	flags.StringVar(&o.outputs, "outputs", "", "write the files that a script saves to this new `folder`")
 	// Lets another's script run where there is no bubblewrap, or write outside its folder. Off, as the script can then do all that
 	// you can: set it if you trust the job's owner. Gain not measured (journal/reading-scripts.md).
 	flags.BoolVar(&o.trusted, "no-sandbox", false, "run another's script with all your rights")
 	command.MarkFlagsMutuallyExclusive("unpack", "program")
-	command.MarkFlagsMutuallyExclusive("unpack", "continue")
+	command.MarkFlagsMutuallyExclusive("unpack", "continue", "outputs")
 }
 
 func (o *rerunOptions) scriptOfJob(ctx context.Context, r remote, job *reprisev1.Job) error {
@@ -76,7 +77,7 @@ func isOwnEvidence(command *cobra.Command, job *reprisev1.Job) bool {
 
 // change says what is to run in place of the recorded script and arguments.
 func (o *rerunOptions) change(command *cobra.Command) (script.RerunOptions, error) {
-	change := script.RerunOptions{Options: script.Options{Python: o.python}, Program: o.program}
+	change := script.RerunOptions{Options: script.Options{Python: o.python}, Program: o.program, Outputs: o.outputs}
 	if dash := command.ArgsLenAtDash(); dash > 0 {
 		change.Args = append([]string{}, command.Flags().Args()[dash:]...)
 	}
@@ -91,7 +92,7 @@ func (o *rerunOptions) change(command *cobra.Command) (script.RerunOptions, erro
 // rerunScript runs a script here against its record. A foreign one may have been written by anybody.
 func (o *rerunOptions) rerunScript(out *printer, recorded *record.Record, foreign bool) error {
 	if o.unpack != "" {
-		if err := script.Unpack(recorded, o.unpack); err != nil {
+		if err := script.Unpack(out.command.Context(), recorded, o.unpack, script.Options{Progress: out.bar}); err != nil {
 			return err
 		}
 		main := recorded.Manifest.Main
@@ -103,6 +104,7 @@ func (o *rerunOptions) rerunScript(out *printer, recorded *record.Record, foreig
 	}
 	stdout, stderr := &lineEnder{Writer: out.command.OutOrStdout()}, out.command.ErrOrStderr()
 	change.Stdout, change.Stderr, change.Note = stdout, stderr, func(text string) { out.note("%s", format.Text(text)) }
+	change.Progress = out.bar
 	if change.Sandbox = foreign && !o.trusted; change.Sandbox {
 		change.Stdout, change.Stderr = tame(stdout, stdout.Writer), tame(stderr, stderr)
 	}

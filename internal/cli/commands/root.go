@@ -73,6 +73,7 @@ func newRootCommand() *cobra.Command {
 		newFinishCommand(),
 		newShareCommand(),
 		newLogsCommand(),
+		newFilesCommand(),
 		newWebCommand(),
 	)
 	addGroup(root, "Devices and faults:",

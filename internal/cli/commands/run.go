@@ -122,7 +122,7 @@ func (o *runOptions) run(ctx context.Context, r remote, args []string) error {
 func (r remote) runScript(ctx context.Context, job *reprisev1.Job, bundle *script.Bundle, python string) error {
 	stdout := &lineEnder{Writer: r.command.OutOrStdout()}
 	note := func(text string) { r.note("%s", format.Text(text)) }
-	job, err := script.Run(ctx, r.api, job, bundle, script.Options{Python: python, Stdout: stdout, Stderr: r.command.ErrOrStderr(), Note: note})
+	job, err := script.Run(ctx, r.api, job, bundle, script.Options{Python: python, Stdout: stdout, Stderr: r.command.ErrOrStderr(), Note: note, Progress: r.bar})
 	if r.json() {
 		stdout.endLine()
 	}

@@ -19,7 +19,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/hosting"
 	"github.com/reprise-grid/reprise/internal/script"
 	"github.com/reprise-grid/reprise/internal/script/record"
-	"github.com/reprise-grid/reprise/internal/script/runner"
 )
 
 // programFlags mean nothing for a script.
@@ -35,12 +34,12 @@ type hostingOptions struct {
 }
 
 func (o *hostingOptions) addTo(command *cobra.Command) {
-	o.flags, o.needs.MemoryMib = pflag.NewFlagSet("script", pflag.ContinueOnError), 2<<10
+	o.flags, o.needs.MemoryMib = pflag.NewFlagSet("script", pflag.ContinueOnError), record.DefaultMemoryMiB
 	o.addFlags(o.flags)
-	o.flags.StringVar(&o.needs.Environment, "env", runner.DefaultEnvironment, "the `name` of the runners' Python environment for the script")
-	o.flags.Uint32Var(&o.needs.Cores, "cores", 0, "the cores to set aside for the script (default: as --threads)")
+	o.flags.StringVar(&o.needs.Environment, "env", record.DefaultEnvironment, "the `name` of the runners' Python environment for the script")
+	o.flags.Uint32Var(&o.needs.Cores, "cores", 0, "the cores that the script may use (default: as --threads)")
 	o.flags.Var((*mebibytes)(&o.needs.MemoryMib), "memory", "what the script's processes may use together, such as 500M or 8G")
-	o.flags.DurationVar(&o.limit, "time", 24*time.Hour, "how long the script may hold a runner, waits for devices included")
+	o.flags.DurationVar(&o.limit, "time", record.DefaultSeconds*time.Second, "how long the script may hold a runner, waits for devices included")
 	// Queues a script for a runner that is yet to start. Off, as a misspelt --env would wait for ever: set it where Slurm starts runners.
 	// It has no gain to measure (journal/runners.md).
 	o.flags.BoolVar(&o.await, "await-runner", false, "queue the script even if none of today's runners could take it")
@@ -78,7 +77,7 @@ func (o *hostingOptions) request(command *cobra.Command, args []string, spec *re
 		o.needs.Cores = uint32(o.threads)
 	}
 	o.needs.Seconds, spec.Hosting = uint32(math.Ceil(o.limit.Seconds())), &o.needs
-	request, err := script.Submission(bundle, spec)
+	request, err := record.Submission(bundle.Manifest, spec)
 	return request, bundle, err
 }
 
@@ -101,7 +100,13 @@ func (o *hostingOptions) submit(ctx context.Context, r remote, request *reprisev
 		return nil, errors.Join(fmt.Errorf("job %d is cancelled, as the cluster lacks %s; `reprise cluster` lists what runners offer, "+
 			"--await-runner waits for another, and `reprise run` needs none", job.Id, job.WaitingFor), err)
 	}
-	return job, script.Upload(ctx, r.api, job.Id, bundle)
+	err = script.Upload(ctx, r.api, job.Id, bundle, script.Options{Progress: r.bar})
+	// After any other failure, the same request can complete the upload.
+	if script.RefusalOf(err) != nil {
+		_, failure := r.api.Cancel(ctx, job.Id)
+		return nil, errors.Join(fmt.Errorf("job %d is cancelled: %w", job.Id, err), failure)
+	}
+	return job, err
 }
 
 // mebibytes is a flag for a size. As in Slurm, a bare number is in MiB, and all units are binary.

@@ -12,6 +12,9 @@ import (
 const (
 	// Awaited begins every answer of WaitingFor.
 	Awaited = "a runner"
+	// NoneUp is the one while there is no runner at all.
+	NoneUp = Awaited + noneUp
+	noneUp = ", and none is up"
 	// Unsuited begins those for a script that asks for what none of the runners has.
 	Unsuited = Awaited + " that "
 )
@@ -69,7 +72,7 @@ func (p *Pool) WaitingFor(job uint64, jobs Jobs) string {
 	}
 	size := fmt.Sprintf("cores: %d, memory: %d MiB", s.Needs.Cores, s.Needs.MemoryMib)
 	return Awaited + [...]string{
-		noRunner:         ", and none is up",
+		noRunner:         noneUp,
 		lacksEnvironment: fmt.Sprintf(" that has the Python environment %q", s.Needs.Environment),
 		lacksSandbox:     " that has a sandbox, since one without takes only its owner's scripts",
 		tooSmall:         " that is large enough (" + size + ")",

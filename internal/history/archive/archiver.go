@@ -23,8 +23,8 @@ const (
 	// Replay of one job is fastest from the log, which has the carried bytes.
 	DefaultKeepLocal = time.Hour
 
-	// lowDiskBytes is the free space below which a log keeps nothing that it can let go.
-	lowDiskBytes = 4 << 30
+	// LowDiskBytes is the free space below which a log keeps nothing that it can let go.
+	LowDiskBytes = 4 << 30
 	// turnLength is how long each replica leaves a segment to the one before it in the topology.
 	turnLength = 15 * time.Second
 	pollEvery  = 250 * time.Millisecond
@@ -44,6 +44,8 @@ type Archiver struct {
 	Compact func(index uint64, state []byte)
 	// Spoiled, if set, is told of a checkpoint that is not the agreed one, or whose packs no replica has.
 	Spoiled func(*journalpb.CheckpointRef)
+	// SecureFiles, if set, archives the files that jobs were given during a segment.
+	SecureFiles func(context.Context, *historypb.Summary) error
 	// Term returns the Raft term of an entry in the log.
 	Term func(lane model.LaneID, index uint64) (uint64, error)
 	// Snapshot returns what stands in the log for the entries that it has let go.

@@ -27,7 +27,7 @@ const (
 func (a *Archiver) compact(ctx context.Context) error {
 	lane := a.Index
 	keep := a.KeepLocal
-	if free, err := lane.FS.Free(); err == nil && free < lowDiskBytes {
+	if free, err := lane.FS.Free(); err == nil && free < LowDiskBytes {
 		keep = 0
 	}
 	if a.checked <= a.released || time.Since(a.checkedAt) > checkLasts {
@@ -190,6 +190,11 @@ func (a *Archiver) upload(ctx context.Context, segment *historypb.Summary, head 
 	}
 	if err := a.securePacks(ctx, segment, false); err != nil {
 		return err
+	}
+	if a.SecureFiles != nil && a.Index.Lane != model.ControlLane {
+		if err := a.SecureFiles(ctx, segment); err != nil {
+			return err
+		}
 	}
 	books, err := a.ledgerBefore(ctx, segment)
 	if err != nil {

@@ -61,6 +61,8 @@ type Config struct {
 	Cluster archive.Cluster
 	// FirstToken, if set, is the hash of the first operator's token, which the archive keeps for a restore.
 	FirstToken []byte
+	// SecureFiles is as in archive.Archiver.
+	SecureFiles func(context.Context, *historypb.Summary) error
 	// KeepLocal is how long the log keeps what is archived. 0 means archive.DefaultKeepLocal.
 	KeepLocal time.Duration
 	// Term and Snapshot are the log's. They are needed only if it may let entries go.
@@ -295,7 +297,7 @@ func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 		r.archiver = &archive.Archiver{
 			OnOtherRun: func() { k.otherRun.Store(true) },
 			Archive:    k.archive, Self: k.config.Self, Index: r.index, Await: k.source.Await, Term: k.config.Term, Cluster: k.config.Cluster,
-			KeepLocal: cmp.Or(k.config.KeepLocal, archive.DefaultKeepLocal), FirstToken: k.config.FirstToken, Snapshot: k.config.Snapshot,
+			KeepLocal: cmp.Or(k.config.KeepLocal, archive.DefaultKeepLocal), FirstToken: k.config.FirstToken, SecureFiles: k.config.SecureFiles, Snapshot: k.config.Snapshot,
 			Spoiled: func(ref *journalpb.CheckpointRef) {
 				k.config.Mesh.Post(actor.Addr{Node: k.config.Self, Port: actor.LanePort(id)}, lane.Spoiled{By: model.SourceNode(ref.Source)})
 			},

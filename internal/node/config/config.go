@@ -42,6 +42,8 @@ type Cluster struct {
 	CheckpointEvery Duration `toml:"checkpoint_every,omitempty"`
 	// TelemetryMiB bounds each node's cache of records; 0 means the default.
 	TelemetryMiB int64 `toml:"telemetry_mib,omitempty"`
+	// FilesMiB bounds each researcher's files on the journal nodes; 0 means the default.
+	FilesMiB int64 `toml:"files_mib,omitempty"`
 	// NodeMemoryMiB is what each node may use; 0 means a share of its machine.
 	NodeMemoryMiB int64 `toml:"node_memory_mib,omitempty"`
 	// Archive is a folder or a URL. Without one, the journal stays on the nodes' disks.
@@ -158,7 +160,7 @@ func (c *Cluster) validate() error {
 		return errors.New("epoch must be from 1ms to 250ms")
 	case c.NodeMemoryMiB != 0 && (c.NodeMemoryMiB < 1<<10 || c.NodeMemoryMiB > 1<<30):
 		return fmt.Errorf("node_memory_mib is %d; it must be from 1024 to 1073741824, or left out", c.NodeMemoryMiB)
-	case c.TelemetryMiB < 0 || min(c.CheckpointEvery.Duration, c.KeepLocal.Duration, c.ScrubEvery.Duration, c.ReplaceAfter.Duration) < 0:
+	case min(c.TelemetryMiB, c.FilesMiB) < 0 || min(c.CheckpointEvery.Duration, c.KeepLocal.Duration, c.ScrubEvery.Duration, c.ReplaceAfter.Duration) < 0:
 		return errors.New("checkpoint_every, telemetry_mib, keep_local, replace_after and scrub_every cannot be negative")
 	}
 	seen := map[string]bool{}

@@ -89,7 +89,9 @@ func (d *dialogue) sort(at spot, r *reprisev1.Record) []entry {
 func (d *dialogue) sortLogged(at spot, t *reprisev1.Telemetry) []entry {
 	switch v := script.Decode(t).(type) {
 	case *script.Entry:
-		if v.Op == script.OpOpen || v.Op == script.OpSubmit || v.Op == script.OpStep {
+		if saved := v.Output(); saved != nil {
+			return []entry{{spot: at, thread: thread{kind: "outputs", name: abbreviate("the output " + saved.Name)}, essence: []byte(saved.SHA256)}}
+		} else if v.Op == script.OpOpen || v.Op == script.OpSubmit || v.Op == script.OpStep {
 			return d.request(at, "thread "+abbreviate(v.Strand), v.Tag(), v.Op+v.Hash)
 		}
 	case *script.Line:

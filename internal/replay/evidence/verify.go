@@ -41,7 +41,7 @@ type Verdict struct {
 	logged [][]byte
 }
 
-// Script returns the record of a script's job, as a watched replay has derived it.
+// Script returns the record of a script's job, as a watched replay has derived it. Its Fetch is for the caller to set.
 func (v *Verdict) Script() (*script.Record, error) {
 	whole, err := script.New(v.Job)
 	if err != nil {

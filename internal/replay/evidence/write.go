@@ -21,7 +21,7 @@ import (
 
 // Write writes the evidence of a job, through its end or, while it runs, through
 // the latest verified epoch. Its memory does not grow with the job.
-func Write(ctx context.Context, out io.Writer, src history.Source, job *reprisev1.Job, key ed25519.PrivateKey) error {
+func Write(ctx context.Context, out io.Writer, src history.Source, job *reprisev1.Job, key ed25519.PrivateKey, files ...Files) error {
 	sum := sha512.New()
 	signed := io.MultiWriter(out, sum)
 	w := &writer{archive: zip.NewWriter(signed), src: src, job: job, version: 1, through: model.Epoch(job.EndEpoch)}
@@ -39,6 +39,11 @@ func Write(ctx context.Context, out io.Writer, src history.Source, job *reprisev
 	}
 	if err := w.writeDescription(); err != nil {
 		return err
+	}
+	for _, write := range files {
+		if err := write(w.through, w.addFile); err != nil {
+			return err
+		}
 	}
 	if err := w.archive.Close(); err != nil {
 		return err

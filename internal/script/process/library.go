@@ -1,9 +1,10 @@
 package process
 
 import (
+	"cmp"
 	"crypto/sha256"
-	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -63,7 +64,13 @@ func installLibrary() (string, error) {
 		found, err := os.Stat(filepath.Join(folder, name))
 		return err == nil && found.Size() == int64(len(content))
 	})
-	return folder, WriteFiles(folder, files)
+	for name, content := range files {
+		err = cmp.Or(err, WriteFile(folder, name, func(to io.Writer) error {
+			_, err := to.Write(content)
+			return err
+		}))
+	}
+	return folder, err
 }
 
 // cacheFolder returns one in which no other user can put code.
@@ -83,27 +90,24 @@ func cacheFolder() (string, error) {
 	return folder, nil
 }
 
-// WriteFiles puts files below a folder. Each appears whole, since another script may be reading it.
-func WriteFiles(folder string, files map[string][]byte) error {
-	for name, content := range files {
-		if !filepath.IsLocal(name) {
-			return fmt.Errorf("the file %q would lie outside its folder", name)
-		}
-		path := filepath.Join(folder, name)
-		if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
-			return err
-		}
-		draft, err := os.CreateTemp(filepath.Dir(path), ".draft-*")
-		if err != nil {
-			return err
-		}
-		_, err = draft.Write(content)
-		if err = errors.Join(err, draft.Close()); err == nil {
-			err = os.Rename(draft.Name(), path)
-		}
-		if err != nil {
-			return errors.Join(err, os.Remove(draft.Name()))
-		}
+// WriteFile puts a file below a folder. It appears whole, since another script may be reading it.
+func WriteFile(folder, name string, fill func(io.Writer) error) error {
+	if !filepath.IsLocal(name) {
+		return fmt.Errorf("the file %q would lie outside its folder", name)
 	}
-	return nil
+	path := filepath.Join(folder, name)
+	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
+		return err
+	}
+	draft, err := os.CreateTemp(filepath.Dir(path), ".draft-*")
+	if err != nil {
+		return err
+	}
+	if err = cmp.Or(fill(draft), draft.Close()); err == nil {
+		err = os.Rename(draft.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(draft.Name()) // The first failure says more.
+	}
+	return err
 }

@@ -29,6 +29,7 @@ func (e Exceeded) Error() string { return string(e) }
 // watch returns why the processes below root must end, or nil once the context has.
 func (s *Script) watch(ctx context.Context, root int, asked *requests) error {
 	yield(root)
+	pace := newThrottle(s.Cores)
 	for ticks, stoppedFor := time.Tick(watchEvery), 0; ; stoppedFor++ {
 		select {
 		case <-ticks:
@@ -37,7 +38,7 @@ func (s *Script) watch(ctx context.Context, root int, asked *requests) error {
 		}
 		all := family(root)
 		resident, stopped := kilobytes(all, "status", "VmRSS:")
-		if !stopped {
+		if held := pace.hold(all); held || !stopped {
 			stoppedFor = 0
 		}
 		files, left := s.scratchKilobytes(all), s.MemoryMiB<<10-asked.bytes.Load()>>10

@@ -31,6 +31,8 @@ type Script struct {
 	Isolation *Isolation
 	// MemoryMiB, unless it is 0, bounds its processes, scratch files and open requests together, and no process outlives it. Past that, the error is Exceeded.
 	MemoryMiB int64
+	// Cores, with MemoryMiB, is how much processor time they get each second.
+	Cores int
 }
 
 // Host is told all that a script does.
@@ -40,7 +42,8 @@ type Host interface {
 	Print(stream, strand string, text []byte)
 	// Answer returns the response to a request, once Print has had all that was written before it. The context ends if
 	// the asker stops waiting. After a nil response, the asker waits until it is ended.
-	Answer(ctx context.Context, request []byte) []byte
+	// The file is nil unless the script has passed one that it has open. A path would let it name what only the host may read.
+	Answer(ctx context.Context, request []byte, file *os.File) []byte
 }
 
 // Ending is how a script's main process ended: by a Signal, or if that is 0, with a Status.

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -72,12 +73,15 @@ func (r *requests) serve(ctx context.Context, connection net.Conn, output *outpu
 		held = bytes
 	}
 	defer hold(0)
-	for reader := bufio.NewReader(connection); ; {
+	passing := &passingReader{connection: connection.(*net.UnixConn)}
+	defer passing.hold(nil)
+	for reader := bufio.NewReader(passing); ; {
 		hold(connectionBytes)
 		request, err := readRequest(reader, hold)
 		if err != nil {
 			return
 		}
+		file := passing.take()
 		// Only a slow answer is worth the waking of another thread, to see whether the asker hangs up.
 		watched := make(chan struct{})
 		watch := time.AfterFunc(watchAfter, func() {
@@ -87,13 +91,48 @@ func (r *requests) serve(ctx context.Context, connection net.Conn, output *outpu
 			}
 		})
 		output.drain()
-		if response := host.Answer(ctx, request); response != nil {
+		if response := host.Answer(ctx, request, file); response != nil {
 			_, _ = connection.Write(append(response, '\n')) // The asker may be gone.
 		}
+		_ = file.Close() // It may be nil.
 		if !watch.Stop() {
 			<-watched
 		}
 	}
+}
+
+// passingReader keeps the last open file that has come with a connection's bytes.
+type passingReader struct {
+	connection *net.UnixConn
+	control    [64]byte
+	file       *os.File
+}
+
+func (r *passingReader) Read(data []byte) (int, error) {
+	n, controlBytes, _, _, err := r.connection.ReadMsgUnix(data, r.control[:])
+	if err != nil {
+		return 0, err
+	} else if n == 0 {
+		return 0, io.EOF
+	}
+	messages, err := syscall.ParseSocketControlMessage(r.control[:controlBytes])
+	for i := range messages {
+		passed, _ := syscall.ParseUnixRights(&messages[i]) // A message of another kind has none.
+		for _, fd := range passed {
+			r.hold(os.NewFile(uintptr(fd), "the script's file"))
+		}
+	}
+	return n, err
+}
+
+func (r *passingReader) hold(file *os.File) {
+	_ = r.file.Close() // It may be nil.
+	r.file = file
+}
+
+func (r *passingReader) take() (file *os.File) {
+	file, r.file = r.file, nil
+	return file
 }
 
 func readRequest(reader io.Reader, hold func(bytes int64)) ([]byte, error) {

@@ -1,14 +1,13 @@
 // Package record is the stored format of a script's job, and its reader.
 //
 // The job's arguments hold the Manifest. All else is in the job's log: telemetry under the names below, and the
-// replies of its sessions. Nothing in it is random, so two runs with one seed differ only in what they were told.
+// replies of its sessions. Both name files by their hashes. Nothing in it is random, so two runs with one seed differ only in what they were told.
 package record
 
 import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -22,8 +21,6 @@ const Version = 1
 // These name the telemetry that makes up a record. A script cannot emit a name that starts with Prefix.
 const (
 	Prefix          = "script."
-	BlobName        = Prefix + "blob"        // raw bytes: a piece of the next file
-	FileName        = Prefix + "file"        // a File without a name, whose content is the last Size bytes of pieces
 	StateName       = Prefix + "state"       // a State
 	EnvironmentName = Prefix + "environment" // an Environment
 	EntryName       = Prefix + "entry"       // an Entry
@@ -49,14 +46,32 @@ type Manifest struct {
 	Hosted bool `json:"hosted,omitempty"`
 	// Continues is the job whose answers this one borrows for as long as it asks the same.
 	Continues uint64 `json:"continues,omitempty"`
+	// Helps is set for a helper, which has no Files of its own.
+	Helps *Share `json:"helps,omitempty"`
 }
 
-// File is the script, a module or an input. Name is its path from the script's folder, with slashes.
+// Share is a part of the steps that a job's script maps.
+type Share struct {
+	Job uint64 `json:"job"`
+	// Map is the strand of the whole.
+	Map    string `json:"map"`
+	Number int    `json:"number"`
+}
+
+// MaxShares bounds those of one map.
+const MaxShares = 256
+
+// Strand returns the one in which the share's steps have their places.
+func (s Share) Strand() string { return fmt.Sprintf("%s/%d", s.Map, s.Number) }
+
+// File is one that the job has in the cluster's store. Name, if it has one, is a path with slashes: for the script, a module or an input, from the script's folder.
 type File struct {
 	Name   string `json:"name,omitempty"`
 	SHA256 string `json:"sha256"`
-	Size   int    `json:"size"`
+	Size   int64  `json:"size"`
 	Input  bool   `json:"input,omitempty"`
+	// Kind is as in ScriptFile.
+	Kind string `json:"kind,omitempty"`
 }
 
 // Args are the arguments of a script's job.
@@ -135,6 +150,7 @@ const (
 	OpSleep   = "sleep"
 	OpEmit    = "emit"
 	OpStep    = "step"
+	OpSave    = "save"
 	OpOrder   = "order"
 )
 
@@ -154,11 +170,31 @@ type Entry struct {
 	// Commands is how many were submitted, and Bytes the room that they took in the job.
 	Commands int `json:"commands,omitempty"`
 	Bytes    int `json:"bytes,omitempty"`
-	// Answer is JSON text. A long one is stored as a file, whose hash is AnswerFile.
+	// Answer is JSON text. A long one is stored as AnswerFile.
 	Answer     string `json:"answer,omitempty"`
-	AnswerFile string `json:"answer_file,omitempty"`
+	AnswerFile *File  `json:"answer_file,omitempty"`
+	// File is the output that was saved, a step's large result, or what was read of another job.
+	File *File `json:"file,omitempty"`
 	// Borrowed says that the answer, or the outcomes, are those of the job that this one continues.
 	Borrowed bool `json:"borrowed,omitempty"`
+}
+
+// Files returns those that the entry names. With the manifest's, they are all that a job has.
+func (e *Entry) Files() (files []File) {
+	for _, file := range []*File{e.AnswerFile, e.File} {
+		if file != nil {
+			files = append(files, *file)
+		}
+	}
+	return files
+}
+
+// Output returns the file that the script saved, or nil.
+func (e *Entry) Output() *File {
+	if e.Op != OpSave {
+		return nil
+	}
+	return e.File
 }
 
 // SameRequest reports whether two entries ask the same of the same session.
@@ -183,10 +219,4 @@ type Line struct {
 type End struct {
 	Error     string `json:"error,omitempty"`
 	Traceback string `json:"traceback,omitempty"`
-}
-
-// Hash returns the name under which content is stored.
-func Hash(content []byte) string {
-	sum := sha256.Sum256(content)
-	return hex.EncodeToString(sum[:])
 }

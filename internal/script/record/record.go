@@ -1,9 +1,11 @@
 package record
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
@@ -19,12 +21,10 @@ type Record struct {
 	Output       []Line
 	// End is nil unless the script has ended.
 	End *End
-	// Files has the content of the manifest's files and of long answers, by hash.
-	Files map[string][]byte
+	// Fetch writes the job's file that has a SHA-256, and fails unless what it wrote has that.
+	Fetch func(ctx context.Context, sha256 string, to io.Writer) error
 	// Replies has the JSON that the sessions replied, by tag.
 	Replies map[int64][]string
-
-	pieces []byte
 }
 
 // New returns an empty record of a script's job, for Add to fill.
@@ -36,7 +36,7 @@ func New(job *reprisev1.Job) (*Record, error) {
 	if manifest.Format > Version {
 		return nil, fmt.Errorf("job %d has a record of format %d, and this build reads up to %d; use a later release", job.GetId(), manifest.Format, Version)
 	}
-	return &Record{Job: job, Manifest: manifest, Files: map[string][]byte{}, Replies: map[int64][]string{}}, nil
+	return &Record{Job: job, Manifest: manifest, Replies: map[int64][]string{}}, nil
 }
 
 // Read returns a job's record through an epoch, or with 0, through the latest verified one.
@@ -45,8 +45,17 @@ func Read(ctx context.Context, api *client.Client, job *reprisev1.Job, throughEp
 	if err != nil {
 		return nil, err
 	}
+	r.FetchFrom(api)
 	request := &reprisev1.LogsRequest{Job: job.Id, Kinds: Kinds, ThroughEpoch: throughEpoch}
 	return r, api.Logs(ctx, request, func(response *reprisev1.LogsResponse) error { return r.Add(response.Blocks...) })
+}
+
+// FetchFrom has the record's files come from the cluster.
+func (r *Record) FetchFrom(api *client.Client) {
+	job := r.Job.Id
+	r.Fetch = func(ctx context.Context, sha256 string, to io.Writer) error {
+		return api.Download(ctx, job, sha256, to)
+	}
 }
 
 // Add takes the job's next blocks.
@@ -68,10 +77,6 @@ func (r *Record) Add(blocks ...*reprisev1.Block) error {
 func (r *Record) addTelemetry(name string, value *reprisev1.Payload) error {
 	text := []byte(value.GetJson())
 	switch name {
-	case BlobName:
-		r.pieces = append(r.pieces, value.GetRaw()...)
-	case FileName:
-		return r.addFile(text)
 	case StateName:
 		return appendJSON(&r.States, text)
 	case EnvironmentName:
@@ -86,20 +91,6 @@ func (r *Record) addTelemetry(name string, value *reprisev1.Payload) error {
 	return nil
 }
 
-// addFile takes the last pieces only, since an incarnation that died may have left some of another file.
-func (r *Record) addFile(text []byte) error {
-	var file File
-	if err := json.Unmarshal(text, &file); err != nil {
-		return err
-	}
-	start := len(r.pieces) - file.Size
-	if file.Size < 0 || start < 0 || Hash(r.pieces[start:]) != file.SHA256 {
-		return fmt.Errorf("its content does not have the hash %s", file.SHA256)
-	}
-	r.Files[file.SHA256], r.pieces = r.pieces[start:], nil
-	return nil
-}
-
 func appendJSON[T any](list *[]T, text []byte) error {
 	var value T
 	err := json.Unmarshal(text, &value)
@@ -108,9 +99,22 @@ func appendJSON[T any](list *[]T, text []byte) error {
 }
 
 // AnswerOf returns an entry's answer as JSON, wherever it is stored. It is empty if the request has none.
-func (r *Record) AnswerOf(e *Entry) []byte {
-	if e.AnswerFile != "" {
-		return r.Files[e.AnswerFile]
+func (r *Record) AnswerOf(ctx context.Context, e *Entry) ([]byte, error) {
+	if e.AnswerFile == nil {
+		return []byte(e.Answer), nil
 	}
-	return []byte(e.Answer)
+	var answer bytes.Buffer
+	err := r.Fetch(ctx, e.AnswerFile.SHA256, &answer)
+	return answer.Bytes(), err
+}
+
+// Outputs returns the last file that was saved under each name.
+func (r *Record) Outputs() map[string]File {
+	outputs := map[string]File{}
+	for i := range r.Entries {
+		if saved := r.Entries[i].Output(); saved != nil {
+			outputs[saved.Name] = *saved
+		}
+	}
+	return outputs
 }

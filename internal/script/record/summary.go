@@ -15,6 +15,8 @@ const (
 	maxIncarnations, maxLines, maxBatches, maxNames = 100, 2000, 200, 200
 	maxShownBytes, maxSourceBytes                   = 2000, 1 << 20
 	maxPackages                                     = 1000
+	// MaxOutputs is how many names a script may save files under.
+	MaxOutputs = 10_000
 )
 
 // Summary reads a record of any length into a reprisev1.Script.
@@ -25,25 +27,43 @@ type Summary struct {
 	tags    []int64
 	emitted map[string]*reprisev1.Variable
 	value   func(*reprisev1.Telemetry) string
-	// pieces is the end of the file that is arriving.
-	pieces      []byte
-	sourceBytes int
+	outputs map[string]*reprisev1.ScriptFile
 }
 
 // NewSummary returns an empty summary, which writes emitted values with the given function.
 func NewSummary(m *Manifest, value func(*reprisev1.Telemetry) string) *Summary {
 	s := &Summary{
 		script: &reprisev1.Script{Main: m.Main, Args: m.Args}, value: value,
-		batches: map[int64]*reprisev1.ScriptBatch{}, emitted: map[string]*reprisev1.Variable{},
+		batches: map[int64]*reprisev1.ScriptBatch{}, emitted: map[string]*reprisev1.Variable{}, outputs: map[string]*reprisev1.ScriptFile{},
 	}
 	for _, f := range m.Files {
-		s.script.Files = append(s.script.Files, &reprisev1.ScriptFile{Name: f.Name, Size: uint64(max(f.Size, 0)), Sha256: f.SHA256, Input: f.Input})
+		s.script.Files = append(s.script.Files, f.listed())
 	}
 	return s
 }
 
 // Script returns what has been read.
-func (s *Summary) Script() *reprisev1.Script { return s.script }
+func (s *Summary) Script() *reprisev1.Script {
+	s.script.Outputs = slices.SortedFunc(maps.Values(s.outputs), func(a, b *reprisev1.ScriptFile) int { return strings.Compare(a.Name, b.Name) })
+	return s.script
+}
+
+func (f File) listed() *reprisev1.ScriptFile {
+	return &reprisev1.ScriptFile{Name: cut(f.Name), Size: uint64(max(f.Size, 0)), Sha256: cut(f.SHA256), Input: f.Input, Kind: cut(f.Kind)}
+}
+
+// AddSources gives a summary the texts of the script and its modules. It passes over any that cannot be fetched, as they may still be on their way.
+func AddSources(script *reprisev1.Script, fetch func(sha256 string, size int64) ([]byte, error)) {
+	left := uint64(maxSourceBytes)
+	for _, f := range script.GetFiles() {
+		if f.Input || f.Size > left {
+			continue
+		}
+		if content, err := fetch(f.Sha256, int64(f.Size)); err == nil {
+			f.Text, left = strings.TrimPrefix(strings.ToValidUTF8(string(content), "\uFFFD"), "\uFEFF"), left-f.Size
+		}
+	}
+}
 
 // Add takes the job's next record. at and when say where it lies.
 func (s *Summary) Add(r *reprisev1.Record, at *reprisev1.Place, when *timestamppb.Timestamp) {
@@ -65,8 +85,6 @@ func (s *Summary) Add(r *reprisev1.Record, at *reprisev1.Place, when *timestampp
 		s.addState(v, when)
 	case *Environment:
 		s.addEnvironment(v)
-	case *File:
-		s.addFile(v)
 	case *End:
 		s.script.Traceback = v.Traceback
 	default:
@@ -89,6 +107,9 @@ func cut(text string) string {
 }
 
 func (s *Summary) addEntry(e *Entry, at *reprisev1.Place, when *timestamppb.Timestamp) {
+	if saved := e.Output(); saved != nil && (len(s.outputs) < MaxOutputs || s.outputs[cut(saved.Name)] != nil) {
+		s.outputs[cut(saved.Name)] = saved.listed()
+	}
 	if e.Op != OpSubmit {
 		return
 	}
@@ -135,23 +156,9 @@ func (s *Summary) addEnvironment(e *Environment) {
 	}
 }
 
-func (s *Summary) addFile(stored *File) {
-	content := s.pieces[len(s.pieces)-min(max(stored.Size, 0), len(s.pieces)):]
-	s.pieces = nil
-	hash := Hash(content)
-	for _, f := range s.script.Files {
-		if !f.Input && f.Sha256 == hash && s.sourceBytes+len(content) <= maxSourceBytes {
-			f.Text = strings.TrimPrefix(strings.ToValidUTF8(string(content), "\uFFFD"), "\uFEFF")
-			s.sourceBytes += len(content)
-		}
-	}
-}
-
 func (s *Summary) addOther(t *reprisev1.Telemetry) {
 	switch {
 	case t == nil:
-	case t.Name == BlobName:
-		s.pieces = append(s.pieces[max(len(s.pieces)-maxSourceBytes, 0):], t.Value.GetRaw()...)
 	case s.emitted[t.Name] != nil:
 		s.emitted[t.Name].Value = cut(s.value(t))
 	case IsEmitted(t.Name) && len(s.emitted) < maxNames:

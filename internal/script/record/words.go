@@ -38,7 +38,7 @@ func WithOwnError(job *reprisev1.Job) *reprisev1.Job {
 	return job
 }
 
-// Decode returns the *Entry, *Line, *State, *Environment, *File or *End that telemetry holds, or else nil.
+// Decode returns the *Entry, *Line, *State, *Environment or *End that telemetry holds, or else nil.
 func Decode(t *reprisev1.Telemetry) (value any) {
 	switch t.GetName() {
 	case EntryName:
@@ -49,8 +49,6 @@ func Decode(t *reprisev1.Telemetry) (value any) {
 		value = new(State)
 	case EnvironmentName:
 		value = new(Environment)
-	case FileName:
-		value = new(File)
 	case EndName:
 		value = new(End)
 	}
@@ -65,7 +63,9 @@ func Describe(t *reprisev1.Telemetry) string {
 	switch v := Decode(t).(type) {
 	case *Entry:
 		who := cmp.Or(v.Line, "the script")
-		if v.Op == OpSubmit {
+		if saved := v.Output(); saved != nil {
+			return fmt.Sprintf("%s saved %s, of %d bytes, with the hash %.16s", who, saved.Name, saved.Size, saved.SHA256)
+		} else if v.Op == OpSubmit {
 			return fmt.Sprintf("%s submitted a batch of %d: %s", who, v.Commands, v.Ask)
 		}
 		return fmt.Sprintf("%s made the request %q: %s", who, v.Op, v.Ask)
@@ -78,16 +78,11 @@ func Describe(t *reprisev1.Telemetry) string {
 		return fmt.Sprintf("incarnation %d is %s", v.Incarnation, v.State)
 	case *Environment:
 		return fmt.Sprintf("the script started in Python %s on %s", v.Python, v.Platform)
-	case *File:
-		return fmt.Sprintf("a file of %d bytes was stored as %.16s", v.Size, v.SHA256)
 	case *End:
 		if v.Error == "" {
 			return "the script ended with status 0"
 		}
 		return strings.TrimSpace(fmt.Sprintf("the script failed: %s\n%s", v.Error, v.Traceback))
-	}
-	if piece := t.GetValue().GetRaw(); t.GetName() == BlobName && piece != nil {
-		return fmt.Sprintf("%d bytes of a file arrived", len(piece))
 	}
 	return ""
 }

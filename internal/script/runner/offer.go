@@ -11,10 +11,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 	"github.com/reprise-grid/reprise/internal/script/process"
+	"github.com/reprise-grid/reprise/internal/script/record"
 )
-
-// DefaultEnvironment is the one that a script gets unless it names another. Unless a runner is told otherwise, it is the python3 on the PATH.
-const DefaultEnvironment = "default"
 
 // Settings are what an operator chooses for a runner.
 type Settings struct {
@@ -34,7 +32,7 @@ type environment struct {
 func (r *Runner) survey(ctx context.Context) error {
 	hash := pki.HashToken(r.secret)
 	r.offer = &journalpb.RunnerOffer{Node: r.Node, Started: time.Now().UnixNano(), SecretHash: hash[:], Cores: r.Cores, MemoryMib: r.MemoryMiB}
-	interpreters := map[string]string{DefaultEnvironment: ""}
+	interpreters := map[string]string{record.DefaultEnvironment: ""} // the python3 on the PATH
 	maps.Copy(interpreters, r.Environments)
 	for _, name := range slices.Sorted(maps.Keys(interpreters)) {
 		var found environment

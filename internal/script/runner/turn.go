@@ -87,7 +87,8 @@ func (r *Runner) take(ctx context.Context, t *turn) error {
 		return fmt.Errorf("its runner no longer has the environment %q", s.Needs.Environment)
 	}
 	hosted := script.Hosted{
-		Turn: s.Turn, Folder: filepath.Join(folder, "work"), MemoryMiB: int64(s.Needs.MemoryMib), Progress: func() { t.progressed.Store(true) },
+		Turn: s.Turn, Folder: filepath.Join(folder, "work"), MemoryMiB: int64(s.Needs.MemoryMib), Cores: int(s.Needs.Cores),
+		Progress: func() { t.progressed.Store(true) },
 		TimeLeft: limit - time.Duration(s.Seconds)*time.Second,
 		Verdict:  process.Exceeded(fmt.Sprintf("the script passed its time limit of %v; submit it with a longer --time", limit)),
 	}

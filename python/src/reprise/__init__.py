@@ -9,11 +9,12 @@ from .evidence import Evidence
 from .job import Job
 from .messages import Connection, Reply
 from .outcomes import Outcome
+from .outputs import Outputs, SavedFile
 from .packed import PackedShots
 from .past import Comparison, Counterfactual, Explanation, Inspection, RecordedCommand, Rerun
 from .queueing import Needs, QueuePlace, Share, Trial
 from .records import Record
-from .script import emit, now, set_result, sleep, step
+from .script import emit, map, now, save, set_result, sleep, step
 from .session import Batch, Command, Session, Together, Window
 from .target import DeviceTarget, NativeInstruction, Qubit
 from .views import Author, Device, Divergence, Fault, Replay, Reservation, State, Status, Usage
@@ -45,6 +46,7 @@ __all__ = [
     "Needs",
     "NotFound",
     "Outcome",
+    "Outputs",
     "PackedShots",
     "Qubit",
     "QueuePlace",
@@ -55,6 +57,7 @@ __all__ = [
     "RepriseError",
     "Rerun",
     "Reservation",
+    "SavedFile",
     "Session",
     "Share",
     "State",
@@ -66,7 +69,9 @@ __all__ = [
     "Window",
     "connect",
     "emit",
+    "map",
     "now",
+    "save",
     "set_result",
     "sleep",
     "step",

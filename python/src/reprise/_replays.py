@@ -3,7 +3,6 @@
 import base64
 import json
 import os
-import tempfile
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
@@ -15,6 +14,7 @@ from ._text import read_program
 from ._transport import Transport
 from ._wire import Json, encode_json
 from .errors import RepriseError
+from .outputs import check_new, drafted
 from .past import Comparison, Explanation, Inspection, RecordedCommand, Rerun, Script
 
 # A replay may queue behind others before it reports any progress.
@@ -137,14 +137,11 @@ class Replays:
         target = Path(path)
         if target.suffix.lower() == ".jsonl":
             raise ValueError("telemetry is exported from Python as *.parquet; Job.telemetry() returns it as a table")
-        if target.exists() and not overwrite:
-            raise FileExistsError(f"{target} exists; choose another name, or pass overwrite=True")
+        check_new(target, overwrite)
         method = "ExportTelemetry" if target.suffix.lower() == ".parquet" else "ExportJob"
-        with tempfile.TemporaryDirectory(dir=target.parent) as folder:
-            draft = Path(folder, target.name)
-            with draft.open("wb") as file:
-                for piece in self._line.stream(method, lambda: {"job": self.id}, REPLAY_QUEUE_S, resumes=False):
-                    file.seek(int(piece.get("offset", 0)))  # After a failover the offsets start again.
-                    file.write(base64.b64decode(piece.get("data", "")))
-                file.truncate()
-            return draft.replace(target)
+        with drafted(target) as file:
+            for piece in self._line.stream(method, lambda: {"job": self.id}, REPLAY_QUEUE_S, resumes=False):
+                file.seek(int(piece.get("offset", 0)))  # After a failover the offsets start again.
+                file.write(base64.b64decode(piece.get("data", "")))
+            file.truncate()
+        return target

@@ -3,6 +3,7 @@
 Everything sent through here must be safe to repeat, since a request that failed may have been saved.
 """
 
+import hashlib
 import json
 import logging
 import math
@@ -12,8 +13,10 @@ import struct
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import replace
+from typing import IO
+from urllib.parse import urlencode
 
 import httpx
 
@@ -44,6 +47,8 @@ _LEAST_TIME_S = 1.0
 _MIN_PAUSE_S, _MAX_PAUSE_S = 0.005, 0.25
 # A reading of the cluster's time is of use for this long. The slack keeps a message from waiting for a lane behind it.
 _READING_LIFE_S, _EPOCH_SLACK = 60, 500
+# A node may wait this long for another that has a piece of a file.
+_PIECE_S = 2.0
 
 
 class Transient(Exception):
@@ -203,6 +208,23 @@ class Transport(PerProcess, Portable):
                 restarts += began
                 attempts.failed(error)
 
+    def download(self, job: int, sha256: str, file: IO[bytes], recovery: int) -> None:
+        """Writes a job's file, and checks its hash. If a node fails, another goes on from where it was."""
+        attempts, digest, written = Attempts(self, _PIECE_S), hashlib.sha256(), 0
+        while True:
+            try:
+                path = "reprise.v1.Files?" + urlencode({"job": job, "sha256": sha256, "offset": written})
+                with self._open("GET", path, {}, b"", attempts, recovery) as response:
+                    for chunk in response.iter_raw():
+                        digest.update(chunk)
+                        written += file.write(chunk)
+                        attempts.progressed()
+                break
+            except RETRYABLE as error:
+                attempts.failed(error)
+        if digest.hexdigest() != sha256:
+            raise ApiError("data_loss", f"what came as job {job}'s file {sha256} has another hash")
+
     @contextmanager
     def open_stream(
         self, method: str, request: Json, attempts: "Attempts", recovery: int | None = None
@@ -212,18 +234,23 @@ class Transport(PerProcess, Portable):
         with self._post(method, headers, _FRAME_HEADER.pack(0, len(body)) + body, attempts, recovery) as got:
             yield got
 
-    @contextmanager
     def _post(
         self, method: str, headers: Mapping[str, str], body: bytes, attempts: "Attempts", recovery: int | None
+    ) -> AbstractContextManager[httpx.Response]:
+        return self._open("POST", f"reprise.v1.RepriseService/{method}", headers, body, attempts, recovery)
+
+    @contextmanager
+    def _open(
+        self, verb: str, path: str, headers: Mapping[str, str], body: bytes, attempts: "Attempts", recovery: int | None
     ) -> Iterator[httpx.Response]:
-        url = f"{attempts.endpoint.rstrip('/')}/reprise.v1.RepriseService/{method}"
+        url = f"{attempts.endpoint.rstrip('/')}/{path}"
         if self._growth:
             headers = {**headers, "Reprise-Growth": self._growth}
         # A node of another history then does nothing. A job's id from an earlier one would pass for one of the latest.
         named = self.recovery if recovery is None else recovery
         if named or recovery is not None:
             headers = {**headers, "Reprise-Recovery": str(named)}
-        with self._http.stream("POST", url, content=body, headers=headers, timeout=attempts.timeout) as response:
+        with self._http.stream(verb, url, content=body, headers=headers, timeout=attempts.timeout) as response:
             self.reached = True
             epoch, _, now = response.headers.get("Reprise-Now", "0").partition(" ")
             # A node that has just started states no time, so the next request that needs one asks again.

@@ -5,17 +5,18 @@ import os
 import tempfile
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import IO, TYPE_CHECKING, Any
 
 from ._line import JobLine
 from ._pickling import Portable, Recipe
-from ._replays import REPLAY_QUEUE_S, Replays
+from ._replays import REPLAY_QUEUE_S, Replays, result_of
 from ._sender import Sender
 from ._transport import Transport
 from ._wire import Deadline, Seconds
 from .errors import JobFailed, RepriseError
 from .evidence import Evidence
 from .messages import Connection
+from .outputs import Outputs
 from .past import Rerun
 from .records import DERIVING_S, LogReader, Record, records_of
 from .views import Replay, State, Status
@@ -126,6 +127,14 @@ class Job(Replays, Portable):
         logged = (record.fields for record in self.records("telemetry"))
         lines = (each["value"] for each in logged if each["name"] == "script.output")
         return "".join(line["text"] for line in lines if line["stream"] == stream)
+
+    @property
+    def outputs(self) -> Outputs:
+        """What the job's Python script has saved so far, by name."""
+        return Outputs(result_of(self._line, "GetScript", {"job": self.id}, "script").get("outputs", []), self._fetch)
+
+    def _fetch(self, sha256: str, file: IO[bytes]) -> None:
+        self._transport.download(self.id, sha256, file, self._line.confirm())
 
     def rerun(
         self,

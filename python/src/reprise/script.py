@@ -1,12 +1,17 @@
 """What a script can add to its job's record. Under plain Python, each records nothing and otherwise does the same."""
 
 import functools
+import os
+import tempfile
 import time
-from collections.abc import Callable
-from typing import ParamSpec, TypeVar, cast
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from types import FunctionType
+from typing import Any, ParamSpec, TypeVar, cast
 
-from ._script import host, steps
+from ._script import host, mapping, steps
 from ._wire import MAX_PAYLOAD_BYTES, Seconds, decode_payload, encode_json, seconds_of
+from .outputs import drafted, write_value
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -44,6 +49,32 @@ def set_result(value: object) -> None:
         host.tell("result", body=value)
 
 
+def save(name: str | os.PathLike[str], value: object = ...) -> None:
+    """Gives the job an output, and returns once that is safe. Without a value, it saves the file of that name.
+
+    A value is bytes, text, a NumPy array, the Path of a file, an open binary file, or else what JSON can hold.
+    Under plain Python, it is written to the file of that name.
+    """
+    if value is ...:
+        value = Path(name)
+        name = value.name if value.is_absolute() or ".." in value.parts else value
+    name = os.fspath(name)
+    if not name.isprintable() or len(name.encode()) > _MAX_NAME_BYTES or {"", ".", ".."} & set(name.split("/")):
+        raise ValueError(f"{name!r} cannot name an output; give a relative path of up to 255 bytes, like 'fit/a.csv'")
+    source = Path(value) if isinstance(value, os.PathLike) else None
+    if source and not source.is_file():
+        raise FileNotFoundError(f"{source} is not a file; to save a folder, save each file in it")
+    if host.SETTING:
+        with source.open("rb") if source else tempfile.TemporaryFile() as file:
+            kind, strand = "bytes" if source else write_value(value, file), host.strand()
+            file.flush()
+            host.ask("save", name, (f"{strand.name}/save", strand.next("save")), name=name, body=kind, file=file)
+    elif not source or source.resolve() != Path(name).resolve():
+        Path(name).parent.mkdir(parents=True, exist_ok=True)
+        with drafted(Path(name)) as draft:
+            write_value(value, draft)
+
+
 def now() -> float:
     """Is ``time.time``, but a resume or a rerun gets the recorded time."""
     return float(host.ask("now").answer) if host.SETTING else time.time()
@@ -65,3 +96,17 @@ def step(function: Callable[P, T]) -> Callable[P, T]:
         return cast(T, steps.run(function, args, keywords))
 
     return saved if host.SETTING else function
+
+
+def map(function: Callable[..., T], *iterables: Iterable[Any], shares: int = 16) -> list[T]:
+    """Calls a function as a step for each item, and returns the results in order.
+
+    The calls are cut into ``shares``, of which free runners compute as many as they can. They cannot use the client.
+    """
+    if not 1 <= shares <= mapping.MAX_SHARES:
+        raise ValueError(f"shares must be from 1 to {mapping.MAX_SHARES}")
+    calls = list(zip(*iterables, strict=False))
+    if not host.SETTING:
+        return [function(*args) for args in calls]
+    is_step = isinstance(function, FunctionType) and function.__globals__ is globals()
+    return mapping.run(getattr(function, "__wrapped__", function) if is_step else function, calls, shares)

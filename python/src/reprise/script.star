@@ -1,7 +1,7 @@
 # The job of a Python script. It logs the script's record, and runs its sessions, each as a process of session.star.
 #
-# One incarnation of the script holds the job at a time, and numbers its messages in their keys. Bytes are a piece of a file.
-# Any other message is a dict, which is empty for a heartbeat:
+# One incarnation of the script holds the job at a time, and numbers its messages in their keys.
+# A message is a dict, which is empty for a heartbeat:
 #
 #   "begin", "turn": number       makes the sender the next incarnation, unless a later turn has begun. Only a runner has a turn.
 #   "log": [[name, value], ...]   is emitted
@@ -13,6 +13,8 @@
 #   "end": {"result" or "error"}  ends the job
 #   "confirm"                     is answered under DOOR_TAG with {"serial", "incarnation"}
 #
+# Whoever submits a script for a runner sends {"uploaded": False} while its files are on their way, and then {"uploaded": True}.
+#
 # An incarnation that loses the job gets {"dismissed": why} under DOOR_TAG.
 
 DOOR_TAG = -1
@@ -23,7 +25,7 @@ BEAT, SILENT_BEATS = 1.0, 4
 # The clock is read at each glance, so a leap of it shows an outage. By so long after one, the grid has noticed each agent that died in it.
 GLANCE, LEAP, AGENTS_NOTICED = 0.25, 1.0, 7.0
 
-# A submitted job fails if no piece of its files comes for so many.
+# A submitted job fails if nothing is heard of its files for so many.
 UPLOAD_BEATS = 60
 
 def set_state(script, state, why = None):
@@ -141,29 +143,25 @@ def take_exit(script, m):
     if not any([each in script["served"] for each in script["sessions"][id]["pids"]]):
         script["sessions"].pop(id)
 
-def receive_files(files):
-    """Logs a submitted script's files, whose pieces are numbered in their keys. Returns the other messages that came meanwhile."""
-    early, serial, silent = [], 0, 0
-    for sha256, size in {each["sha256"]: each["size"] for each in files}.items():
-        left = size
-        while left > 0:
-            m = recv(BEAT)
-            if m == None:
-                silent += 1
-                if silent >= UPLOAD_BEATS:
-                    fail("its submission was cut off before its files had arrived; submit the script again")
-            elif type(m.value) != "bytes":
-                early.append(m)
-            elif m.key == serial + 1:
-                emit("script.blob", m.value)
-                left, serial, silent = left - len(m.value), m.key, 0
-        emit("script.file", dict(sha256 = sha256, size = size))
-    return early
+def await_files():
+    """Returns the other messages that came before a submitted script's files were saved."""
+    early, silent = [], 0
+    while silent < UPLOAD_BEATS:
+        m = recv(BEAT)
+        if m == None:
+            silent += 1
+        elif type(m.value) != "dict" or "uploaded" not in m.value:
+            early.append(m)
+        elif m.value["uploaded"]:
+            return early
+        else:
+            silent = 0
+    fail("its submission was cut off before its files had arrived; submit the script again")
 
 def main(args):
     script = dict(once = not args["script"].get("retry_unknown"), state = None, incarnation = 0, turn = 0, holder = None, origin = 0, serial = 0, silent = 0, beat = now() + BEAT, kept = [], sessions = {}, served = {}, booking = {})
     hosted = args["script"].get("hosted")
-    early = receive_files(args["script"]["files"]) if hosted else []
+    early = await_files() if hosted and "helps" not in args["script"] else []
     while True:
         absent = script["state"] == "interrupted" or (hosted and not script["state"])
         before = now()
@@ -182,8 +180,6 @@ def main(args):
             fail("the job was finished before its script ended")
         elif m.kind != "client" or not is_next(script, m):
             continue
-        elif type(m.value) == "bytes":
-            emit("script.blob", m.value)
         else:
             take(script, m)
             if "error" in m.value.get("end", {}):

@@ -1,4 +1,4 @@
-// What a Python script's job has recorded: its output, source, values, commands and incarnations.
+// What a Python script's job has recorded: its output, source, values, files, commands and incarnations.
 
 import { stream } from "./api.js";
 import { button, card, empty, facts, fill, h, muted, pill, restAfter, table, worker } from "./dom.js";
@@ -15,8 +15,10 @@ function output(/** @type {api.Script} */ { output = [], outputOmitted }) {
   );
 }
 
+const hash = (sha256 = "") => h("code", { className: "muted", title: sha256 }, sha256.slice(0, 16));
+
 function source(/** @type {api.Script} */ { main, files = [] }) {
-  return files.map(({ name, size, sha256 = "", input, text }) =>
+  return files.map(({ name, size, sha256, input, text }) =>
     h(
       "details",
       { open: name === main },
@@ -26,7 +28,7 @@ function source(/** @type {api.Script} */ { main, files = [] }) {
         h("bdi", "", name),
         input && pill("input", ""),
         muted(bytes(number(size))),
-        h("code", { className: "muted", title: sha256 }, sha256.slice(0, 16)),
+        hash(sha256),
       ),
       text
         ? h(
@@ -37,9 +39,15 @@ function source(/** @type {api.Script} */ { main, files = [] }) {
               .split(/\r?\n/)
               .map((line) => h("span", "", `${line}\n`)),
           )
-        : empty("`reprise rerun --unpack` writes it out."),
+        : empty("`reprise files` fetches it."),
     ),
   );
+}
+
+function saved(/** @type {api.Script} */ { outputs = [] }) {
+  const rows = outputs.map(({ name, size, sha256 }) => [h("bdi", "", name), bytes(number(size)), hash(sha256)]);
+  if (!rows.length) return empty("It has not called reprise.save.");
+  return [table(["Name", ">Size", "SHA-256"], rows), empty("`reprise files JOB --out FOLDER` fetches them.")];
 }
 
 function emitted(/** @type {api.Script} */ { emitted = [] }) {
@@ -106,6 +114,7 @@ export function scriptView(job, visit) {
     panel("Commands", ["batches"], commands),
     panel("Incarnations", ["incarnations"], incarnations),
     panel("Last emitted values", ["emitted"], emitted),
+    panel("Saved files", ["outputs"], saved),
   ];
   const problem = h("div");
   const element = h(

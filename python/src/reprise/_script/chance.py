@@ -43,6 +43,10 @@ def seed_random(name: str) -> None:
     random.seed(_seed(name, "random"))
 
 
+def globals_name() -> str:
+    return _globals_name
+
+
 def seed_globals(name: str) -> None:
     """Seeds the generators behind ``random.random`` and ``numpy.random.random``, for a process or its next task."""
     global _globals_name

@@ -6,12 +6,15 @@ import os
 import secrets
 import socket
 import sys
+import tempfile
 from collections import deque
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from io import BufferedReader
 from pathlib import Path
 from types import FrameType
-from typing import Any
+from typing import IO, Any
 
 from .._fork import PerProcess
 from .._wire import Json, encode_json
@@ -19,7 +22,7 @@ from ..errors import ApiError, NotFound, RepriseError
 from .strands import MAIN, Strand, here
 
 SETTING: Json = json.loads(os.environ.get("REPRISE_SCRIPT", "{}"))
-"""Has the ``job``, its ``seed`` and the ``max_bytes`` of an answer. It is empty outside ``reprise run``."""
+"""Has the ``job`` and its ``seed``. It is empty outside ``reprise run``."""
 JOB = int(SETTING["job"]["id"]) if SETTING else 0
 
 _SOCKET = os.environ.get("REPRISE_SCRIPT_SOCKET", "")
@@ -34,7 +37,7 @@ class _Connections(PerProcess):
     def _enter_process(self) -> None:
         self._idle: deque[tuple[socket.socket, BufferedReader]] = deque()
 
-    def exchange(self, request: Json) -> Json:
+    def exchange(self, request: Json, file: IO[bytes] | None) -> Json:
         text = encode_json(request, allow_nan=True).encode()
         try:
             stream, lines = self._idle.pop()
@@ -44,7 +47,10 @@ class _Connections(PerProcess):
             stream.connect(_SOCKET)
             lines = stream.makefile("rb")
         try:
-            stream.sendall(len(text).to_bytes(4) + text)
+            size = len(text).to_bytes(4)
+            if file is not None:
+                size = size[socket.send_fds(stream, [size], [file.fileno()]) :]
+            stream.sendall(size + text)
             line = lines.readline()
         except BaseException:
             lines.close()
@@ -60,9 +66,9 @@ class _Connections(PerProcess):
 _connections = _Connections()
 
 
-def tell(op: str, **fields: Any) -> Json:
+def tell(op: str, file: IO[bytes] | None = None, **fields: Any) -> Json:
     """Makes a request that takes no place in the record. Raises ApiError if it is refused."""
-    response = _connections.exchange({"op": op, **fields})
+    response = _connections.exchange({"op": op, **fields}, file)
     match response.get("answer"):
         case {"refused": {"code": code, "message": message}}:
             raise (NotFound if code == "not_found" else ApiError)(code, message)
@@ -76,6 +82,8 @@ class Asked:
     tag: int
     answer: Any
     replies: list[str]
+    stored: str | None
+    """The hash of the file that goes with it."""
 
 
 def strand() -> Strand:
@@ -92,7 +100,16 @@ def ask(op: str, what: object = None, place: tuple[str, int] | None = None, **fi
     identity = {"ask": text[:_ASK_LENGTH], "hash": hashlib.sha256(text.encode()).hexdigest()}
     response = tell(op, strand=name, position=position, line=line(), **identity, **fields)
     tag = position + 1 if name == MAIN else int.from_bytes(digest(f"{name}#{position}")[:8]) >> 2 | 1 << 62
-    return Asked(tag, response.get("answer"), response.get("replies", []))
+    return Asked(tag, response.get("answer"), response.get("replies", []), response.get("file", {}).get("sha256"))
+
+
+@contextmanager
+def fetched(asked: Asked) -> Iterator[IO[bytes]]:
+    """Opens a copy of the file that goes with a request."""
+    with tempfile.TemporaryFile(buffering=0) as file:
+        tell("fetch", file, name=asked.stored)
+        file.seek(0)
+        yield BufferedReader(file)
 
 
 def digest(text: str) -> bytes:

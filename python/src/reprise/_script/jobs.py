@@ -2,9 +2,10 @@
 
 import math
 import operator
+import shutil
 import weakref
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any
+from typing import IO, Any
 
 from .._line import JobLine
 from .._pickling import Recipe
@@ -78,6 +79,11 @@ class ScriptJob(Job):
     def _final_status(self, deadline: Deadline) -> Status:
         asked = host.ask("call", {"Wait": {"job": self.id}}, name="Wait", job=self.id, timeout=timeout_of(deadline))
         return self._line._take(asked.answer[0])
+
+    def _fetch(self, sha256: str, file: IO[bytes]) -> None:
+        asked = host.ask("call", {"Download": sha256}, name="Download", job=self.id, body=sha256)
+        with host.fetched(asked) as stored:
+            shutil.copyfileobj(stored, file)
 
     def send(self, value: object, *, part: int = 0, key: int = 0, tag: int = 0) -> None:
         self._senders.send([value], part, key, tag)

@@ -4,15 +4,18 @@ import base64
 import pickle
 import random
 import sys
+import tempfile
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from typing import Any
 
-from . import host
+from . import chance, host
 from .fingerprints import fingerprint
 from .strands import entered
 
 _GLOBAL_GENERATORS = {"random": "_inst", "numpy.random.mtrand": "_rand"}
+# A longer result is stored as a file.
+_MAX_INLINE_BYTES = 64 << 10
 
 
 def run(function: Callable[..., Any], args: tuple[Any, ...], keywords: Mapping[str, Any]) -> Any:
@@ -20,28 +23,67 @@ def run(function: Callable[..., Any], args: tuple[Any, ...], keywords: Mapping[s
     strand, name = host.strand(), getattr(function, "__name__", type(function).__name__)
     place, inner = (strand.name, strand.next("request")), strand.child(name)
     what = {"step": name, "arguments": fingerprint((args, dict(keywords))).hex()}
-    if (saved := host.ask("step", what, place, name=inner).answer) is not None:
-        result, states = pickle.loads(base64.b64decode(saved))
-        if "numpy.random.mtrand" in states:
-            __import__("numpy.random")
-        for key, generator in _generators(function, args, keywords):
-            if key in states:
-                _set_state(generator, pickle.loads(states[key]))
+    if (saved := host.ask("step", what, place, name=inner)).answer is not None:
+        result, states = _load(saved)
+        _restore(states, function, args, keywords)
         return result
     before = _states(function, args, keywords)
     with entered(inner):
         result = function(*args, **keywords)
     drawn = {key: state for key, state in _states(function, args, keywords).items() if state != before.get(key)}
+    with tempfile.SpooledTemporaryFile(_MAX_INLINE_BYTES) as file:
+        try:
+            pickle.dump((result, drawn), file, protocol=5)
+        except (pickle.PicklingError, TypeError, AttributeError) as error:
+            raise TypeError(f"the result of step {name} cannot be saved ({error}); return what pickle takes") from error
+        del result
+        size = file.tell()
+        file.flush()
+        file.seek(0)
+        if size > _MAX_INLINE_BYTES:
+            host.ask("step", what, place, name=inner, body=True, file=file)
+        else:
+            host.ask("step", what, place, name=inner, body=base64.b64encode(file.read()).decode())
+        file.seek(0)
+        return pickle.load(file)[0]
+
+
+def _load(saved: host.Asked) -> Any:
+    if saved.stored is None:
+        return pickle.loads(base64.b64decode(saved.answer))
+    with host.fetched(saved) as file:
+        return pickle.load(file)
+
+
+@contextmanager
+def drawing_apart(function: Any, name: str) -> Iterator[None]:
+    """Seeds the generators that a function shares with the script for one call, and then puts them back.
+
+    A mapped call then draws the same wherever it runs, and other numbers than the rest do.
+    """
+    before, outer = _states(function, (), {}), chance.globals_name()
+    for key, generator in _generators(function, (), {}):
+        seed = host.digest(f"{name} {fingerprint(pickle.loads(before[key])).hex()}")
+        if isinstance(generator, random.Random):
+            generator.seed(seed)
+        elif hasattr(generator, "bit_generator"):
+            generator.bit_generator.state = type(generator.bit_generator)(int.from_bytes(seed)).state
+        else:
+            generator.seed(list(seed))
+    chance.seed_globals(name)  # NumPy's may be yet to be imported.
     try:
-        content = pickle.dumps((result, drawn), protocol=5)
-    except (pickle.PicklingError, TypeError, AttributeError) as error:
-        raise TypeError(f"the result of step {name} cannot be saved ({error}); return what pickle takes") from error
-    if len(content) > (most := host.SETTING["max_bytes"]):
-        raise ValueError(
-            f"the result of step {name} has {len(content):,} bytes, and the limit is {most:,}; return less"
-        )
-    host.ask("step", what, place, name=inner, body=base64.b64encode(content).decode())
-    return pickle.loads(content)[0]
+        yield
+    finally:
+        chance.seed_globals(outer)
+        _restore(before, function, (), {})
+
+
+def _restore(states: Mapping[str, bytes], function: Any, args: tuple[Any, ...], keywords: Mapping[str, Any]) -> None:
+    if "numpy.random.mtrand" in states:
+        __import__("numpy.random")
+    for key, generator in _generators(function, args, keywords):
+        if key in states:
+            _set_state(generator, pickle.loads(states[key]))
 
 
 def _generators(function: Any, args: tuple[Any, ...], keywords: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:

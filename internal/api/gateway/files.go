@@ -1,0 +1,169 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/history/files"
+	"github.com/reprise-grid/reprise/internal/history/records"
+	"github.com/reprise-grid/reprise/internal/replay/evidence"
+	"github.com/reprise-grid/reprise/internal/script/record"
+)
+
+// ServeFiles lets jobs have files. It comes before Serve.
+func (g *Gateway) ServeFiles(store *files.Store) {
+	g.files = store
+	for method, handle := range map[string]func(http.ResponseWriter, *http.Request, uint64) error{http.MethodPut: g.putPiece, http.MethodGet: g.getFile} {
+		g.mux.Handle(method+" "+client.FilesPath, g.Authenticated(g.advertise(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			job, _ := strconv.ParseUint(r.URL.Query().Get("job"), 10, 64) // 0 is refused as missing.
+			if err := handle(w, r, job); err != nil {
+				w.Header().Del("Content-Length")
+				refuseHTTP(w, r, public(r.Context(), err))
+			}
+		}))))
+	}
+}
+
+// filesOf returns a job whose files the caller may read.
+func (g *Gateway) filesOf(ctx context.Context, id uint64) (files.Job, *outline, error) {
+	job, err := g.outline(ctx, id)
+	if err != nil {
+		return files.Job{}, nil, err
+	} else if g.files == nil {
+		return files.Job{}, nil, refuse(connect.CodeUnimplemented, "this node keeps no files")
+	}
+	return files.Job{ID: id, Submitted: job.submitted, Owner: job.owner, Lanes: job.lanes}, job, nil
+}
+
+// takerOfFiles returns a job to whose files the caller may add.
+func (g *Gateway) takerOfFiles(ctx context.Context, id uint64) (files.Job, error) {
+	taker, job, err := g.filesOf(ctx, id)
+	switch {
+	case err != nil:
+	case !job.takesFrom(access.CallerOf(ctx)):
+		err = refuse(connect.CodePermissionDenied, "only its owner may give job %d files", id)
+	case !job.mayBeScript || job.ended:
+		err = refuse(connect.CodeFailedPrecondition, "job %d takes no files, as it has ended or is not a Python script's", id)
+	}
+	return taker, err
+}
+
+// KeepFiles makes files a job's, or says which pieces must be sent first.
+func (g *Gateway) KeepFiles(ctx context.Context, r *connect.Request[reprisev1.KeepFilesRequest]) (*connect.Response[reprisev1.KeepFilesResponse], error) {
+	job, err := g.takerOfFiles(ctx, r.Msg.Job)
+	if err != nil {
+		return nil, err
+	}
+	// The time decides with which segment the files are archived.
+	epoch, now := g.uplink.Jobs.Seal()
+	if epoch == 0 || g.uplink.Jobs.Stalled() != nil {
+		return nil, refuse(connect.CodeUnavailable, "this node does not know the cluster's time; retry the same request")
+	}
+	lacking, err := g.files.Keep(ctx, job, now, r.Msg.Files)
+	return respond(&reprisev1.KeepFilesResponse{Lacking: lacking}, err)
+}
+
+func (g *Gateway) putPiece(_ http.ResponseWriter, r *http.Request, id uint64) error {
+	// Otherwise a caller who is still sending may see only that the connection has closed, and not why.
+	defer io.CopyN(io.Discard, r.Body, client.PieceBytes) //nolint:errcheck // The caller may have gone.
+	job, err := g.takerOfFiles(r.Context(), id)
+	if err == nil {
+		err = exchangeOf(r.Context()).Hold(files.MemoryFor(r.ContentLength))
+	}
+	if err != nil {
+		return err
+	}
+	return g.files.Put(r.Context(), job, r.ContentLength, r.Body)
+}
+
+func (g *Gateway) findFile(ctx context.Context, id uint64, sha256 string) (files.File, error) {
+	job, _, err := g.filesOf(ctx, id)
+	if err != nil {
+		return files.File{}, err
+	}
+	sum, err := hex.DecodeString(sha256)
+	if err != nil || len(sum) != 32 {
+		return files.File{}, invalid("sha256 must be 64 hexadecimal digits; `reprise files %d` lists them", id)
+	}
+	return g.files.Find(ctx, job, sum)
+}
+
+func (g *Gateway) getFile(w http.ResponseWriter, r *http.Request, id uint64) error {
+	ctx, query := r.Context(), r.URL.Query()
+	file, err := g.findFile(ctx, id, query.Get("sha256"))
+	if err != nil {
+		return err
+	}
+	offset, err := strconv.ParseInt("0"+query.Get("offset"), 10, 64)
+	if err != nil || offset > file.Size() {
+		return invalid("offset must be from 0 to the file's size, %d", file.Size())
+	} else if err := exchangeOf(ctx).Hold(files.MemoryFor(file.Size())); err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("Content-Length", strconv.FormatInt(file.Size()-offset, 10))
+	out := &pieceWriter{send: func(_ uint64, data []byte) error {
+		_, err := w.Write(data)
+		return err
+	}}
+	// An answer that has begun ends short. Its caller learns why on asking for the rest.
+	if err := file.Copy(ctx, offset, out); out.offset == 0 {
+		return err
+	}
+	return nil
+}
+
+// readSource returns a small file of a job, if it has the size that the job states.
+func (g *Gateway) readSource(ctx context.Context, id uint64, sha256 string, size int64) ([]byte, error) {
+	file, err := g.findFile(ctx, id, sha256)
+	if err != nil {
+		return nil, err
+	} else if file.Size() != size {
+		return nil, io.ErrShortBuffer
+	}
+	var content bytes.Buffer
+	err = file.Copy(ctx, 0, &content)
+	return content.Bytes(), err
+}
+
+// neededFiles gives evidence all that a script reads. Outputs are left out, since a rerun makes them again.
+func (g *Gateway) neededFiles(ctx context.Context, job *reprisev1.Job) evidence.Files {
+	return func(through model.Epoch, add func(sha256 string) (io.Writer, error)) error {
+		script := record.ManifestOf(job.Spec)
+		if script == nil {
+			return nil
+		}
+		named := record.NewNamed(script)
+		query := records.Query{Request: &reprisev1.LogsRequest{Job: job.Id, Kinds: []string{"telemetry"}, ThroughEpoch: uint64(through)}, Job: job}
+		if err := g.streamLogs(ctx, query, named.Add); err != nil {
+			return err
+		}
+		for _, sha256 := range slices.Sorted(maps.Keys(named.Read)) {
+			file, err := g.findFile(ctx, job.Id, sha256)
+			if connect.CodeOf(err) == connect.CodeNotFound && !named.Began {
+				continue
+			} else if err != nil {
+				return err
+			}
+			to, err := add(sha256)
+			if err != nil {
+				return err
+			} else if err := file.Copy(ctx, 0, to); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}

@@ -1,0 +1,122 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/history/archive"
+)
+
+// claimLag bounds how long after its time a claim can be acknowledged.
+const claimLag = 3 * piecePatience
+
+// Secure archives the files that were claimed during a segment, which is archived next. So a restore has every file that its history says was saved.
+// A holder that does not answer is passed over, as any majority has them all.
+func (s *Store) Secure(ctx context.Context, segment *historypb.Summary) error {
+	span := &historypb.ClaimSpan{Lane: segment.Lane, From: segment.Start.GetTime() - int64(claimLag), Through: segment.End.GetTime()}
+	nodes := s.config.Topology().GetNodes() // One that has left the lane may not have handed over yet.
+	lists := make([]*historypb.FileClaims, len(nodes))
+	var asking sync.WaitGroup
+	for i, node := range nodes {
+		asking.Go(func() { lists[i], _ = ask(ctx, s, model.NodeID(node.Id), questionPatience, "Span", s.span, span) })
+	}
+	asking.Wait()
+	done := map[string]bool{}
+	for _, list := range lists {
+		for _, c := range list.GetClaims() {
+			for _, file := range c.Files {
+				key := keyOf(c, file)
+				if !done[key] && !s.config.Archive.HasClaim(ctx, key) {
+					// A lost file is reported, and must not make the log grow for ever.
+					if err := s.archiveFile(ctx, c, file); err != nil && connect.CodeOf(err) != connect.CodeDataLoss {
+						return err
+					}
+				}
+				done[key] = true
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) span(_ context.Context, span *historypb.ClaimSpan) (*historypb.FileClaims, error) {
+	found := new(historypb.FileClaims)
+	for _, c := range s.shelf.all() {
+		if c.Lane == span.Lane && span.From <= c.Time && c.Time <= span.Through {
+			found.Claims = append(found.Claims, c.FileClaim)
+		}
+	}
+	return found, nil
+}
+
+// archiveFile returns once it has read all of a file from the archive, and writes what it finds missing or damaged.
+func (s *Store) archiveFile(ctx context.Context, c *historypb.FileClaim, file *reprisev1.FileLayout) error {
+	kept := s.config.Archive
+	if err := kept.TakesFiles(ctx); err != nil {
+		return err
+	}
+	for p := range piecesOf(file) {
+		if err := s.awaitPace(ctx, p); err != nil {
+			return err
+		}
+		scratch, giveBack := borrow(p.size)
+		err := kept.ReadOwnPiece(ctx, p.name[:], scratch, p.is)
+		if errors.Is(err, archive.ErrMissing) {
+			if err = s.usePiece(ctx, c, file, p, func(data []byte) error { return kept.WritePiece(ctx, p.name[:], data) }); err == nil {
+				err = kept.ReadOwnPiece(ctx, p.name[:], scratch, p.is)
+			}
+		}
+		if giveBack(); err != nil {
+			return err
+		}
+	}
+	alone := &historypb.FileClaim{Job: c.Job, Submitted: c.Submitted, Owner: c.Owner, Lane: c.Lane, Time: c.Time, Files: []*reprisev1.FileLayout{file}}
+	return kept.WriteClaim(ctx, keyOf(c, file), alone)
+}
+
+func (s *Store) isArchived(ctx context.Context, c *historypb.FileClaim) bool {
+	return !slices.ContainsFunc(c.Files, func(file *reprisev1.FileLayout) bool { return !s.config.Archive.HasClaim(ctx, keyOf(c, file)) })
+}
+
+// mayRelease returns the test of whether a claim is now left to the archive, which is the same as for the log's entries.
+func (s *Store) mayRelease() func(*historypb.FileClaim) bool {
+	free, err := s.config.Disk.Free()
+	crowded, before := err == nil && free < archive.LowDiskBytes, time.Now().Add(-s.config.KeepLocal).UnixNano()
+	return func(c *historypb.FileClaim) bool { return s.config.Archive != nil && (crowded || c.Time < before) }
+}
+
+// release drops the claims that are left to the archive. No node can know that its copy is not the last, so each reads the archive's.
+func (s *Store) release(ctx context.Context) error {
+	due := s.mayRelease()
+	for _, c := range s.shelf.all() {
+		isLost := func(file *reprisev1.FileLayout) bool {
+			_, lost := s.lost.Load(keyOf(c.FileClaim, file))
+			return lost
+		}
+		if due(c.FileClaim) && !slices.ContainsFunc(c.Files, isLost) {
+			if err := s.releaseClaim(ctx, c); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) releaseClaim(ctx context.Context, c *claim) error {
+	for _, file := range c.Files {
+		if err := s.archiveFile(ctx, c.FileClaim, file); err != nil {
+			return err
+		}
+	}
+	s.shelf.changing.Lock()
+	defer s.shelf.changing.Unlock()
+	return s.shelf.drop(c, true)
+}

@@ -1,0 +1,136 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
+)
+
+const (
+	// DefaultQuota is how much of one researcher's files a node takes.
+	DefaultQuota = 64 << 30
+	// A loose piece is collected once nobody has wanted it for looseLife.
+	looseLife = time.Hour
+	tendEvery = time.Second
+	// bytesPerSecond bounds the pieces that a node reads and writes, since its log has the same disk, cores and links.
+	bytesPerSecond = 128 << 20
+)
+
+// Config connects a store to its journal node.
+type Config struct {
+	Self     model.NodeID
+	Disk     disk.FS
+	Topology func() *journalpb.Topology
+	// Client reaches the API ports of the other journal nodes, as this node.
+	Client *http.Client
+	// Archive is nil if the cluster has none.
+	Archive *archive.Archive
+	// KeepLocal is how long the node keeps files that the archive can have, and Quota is in bytes. 0 means the default.
+	KeepLocal time.Duration
+	Quota     int64
+	Log       *slog.Logger
+}
+
+// Store is one journal node's part of the cluster's files, and its way to the rest. It checks nobody's rights.
+type Store struct {
+	config Config
+	shelf  *shelf
+	pace   *rate.Limiter
+	spread spreader
+	// adopting lets one claim at a time be fetched, so that two holders who offer it do not cause two copies.
+	adopting chan struct{}
+	// failedAt has the time at which each node last failed to answer, and lost has the key of each file that nothing holds whole.
+	failedAt, lost sync.Map
+}
+
+// Open reads what the node has. Run must follow.
+func Open(config Config) *Store {
+	config.KeepLocal = cmp.Or(config.KeepLocal, archive.DefaultKeepLocal)
+	own, err := openShelf(config.Disk, cmp.Or(config.Quota, DefaultQuota))
+	if err != nil {
+		config.Log.Warn("some files cannot be read, and will come from their other holders", "error", err)
+	}
+	s := &Store{config: config, shelf: own, pace: rate.NewLimiter(bytesPerSecond, client.PieceBytes), adopting: make(chan struct{}, 1)}
+	s.spread = spreader{store: s, peers: map[model.NodeID]*peerState{}}
+	return s
+}
+
+// Run gives other holders what they lack, and deletes what need not stay, until the context ends.
+func (s *Store) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	for _, tend := range []func() error{
+		func() error { return s.spread.step(ctx, &tasks) },
+		func() error { return s.shelf.collect(time.Now().Add(-looseLife)) },
+		func() error { return s.release(ctx) },
+	} {
+		tasks.Go(func() {
+			for failing := false; ctx.Err() == nil; history.Sleep(ctx, history.UntilBeat(tendEvery)) {
+				err := tend()
+				if err != nil && !failing && ctx.Err() == nil {
+					s.config.Log.Warn("files that could go are kept for now", "error", err)
+				}
+				failing = err != nil
+			}
+		})
+	}
+}
+
+// Scrub reads every piece that the node should have, so that damage is mended while other copies are sound.
+func (s *Store) Scrub(ctx context.Context) {
+	seen := map[piece]bool{}
+	for _, c := range s.shelf.all() {
+		for _, file := range c.Files {
+			for p := range piecesOf(file) {
+				if !seen[p] && ctx.Err() == nil {
+					seen[p] = s.usePiece(ctx, c.FileClaim, file, p, func([]byte) error { return nil }) == nil
+				}
+			}
+		}
+	}
+}
+
+// Problems lists what an operator should look into.
+func (s *Store) Problems() []string {
+	var keys []string
+	for key := range s.lost.Range {
+		keys = append(keys, key.(string))
+	}
+	problems := s.spread.problems()
+	if len(keys) > 0 {
+		problems = append(problems, fmt.Sprintf("%s: no node or archive has a sound copy of %d files, such as %s; put %s/ back from a backup",
+			s.config.Self, len(keys), slices.Min(keys), piecesFolder))
+	}
+	return problems
+}
+
+// Owed counts the node's files that would be on less than a majority of their holders without it.
+func (s *Store) Owed() int { return s.spread.owed() }
+
+func (s *Store) awaitPace(ctx context.Context, p piece) error {
+	if p.size <= smallPiece {
+		return nil
+	}
+	return s.pace.WaitN(ctx, p.size)
+}
+
+func holdersIn(topology *journalpb.Topology, lane uint32) []uint32 {
+	if lanes := topology.GetLanes(); int(lane) < len(lanes) {
+		return lanes[lane].Replicas
+	}
+	return nil
+}

@@ -1,0 +1,224 @@
+package files
+
+import (
+	"bytes"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/history/archive/store"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
+)
+
+var small, large = noise(1, 1000), noise(2, client.PieceBytes+1000)
+
+func expectCode(t *testing.T, err error, code connect.Code, words string) {
+	t.Helper()
+	if err == nil || connect.CodeOf(err) != code || !strings.Contains(err.Error(), words) {
+		t.Fatalf("got the error %v, and want %v with %q", err, code, words)
+	}
+}
+
+func TestAFileIsAcknowledgedOnceAMajorityWouldKeepItThroughAPowerCut(t *testing.T) {
+	c := newCluster(t, Config{})
+	c.nodes[0].stop()
+	c.nodes[1].stop()
+	expectCode(t, c.nodes[3].save(alice, large), connect.CodeUnavailable, "need 2 replicas")
+	c.nodes[1].start()
+	for _, data := range [][]byte{large, {}} {
+		c.must(c.nodes[3].save(alice, data))
+		for _, n := range c.nodes[1:3] {
+			n.disk.CrashLosingAll()
+			n.start()
+			c.expectAlone(n, alice, data)
+		}
+	}
+}
+
+func TestASilentHolderDelaysNoUploadForLong(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits on a real clock")
+	}
+	c := newCluster(t, Config{})
+	c.nodes[2].serving.Store(new(http.Handler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))))
+	began := time.Now()
+	for i := range 50 {
+		c.must(c.nodes[0].save(alice, noise(byte(i), 10)))
+	}
+	if took := time.Since(began); took > piecePatience/2 {
+		t.Errorf("50 files took %v", took)
+	}
+}
+
+func TestAHolderGetsBackWhatItLacks(t *testing.T) {
+	for name, harm := range map[string]func(*node){
+		"an empty disk":   func(n *node) { n.disk.Wipe() },
+		"deleted pieces":  func(n *node) { _ = n.disk.RemoveAll(piecesFolder) },
+		"a damaged piece": func(n *node) { n.disk.FlipBit(piecesFolder) },
+		"a damaged claim": func(n *node) { n.disk.FlipBit(claimsFolder) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, Config{})
+			n := c.nodes[1]
+			c.must(n.save(alice, large))
+			c.settle()
+			harm(n)
+			n.start()
+			c.settle()
+			c.expect(n, alice, large)
+			c.settle()
+			c.expectAlone(n, alice, large)
+		})
+	}
+}
+
+func TestDamageToEveryCopyIsAnErrorAndNoWrongByte(t *testing.T) {
+	c := newCluster(t, Config{})
+	c.must(c.nodes[0].save(alice, small))
+	c.settle()
+	for _, n := range c.nodes {
+		n.disk.FlipBit(piecesFolder)
+	}
+	c.nodes[0].Scrub(t.Context())
+	got, err := c.nodes[1].read(alice, layoutOf(small).Sha256)
+	if expectCode(t, err, connect.CodeDataLoss, "damaged or lost"); len(got) > 0 || len(c.nodes[0].Problems()) != 1 {
+		t.Errorf("got %d bytes, and the problems %q", len(got), c.nodes[0].Problems())
+	}
+}
+
+func TestAFileThatWasGivenUnderAnothersHashIsNeverWhole(t *testing.T) {
+	c := newCluster(t, Config{})
+	c.must(c.nodes[0].save(alice, large))
+	lie := layoutOf(large)
+	lie.Sha256 = layoutOf(small).Sha256
+	_, err := c.nodes[0].keep(alice, lie)
+	c.must(err)
+	got, err := c.nodes[0].read(alice, lie.Sha256)
+	if expectCode(t, err, connect.CodeDataLoss, "another hash"); len(got) == len(large) {
+		t.Error("all of it came")
+	}
+	lie.Pieces = lie.Pieces[:1]
+	_, err = c.nodes[0].keep(alice, lie)
+	expectCode(t, err, connect.CodeInvalidArgument, "one more for each")
+}
+
+func TestAReplicaThatLeavesKeepsItsFilesUntilTheHoldersHaveThem(t *testing.T) {
+	c := newCluster(t, Config{})
+	leaver, newcomer := c.nodes[0], c.nodes[3]
+	c.nodes[2].stop()
+	c.must(leaver.save(alice, small))
+	newcomer.stop()
+	c.place(2, 3, 4)
+	for i, absent := range []*node{newcomer, c.nodes[2]} {
+		if c.settle(); leaver.Owed() != 1-i {
+			t.Errorf("with %d holders up, it owes %d files", i+1, leaver.Owed())
+		}
+		c.expectAlone(leaver, alice, small)
+		absent.start()
+	}
+	if c.settle(); leaver.disk.Used() != 0 {
+		t.Errorf("it still has %v", leaver.disk.Names())
+	}
+	c.expectAlone(newcomer, alice, small)
+}
+
+func TestTwoNodesDoNotLeaveAFileToEachOther(t *testing.T) {
+	c := newCluster(t, Config{})
+	c.must(c.nodes[0].save(alice, small))
+	c.settle()
+	c.place(2)
+	stale := c.topology.Load()
+	c.nodes[0].Store.config.Topology = func() *journalpb.Topology { return stale }
+	c.place(1)
+	c.settle()
+	c.expect(c.nodes[3], alice, small)
+}
+
+func TestContentIsStoredOnceAndItsHashGrantsNothing(t *testing.T) {
+	c := newCluster(t, Config{})
+	n, again, reborn := c.nodes[0], alice, alice
+	again.ID, reborn.Submitted = 3, time.Unix(1, 0)
+	c.must(n.save(alice, large))
+	for _, job := range []Job{bob, again, reborn} {
+		_, err := n.read(job, layoutOf(large).Sha256)
+		expectCode(t, err, connect.CodeNotFound, "has no file")
+	}
+	for job, want := range map[Job]int{again: 0, bob: 2} {
+		if lacking, err := n.keep(job, layoutOf(large)); err != nil || len(lacking) != want {
+			t.Errorf("%s must send %d pieces, and not %d; error %v", job.Owner, len(lacking), want, err)
+		}
+	}
+	c.must(n.save(bob, large))
+	c.settle()
+	if c.expect(n, bob, large); n.disk.Used() > int64(len(large))+4096 {
+		t.Errorf("the disk holds %d bytes", n.disk.Used())
+	}
+}
+
+func TestPiecesThatNoJobTakesCountUntilTheyAreCollected(t *testing.T) {
+	c := newCluster(t, Config{Quota: 6 << 20})
+	c.must(c.nodes[0].save(alice, small))
+	c.must(c.nodes[0].Put(t.Context(), alice, 3<<20, bytes.NewReader(large)))
+	for _, n := range c.nodes {
+		n.start()
+	}
+	expectCode(t, c.nodes[0].save(alice, large), connect.CodeResourceExhausted, "files_mib")
+	expectCode(t, c.nodes[0].Put(t.Context(), alice, 4<<20, bytes.NewReader(large)), connect.CodeResourceExhausted, "files_mib")
+	c.must(c.nodes[0].save(bob, large))
+	for _, n := range c.nodes {
+		c.must(n.shelf.collect(time.Now()))
+		if left, _ := n.disk.List(looseFolder); len(left) > 0 {
+			t.Errorf("%v is left", left)
+		}
+	}
+	c.must(c.nodes[0].save(alice, large))
+	c.expect(c.nodes[0], alice, small)
+}
+
+func TestFilesLeaveTheLogItsRoom(t *testing.T) {
+	c := newCluster(t, Config{})
+	c.nodes[1].disk.SetCapacity(2 * wal.DefaultReserveBytes)
+	c.must(c.nodes[0].save(alice, large))
+	if c.settle(); c.nodes[1].disk.Used() > smallPiece || !strings.Contains(strings.Join(c.nodes[0].Problems(), ""), "too full") {
+		t.Errorf("the full node has %v, and the problems are %q", c.nodes[1].disk.Names(), c.nodes[0].Problems())
+	}
+	c.nodes[2].disk.SetCapacity(2 * wal.DefaultReserveBytes)
+	expectCode(t, c.nodes[0].save(bob, large), connect.CodeResourceExhausted, "too full")
+	c.must(c.nodes[0].save(bob, small))
+}
+
+func TestTheArchiveHasASegmentsFilesAndIsMendedBeforeNodesLetThemGo(t *testing.T) {
+	objects, release := store.NewMemory()
+	defer release()
+	kept, err := archive.Open(objects.Location())
+	c := newCluster(t, Config{Archive: kept, KeepLocal: time.Nanosecond})
+	c.must(err)
+	began := &historypb.Position{Time: time.Now().UnixNano()}
+	c.nodes[2].stop()
+	c.must(c.nodes[0].save(alice, large))
+	c.nodes[2].start()
+	c.must(c.nodes[2].Secure(t.Context(), &historypb.Summary{Lane: 1, Start: began, End: &historypb.Position{Time: time.Now().UnixNano()}}))
+	c.expectAlone(c.nodes[3], alice, large)
+
+	damaged := objects.Objects()
+	for key, data := range damaged {
+		damaged[key] = append([]byte{^data[0]}, data[1:]...)
+	}
+	objects.SetObjects(damaged)
+	for _, n := range c.nodes {
+		c.must(n.release(t.Context()))
+		if c.settle(); n.disk.Used() > 0 {
+			t.Errorf("node %d still has %v", n.config.Self, n.disk.Names())
+		}
+	}
+	c.expect(c.nodes[0], alice, large)
+	_, err = c.nodes[0].read(bob, layoutOf(large).Sha256)
+	expectCode(t, err, connect.CodeNotFound, "has no file")
+}

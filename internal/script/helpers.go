@@ -1,0 +1,204 @@
+package script
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/core/hosting"
+	"github.com/reprise-grid/reprise/internal/script/record"
+)
+
+// A script works through the shares of a map from the first, while helpers are started for them from the last. It waits only for a
+// helper that has a runner, and computes whatever a helper has not. So a map needs no free runner, and no helper's failure is the script's.
+
+// mapMark is in the name of a map's strand, and so of all within it.
+const mapMark = "/mapped:"
+
+// mappable are the requests that may be made twice, by a helper and by its job.
+var mappable = map[string]bool{record.OpStep: true, record.OpEmit: true, record.OpSave: true, record.OpOrder: true, record.OpNow: true, record.OpSleep: true}
+
+// helpers starts the jobs that compute a script's mapped steps, and brings their work into its record.
+type helpers struct {
+	host *host
+	link *link
+	// beside runs a task for as long as the script does.
+	beside func(func(context.Context))
+	// byShare has a *helper by its share's strand, or a nil one if the script has got there first.
+	byShare sync.Map
+}
+
+type helper struct {
+	// job is set once started is closed, unless there is none.
+	job     uint64
+	started chan struct{}
+	// work is read once the job has ended.
+	work *work
+}
+
+// work is a helper's record. steps has its share's entries by place, and the others have what was done within each strand.
+type work struct {
+	*record.Record
+	steps   map[record.Place]*record.Entry
+	entries map[string][]*record.Entry
+	lines   map[string][]*record.Line
+}
+
+// beginMap takes the number of steps in each share. A helper that has come to its own map is answered with its share.
+func (h *host) beginMap(asked *request) (given response, _ error) {
+	var sizes []int
+	if err := json.Unmarshal(asked.Body, &sizes); err != nil {
+		return given, err
+	}
+	if h.share != nil && h.share.Map == asked.Name {
+		given.Answer = encode(h.share.Number)
+	} else if h.helpers != nil && strings.Count(asked.Name, mapMark) == 1 && len(sizes) <= record.MaxShares {
+		h.helpers.beside(func(ctx context.Context) { h.helpers.start(ctx, asked.Name, sizes) })
+	}
+	return given, nil
+}
+
+// start begins a helper whenever the last one has a runner, so that only one waits.
+func (s *helpers) start(ctx context.Context, name string, sizes []int) {
+	for number := len(sizes) - 1; number > 0; number-- {
+		strand, h := record.Share{Map: name, Number: number}.Strand(), &helper{started: make(chan struct{})}
+		if s.host.playback.reaches(strand, sizes[number]) {
+			continue
+		} else if _, taken := s.byShare.LoadOrStore(strand, h); taken {
+			return
+		}
+		// The helper reads the record as it is at its start.
+		_, err := s.link.confirm(ctx, message{})
+		if err == nil {
+			var started *reprisev1.StartHelperResponse
+			started, err = client.Call(ctx, s.link.api, client.API.StartHelper, &reprisev1.StartHelperRequest{Job: s.link.job, Map: name, Share: uint32(number)})
+			h.job = started.GetJob()
+		}
+		if close(h.started); err != nil || !s.awaitRunner(ctx, h.job) {
+			return
+		}
+	}
+}
+
+// awaitRunner reports whether a helper has got one, and otherwise cancels it.
+func (s *helpers) awaitRunner(ctx context.Context, id uint64) bool {
+	for pause := firstLook; ; pause = min(2*pause, lastLook) {
+		job, err := s.link.api.Job(ctx, id)
+		switch {
+		case err != nil, strings.HasPrefix(job.WaitingFor, hosting.Unsuited), job.WaitingFor == hosting.NoneUp:
+			patience, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewell)
+			_ = s.dismiss(patience, id) // Otherwise it ends once it gets a runner.
+			cancel()
+			return false
+		case !strings.HasPrefix(job.WaitingFor, hosting.Awaited):
+			return job.State != reprisev1.JobState_JOB_STATE_FAILED && job.State != reprisev1.JobState_JOB_STATE_REFUSED
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *helpers) dismiss(ctx context.Context, id uint64) error {
+	_, err := client.Call(ctx, s.link.api, client.API.Cancel, &reprisev1.CancelRequest{Job: id})
+	return err
+}
+
+// collect returns a helper's work once it has ended, and ends it if it has no runner.
+func (s *helpers) collect(ctx context.Context, id uint64) (*work, error) {
+	job, err := s.link.api.Job(ctx, id)
+	for err == nil && !client.Final(job.State) {
+		if strings.HasPrefix(job.WaitingFor, hosting.Awaited) {
+			if err := s.dismiss(ctx, id); err != nil {
+				return nil, err
+			}
+		}
+		patience, cancel := context.WithTimeout(ctx, beat)
+		job, err = waitOrLook(ctx, patience, s.link.api, id)
+		cancel()
+	}
+	w := &work{entries: map[string][]*record.Entry{}}
+	if err != nil || job.State == reprisev1.JobState_JOB_STATE_REFUSED {
+		return w, err
+	}
+	if job.State == reprisev1.JobState_JOB_STATE_FAILED {
+		s.host.options.note("Helper job %d failed, so its remaining steps run here: %.200s", id, job.Error)
+	}
+	if w.Record, err = record.Read(ctx, s.link.api, job, job.EndEpoch); err != nil {
+		return nil, err
+	}
+	w.steps, w.lines = newPlayback(w.Entries).entries, linesWithin(w.Output)
+	for i := range w.Entries {
+		if e := &w.Entries[i]; e.Op == record.OpEmit || e.Output() != nil {
+			for _, strand := range lineage(e.Strand) {
+				w.entries[strand] = append(w.entries[strand], e)
+			}
+		}
+	}
+	return w, nil
+}
+
+// bring answers the look-up of a step that a helper has computed, and records all that it did as if the script had. Otherwise it returns nil.
+func (s *helpers) bring(ctx context.Context, asked *request) (answer []byte, err error) {
+	if s == nil || !strings.Contains(asked.Strand, mapMark) {
+		return nil, nil
+	}
+	found, _ := s.byShare.LoadOrStore(asked.Strand, (*helper)(nil))
+	h := found.(*helper)
+	if h == nil {
+		return nil, nil
+	} else if <-h.started; h.job == 0 {
+		return nil, nil
+	}
+	if h.work == nil {
+		if h.work, err = s.collect(ctx, h.job); err != nil {
+			return nil, err
+		}
+	}
+	step := h.work.steps[asked.Place]
+	if step == nil || !step.SameRequest(&asked.Entry) {
+		return nil, nil
+	}
+	for _, line := range h.work.lines[asked.Name] {
+		s.host.reach(record.Place{Strand: line.Strand, Position: line.Position - 1})
+		s.host.Print(line.Stream, line.Strand, []byte(line.Text))
+	}
+	for _, e := range h.work.entries[asked.Name] {
+		if _, err := s.repeat(ctx, h.work.Record, e, &request{Entry: *e}); err != nil {
+			return nil, err
+		}
+	}
+	return s.repeat(ctx, h.work.Record, step, asked)
+}
+
+// repeat makes a helper's request again, with what its entry holds.
+func (s *helpers) repeat(ctx context.Context, from *record.Record, e *record.Entry, asked *request) (_ []byte, err error) {
+	if asked.Body, err = from.AnswerOf(ctx, e); err != nil {
+		return nil, err
+	}
+	switch e.Op {
+	case record.OpEmit:
+		var emitted Emitted
+		err = json.Unmarshal(asked.Body, &emitted)
+		asked.Name, asked.Body = emitted.Name, emitted.Value
+	case record.OpSave:
+		asked.Name, asked.Body = e.File.Name, encode(e.File.Kind)
+	}
+	if err != nil || !json.Valid(asked.Body) {
+		return nil, errors.New("a helper's record cannot be understood")
+	}
+	if e.File != nil {
+		defer asked.closeFile()
+		if err := asked.spool(s.host.options.Hosted.Folder, func(to io.Writer) error { return from.Fetch(ctx, e.File.SHA256, to) }); err != nil {
+			return nil, err
+		}
+	}
+	return s.host.answer(ctx, asked)
+}

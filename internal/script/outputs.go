@@ -1,0 +1,106 @@
+package script
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"sync"
+	"syscall"
+
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/script/process"
+	"github.com/reprise-grid/reprise/internal/script/record"
+)
+
+// maxNameBytes is as in script.py.
+const maxNameBytes = 255
+
+var errBadFile = errors.New("the script's client did not pass a file as this build expects")
+
+// outputs follows what a script saves.
+type outputs struct {
+	// folder, if set, gets a copy of each.
+	folder string
+
+	mu sync.Mutex
+	// recorded has the record's last file of each name, and saved this start's. added counts the names that only saved has.
+	recorded, saved map[string]record.File
+	added           int
+}
+
+// add reports whether there is room for the file's name.
+func (o *outputs) add(file record.File) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.saved == nil {
+		o.saved = map[string]record.File{}
+	}
+	if o.recorded[file.Name].Name == "" && o.saved[file.Name].Name == "" {
+		if len(o.recorded)+o.added >= record.MaxOutputs {
+			return false
+		}
+		o.added++
+	}
+	o.saved[file.Name] = file
+	return true
+}
+
+// spool gives a request a file without a name, in a folder, or if that is empty, in the system's.
+func (r *request) spool(folder string, fill func(io.Writer) error) (err error) {
+	if r.passed, err = os.CreateTemp(folder, "reprise-file-"); err != nil {
+		return err
+	}
+	return cmp.Or(os.Remove(r.passed.Name()), fill(r.passed))
+}
+
+func (r *request) closeFile() { _ = r.passed.Close() } // It may be nil.
+
+// hashFile makes a request's file its entry's.
+func (r *request) hashFile() error {
+	found, err := r.passed.Stat()
+	if err != nil || !found.Mode().IsRegular() {
+		return errBadFile
+	}
+	if r.content, err = client.NewContent(r.Name, r.passed, found.Size()); err == nil {
+		r.File = &record.File{SHA256: r.content.SHA256(), Size: found.Size()}
+	}
+	return err
+}
+
+// takeFile hashes the output or the step's result that has come with a request. A script's own word for an entry's files counts for nothing.
+func (h *host) takeFile(asked *request) (refused []byte, _ error) {
+	asked.Answer, asked.AnswerFile, asked.File = "", nil, nil
+	if asked.Op != record.OpSave && (asked.Op != record.OpStep || asked.passed == nil) {
+		return nil, nil
+	}
+	if err := asked.hashFile(); err != nil || asked.Op == record.OpStep {
+		return nil, err
+	}
+	if asked.File.Name = asked.Name; !fs.ValidPath(asked.Name) || max(len(asked.Name), len(asked.Body)) > maxNameBytes || json.Unmarshal(asked.Body, &asked.File.Kind) != nil {
+		return nil, errBadFile
+	}
+	if !h.outputs.add(*asked.File) {
+		return refusal(connect.CodeResourceExhausted, "a script may save files under %d names; put several in one archive", record.MaxOutputs), nil
+	} else if h.outputs.folder == "" {
+		return nil, nil
+	}
+	return nil, process.WriteFile(h.outputs.folder, asked.Name, func(to io.Writer) error {
+		_, err := io.Copy(to, io.NewSectionReader(asked.passed, 0, asked.File.Size))
+		return err
+	})
+}
+
+// fetch writes one of the job's files into a temporary file of the script. A runner writes to none that has a name, as it has more rights than the script.
+func (h *host) fetch(ctx context.Context, asked *request) error {
+	found, err := asked.passed.Stat()
+	if err != nil || !found.Mode().IsRegular() || found.Sys().(*syscall.Stat_t).Nlink != 0 && h.options.Hosted.Isolation != nil {
+		return cmp.Or(err, errBadFile)
+	}
+	return h.record.Fetch(ctx, asked.Name, asked.passed)
+}

@@ -1,0 +1,47 @@
+package record
+
+import "github.com/reprise-grid/reprise/api/reprisev1"
+
+// Named gathers the hashes of all the files that a job names, without holding its record.
+type Named struct {
+	// Read has those that its script reads, and Saved its outputs.
+	Read, Saved map[string]bool
+	// Began says that its script has, and so that the manifest's files were saved.
+	Began bool
+}
+
+// NewNamed starts with a manifest's.
+func NewNamed(m *Manifest) *Named {
+	n := &Named{Read: map[string]bool{}, Saved: map[string]bool{}}
+	for _, file := range m.Files {
+		n.Read[file.SHA256] = true
+	}
+	return n
+}
+
+// Add takes the job's next telemetry. It never fails.
+func (n *Named) Add(response *reprisev1.LogsResponse) error {
+	for _, block := range response.Blocks {
+		for _, r := range block.Records {
+			switch t := r.GetTelemetry(); t.GetName() {
+			case EnvironmentName:
+				n.Began = true
+			case EntryName:
+				if e, isEntry := Decode(t).(*Entry); isEntry {
+					n.addEntry(e)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (n *Named) addEntry(e *Entry) {
+	into := n.Read
+	if e.Output() != nil {
+		into = n.Saved
+	}
+	for _, file := range e.Files() {
+		into[file.SHA256] = true
+	}
+}

@@ -1,0 +1,40 @@
+package record
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/python"
+)
+
+// A script gets these of a runner, unless it asks for others.
+const (
+	DefaultEnvironment = "default"
+	DefaultMemoryMiB   = 2 << 10
+	DefaultSeconds     = 24 * 60 * 60
+)
+
+// programFiles make up the program of a script's job.
+var programFiles = []string{"script.star", "session.star", "windows.star", "sweeps.star"}
+
+// Submission returns the request for a script's job.
+func Submission(m Manifest, spec *reprisev1.JobSpec) (*reprisev1.SubmitRequest, error) {
+	m.Hosted = spec.GetHosting() != nil
+	var source strings.Builder
+	for _, name := range programFiles {
+		text, err := python.Source.ReadFile("src/reprise/" + name)
+		if err != nil {
+			return nil, err
+		}
+		fmt.Fprintf(&source, "%s\n", text)
+	}
+	whole := &reprisev1.JobSpec{Name: strings.TrimSuffix(m.Main, ".py")}
+	proto.Merge(whole, spec)
+	args, err := json.Marshal(Args{Script: &m})
+	whole.ArgsJson = string(args)
+	return &reprisev1.SubmitRequest{Filename: programFiles[0], Source: source.String(), Spec: whole}, err
+}

@@ -15,8 +15,7 @@ const hugePage = 2 << 20
 // is advice, which changes no byte, so its errors do not matter.
 type arena struct{ base, bytes uintptr }
 
-// reserveArena has the heap's next bytes lie in huge pages, if the system has any. On a virtual machine, those halve the time of a
-// cache miss, and are several times quicker to get. It takes addresses and no memory, and is meant for a process that has just begun.
+// reserveArena has Go set aside the heap's next bytes. It takes addresses and no memory, and is meant for a process that has just begun.
 func reserveArena(bytes uint64) arena {
 	// Go dies of an allocation that the system refuses.
 	probe, err := unix.Mmap(-1, 0, int(2*bytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
@@ -30,13 +29,15 @@ func reserveArena(bytes uint64) arena {
 	used := make([]byte, hugePage+readMetric("/memory/classes/heap/free:bytes")+readMetric("/memory/classes/heap/released:bytes"))
 	fresh := make([]byte, bytes)
 	runtime.KeepAlive(used)
-	_ = unix.Madvise(fresh, unix.MADV_HUGEPAGE)
 	return arena{uintptr(unsafe.Pointer(&fresh[0])), uintptr(bytes)}
 }
 
-// populate has the system supply the first bytes now, where no route waits for them. Each call holds up the process's mappings, so each is short.
+// populate has the system supply the first bytes now, where no route waits for them. It asks for huge pages, which halve the time
+// of a cache miss on a virtual machine. The rest stay small, since whoever first touches a huge page can wait 20 ms for it.
 func (a arena) populate(bytes uint64) {
-	for at := uintptr(0); at+hugePage <= min(a.bytes, uintptr(bytes)); at += hugePage {
+	end := min(a.bytes, uintptr(bytes)) / hugePage * hugePage
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, a.base, end, unix.MADV_HUGEPAGE)
+	for at := uintptr(0); at < end; at += hugePage { // Each call holds up the process's mappings.
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, a.base+at, hugePage, unix.MADV_POPULATE_WRITE)
 	}
 }

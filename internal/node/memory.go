@@ -29,7 +29,9 @@ const (
 	// A goal that has been too high for lowerAfter comes down. That spans several checkpoints.
 	lowerAfter = 2 * time.Minute
 	// leastExtension is the smallest heap for which memory is made ready in advance.
-	leastExtension = 96 << 20
+	leastExtension = 64 << 20
+	// It is made ready only up to one part in readyOf of the limit.
+	readyOf = 3
 	// largestArena bounds what Go keeps to describe the arena, which is a thousandth of it.
 	largestArena = 16 << 30
 )
@@ -38,8 +40,8 @@ const (
 type heapState struct {
 	// Of the live bytes, scanned have pointers.
 	live, scanned uint64
-	// allocated counts from the start of the process, and resident includes what is free.
-	allocated, resident uint64
+	// allocated counts from the start of the process.
+	allocated uint64
 	// limit is Go's soft limit on memory, or 0 if there is none.
 	limit uint64
 	at    time.Duration
@@ -48,13 +50,12 @@ type heapState struct {
 func readHeap(began time.Time) heapState {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/gomemlimit:bytes"},
-		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 	}
 	metrics.Read(samples)
 	bytes := func(i int) uint64 { return samples[i].Value.Uint64() }
 	return heapState{
 		live: bytes(0), scanned: bytes(1), allocated: bytes(2), limit: bytes(3) % math.MaxInt64,
-		resident: bytes(4) + bytes(5) + bytes(6), at: time.Since(began),
+		at: time.Since(began),
 	}
 }
 
@@ -95,7 +96,7 @@ func (p *pacer) next(h heapState) (percent int, extend bool) {
 		// a heap that has spread to the limit must take from the system on top of that.
 		p.goal = min(p.goal, max(h.limit/2, live+max(h.limit/16, headroomPerLive*h.scanned)))
 	}
-	extend = p.goal/4*3 >= max(h.resident, leastExtension) && cycle < 2*collectEvery && (h.limit == 0 || p.goal <= h.limit/3)
+	extend = p.goal >= leastExtension && cycle < 2*collectEvery && (h.limit == 0 || p.goal <= h.limit/readyOf)
 	// Setting it stops the world, so small changes are rounded away.
 	const step = 10
 	headroom := max(p.goal-min(p.goal, h.live), wanted/4)
@@ -120,9 +121,9 @@ func PaceNodesCollector(ctx context.Context, role model.Role) {
 	pace(ctx, pacer{early: func() float64 { return rand.Float64() / 4 }})
 }
 
-// processArena is half of what the process may use. The system may fill a huge page that Go has given back in part, and Go does not count that.
+// processArena is as much as is ever made ready.
 var processArena = sync.OnceValue(func() arena {
-	return reserveArena(uint64(min(largestArena, debug.SetMemoryLimit(-1)/2, machineMemory()/4)))
+	return reserveArena(uint64(min(largestArena, debug.SetMemoryLimit(-1)/readyOf, machineMemory()/4)))
 })
 
 func pace(ctx context.Context, p pacer) {

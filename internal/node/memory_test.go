@@ -26,25 +26,22 @@ func TestOnlyAHeapWithPointersMayTriple(t *testing.T) {
 
 func TestTheGoalStaysThroughCheckpointsAndComesDownWithTheLoad(t *testing.T) {
 	var p pacer
-	h := heapState{scanned: 50 * mib, resident: 200 * mib, limit: 16 << 30}
-	// run allocates at a rate for two seconds, and reports whether more is made ready.
+	h := heapState{scanned: 50 * mib, limit: 16 << 30}
+	// run allocates at a rate for two seconds, and reports whether the goal is made ready.
 	run := func(live, perSecond uint64) bool {
 		h.live, h.at, h.allocated = live, h.at+2*time.Second, h.allocated+2*perSecond
 		_, extend := p.next(h)
-		if extend {
-			h.resident = p.goal
-		}
 		return extend
 	}
 	if run(200*mib, 2000*mib); p.goal != 400*mib {
 		t.Errorf("one burst raised the goal to %d MiB", p.goal/mib)
 	}
-	if run(200*mib, 200*mib); p.goal != 1000*mib || h.resident != p.goal {
-		t.Fatalf("under load the goal is %d MiB, and %d are ready", p.goal/mib, h.resident/mib)
+	if ready := run(200*mib, 200*mib); p.goal != 1000*mib || !ready {
+		t.Fatalf("under load the goal is %d MiB, and ready: %v", p.goal/mib, ready)
 	}
 	for i := range uint64(100) {
-		if extend := run((200+i%15/8*150)*mib, 200*mib); p.goal != 1000*mib || extend {
-			t.Fatalf("a checkpoint moved the goal to %d MiB, or took more: %v", p.goal/mib, extend)
+		if run((200+i%15/8*150)*mib, 200*mib); p.goal != 1000*mib {
+			t.Fatalf("a checkpoint moved the goal to %d MiB", p.goal/mib)
 		}
 	}
 	for range lowerAfter/(2*time.Second) + 1 {
@@ -56,13 +53,13 @@ func TestTheGoalStaysThroughCheckpointsAndComesDownWithTheLoad(t *testing.T) {
 }
 
 func TestANodeNearItsLimitTakesNothingInAdvance(t *testing.T) {
-	if _, extend := new(pacer).next(heapState{live: 300 * mib, scanned: 300 * mib, resident: 400 * mib, limit: 1 << 30}); extend {
+	if _, extend := new(pacer).next(heapState{live: 300 * mib, scanned: 300 * mib, limit: 1 << 30}); extend {
 		t.Error("memory is made ready")
 	}
 }
 
 func TestAFrugalGoalIgnoresTurnover(t *testing.T) {
-	p, h := pacer{frugal: true}, heapState{live: 200 * mib, scanned: 50 * mib, resident: 200 * mib, limit: 16 << 30}
+	p, h := pacer{frugal: true}, heapState{live: 200 * mib, scanned: 50 * mib, limit: 16 << 30}
 	for range 3 {
 		h.at, h.allocated = h.at+time.Second, h.allocated+2000*mib
 		p.next(h)

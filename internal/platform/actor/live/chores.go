@@ -89,11 +89,7 @@ type round struct {
 
 func (r *round) enlist(helpers int) {
 	for range min(helpers, len(r.actors)-int(r.taken.Load())) {
-		r.actors[0].node.launch(func() {
-			var e chores
-			r.work(&e)
-			e.run()
-		})
+		r.actors[0].node.lend(r.work)
 	}
 }
 

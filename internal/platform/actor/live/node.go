@@ -95,6 +95,7 @@ type Node struct {
 	nextPort    atomic.Uint32
 	refusals    warning
 	unhurried   unhurried
+	hands       hands
 
 	// launching keeps goroutines from starting once Close has begun to wait.
 	launching sync.RWMutex

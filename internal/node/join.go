@@ -41,6 +41,7 @@ func (o *Options) members(fs disk.FS) *access.Members {
 // keepIn saves topologies, so that a restart finds the cluster whichever journal nodes it has by then.
 func (o *Options) keepIn(fs disk.FS) func(*journalpb.Topology) {
 	return func(topology *journalpb.Topology) {
+		o.identity.NoteTopology(topology)
 		if err := server.SaveTopology(fs, topology); err != nil {
 			o.Log.Warn("cannot save the topology", "error", err)
 		}

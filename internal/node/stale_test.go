@@ -240,7 +240,7 @@ func (introducer) Meet(model.NodeID, proto.Message) error { return nil }
 
 func (introducer) Admit(model.NodeID, proto.Message, proto.Message) error { return nil }
 
-// A removed journal machine still holds the key that signs word of growth.
+// A removed journal machine still holds its own key, and the one with which earlier releases signed word of growth.
 func TestARemovedNodesWordOfGrowthStopsNobody(t *testing.T) {
 	t.Parallel()
 	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2, Archive: "archive"})
@@ -266,8 +266,12 @@ func TestARemovedNodesWordOfGrowthStopsNobody(t *testing.T) {
 		t.Error("an unknown token is let in")
 	}
 
+	signed := &journalpb.Growth{Journals: 9, Lineage: lineage}
+	signed.Signature, signed.Certificate, err = key.Sign(fmt.Sprintf("growth %q %q 0 9", c.ID, lineage))
+	must(t, err)
+
 	// The first link shows that journal-2 knows of the removal.
-	for _, shown := range []*journalpb.Growth{nil, word} {
+	for _, shown := range []*journalpb.Growth{nil, word, signed} {
 		mesh, err := live.Start(live.Config{
 			TLS: key, Peers: c.MeshAddresses(), Log: slog.New(slog.DiscardHandler),
 			Introducer: introducer{&journalpb.Identity{Name: &journalpb.ClusterName{Id: c.ID, Lineage: lineage}, Growth: shown}},
@@ -285,12 +289,14 @@ func TestARemovedNodesWordOfGrowthStopsNobody(t *testing.T) {
 
 	// A node that has heard such word takes no job before it has checked it.
 	for _, journal := range c.Journals[:2] {
-		settings := holder.Config()
-		settings.Endpoints = []string{"https://" + journal.API}
-		direct, err := client.New(settings)
-		must(t, err)
-		defer direct.Close()
-		must(t, second(direct.Submit(ctx, &reprisev1.SubmitRequest{Source: returnsOne})))
+		for _, shown := range []*journalpb.Growth{word, signed} {
+			settings := holder.Config()
+			settings.Endpoints, settings.Growth = []string{"https://" + journal.API}, base64.RawURLEncoding.EncodeToString(model.Marshal(shown))
+			direct, err := client.New(settings)
+			must(t, err)
+			defer direct.Close()
+			must(t, second(direct.Submit(ctx, &reprisev1.SubmitRequest{Source: returnsOne})))
+		}
 	}
 }
 

@@ -31,8 +31,7 @@ const GrowthHeader = "Reprise-Growth"
 const growthCheckEvery = 250 * time.Millisecond
 
 // growthGuard hands out word of the cluster's growth, and holds what comes back against the control lane.
-// The word is signed, so that no researcher or provider can stop a sound node with it. A removed machine still
-// holds the key, so word counts only from a member, or beside a valid token.
+// A journal node signs the word with its own key, so that no researcher, provider or removed machine can stop a sound node with it.
 type growthGuard struct {
 	*Gateway
 	record *identity.Record
@@ -58,8 +57,8 @@ func (g *Gateway) Witness(record *identity.Record, unfit func() error) (stop fun
 		defer guard.mu.Unlock()
 		return guard.text
 	}
-	record.Listen(func(from model.NodeID, growth *journalpb.Growth) {
-		if (g.removed == nil || !g.removed(from)) && guard.genuine(growth) {
+	record.Listen(func(growth *journalpb.Growth) {
+		if guard.isNews(growth) && guard.genuine(growth) {
 			guard.hear(growth)
 		}
 	})
@@ -82,15 +81,29 @@ func (g *Gateway) Witness(record *identity.Record, unfit func() error) (stop fun
 	}
 }
 
-func (w *growthGuard) sign(journals uint32) []byte {
-	mac, name := hmac.New(sha256.New, w.signer().Seed()), w.record.Name()
-	fmt.Fprintf(mac, "growth %q %q 0 %d", name.Id, name.Lineage, journals)
-	return mac.Sum(nil)
+func (w *growthGuard) statement(growth *journalpb.Growth) string {
+	name := w.record.Name()
+	return fmt.Sprintf("growth %q %q 0 %d", name.Id, name.Lineage, growth.Journals)
 }
 
-// genuine reports whether word is this cluster's.
+// genuine reports whether word is this lineage's, and was given by a journal node that is still a member.
 func (w *growthGuard) genuine(growth *journalpb.Growth) bool {
-	return hmac.Equal(growth.Signature, w.sign(growth.Journals))
+	if growth.Certificate != nil {
+		signer := w.node.Credentials().Signer(w.statement(growth), growth.Signature, growth.Certificate)
+		return signer != 0 && signer.Role() == model.Journal && (w.removed == nil || !w.removed(signer))
+	}
+	// Folders and archives hold the word of earlier releases. Every journal machine has its key, so it counts only while all are trusted.
+	topology, mac := w.uplink.Topology(), hmac.New(sha256.New, w.signer().Seed())
+	mac.Write([]byte(w.statement(growth)))
+	return hmac.Equal(growth.Signature, mac.Sum(nil)) &&
+		int(identity.JournalsEver(topology)) == len(topology.Nodes) && len(topology.Unwanted)+len(topology.Revoked) == 0
+}
+
+// isNews spares the check of a signature for word that would change nothing.
+func (w *growthGuard) isNews(growth *journalpb.Growth) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return identity.Later(growth, w.own) && identity.Later(growth, w.shown)
 }
 
 // hear takes genuine word that has been shown.
@@ -143,8 +156,9 @@ func (w *growthGuard) ask(ctx context.Context) (*journalpb.Growth, error) {
 	if sealed.Epoch < now.Epoch {
 		return nil, producer.NoMajority(model.ControlLane)
 	}
-	journals := identity.JournalsEver(sealed.Topology)
-	return &journalpb.Growth{Journals: journals, Signature: w.sign(journals)}, nil
+	word := &journalpb.Growth{Journals: identity.JournalsEver(sealed.Topology), Lineage: w.record.Name().Lineage}
+	word.Signature, word.Certificate, err = w.node.Credentials().Sign(w.statement(word))
+	return word, err
 }
 
 func (w *growthGuard) wrap(ctx context.Context, next http.Handler) http.Handler {
@@ -159,22 +173,16 @@ func (w *growthGuard) wrap(ctx context.Context, next http.Handler) http.Handler 
 			return
 		}
 		w.mu.Lock()
-		own, text, shown := w.own, w.text, w.shown
+		own, text := w.own, w.text
 		w.mu.Unlock()
 		if brought := r.Header.Get(GrowthHeader); brought != text {
 			growth := new(journalpb.Growth)
-			data, err := base64.RawURLEncoding.DecodeString(brought)
-			genuine := err == nil && len(data) > 0 && proto.Unmarshal(data, growth) == nil && w.genuine(growth)
-			if genuine && identity.Later(growth, own) && identity.Later(growth, shown) {
-				_, done, err := w.tokens.Identify(r.Context(), r.Header, true)
-				if err != nil {
-					refuseHTTP(out, r, err)
-					return
-				}
-				done()
-				w.hear(growth)
+			if data, err := base64.RawURLEncoding.DecodeString(brought); err != nil || proto.Unmarshal(data, growth) != nil {
+				growth.Reset()
 			}
-			if own != nil && (!genuine || identity.Later(own, growth)) {
+			if identity.Later(growth, own) && (own != nil || w.isNews(growth)) && w.genuine(growth) {
+				w.hear(growth)
+			} else if own != nil && (growth.Journals != own.Journals || growth.Lineage != own.Lineage || growth.Certificate == nil) {
 				out.Header().Set(GrowthHeader, text)
 			}
 		}

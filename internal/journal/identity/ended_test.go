@@ -3,6 +3,8 @@ package identity
 import (
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 )
@@ -57,4 +59,21 @@ func TestWordThatALineageHasEndedSpreadsAndLasts(t *testing.T) {
 	if meet(worker, old[2]); worker.stopped != nil {
 		t.Errorf("the worker goes back: %v", worker.stopped)
 	}
+}
+
+func TestARemovedNodeEndsNoLineage(t *testing.T) {
+	party, worker := journals(t, "a")[2], newNode(t, model.Worker, 1).start()
+	party.must(party.Enter("b", &historypb.Origin{Lineage: "a", Ended: Ending(nil, "a")}, party.Founding))
+	meet(worker, party)
+	member := journals(t, "a")[0]
+	topology := proto.CloneOf(member.Founding)
+	topology.Removed = []uint32{uint32(party.Self), uint32(worker.Self)}
+	member.NoteTopology(topology)
+	meet(worker.start(), member)
+	if meet(party, member); member.Ended() != nil {
+		t.Error(member.Ended())
+	}
+	member.NoteTopology(member.Founding)
+	meet(worker, member)
+	wantError(t, member.Ended(), "which a recovery has replaced")
 }

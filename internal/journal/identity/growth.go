@@ -44,12 +44,12 @@ func (r *Record) HearFromArchive(growth *journalpb.Growth) {
 }
 
 // Listen has a journal node pass on the word that its peers have brought, and will. Any of it may be forged.
-func (r *Record) Listen(heard func(from model.NodeID, growth *journalpb.Growth)) {
+func (r *Record) Listen(heard func(*journalpb.Growth)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.listener = heard
-	for from, growth := range r.brought {
-		heard(from, growth)
+	for _, growth := range r.brought {
+		heard(growth)
 	}
 }
 
@@ -57,7 +57,7 @@ func (r *Record) hearOfGrowth(from model.NodeID, growth *journalpb.Growth) {
 	switch {
 	case growth == nil:
 	case r.listener != nil:
-		r.listener(from, growth)
+		r.listener(growth)
 	case r.isJournal():
 		r.brought[from] = growth
 	case from.Role() == model.Journal && Later(growth, r.known.Growth):

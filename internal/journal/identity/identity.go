@@ -68,7 +68,7 @@ type Record struct {
 	workers map[model.NodeID]*journalpb.Identity
 	// brought is the word of growth that peers have shown before there was a listener.
 	brought  map[model.NodeID]*journalpb.Growth
-	listener func(model.NodeID, *journalpb.Growth)
+	listener func(*journalpb.Growth)
 }
 
 // Open reads a node's record, or begins one. It refuses a folder that holds the journal of another cluster, or of one with
@@ -265,7 +265,7 @@ func (r *Record) save(next *journalpb.Identity) error {
 	return err
 }
 
-// NoteTopology tells a journal node's record the latest.
+// NoteTopology tells the record the latest.
 func (r *Record) NoteTopology(topology *journalpb.Topology) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

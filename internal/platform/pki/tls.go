@@ -126,7 +126,7 @@ func LoadCredentials(caCert []byte, node Pair) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := cert.Leaf.Verify(x509.VerifyOptions{Roots: base.RootCAs, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
+	if _, err := cert.Leaf.Verify(nodeUse(base)); err != nil {
 		return nil, fmt.Errorf("the certificate of %s does not fit this cluster; issue a new one with `reprise cluster renew %[1]s`: %w", id.Node, err)
 	}
 	base.Certificates, base.ClientCAs = []tls.Certificate{cert}, base.RootCAs

@@ -27,6 +27,8 @@ type census struct {
 	lastVoters []uint32
 	// adjacent are the censuses of the voters before a fresh change, and after one that may be committed.
 	adjacent []census
+	// followed says that some replica that was heard has a leader.
+	followed bool
 }
 
 // tally counts one set of voters.
@@ -37,22 +39,28 @@ type tally struct {
 	unproven int  // heard, and possibly stale
 	lost     int  // heard, and known to be stale
 	led      bool // the leader of the highest term was heard
+	deposed  bool // all who were heard had left every term of an earlier run when they were asked
 	excused  bool // a settled absence covers all who are silent
 	expired  bool // every vote of an earlier run had expired when they were asked
 }
 
+func (t tally) quorum() int { return t.voters/2 + 1 }
+
+// mayBeStale is the largest minority. Two voters have none, but lie on the way from three, and so allow for one.
+func (t tally) mayBeStale() int { return max((t.voters-1)/2, min(t.voters-1, 1)) }
+
 // coversEveryMajority reports whether no majority can consist only of silent and stale voters.
 func (t tally) coversEveryMajority() bool {
-	quorum := t.voters/2 + 1
-	return t.silent+max(t.lost, min(t.unproven, quorum-1-t.gone)) < quorum
+	return t.silent+max(t.lost, min(t.unproven, t.mayBeStale()-t.gone)) < t.quorum()
 }
 
 // suffices reports whether the voters that were heard know every promise that counts among this set.
 //
 // A silent voter may still be collecting a majority that counts a promise of an earlier run. A vote expires, so reports
-// made after that tell of any election that it won. An acknowledgement does not, so the newest leader must itself report.
+// made after that tell of any election that it won. An acknowledgement does not, so the newest leader must itself report, or be deposed.
 func (t tally) suffices() bool {
-	return t.silent > 0 && t.excused || t.coversEveryMajority() && (t.silent == 0 || t.expired && (t.led || t.gone == t.silent))
+	noLeaderUnheard := t.led || t.gone == t.silent || t.deposed && t.voters-t.silent >= t.quorum()
+	return t.silent > 0 && t.excused || t.coversEveryMajority() && (t.silent == 0 || t.expired && noLeaderUnheard)
 }
 
 // lacking returns the census of a set of voters that has not been heard well enough, if there is one.
@@ -89,6 +97,7 @@ func (g *Group) takeCensus(since time.Duration) census {
 	for _, voters := range [][]uint32{c.members.GetFormerVoters(), c.lastVoters} {
 		if len(voters) > 0 && !slices.Equal(voters, c.members.GetVoters()) {
 			other := g.censusOf(&journalpb.Members{Voters: voters}, members, since)
+			c.deposed, other.deposed = false, false // A commit's only sound holder that is heard may be the mover, whose log is left out.
 			c.floor, c.adjacent = c.floor.raisedTo(other.floor), append(c.adjacent, other)
 		}
 	}
@@ -100,11 +109,14 @@ func (g *Group) censusOf(members, newest *journalpb.Members, since time.Duration
 	c := census{members: members, tally: tally{voters: len(members.GetVoters()), expired: since >= g.guard.started+voteLifetime}}
 	var reports []*meshpb.ReplicaMessage
 	var heard, latecomers []uint32
+	deposition := g.guard.deposition
+	c.deposed = deposition.reachedBy(deposition.savedTerm)
 	for _, voter := range members.GetVoters() {
 		if node := model.NodeID(voter); node == g.self {
 			reports, heard = append(reports, g.report(0)), append(heard, voter)
 		} else if m := g.peer(node).reportedSince(since); m != nil {
 			reports, heard = append(reports, m), append(heard, voter)
+			c.deposed = c.deposed && deposition.reachedBy(g.peer(node).savedTerm)
 		} else if c.unheard = append(c.unheard, node); g.peer(node).lost {
 			c.gone++
 		}
@@ -123,6 +135,7 @@ func (g *Group) censusOf(members, newest *journalpb.Members, since time.Duration
 	}
 	for i, m := range reports {
 		c.led = c.led || m.GetReport().GetLeader() && m.GetTerm() == c.floor.term
+		c.followed = c.followed || m.GetReport().GetHasLeader()
 		if !m.GetProven() {
 			c.unproven++
 			wiped := m.GetReport().GetLastIndex() == 0 && !m.GetFounded() && c.floor.commit > 0 && !slices.Contains(latecomers, heard[i])

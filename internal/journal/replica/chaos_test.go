@@ -114,7 +114,10 @@ func runChaos(t *testing.T, seed uint64) (checksum uint64) {
 
 // runFaults injects a fault after each of some random gaps, which have those means.
 func runFaults(t *testing.T, seed uint64, gaps []time.Duration, witnessed bool) (checksum uint64) {
-	replicas := []int{3, 5, 3, 1, 3, 5, 3}[seed%7]
+	return runFaultsOn(t, seed, []int{3, 5, 3, 1, 3, 5, 3}[seed%7], gaps, witnessed)
+}
+
+func runFaultsOn(t *testing.T, seed uint64, replicas int, gaps []time.Duration, witnessed bool) (checksum uint64) {
 	c := &chaos{backups: map[model.NodeID]*disk.Mem{}}
 	c.cluster = newCluster(t, seed, replicas, 2, func(c *cluster) {
 		if c.pace = 20 * ms; witnessed {
@@ -129,8 +132,8 @@ func runFaults(t *testing.T, seed uint64, gaps []time.Duration, witnessed bool) 
 		c.rotting = c.pick()
 	}
 	if seed%7 == 6 {
-		c.add(node(4))
-		c.add(node(5))
+		c.add(node(replicas + 1))
+		c.add(node(replicas + 2))
 	}
 	for _, gap := range gaps {
 		c.sim.Run(time.Duration(c.random.ExpFloat64() * float64(gap)))
@@ -184,7 +187,7 @@ func (c *chaos) mayGoStale(id model.NodeID) bool {
 		stale = append(stale, c.rotting)
 	}
 	slices.Sort(stale)
-	if len(slices.Compact(stale)) > len(c.founders)/2 {
+	if len(slices.Compact(stale)) > (len(c.founders)-1)/2 {
 		return false
 	}
 	c.stale = append(c.stale, id)

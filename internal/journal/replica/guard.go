@@ -48,6 +48,7 @@ type guard struct {
 	members          *journalpb.Members // whom that census is of
 	fenced, proven   bool
 	floor            floor
+	deposition       deposition
 	warned           bool
 	founded          bool   // the mark is durable
 	copiedTo         uint64 // the index through which its log is known to match a sick peer's
@@ -98,7 +99,9 @@ func (g *Group) checkGuard() {
 		g.heed(g.takeCensus(gd.censusSince))
 	}
 	if expiry := gd.started + voteLifetime; g.now >= expiry {
-		g.heed(g.takeCensus(max(expiry, gd.censusSince)))
+		c := g.takeCensus(max(expiry, gd.censusSince))
+		g.heed(c)
+		g.depose(c)
 	}
 	durable := g.durable(g.config.Log.Last(g.config.Lane))
 	if gd.fenced && !durable.before(gd.floor.log) && g.config.Log.State(g.config.Lane).Term >= gd.floor.term && g.absence.saved == g.absence.known {
@@ -231,7 +234,8 @@ func (g *Group) Waiting() string {
 		return fmt.Sprintf("catching up with its peers: at entry %d of %d", g.applied, g.guard.floor.log.index)
 	}
 	c := g.takeCensus(g.guard.censusSince)
-	if doubt := g.doubt(c); doubt != "" && (c.silent == c.gone || c.excused) {
+	spares := c.spares()
+	if doubt := g.doubt(c); doubt != "" && (c.silent == c.gone || c.excused || spares) {
 		return doubt
 	}
 	c, _ = c.lacking()
@@ -244,7 +248,9 @@ func (g *Group) Waiting() string {
 	if len(c.unheard) > 0 {
 		// Would an operator's word be enough?
 		advice := "start what is down, " + recoveryAdvice
-		if c.gone = len(c.unheard); c.coversEveryMajority() {
+		if spares {
+			advice = "it goes on without that in a few seconds"
+		} else if c.gone = len(c.unheard); c.coversEveryMajority() {
 			advice = startOrDeclare(c.unheard)
 		}
 		return fmt.Sprintf("waiting to hear from %s, to rule out a stale disk; %s", names(c.unheard), advice)

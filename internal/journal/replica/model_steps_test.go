@@ -27,6 +27,9 @@ const (
 	ignoresLastVoters        flaw = "the best log's voters are not counted"
 	awaitsNoExpiry           flaw = "votes are not left to expire"
 	needsNoLeader            flaw = "the leader need not report"
+	deposesAsItAsks          flaw = "a replica leaves the leader's term only as it reports"
+	deposesAmidAChange       flaw = "a leader is deposed while the voters change"
+	deposesNobody            flaw = "the leader is taken for deposed"
 	asksAMajority            flaw = "a majority of reports is enough"
 	asksNoWitness            flaw = "the census asks no witness"
 	excusesUnsettled         flaw = "an absence counts before it is settled"
@@ -59,6 +62,7 @@ type modelReplica struct {
 	stale, gone         bool // a stale one reports nothing of what follows
 	collects            bool // its present run is the candidate or the leader
 	promised, hasChange bool
+	leftTerm            bool // the census has had it leave the decision's term
 
 	report uint8
 	news   bool // its run has ended during the attempt, before it was heard
@@ -67,7 +71,7 @@ type modelReplica struct {
 // rank orders replicas by their whole state.
 func (r modelReplica) rank() int {
 	rank := int(r.report)
-	for _, flag := range [...]bool{r.absent, r.moves, r.asks, r.stale, r.gone, r.collects, r.promised, r.hasChange, r.news} {
+	for _, flag := range [...]bool{r.absent, r.moves, r.asks, r.stale, r.gone, r.collects, r.promised, r.hasChange, r.leftTerm, r.news} {
 		if rank <<= 1; flag {
 			rank++
 		}
@@ -90,6 +94,9 @@ type world struct {
 	election, begun, counted      bool
 	change, absence               uint8
 	absentAfterChange, allHeldEnd bool
+	// majorityLeft says that a majority had left the term at one moment, which other censuses then find.
+	majorityLeft       bool
+	changedInLaterTerm bool
 
 	// The census. One that ends without the decision in its floor is blind.
 	asking, blind bool
@@ -99,6 +106,7 @@ type world struct {
 type attempt struct {
 	underWay, waited          bool
 	sawChange, sawEnd         bool
+	sawTerm                   bool // some reporter had yet to leave it
 	knowsSequel, knowsSettled bool
 }
 
@@ -111,6 +119,14 @@ func (l *modelLane) forgetful(w *world) bool {
 func (w *world) shunning() bool { return w.absence == absenceOpen || w.absence == absenceSettled }
 
 func (l *modelLane) size() int { return max(l.before, l.after) }
+
+// deposes is false where that would add millions of states: always for five voters with an absence, which have no use for it.
+func (l *modelLane) deposes() bool {
+	if l.before != l.after && (l.absent > 0 || l.size() == 6) {
+		return *wholeModel
+	}
+	return l.absent == 0 || l.size()%2 == 0
+}
 
 // those returns a bit for each replica that passes a test.
 func (l *modelLane) those(w *world, test func(modelReplica) bool) (set uint) {
@@ -160,6 +176,7 @@ func (l *modelLane) steps(w world, next func(world)) {
 		if !r.gone {
 			l.decide(w, i, next)
 			l.endRun(w, i, next)
+			l.leaveTerm(w, i, next)
 		}
 		if w.asking && r.report == noReport {
 			l.hear(w, i, next)
@@ -184,7 +201,7 @@ func (l *modelLane) decide(w world, i int, next func(world)) {
 		return
 	}
 	for _, k := range w.replicas {
-		if n := w; k.collects && (k.absent == r.absent || !w.shunning()) {
+		if n := w; k.collects && !r.leftTerm && (k.absent == r.absent || !w.shunning()) {
 			n.replicas[i].promised = true
 			next(n)
 		}
@@ -194,17 +211,33 @@ func (l *modelLane) decide(w world, i int, next func(world)) {
 		n.replicas[i].hasChange = r.hasChange || changed
 		switch promises := voters & l.those(&w, func(r modelReplica) bool { return r.promised }); {
 		case voters&(1<<i) == 0 || r.absent && w.absence == absenceSettled: // which lacks the entry that settled it
+		case changed && w.changedInLaterTerm: // of which it would learn only by leaving its own
 		case !w.begun && !r.stale:
 			n.begun, n.replicas[i].collects = true, true
 			next(n)
 		case r.collects && bits.OnesCount(promises) >= quorumOf(voters):
-			n.counted = true
-			for j := range n.replicas {
-				n.replicas[j].promised = promises&(1<<j) != 0
+			// Leaving the term now prevents nothing, so all have done it before any attempt that is yet to begin.
+			n.counted, n.majorityLeft, n.changedInLaterTerm = true, true, false
+			for j, r := range n.replicas[:l.size()] {
+				n.replicas[j].promised, n.replicas[j].leftTerm = promises&(1<<j) != 0, r.leftTerm || !w.underWay || r.report != noReport || r.asks || w.election || !l.deposes()
 			}
 			next(n)
 		}
 	}
+}
+
+// leaveTerm has a follower do as the census asks. That is news, so it comes before the last attempt.
+func (l *modelLane) leaveTerm(w world, i int, next func(world)) {
+	if !l.deposes() || !w.waited || w.election || w.counted || w.replicas[i].collects || w.underWay && l.flaw != deposesAsItAsks {
+		return
+	}
+	w.replicas[i].leftTerm = true
+	left := l.those(&w, func(r modelReplica) bool { return r.leftTerm || r.asks })
+	for _, changed := range [...]bool{w.change == sequelCommitted, w.change > unchanged} {
+		voters := l.voters(&w, changed)
+		w.majorityLeft = w.majorityLeft || bits.OnesCount(left&voters) >= quorumOf(voters)
+	}
+	next(w)
 }
 
 // endRun has a replica recover, restart with its own disk or an earlier one, or be lost for good. A minority at most is stale or lost.
@@ -219,7 +252,7 @@ func (l *modelLane) endRun(w world, i int, next func(world)) {
 	}
 	r.collects, r.news = false, w.underWay && r.report == noReport
 	next(w)
-	r.stale = true
+	r.stale, r.leftTerm = true, r.leftTerm && w.majorityLeft
 	if 2*bits.OnesCount(l.those(&w, func(r modelReplica) bool { return r.stale })) >= min(l.before, l.after) {
 		return
 	}
@@ -241,6 +274,7 @@ func (l *modelLane) hear(w world, i int, next func(world)) {
 	// The log of one that has left, or not yet joined, is left out of the floor.
 	joins := r.moves && l.after > l.before && !w.knowsSequel
 	left := r.moves && l.after < l.before && r.hasChange
+	w.sawTerm = w.sawTerm || !r.gone && !r.leftTerm && !w.election && l.deposes()
 	switch w.underWay = true; {
 	case r.gone:
 		r.report = declaredLost
@@ -279,6 +313,7 @@ func (l *modelLane) ask(w world, next func(world)) {
 		w.asking, w.blind, w.attempt = false, true, attempt{}
 		for i := range w.replicas {
 			w.replicas[i].report, w.replicas[i].news = noReport, false
+			w.replicas[i].leftTerm = w.replicas[i].leftTerm || w.counted && i < l.size()
 		}
 		next(w)
 	}
@@ -297,7 +332,8 @@ func (l *modelLane) covers(w *world, changed bool) bool {
 		voters:  bits.OnesCount(voters),
 		expired: w.waited || l.flaw == awaitsNoExpiry,
 		// After an election any replica may still take itself for the leader. The newest leader knows of a commit.
-		led: w.election || l.flaw == needsNoLeader,
+		led:     w.election || l.flaw == needsNoLeader,
+		deposed: l.deposes() && (!w.sawTerm || l.flaw == deposesNobody) && (w.knowsSequel || !w.sawChange || l.flaw == deposesAmidAChange),
 		excused: w.knowsSettled && !w.sawEnd &&
 			changed == w.absentAfterChange && (l.witnessesThat(w, answered) == l.witnesses || l.flaw == asksNoWitness),
 	}
@@ -323,6 +359,7 @@ func (l *modelLane) commit(w world, voters uint, next func(world)) {
 		if n := w; bits.OnesCount(set) == quorumOf(voters) {
 			for i := range n.replicas {
 				if r := &n.replicas[i]; set&(1<<i) != 0 {
+					n.changedInLaterTerm = n.changedInLaterTerm || r.leftTerm && !w.counted && w.change == changeCommitted && !w.shunning()
 					r.promised, r.hasChange = r.promised || w.counted && !r.asks, w.change > unchanged
 				}
 			}

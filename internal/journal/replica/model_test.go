@@ -1,12 +1,16 @@
 package replica
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
 )
 
 // This searches every state of a model of the guard (model_steps_test.go).
+
+// Lets leaders be deposed in the largest cases too. Off, as that takes six minutes: set it after a change to the census (journal/even-lanes.md).
+var wholeModel = flag.Bool("whole-model", false, "search the guard's model without shortcuts")
 
 func TestTheGuardsModelForgetsNoPromise(t *testing.T) {
 	for name, lane := range map[string]modelLane{
@@ -22,6 +26,7 @@ func TestTheGuardsModelForgetsNoPromise(t *testing.T) {
 		"six shrink":                      {before: 6, after: 5},
 		"one of three absent":             {before: 3, after: 3, absent: 1, witnesses: 3},
 		"one of three absent, two see it": {before: 3, after: 3, absent: 1, witnesses: 2},
+		"one of four absent":              {before: 4, after: 4, absent: 1, witnesses: 2},
 		"one of five absent":              {before: 5, after: 5, absent: 1, witnesses: 2},
 		"two of five absent":              {before: 5, after: 5, absent: 2, witnesses: 2},
 		"three grow, with one absent":     {before: 3, after: 4, absent: 1, witnesses: 2},
@@ -51,6 +56,12 @@ func TestTheGuardsModelNeedsEachRule(t *testing.T) {
 		{flaw: ignoresLastVoters, before: 3, after: 4},
 		{flaw: awaitsNoExpiry, before: 5, after: 5},
 		{flaw: needsNoLeader, before: 5, after: 5},
+		{flaw: deposesNobody, before: 4, after: 4},
+		{flaw: deposesNobody, before: 6, after: 6},
+		{flaw: deposesAmidAChange, before: 4, after: 5},
+		{flaw: deposesAmidAChange, before: 5, after: 4},
+		{flaw: deposesAsItAsks, before: 6, after: 6},
+		{flaw: asksAMajority, before: 6, after: 6},
 		{flaw: asksAMajority, before: 3, after: 3},
 		{flaw: keepsReportsAfterAbsence, before: 5, after: 5, absent: 1, witnesses: 2},
 		{flaw: keepsTestimony, before: 5, after: 5, absent: 2, witnesses: 2},

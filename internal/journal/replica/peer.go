@@ -33,6 +33,8 @@ type peer struct {
 	founded      bool
 	exhausted    bool
 
+	savedTerm uint64 // the latest that this run has reported
+
 	lost   bool // by an operator's word
 	closed bool // its connection has ended since its latest message
 
@@ -144,6 +146,7 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 			g.forgetProgress(p.node)
 		}
 		p.run, p.runSince, p.unfitAt, p.held, p.news = m.GetFromRun(), g.now, g.now, position{}, nil
+		p.savedTerm = 0
 		g.beginCensus()
 	}
 	p.heardAt, p.stamp, p.founded, p.lost = g.now, time.Duration(m.GetStamp()), m.GetFounded(), false
@@ -178,8 +181,10 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 	case *meshpb.ReplicaMessage_Raft:
 		g.receiveRaft(p, m)
 	case *meshpb.ReplicaMessage_Probe:
+		g.leaveTermsBefore(body.Probe.GetLeastTerm())
 		g.send(p, g.report(m.GetStamp()))
 	case *meshpb.ReplicaMessage_Report:
+		g.noteSavedTerm(&p.savedTerm, body.Report.GetSavedTerm())
 		if body.Report.GetProbeStamp() >= p.report.GetReport().GetProbeStamp() && validMembers(body.Report.GetMembers()) {
 			p.report = m
 		}
@@ -280,7 +285,7 @@ func (g *Group) mayBeOutgrown(p *peer) bool {
 }
 
 func (g *Group) probe(p *peer) {
-	g.send(p, &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Probe{Probe: &meshpb.ReplicaProbe{Absence: g.absence.known}}})
+	g.send(p, &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Probe{Probe: &meshpb.ReplicaProbe{Absence: g.absence.known, LeastTerm: g.guard.deposition.term}}})
 }
 
 func (g *Group) report(probeStamp int64) *meshpb.ReplicaMessage {
@@ -293,8 +298,8 @@ func (g *Group) report(probeStamp int64) *meshpb.ReplicaMessage {
 	m := &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Report{Report: &meshpb.ReplicaReport{
 		ProbeStamp: probeStamp, LastTerm: last.term, LastIndex: last.index, Members: g.membersAt(g.committed.index),
 		Damaged: g.writes.state.Damaged || g.lostSuffix(), Leader: g.role == raft.StateLeader, LeaderSlow: g.findsLeaderSlow(),
-		LastVoters: g.membersAt(last.index).GetVoters(),
-		Topology:   g.roll.topology, Absence: g.absence.known, SavedAbsence: g.absence.saved, Latecomers: g.writes.state.Latecomers.GetVoters(),
+		LastVoters: g.membersAt(last.index).GetVoters(), HasLeader: g.leader != 0, SavedTerm: g.guard.deposition.savedTerm,
+		Topology: g.roll.topology, Absence: g.absence.known, SavedAbsence: g.absence.saved, Latecomers: g.writes.state.Latecomers.GetVoters(),
 	}}}
 	g.describe(m)
 	return m

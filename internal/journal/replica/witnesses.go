@@ -145,6 +145,11 @@ func (g *Group) outsiders(c census) []model.NodeID {
 	})
 }
 
+// needsWorker reports whether all who know of later members could be among the journal nodes that have not answered.
+func (t tally) needsWorker(outsiders int) bool {
+	return t.voters < selfReliant || outsiders > 0 || t.silent > t.gone && !t.excused
+}
+
 // doubt says why the voters of a census may not be the lane's, or their logs not its latest. It is empty if there is no reason.
 func (g *Group) doubt(c census) string {
 	if len(c.unheard)+c.unproven < majority(c.members) {
@@ -174,7 +179,7 @@ func (g *Group) doubt(c census) string {
 	switch hasWorkers := slices.ContainsFunc(g.roll.witnesses, func(node model.NodeID) bool { return node.Role() == model.Worker }); {
 	case len(outsiders) > 1:
 		return fmt.Sprintf("waiting to hear from %s, in case the lane has grown since this disk's time; %s", names(outsiders), startOrDeclare(outsiders))
-	case hasWorkers && workers == 0 && (few || len(outsiders) > 0):
+	case hasWorkers && workers == 0 && c.needsWorker(len(outsiders)):
 		return "waiting to hear from a worker, in case the lane has grown since this disk's time; start one"
 	case g.now >= g.guard.started+rollCallFor:
 		return ""

@@ -482,7 +482,7 @@ def _encode(command: Command, default_shots: int, stream: bool = False) -> Json:
     inputs, rows = encode_inputs(command.inputs)
     encoded = {
         "program": command.program if isinstance(command.program, str) else dict(command.program),
-        "inputs": inputs,
+        "inputs": None,
         "shots": int(shots),
         "label": command.label,
     }
@@ -490,9 +490,9 @@ def _encode(command: Command, default_shots: int, stream: bool = False) -> Json:
         if not isinstance(command.program, str):
             raise ValueError("only circuits can be swept or packed; submit an analog program for each point")
         encoded |= {"rows": rows or 1, "packed": bool(command.packed or stream)}
-    # A generator may change its lists and dicts for the next command.
+    # A generator may change its lists and dicts for the next command. The inputs are a copy already.
     snapshot: Json = json.loads(encode_json(encoded))
-    return snapshot
+    return snapshot | {"inputs": inputs}
 
 
 def _size(command: Json) -> int:

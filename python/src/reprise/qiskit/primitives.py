@@ -8,7 +8,6 @@ from dataclasses import replace
 from functools import partial
 from itertools import chain, starmap
 from typing import Any
-from uuid import uuid4
 
 import numpy as np
 from qiskit import ClassicalRegister, QuantumCircuit
@@ -35,10 +34,12 @@ from .errors import CannotRun
 from .export import metadata_of, plain_metadata
 from .job import RepriseJob, checked, provenance
 from .readout import estimated, sampled
-from .sweeps import Points, dealt
+from .sweeps import Points, dealt, pipelined
 
 _MAX_PROJECTORS = 10
 _ID_SEPARATOR = "+"
+# It is in each command's label, so a random name would make equal runs differ.
+_REGISTER = "reprise_estimate_5f1c9e"
 
 _Planned = tuple[SamplerPub | EstimatorPub, Json, list[Command]]
 
@@ -143,7 +144,9 @@ class _Primitive:
         hands = [each for each in zip(backends, dealt(commands, len(backends)), strict=True) if each[1]]
         shares = []
         try:
-            for n, (backend, hand) in enumerate(hands):
+            for n, (backend, whole) in enumerate(hands):
+                # A run that may move keeps each row on one device, unless it was asked to use several.
+                hand = whole if backend._move and self.devices == 1 else pipelined(whole)
                 if n == 0:
                     hand[0].label["pubs"] = plans
                 if self.devices != 1:
@@ -247,7 +250,7 @@ def _by_observables(pub: EstimatorPub, places: Any) -> dict[tuple[Any, ...], lis
 
 
 def _measured(basis: Pauli, qubits: list[int], bare: QuantumCircuit) -> QuantumCircuit:
-    circuit, register = bare.copy(), ClassicalRegister(len(qubits), uuid4().hex)
+    circuit, register = bare.copy(), ClassicalRegister(len(qubits), _REGISTER)
     circuit.add_register(register)
     for qubit, bit in zip(qubits, register, strict=True):
         if basis.x[qubit] and basis.z[qubit]:

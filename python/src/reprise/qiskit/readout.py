@@ -7,7 +7,7 @@ were then in order, and an estimator's terms counted from place 0.
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from itertools import chain
+from itertools import chain, pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -56,8 +56,7 @@ def sampled(plan: Json, outcomes: list[Outcome], by_row: bool) -> SamplerPubResu
     shape, shots = tuple(plan["shape"]), plan["metadata"]["shots"]
     size, registers = math.prod(shape), dict(plan["registers"])
     arrays = {name: np.zeros((size, shots, (len(cells) + 7) // 8), np.uint8) for name, cells in registers.items()}
-    devices: list[list[str | None]] = [[] for _ in range(size)]
-    spans = []
+    starts: list[list[tuple[int, str | None]]] = [[] for _ in range(size)]
     for number, outcome in sorted(enumerate(outcomes), key=lambda each: each[1].label.get("from", 0)):
         label, first = outcome.label, outcome.label.get("from", 0)
         for place, row in zip(label.get("places", [number]), outcome.rows or [outcome], strict=True):
@@ -65,21 +64,32 @@ def sampled(plan: Json, outcomes: list[Outcome], by_row: bool) -> SamplerPubResu
             span = slice(first, first + len(bits) if "from" in label else shots)
             for name, cells in registers.items():
                 arrays[name][place, span] = _big_endian(bits, cells)
-            devices[place].append(row.device)
-            if "from" in label:
-                spans.append((tuple(map(int, np.unravel_index(place, shape))), span, row.device))
+            if not starts[place] or starts[place][-1][1] != row.device:
+                starts[place].append((first, row.device))
     data = {
         name: BitArray(array.reshape(*shape, *array.shape[1:]), len(registers[name])) for name, array in arrays.items()
     }
-    where = {"devices": _named(devices, shape), "spans": spans} if by_row else {}
+    where = _sources(starts, shape, shots) if by_row else {}
     return SamplerPubResult(DataBin(**data, shape=shape), metadata=plan["metadata"] | where)
+
+
+def _sources(starts: list[list[tuple[int, str | None]]], shape: tuple[int, ...], shots: int) -> Json:
+    """Takes for each row the shots at which a device took over."""
+    spans = [
+        (index, slice(first, end), device)
+        for index, of_row in zip(np.ndindex(shape), starts, strict=True)
+        if len(of_row) > 1
+        for (first, device), (end, _) in pairwise([*of_row, (shots, None)])
+    ]
+    return {"devices": _named([[device for _, device in of_row] for of_row in starts], shape), "spans": spans}
 
 
 def _big_endian(bits: _Bits, cells: list[int]) -> _Bits:
     """Packing a flat array is several times faster than packing along an axis."""
     padding = -len(cells) % 8
     padded = np.zeros((len(bits), padding + len(cells)), np.uint8)
-    padded[:, padding:] = bits[:, cells[::-1]]
+    is_run = bool(cells) and cells == list(range(cells[0], cells[-1] + 1))
+    padded[:, padding:] = (bits[:, cells[0] : cells[-1] + 1] if is_run else bits[:, cells])[:, ::-1]
     return np.packbits(padded.ravel()).reshape(len(bits), padded.shape[1] // 8)
 
 

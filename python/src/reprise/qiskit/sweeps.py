@@ -10,7 +10,7 @@ from qiskit import QuantumCircuit
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.primitives.containers.sampler_pub import SamplerPub
 
-from ..session import Command
+from ..session import MAX_SHOTS, Command
 from .binding import bindable
 from .errors import CannotRun
 from .export import command_of
@@ -20,6 +20,8 @@ from .template import Template
 _MAX_NUMBERS, _COMMAND_NUMBERS = 2_500_000, 20_000
 # A sweep with so many rows for each device is cut evenly, so that all circuits of one point meet on one device.
 _EVEN_ROWS = 8
+# Each piece of a long row repeats the circuit's text.
+_PIECE_SHOTS, _PIECES_TEXT_BYTES = 65_536, 256 << 10
 
 
 def check_size(numbers: int) -> None:
@@ -31,6 +33,8 @@ class Points:
     """The parameter values of pub ``n``, numbered as in a flat array."""
 
     def __init__(self, n: int, pub: SamplerPub | EstimatorPub, shots: int) -> None:
+        if shots > MAX_SHOTS:
+            raise CannotRun(f"shots is {shots} in pub {n}; give a whole number from 1 to {MAX_SHOTS:,}")
         self._n, self._circuit, self._shots = n, pub.circuit, shots
         parameters, self.count = list(pub.circuit.parameters), pub.parameter_values.size
         check_size(max(self.count * (len(parameters) + 1), pub.size))
@@ -102,15 +106,22 @@ def _levelling(rows: int, shots: int, loads: list[int]) -> list[int]:
     return [0, *accumulate(counts)]
 
 
-def _by_shots(command: Command, share: int, devices: int) -> Iterator[Command]:
-    """Cuts a sampler's row that alone is more than a device's share. Each piece says which shot it is ``from``."""
-    shots = command.shots or 0
-    pieces = min(-(-shots // max(share, 1)), devices, shots) if command.packed else 1
+def pipelined(commands: Iterable[Command]) -> list[Command]:
+    """Cuts a sampler's long rows, so that the device takes one piece's shots while those of the last are on their way."""
+    return [
+        piece for each in commands for piece in _by_shots(each, _PIECE_SHOTS, _PIECES_TEXT_BYTES // len(each.program))
+    ]
+
+
+def _by_shots(command: Command, longest: int, most_pieces: int) -> Iterator[Command]:
+    """Cuts a sampler's rows into pieces of up to so many shots. Each says which shot it is ``from``."""
+    shots, start = command.shots or 0, command.label.get("from", 0)
+    pieces = min(-(-shots // max(longest, 1)), most_pieces) if command.packed else 1
     if pieces <= 1:
         yield command
         return
     for first, end in pairwise(_evenly(shots, pieces)):
-        yield replace(command, shots=end - first, label=command.label | {"from": first})
+        yield replace(command, shots=end - first, label=command.label | {"from": start + first})
 
 
 def row_by_row(commands: Iterable[Command]) -> Iterator[Command]:

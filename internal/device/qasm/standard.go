@@ -4,6 +4,7 @@ import (
 	"math/cmplx"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // standardNames are those of Qiskit's standard gates, by which devices name theirs.
@@ -20,6 +21,20 @@ func StandardGates(yield func(name string, qubits int) bool) {
 		}
 	}
 }
+
+// StandardSteps gives the sequence as which each standard gate is simulated.
+var StandardSteps = sync.OnceValue(func() map[string][]Op {
+	steps := map[string][]Op{}
+	for name, qubits := range StandardGates {
+		c, g := newCompiler(&Program{}, nil), library()[name]
+		c.library = library()
+		if err := c.apply(0, g, make([]float64, g.params), []int{0, 1, 2, 3}[:qubits]); err != nil {
+			panic(err)
+		}
+		steps[name] = c.ops
+	}
+	return steps
+})
 
 // standardName returns the standard gate that a call comes to, or "". Qiskit's exports define
 // many standard gates anew, so a circuit's own gate counts if it does what its name says.

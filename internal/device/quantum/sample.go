@@ -39,6 +39,14 @@ func (n Noise) after(g *qasm.Gate) float64 {
 	return n.TwoQubit
 }
 
+// InAny is the probability that an error follows at least one of the gates.
+func (n Noise) InAny(gates []qasm.Op) (chance float64) {
+	for i := range gates {
+		chance += (1 - chance) * n.after(&gates[i].Gate)
+	}
+	return chance
+}
+
 // Sample runs independent shots, and calls each with every outcome as it is
 // drawn. It stops at the first error, which may be one from each.
 func Sample(ctx context.Context, circuit *qasm.Circuit, shots int, noise Noise, random *rand.Rand, each func(outcome string) error) error {

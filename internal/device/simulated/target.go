@@ -17,18 +17,14 @@ const (
 )
 
 // A gate's stated error is its average infidelity, as in Qiskit: d/(d+1) of the chance of a Pauli error, in d dimensions.
-// Other gates on several qubits state none, since most are simulated as a sequence.
+// For one that is simulated as a sequence, it neglects that two errors may cancel.
 func nativeInstructions(noise quantum.Noise) (natives []*reprisev1.NativeInstruction) {
 	timed := func(name string, seconds float64, rate *float64) {
 		natives = append(natives, &reprisev1.NativeInstruction{Name: name, Seconds: &seconds, Error: rate})
 	}
 	for name, qubits := range qasm.StandardGates {
-		var rate *float64
-		if qubits == 1 {
-			rate = new(noise.OneQubit * 2 / 3)
-		} else if name == "cx" || name == "cz" {
-			rate = new(noise.TwoQubit * 4 / 5)
-		}
+		dimensions := float64(int(1) << qubits)
+		rate := new(noise.InAny(qasm.StandardSteps()[name]) * dimensions / (dimensions + 1))
 		timed(name, max(oneQubitSeconds, float64(qubits-1)*perControlSeconds), rate)
 	}
 	timed("measure", measureSeconds, &noise.Readout)

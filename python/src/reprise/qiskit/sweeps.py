@@ -107,7 +107,7 @@ def _levelling(rows: int, shots: int, loads: list[int]) -> list[int]:
 
 
 def pipelined(commands: Iterable[Command]) -> list[Command]:
-    """Cuts a sampler's long rows, so that the device takes one piece's shots while those of the last are on their way."""
+    """Cuts a sampler's long rows, so that the device takes one piece's shots while the last one's are on their way."""
     return [
         piece for each in commands for piece in _by_shots(each, _PIECE_SHOTS, _PIECES_TEXT_BYTES // len(each.program))
     ]

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 from typing import Any
 
-from qiskit.circuit import BreakLoopOp, ContinueLoopOp, get_control_flow_name_mapping
+from qiskit.circuit import BreakLoopOp, ContinueLoopOp, Gate, get_control_flow_name_mapping
 from qiskit.circuit.library import get_standard_gate_name_mapping
 from qiskit.transpiler import InstructionDurations, InstructionProperties, QubitProperties, Target
 
@@ -52,9 +52,10 @@ def target_of(described: DeviceTarget, qubits: int) -> Target:
     if len(described.qubits) >= qubits:
         target.qubit_properties = [QubitProperties(q.t1, q.t2, q.frequency) for q in described.qubits[:qubits]]
     placed: dict[str, dict[tuple[int, ...] | None, Any]] = defaultdict(dict)
+    # The transpiler would prefer gates that state no error, so those on any qubits state theirs only if all do.
+    all_stated = all(each.error is not None for each in described.instructions if isinstance(GATES.get(each.name), Gate))
     for each in described.instructions:
-        # Among gates on any qubits, the transpiler would prefer those that state no error.
-        error = each.error if each.qubits or each.name == "measure" else None
+        error = each.error if all_stated or each.qubits or each.name == "measure" else None
         known = each.seconds is not None or error is not None
         placed[each.name][each.qubits or None] = InstructionProperties(each.seconds, error) if known else None
     for name, properties in placed.items():

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -126,6 +127,9 @@ func writeRecordJSON(w io.Writer, block *reprisev1.Block, record *reprisev1.Reco
 		"kind", kind, "record", format.Message(message)))
 }
 
+// packedShots matches a row's shots, which would fill screens. With --json they are whole.
+var packedShots = regexp.MustCompile(`(\],"packed":"[0-9a-f]{40})[0-9a-f]+`)
+
 func writeRecordText(w io.Writer, block *reprisev1.Block, record *reprisev1.Record) error {
 	kind, message := content(record)
 	machine := fmt.Sprintf("job %d.%d", block.Job, block.Part)
@@ -148,6 +152,9 @@ func writeRecordText(w io.Writer, block *reprisev1.Block, record *reprisev1.Reco
 	line := fmt.Sprintf("%s %d %s %s", cell(block.Time), block.Epoch, machine, kind)
 	for _, f := range fields {
 		line += " " + f.Key + "=" + format.Text(f.Value)
+	}
+	if record.GetSent() != nil {
+		line = packedShots.ReplaceAllString(line, "$1…")
 	}
 	_, err := fmt.Fprintln(w, line)
 	return err

@@ -53,7 +53,9 @@ def target_of(described: DeviceTarget, qubits: int) -> Target:
         target.qubit_properties = [QubitProperties(q.t1, q.t2, q.frequency) for q in described.qubits[:qubits]]
     placed: dict[str, dict[tuple[int, ...] | None, Any]] = defaultdict(dict)
     # The transpiler would prefer gates that state no error, so those on any qubits state theirs only if all do.
-    all_stated = all(each.error is not None for each in described.instructions if isinstance(GATES.get(each.name), Gate))
+    all_stated = all(
+        each.error is not None for each in described.instructions if isinstance(GATES.get(each.name), Gate)
+    )
     for each in described.instructions:
         error = each.error if all_stated or each.qubits or each.name == "measure" else None
         known = each.seconds is not None or error is not None

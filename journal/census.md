@@ -33,13 +33,13 @@ It asks the product's own `tally` whether enough have been heard.
 | Voters | Absent | States | Result |
 |---|---|---|---|
 | 3, 4, 5 or 6 | | under 150,000 | holds |
-| 3 to 4, 4 to 5, and back | | under 70,000 | holds |
+| 3 to 4, 4 to 5, and back | | under 170,000 | holds |
 | 5 to 6, and back | | 4 to 5 million | holds |
 | 3 or 5 | 1 or 2 | under 2 million | holds |
 | 3 to 4, and back | 1 | under 2 million | holds |
 
-Each of 14 planted bugs breaks it. It takes Raft as given, and takes other decisions and censuses to be right, which is an induction on the first failure. It has one absence and one change, opens an absence in one step, and leaves out founding, damaged logs
-and [disks from before several changes](stale-disks.md#members-that-the-disks-misremember).
+Each of 17 planted bugs breaks it. It takes Raft as given, and takes other decisions and censuses to be right, which is an induction on the first failure. It has one absence and one change, opens an absence in one step, and leaves out founding and damaged logs.
+A second model has [disks from before several changes](repair.md#nodes-that-return-and-old-disks).
 
 ## What failed
 
@@ -69,6 +69,7 @@ promoted or removed, the table applies to both the old voters and the new.
 | 1 replica | A worker running. In lane 0, also a wait of 1.5 s, in which the nodes of a cluster that has grown can dial it. |
 | 3 replicas; or 5, of which two or more restart | All running |
 | One of 5 restarts, or a new node joins | All voters running; or a current majority with the leader, and a wait of 2.5 s. That relies on monotonic clocks that keep running while a process is paused. |
+| One of 4 or 6 is silent, and the voters are not changing | All the others and a worker running, and a wait of 2.5 s. They [depose](even-lanes.md) a leader that none of them hears. |
 | The missing replicas are absent or lost | All the others running |
 
 A lane refuses to start if a majority is known to be stale: damaged, or empty while a peer holds committed entries. A new lane's replicas first sync a mark, which a wiped disk lacks. One

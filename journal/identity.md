@@ -41,7 +41,7 @@ An image of a founder from before the cluster grew has a right name and shape. O
 ever been. Other nodes keep it in their `identity`, and clients in `client.json`. A node that is shown more than it knows holds requests back, and asks its control lane with
 a read that needs a majority. If that lane knows no more either, it has gone on without the others, and the node stops for good.
 
-The word is signed with the cluster's key, or any researcher or provider could stop a sound cluster, and [counts only from a member or beside a valid token](bugs/a-removed-machine-could-stop-the-cluster.md). It names the control lane's era, so an accepted loss outdates it. It counts
+The word is signed with a journal node's own key, or any researcher or provider could stop a sound cluster, and [counts only while that node is a member](bugs/a-removed-machine-could-stop-the-cluster.md). It names the control lane's era, so an accepted loss outdates it. It counts
 nodes and not topologies, so that going back to a copy of a whole folder, as before an upgrade, is not taken for a fork.
 
 ## Notices
@@ -55,7 +55,7 @@ whose version leaps at an accepted loss. They only ever refuse, so a missing or 
 
 ## What is left
 
-- An old image serves until something newer reaches it, if it has no archive. [That cannot be closed.](bugs/an-old-founder-forked-its-cluster.md) Nor can it check word that was signed with a later key than it has.
+- An old image serves until something newer reaches it, if it has no archive. [That cannot be closed.](bugs/an-old-founder-forked-its-cluster.md) Nor can it check word that was signed under a later authority than it has.
 - A recovery with no log left cannot tell the archives of two clusters of earlier releases apart.
 
 ## Where identity is kept and checked
@@ -71,4 +71,4 @@ What earlier releases stored is the lineage `root`, and its `id` may be empty. T
 | `founding`, in the first `client.json` | The key from which the `id` is derived, and the names issued; once spent, a lineage and each founder's folder | An empty replica begins a founding lane only by its holder's word, given to that process. The right is deleted once every lane has an epoch, or a founder or a worker has another lineage. |
 | A founder's file `founding` | A random word for its data folder, and the names that the first topology claims | A right that is spent is good for no other folder. |
 | The archive's notices | `Growth`, removed nodes, revoked keys, and revoked tokens | A journal node reads them before it serves, for 2 s at most, and twice a second while it hears of no epoch. They only ever refuse. |
-| `Growth`, in `identity` and `client.json` | How many journal nodes there have ever been, signed for one lineage | It counts only from a node that is not removed, or beside a valid token. A node that is shown more than it knows asks its control lane. If that knows no more either, the node stops for good. |
+| `Growth`, in `identity` and `client.json` | How many journal nodes there have ever been, signed for one lineage | It counts only if its signer is not removed or revoked. A node that is shown more than it knows asks its control lane. If that knows no more either, the node stops for good. |

@@ -58,7 +58,7 @@ Of N replicas, a commit has W. If u are unheard and s have old disks, every comm
 With one machine unheard, three replicas give 1 + 1 < 2 and five give 1 + 2 < 3, which are false. In one run the machine is dead and the disks are current. In the other it is only slow, and shared a commit with replicas whose disks were put back.
 Going on is right in the first and loses an input in the second. A witness would have to save each commit before it is acknowledged, which makes it a replica. So the operator says which run it is.
 
-**The proof covers odd numbers only.** Four or six replicas satisfy the inequality with one unheard, yet they wait too, because [the census](census.md) allows for W − 1 old disks and must hear the last leader. Going on would need a fence for an unheard leader, which is not built.
+**The proof covers odd numbers only.** Four or six replicas satisfy the inequality with one unheard, and [go on unaided](even-lanes.md).
 A machine whose [absence](lost-machines.md#absences) was saved before the stop holds up nobody.
 
 ## Two clocks

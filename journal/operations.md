@@ -3,11 +3,10 @@
 ## One step per request
 
 A change such as "drain journal-2" takes seconds to hours, and the node that serves the request may be the one that goes.
-We considered a controller inside the control lane's leader, with the goal journaled. That is more state to recover and
-to simulate, for a thing that an operator is watching anyway. Instead `ChangeTopology` surveys the lanes, computes one
+So `ChangeTopology` surveys the lanes, computes one
 step in a pure function (`internal/journal/reshape`), saves it with a compare-and-swap on the version, and says what is still
 awaited. The CLI repeats it. Every request names an end state, so hedged and repeated ones are harmless, and the
-simulator drives the same function.
+simulator drives the same function. The control lane's leader takes a drain's steps by itself too, which is how it [replaces a silent node](repair.md).
 
 The step is planned on the control leader's topology, not the gateway's. A node's founding topology took its semantics
 version from the executable, so after an upgrade the next `add-lane` would have switched the version unasked. The
@@ -72,5 +71,5 @@ Each had been changed after it failed. The first and the last have since been re
 
 ## What a change waits for
 
-- `may-stop` waits until the other journal nodes are current, run their grids and hold their checkpoints, one of them has each lane's history, and each of a worker's lanes has two other workers that are not slow.
+- `may-stop` waits for a [lease](repair.md#leases), and until the other replicas are current, run their grids and hold their checkpoints, one of them has each lane's history, and each of a worker's lanes has two other workers that are not slow.
 - A replica that is up leaves a lane only once the remaining replicas have the lane's history. So while the archive is down, one replica of a lane can move, and the next waits. A lane's only replica waits at once.

@@ -2,12 +2,18 @@
 
 **How it showed.** Word of a growth that never was, signed with the `signing.key` that a removed journal machine still holds, stopped each node that it reached. It needed no token, or came on the link by which a removed node learns to stop.
 
-**Found by.** An earlier review, test or check. Which is not on record.
+A first fix demanded a member's link or a valid token, so the key and any researcher's token still did it. A removed journal node or worker could also name the lineage as ended in its introduction, which needed only its own certificate.
 
-**Cause.** The guard of growth heard word before anyone was authenticated.
+**Found by.** Reviews. The last was found by reading what a removed node's link can still reach.
 
-**Fix.** Word counts only from a node that is not removed, or beside a valid token.
+**Cause.** Every journal machine held the one key that signed the word. And a removed node is let in to be told so, and its introduction was heard like any other.
 
-**Test.** `TestARemovedNodesWordOfGrowthStopsNobody`.
+**Fix.** Each journal node signs word with its own key, and the word carries its certificate. It counts only while that node is neither removed nor revoked. A removed node's introduction is ignored.
+The word of earlier releases, which folders and archives hold, counts only in a cluster that has removed no journal node and revoked no key.
 
-**Cost.** A client whose token is newer than an old image is refused by it, but does not stop it. Whoever has both the key and a valid token can still stop nodes, until `replace-signing-key`.
+To replace `signing.key` at each removal was passed over. It takes a copy to every journal machine and a new file for every researcher, until which nothing is gained, and an old image cannot check word under the new key.
+
+**Tests.** `TestARemovedNodesWordOfGrowthStopsNobody`, `TestARemovedNodeEndsNoLineage`.
+
+**What is left.** Two keys on such a machine are checked by clients, which may be offline. `signing.key` can forge evidence, which nobody can tell from a file that was exported before the removal.
+The API key can pose as a node at the machine's old address, to a client that has not run since the removal. `replace-signing-key` and `replace-authority` end those, at the price of every client's file.

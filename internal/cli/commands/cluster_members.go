@@ -204,6 +204,9 @@ func (f folder) remove(ctx context.Context, id, successor model.NodeID) error {
 		return fmt.Errorf("%s has been removed from the cluster, but this folder could not be brought up to date: %w; "+
 			"once it can be written, finish with `reprise cluster remove %[1]s`", id, err)
 	}
+	if id.Role() == model.Journal && !f.Running() {
+		f.note("Wipe the machine of %s. If you cannot, run `reprise cluster replace-signing-key` and `replace-authority`, since clients still trust two of its keys.", id)
+	}
 	return nil
 }
 

@@ -81,7 +81,7 @@ def test_a_file_is_guarded_like_its_job_whoever_knows_its_hash(cluster, client, 
     job = client.job(scripts.run("reprise.save('secret', 'of mine')").job)
     sha256 = job.outputs.files["secret"].sha256
     stranger = reprise.connect(cluster.config, user=f"not-{user}")
-    manifest = {"format": 1, "main": "a.py", "files": [{"name": "a.py", "sha256": sha256, "size": 7}]}
+    manifest = {"format": 2, "main": "a.py", "files": [{"name": "a.py", "sha256": sha256, "size": 7}]}
     own = stranger.submit(source="def main(args): recv()", args={"script": manifest})
     named = base64.b64encode(bytes.fromhex(sha256)).decode()
     layouts = [{"sha256": named, "size": 7, "pieces": [named]}]

@@ -15,8 +15,8 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
-// Version is the format that this build writes, and the latest that it reads.
-const Version = 1
+// Version is the format that this build writes, and the latest that it reads. Format 1 had its files in the log, and no release wrote it.
+const Version = 2
 
 // These name the telemetry that makes up a record. A script cannot emit a name that starts with Prefix.
 const (

@@ -31,6 +31,7 @@ const (
 	piecesFolder = Folder + "/pieces"
 	looseFolder  = Folder + "/loose"
 
+	syncBytes = 4 << 20
 	// blockBytes is the least that a piece or a claim counts for.
 	blockBytes = 4 << 10
 	// Files leave the log its reserve, and a margin of marginPerByte times their size, up to maxMargin. So a script still fits where its data does not.
@@ -218,8 +219,11 @@ func (s *shelf) put(o owned, data []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(data, 0)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	for at := 0; at < len(data) && err == nil; at += syncBytes {
+		_, err = file.WriteAt(data[at:min(at+syncBytes, len(data))], int64(at))
+		err = cmp.Or(err, file.Sync())
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
 		return errors.Join(err, s.fs.Remove(draft))
 	}
 	s.changing.Lock()

@@ -27,6 +27,8 @@ type node struct {
 	reprisev1connect.UnimplementedRepriseServiceHandler
 	submit func(context.Context, *connect.Request[reprisev1.SubmitRequest]) error
 	send   func(*reprisev1.SendRequest) error
+	// answerSend, if set, replaces send.
+	answerSend func(*reprisev1.SendRequest) (*reprisev1.SendResponse, error)
 	// sendFrom, if set, is first told the address of a Send's connection.
 	sendFrom func(peer string)
 	logs     func(*reprisev1.LogsRequest, func(*reprisev1.LogsResponse) error) error
@@ -47,6 +49,10 @@ func (*node) WhoAmI(context.Context, *connect.Request[reprisev1.WhoAmIRequest]) 
 func (n *node) Send(_ context.Context, r *connect.Request[reprisev1.SendRequest]) (*connect.Response[reprisev1.SendResponse], error) {
 	if n.sendFrom != nil {
 		n.sendFrom(r.Peer().Addr)
+	}
+	if n.answerSend != nil {
+		response, err := n.answerSend(r.Msg)
+		return connect.NewResponse(response), err
 	}
 	return connect.NewResponse(&reprisev1.SendResponse{}), n.send(r.Msg)
 }

@@ -284,7 +284,9 @@ func (g *Grid) executeRequests(in *input) {
 			g.reject(in, reprisev1.Reason_REASON_JOB_ENDED)
 			return
 		}
-		g.preserve(p)
+		if g.preserve(p); g.postpones(p, request) {
+			continue
+		}
 		switch kind := request.Kind.(type) {
 		case *journalpb.Request_Book:
 			g.reserve(in, p, kind.Book, false)

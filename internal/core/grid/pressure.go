@@ -15,6 +15,8 @@ import (
 const (
 	// pressureLife is how long word of load holds, unless it is renewed.
 	pressureLife = model.Time(3 * time.Second)
+	// A lane that is to give up silentPasses turns has fallen silent.
+	silentPasses = 1 << 31
 	// A job that begins slowly does so at newcomerMillicores.
 	newcomerMillicores = 200
 	// Word of an owner also reaches those of the last recentJobs that began within recentSpan.
@@ -27,18 +29,49 @@ const (
 type pressure struct {
 	passes      []uint32
 	passesUntil model.Time
-	slowed      []*journalpb.GridPressure_Owner
+	// The new jobs of slowed owners begin slowly, and backlogged ones get no new windows.
+	slowed, backlogged pressedOwners
+}
+
+// pressedOwners are in order of name.
+type pressedOwners []*journalpb.GridPressure_Owner
+
+func (p pressedOwners) find(name string) (at int, found bool) {
+	return slices.BinarySearchFunc(p, name, func(owner *journalpb.GridPressure_Owner, name string) int { return strings.Compare(owner.Name, name) })
+}
+
+// inForce returns nil if there is no word of an owner, or that has lapsed.
+func (p pressedOwners) inForce(name string, now model.Time) *journalpb.GridPressure_Owner {
+	if at, found := p.find(name); found && now < model.Time(p[at].Until) {
+		return p[at]
+	}
+	return nil
+}
+
+// renew returns those of the names that are new.
+func (p *pressedOwners) renew(names []string, now model.Time, millicores uint32) (added []string) {
+	*p = slices.DeleteFunc(*p, func(owner *journalpb.GridPressure_Owner) bool { return model.Time(owner.Until) <= now })
+	for _, name := range names {
+		at, found := p.find(name)
+		if !found {
+			*p, added = slices.Insert(*p, at, nil), append(added, name)
+		}
+		(*p)[at] = &journalpb.GridPressure_Owner{Name: name, Until: int64(now + pressureLife), Millicores: millicores}
+	}
+	return added
 }
 
 func (p *pressure) save() *journalpb.GridPressure {
-	if p.passesUntil == 0 && len(p.slowed) == 0 {
+	if p.passesUntil == 0 && len(p.slowed)+len(p.backlogged) == 0 {
 		return nil
 	}
-	return &journalpb.GridPressure{Passes: slices.Clone(p.passes), PassesUntil: int64(p.passesUntil), Slowed: slices.Clone(p.slowed)}
+	return &journalpb.GridPressure{
+		Passes: slices.Clone(p.passes), PassesUntil: int64(p.passesUntil), Slowed: slices.Clone(p.slowed), Backlogged: slices.Clone(p.backlogged),
+	}
 }
 
 func loadPressure(saved *journalpb.GridPressure) pressure {
-	return pressure{saved.GetPasses(), model.Time(saved.GetPassesUntil()), saved.GetSlowed()}
+	return pressure{saved.GetPasses(), model.Time(saved.GetPassesUntil()), saved.GetSlowed(), saved.GetBacklogged()}
 }
 
 func (g *Grid) steer(s *journalpb.Steer) reprisev1.Reason {
@@ -64,7 +97,22 @@ func (g *Grid) nextJob(parts int) model.JobID {
 		p.passes[at]--
 		g.lastJob++
 	}
+	for skip := 0; skip < lanes && g.Rules().SteersEveryPart(); skip++ {
+		if job := g.lastJob + model.JobID(skip); !p.meetsSilentLane(job, parts, lanes) {
+			g.lastJob = job
+			break
+		}
+	}
 	return g.lastJob
+}
+
+func (p *pressure) meetsSilentLane(job model.JobID, parts, lanes int) bool {
+	for part := range parts {
+		if at := int(model.CellOf(job, part, lanes).Lane()) - 1; at < len(p.passes) && p.passes[at] >= silentPasses {
+			return true
+		}
+	}
+	return false
 }
 
 // overload passes a worker's ceilings on to the parts that it names.
@@ -77,21 +125,10 @@ func (g *Grid) overload(worker model.NodeID, o *journalpb.Overload) {
 			g.slow(worker, ceiling.Millicores, p)
 		}
 	}
-	g.pressOwners(o)
-}
-
-// pressOwners has the new jobs of those owners begin slowly.
-func (g *Grid) pressOwners(o *journalpb.Overload) {
-	p := &g.pressure
-	p.slowed = slices.DeleteFunc(p.slowed, func(owner *journalpb.GridPressure_Owner) bool { return model.Time(owner.Until) <= g.now() })
-	for _, name := range o.GetOwners() {
-		at, found := p.findSlowed(name)
-		if !found {
-			p.slowed = slices.Insert(p.slowed, at, nil)
-			g.slowRecentJobs(name)
-		}
-		p.slowed[at] = &journalpb.GridPressure_Owner{Name: name, Until: int64(g.now() + pressureLife), Millicores: o.NewcomerMillicores}
+	for _, owner := range g.pressure.slowed.renew(o.Owners, g.now(), o.NewcomerMillicores) {
+		g.slowRecentJobs(owner)
 	}
+	g.withholdWindows(o.Backlogged)
 }
 
 func (g *Grid) slowRecentJobs(owner string) {
@@ -102,15 +139,11 @@ func (g *Grid) slowRecentJobs(owner string) {
 	}
 }
 
-func (p *pressure) findSlowed(name string) (at int, found bool) {
-	return slices.BinarySearchFunc(p.slowed, name, func(owner *journalpb.GridPressure_Owner, name string) int { return strings.Compare(owner.Name, name) })
-}
-
 // easeIn has a job begin slowly if its owner is short of cores. All the fuel that it earned before a
 // worker's ceiling reached it would have to be run, however long that took.
 func (g *Grid) easeIn(j *job) {
-	if at, found := g.pressure.findSlowed(j.info.Owner); found && g.now() < model.Time(g.pressure.slowed[at].Until) {
-		g.slow(0, min(cmp.Or(g.pressure.slowed[at].Millicores, newcomerMillicores), newcomerMillicores), j.parts...)
+	if owner := g.pressure.slowed.inForce(j.info.Owner, g.now()); owner != nil {
+		g.slow(0, min(cmp.Or(owner.Millicores, newcomerMillicores), newcomerMillicores), j.parts...)
 	}
 }
 

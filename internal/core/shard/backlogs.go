@@ -10,6 +10,8 @@ import (
 const (
 	// Inputs that have waited for less than idleLag are no backlog.
 	idleLag = model.Time(50 * time.Millisecond)
+	// Nor are fewMessages in its mailboxes, however long each takes. They hold up nobody else.
+	fewMessages = 64
 	// A cell is described for lingering calls after its backlog has gone.
 	lingering = 16
 )
@@ -55,8 +57,8 @@ func (g *Governed) noteArrival(sl *slot, in *model.Input) {
 func (g *Governed) Backlogs(full bool) (backlogs []Backlog) {
 	g.backlogged = slices.DeleteFunc(g.backlogged, func(sl *slot) bool {
 		b := Backlog{Cell: sl.id, Fed: g.time, tally: sl.tally}
-		if g.byID[sl.id] == sl && sl.strain.Clients > 0 {
-			b.Waiting, b.Hindered = sl.strain.Clients, sl.strain.Hindered
+		if g.byID[sl.id] == sl && sl.strain.Clients > fewMessages {
+			b.Waiting, b.Hindered = sl.strain.Clients-fewMessages, sl.strain.Hindered
 		}
 		if next := sl.inputs.first(); next != nil && (sl.queued || sl.away) && (full || g.time-next.at.time > idleLag) {
 			b.Waiting, b.Lags = b.Waiting+sl.inputs.len(), true

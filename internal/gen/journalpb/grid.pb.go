@@ -546,7 +546,9 @@ type GridPressure struct {
 	Passes      []uint32 `protobuf:"varint,1,rep,packed,name=passes,proto3" json:"passes,omitempty"`
 	PassesUntil int64    `protobuf:"varint,2,opt,name=passes_until,json=passesUntil,proto3" json:"passes_until,omitempty"`
 	// Those whose new jobs begin slowly, in order of name.
-	Slowed        []*GridPressure_Owner `protobuf:"bytes,3,rep,name=slowed,proto3" json:"slowed,omitempty"`
+	Slowed []*GridPressure_Owner `protobuf:"bytes,3,rep,name=slowed,proto3" json:"slowed,omitempty"`
+	// Those who get no new windows, likewise.
+	Backlogged    []*GridPressure_Owner `protobuf:"bytes,4,rep,name=backlogged,proto3" json:"backlogged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,6 +600,13 @@ func (x *GridPressure) GetPassesUntil() int64 {
 func (x *GridPressure) GetSlowed() []*GridPressure_Owner {
 	if x != nil {
 		return x.Slowed
+	}
+	return nil
+}
+
+func (x *GridPressure) GetBacklogged() []*GridPressure_Owner {
+	if x != nil {
+		return x.Backlogged
 	}
 	return nil
 }
@@ -2119,11 +2128,14 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\vGridAdvance\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x18\n" +
-	"\acounted\x18\x03 \x01(\bR\acounted\"\xdc\x01\n" +
+	"\acounted\x18\x03 \x01(\bR\acounted\"\xa4\x02\n" +
 	"\fGridPressure\x12\x16\n" +
 	"\x06passes\x18\x01 \x03(\rR\x06passes\x12!\n" +
 	"\fpasses_until\x18\x02 \x01(\x03R\vpassesUntil\x12>\n" +
-	"\x06slowed\x18\x03 \x03(\v2&.reprise.journal.v1.GridPressure.OwnerR\x06slowed\x1aQ\n" +
+	"\x06slowed\x18\x03 \x03(\v2&.reprise.journal.v1.GridPressure.OwnerR\x06slowed\x12F\n" +
+	"\n" +
+	"backlogged\x18\x04 \x03(\v2&.reprise.journal.v1.GridPressure.OwnerR\n" +
+	"backlogged\x1aQ\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x1e\n" +
@@ -2339,32 +2351,33 @@ var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
 	1,  // 16: reprise.journal.v1.GridState.core_uses:type_name -> reprise.journal.v1.GridUse
 	27, // 17: reprise.journal.v1.GridWaiter.books:type_name -> reprise.journal.v1.Book
 	20, // 18: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
-	28, // 19: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
-	29, // 20: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
-	11, // 21: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
-	9,  // 22: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
-	10, // 23: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
-	29, // 24: reprise.journal.v1.GridClosure.maintenance:type_name -> reprise.journal.v1.Maintenance
-	13, // 25: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
-	30, // 26: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
-	31, // 27: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
-	32, // 28: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
-	15, // 29: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
-	14, // 30: reprise.journal.v1.GridPart.bills:type_name -> reprise.journal.v1.GridBill
-	33, // 31: reprise.journal.v1.GridPart.late_pauses:type_name -> reprise.journal.v1.Paused
-	3,  // 32: reprise.journal.v1.GridPart.waiters:type_name -> reprise.journal.v1.GridWaiter
-	34, // 33: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
-	35, // 34: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
-	36, // 35: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
-	37, // 36: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
-	38, // 37: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
-	19, // 38: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
-	4,  // 39: reprise.journal.v1.GridProject.advances:type_name -> reprise.journal.v1.GridAdvance
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	20, // 19: reprise.journal.v1.GridPressure.backlogged:type_name -> reprise.journal.v1.GridPressure.Owner
+	28, // 20: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
+	29, // 21: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
+	11, // 22: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
+	9,  // 23: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
+	10, // 24: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
+	29, // 25: reprise.journal.v1.GridClosure.maintenance:type_name -> reprise.journal.v1.Maintenance
+	13, // 26: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
+	30, // 27: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
+	31, // 28: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
+	32, // 29: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
+	15, // 30: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
+	14, // 31: reprise.journal.v1.GridPart.bills:type_name -> reprise.journal.v1.GridBill
+	33, // 32: reprise.journal.v1.GridPart.late_pauses:type_name -> reprise.journal.v1.Paused
+	3,  // 33: reprise.journal.v1.GridPart.waiters:type_name -> reprise.journal.v1.GridWaiter
+	34, // 34: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
+	35, // 35: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
+	36, // 36: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
+	37, // 37: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
+	38, // 38: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
+	19, // 39: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
+	4,  // 40: reprise.journal.v1.GridProject.advances:type_name -> reprise.journal.v1.GridAdvance
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_grid_proto_init() }

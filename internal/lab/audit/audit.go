@@ -114,6 +114,8 @@ func (r *run) exercise(ctx context.Context) error {
 	if r.LoseMajority && r.Cluster == "" {
 		r.say("losing a majority")
 		trials.LostMajority(ctx, r.recorder, r.cluster.Resolve("lost-majority"), r.Binary)
+		r.say("a flood and a dead lane")
+		trials.TryDoor(ctx, r.recorder, r.cluster.Resolve("dead-lane"), r.Binary)
 		r.say("a recovery and a restore under load")
 		trials.Loss{Dir: r.cluster.Resolve("recovery"), Binary: r.Binary}.Try(ctx, r.recorder)
 		trials.Loss{Dir: r.cluster.Resolve("restore"), Binary: r.Binary, Restore: true}.Try(ctx, r.recorder)

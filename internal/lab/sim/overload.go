@@ -9,7 +9,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 )
 
-// overloadWorkers has the workers of one seed in seven ask for random ceilings. Computing takes
+// overloadWorkers has the workers of one seed in seven ask for random ceilings and rations. Computing takes
 // no simulated time, so they would never do so by themselves.
 func (w *world) overloadWorkers() {
 	if w.seed%7 != 6 {
@@ -22,6 +22,7 @@ func (w *world) overloadWorkers() {
 				for _, worker := range w.workers {
 					if w.rand.IntN(4) > 0 {
 						askCeiling(worker, to.Node, job, millicores)
+						askRation(worker, to.Node, job, float64(millicores))
 					}
 				}
 			}
@@ -35,4 +36,11 @@ func askCeiling(worker *simnet.Node, leader model.NodeID, job *reprisev1.Job, mi
 	cell := model.CellOf(model.JobID(job.Id), 0, int(job.Lanes))
 	worker.Post(actor.Addr{Node: leader, Port: actor.LanePort(cell.Lane())},
 		&journalpb.Overload{Ceilings: []*journalpb.Overload_Ceiling{{Cell: uint64(cell), Millicores: millicores}}})
+}
+
+// askRation has a worker tell a journal node that a job's first part can take only so many messages a second, for lack of cores.
+func askRation(worker *simnet.Node, leader model.NodeID, job *reprisev1.Job, perS float64) {
+	cell := model.CellOf(model.JobID(job.Id), 0, int(job.Lanes))
+	worker.Post(actor.Addr{Node: leader, Port: actor.LanePort(cell.Lane())},
+		&meshpb.Backlogs{Cells: []*meshpb.Backlogs_Cell{{Cell: uint64(cell), PerS: perS, ShortOfCores: true, Owner: job.Owner}}})
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -68,6 +69,11 @@ func (w *world) checkSteering(p *past) {
 		// A submission that waited through a long stop takes no number. Its retry does.
 		since := model.Time(control.GetSubmit().GetNewSince())
 		if job == nil || model.JobID(job.Id) <= last || since != 0 && since <= now-staleAfter {
+			continue
+		}
+		// A job's other parts avoid silent lanes too, which checkAroundLane sees to.
+		if job.Spec.GetParts() > 1 && now < until && slices.Max(passes) > math.MaxInt32 {
+			last = model.JobID(job.Id)
 			continue
 		}
 		for last++; last <= model.JobID(job.Id); last++ {

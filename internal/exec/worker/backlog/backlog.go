@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// Tolerated is the backlog past which a cell is rationed. It must also have lasted that long, and have grown
-	// in the second half of that time: what a failover leaves comes all at once, and then shrinks.
-	Tolerated = time.Second
+	// tolerated is the backlog past which a cell is rationed. It must also have lasted that long, and still grow:
+	// what a failover leaves comes all at once, and then shrinks. One that is hopeless need not grow.
+	tolerated, hopeless = time.Second, 10 * time.Second
 	// The ration aims to leave a backlog of aim within steer. That keeps the cores busy while clients wait to try again.
 	aim, steer = 300 * time.Millisecond, 600 * time.Millisecond
 	// It ends once the cell has had next to no backlog for calmFor.
@@ -99,7 +99,7 @@ func (w *watched) note(now time.Duration, b shard.Backlog, full bool) {
 	if w.pressedAt = now; b.Lags || b.Hindered {
 		w.shortAt = now
 	}
-	w.rationed = w.rationed || grew && w.wait() > Tolerated && now-w.since >= Tolerated/2
+	w.rationed = w.rationed || now-w.since >= tolerated && (grew && w.wait() > tolerated || w.perS > 0 && w.wait() > hopeless)
 }
 
 // wait is how long the cell needs for its backlog.
@@ -149,24 +149,24 @@ func (p *Planner) Plan(now time.Duration) (rations []*meshpb.Backlogs_Cell, unow
 	light := func(w *watched) bool { return w.owner != "" && crowdingBy*uses[w.owner] < most }
 	crowded := false
 	for _, w := range p.cells {
-		w.spared = w.owner == "" && now-w.since < 2*Tolerated || light(w) && w.short(now) && w.fuelPerS < ownCore && now-w.since < sparedFor
+		w.spared = w.owner == "" && now-w.since < 2*tolerated || light(w) && w.short(now) && w.fuelPerS < ownCore && now-w.since < sparedFor
 		crowded = crowded || w.spared && light(w) && w.Lags && w.since < w.notedAt
 	}
 	for _, id := range ids {
 		if w := p.cells[id]; w.rationed && !w.spared {
-			rations = append(rations, w.ration(now, crowded && !light(w)))
+			rations = append(rations, w.ration(now, !light(w), crowded))
 		}
 	}
 	return rations, slices.Compact(unowned)
 }
 
-func (w *watched) ration(now time.Duration, givesWay bool) *meshpb.Backlogs_Cell {
+func (w *watched) ration(now time.Duration, heavy, crowded bool) *meshpb.Backlogs_Cell {
 	share := max(0, 1+float64(aim-w.wait())/float64(steer))
-	if givesWay {
-		share = min(share, givingWay)
+	if heavy && crowded && w.short(now) {
+		share, w.pressedAt, w.shortAt = min(share, givingWay), now, now
 	}
 	r := &meshpb.Backlogs_Cell{Cell: uint64(w.Cell), PerS: share * max(w.perS, leastPerS), ShortOfCores: w.short(now)}
-	if r.ShortOfCores && !w.called() {
+	if r.ShortOfCores && !w.called() && (heavy || w.wait() > hopeless) {
 		r.Owner = w.owner
 	}
 	return r

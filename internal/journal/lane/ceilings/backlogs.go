@@ -16,12 +16,17 @@ const (
 	backlogLife = 2 * time.Second
 	// A cell's allowance is kept for savedUp, which outlasts the pause of a client that was refused.
 	savedUp = 250 * time.Millisecond
+	// A ration that no worker needs grows by regrowth a second, from at least leastRegrown, until none has been refused for
+	// wantedFor. To end it at once would let in all that its clients have queued.
+	regrowth, leastRegrown = 4, 16
+	wantedFor              = time.Second
 )
 
 // Backlogs rations the client messages to cells that are given more than two of their copies get through. The zero value is ready.
 type Backlogs struct {
 	words   map[model.NodeID]word
 	rations map[model.CellID]*ration
+	decided time.Duration
 	// As of the last Decide, these owners should get no new windows, and these workers are short of cores along with others.
 	Owners  []string
 	Swamped []model.NodeID
@@ -33,8 +38,8 @@ type word struct {
 }
 
 type ration struct {
-	perS, left float64
-	at         time.Duration
+	perS, left      float64
+	at, wantedUntil time.Duration
 }
 
 func (r *ration) refill(now time.Duration) {
@@ -71,7 +76,14 @@ func (b *Backlogs) Decide(now time.Duration, copies func(shard int) []Copy) {
 			}
 		}
 	}
+	for id, r := range b.rations {
+		if rations[id] == nil && now < r.wantedUntil {
+			r.refill(now)
+			r.perS, rations[id] = max(leastRegrown, r.perS*math.Pow(regrowth, (now-b.decided).Seconds())), r
+		}
+	}
 	delete(owners, "")
+	b.decided = now
 	b.rations, b.Owners, b.Swamped = rations, slices.Sorted(maps.Keys(owners)), slices.Sorted(maps.Keys(swamped))
 }
 
@@ -85,6 +97,9 @@ func (b *Backlogs) seconded(id model.CellID, copies []Copy) *meshpb.Backlogs_Cel
 	return binding[0]
 }
 
+// Len returns how many cells are rationed.
+func (b *Backlogs) Len() int { return len(b.rations) }
+
 // Rationed reports whether a cell has a backlog.
 func (b *Backlogs) Rationed(id model.CellID) bool { return b.rations[id] != nil }
 
@@ -92,6 +107,7 @@ func (b *Backlogs) Rationed(id model.CellID) bool { return b.rations[id] != nil 
 func (b *Backlogs) Take(id model.CellID, now time.Duration) bool {
 	r := b.rations[id]
 	if r.refill(now); r.left < 1 {
+		r.wantedUntil = now + wantedFor
 		return false
 	}
 	r.left--

@@ -103,6 +103,7 @@ type job struct {
 	// unaskedBytes is the part of mailBytes that calls and client messages take. It is not saved, but added up by load.
 	unaskedBytes int64
 	clients      clientMail
+	cramped      cramped
 	supervisors  []*supervisor
 
 	reservations    table[reservation]

@@ -237,6 +237,8 @@ func (c *Cell) takeShot(r *reservation, index int, receiver uint64, m *message, 
 	borrowed := m.unread != nil // it ends as it did in the rerun, though its receiver may be quicker now
 	if c.rules.FailsAtALostShot() && !borrowed && c.processes.get(receiver) == nil && c.processes.get(r.commands[index].process) != nil {
 		refusal = reprisev1.Reason_REASON_NO_SUCH_PROCESS // if its sender has ended too, nobody is misled, and the outcome stays on record
+	} else if !borrowed && c.overwhelms(content, format) {
+		refusal = reprisev1.Reason_REASON_LIMIT
 	} else {
 		refusal = c.fill(m, content, format)
 	}

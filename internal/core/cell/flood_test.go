@@ -11,7 +11,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // It holds some KiB, and makes enough garbage for a census in each round. It takes messages from a given round on, and answers none.
@@ -113,8 +112,10 @@ func TestOutsidersCannotEndAService(t *testing.T) {
 			if taken, _ := flooded(t, 2, c.ownKiB, c.firstRound, c.round); taken != -1 {
 				t.Errorf("under semantics 2 it took %d, and must fail as it did", taken)
 			}
-			if taken, refused := flooded(t, 3, c.ownKiB, c.firstRound, c.round); taken <= 0 || refused == 0 || taken+refused != c.sent {
-				t.Errorf("it took %d and refused %d of %d", taken, refused, c.sent)
+			for _, semantics := range []uint32{3, 4} {
+				if taken, refused := flooded(t, semantics, c.ownKiB, c.firstRound, c.round); taken <= 0 || refused == 0 || taken+refused != c.sent {
+					t.Errorf("under semantics %d it took %d and refused %d of %d", semantics, taken, refused, c.sent)
+				}
 			}
 		})
 	}
@@ -148,9 +149,56 @@ func TestAFloodDoesNotExcuseAProgramsOwnData(t *testing.T) {
 
 // A message that a process has taken is the program's own data, whoever chose its size.
 func TestOneLargeCallCannotEndAService(t *testing.T) {
-	knownbug.Fails(t, "it ran out of memory")
-	if taken, _ := flooded(t, 3, 800, 0, calls(1, "[None] * 25000")); taken < 0 {
-		t.Error("it ran out of memory")
+	if taken, _ := flooded(t, 3, 800, 0, calls(1, "[None] * 25000")); taken != -1 {
+		t.Errorf("under semantics 3 it took %d, and must fail as it did", taken)
+	}
+	both := func(l *lane) { calls(1, "[None] * 25000")(l); l.mark(1); calls(1, "[None] * 100")(l) }
+	if taken, refused := flooded(t, 4, 800, 0, both); taken != 10 || refused != 10 {
+		t.Errorf("it took %d of 10 small calls, and refused %d of 10 large ones", taken, refused)
+	}
+	if taken, _ := flooded(t, 4, 0, 0, calls(1, "[None] * 15000")); taken != 10 {
+		t.Errorf("with memory free, it took %d of 10", taken)
+	}
+}
+
+func TestAFloodThatIsPassedOnCannotEndAService(t *testing.T) {
+	const source = `
+def slow():
+    sleep(11)
+    taken = 0
+    while recv(timeout = 2):
+        taken += 1
+    return taken
+
+def main(args):
+    table = [floats(128) for _ in range(600)]
+    helper = spawn(slow, watch = True)
+    late = 0
+    while True:
+        m = recv()
+        if m.kind == "exit":
+            return [m.value > 10, late]
+        late += m.kind == "client" and 1 or 0
+        send(helper, m.value)
+        reply(m.origin)
+`
+	for semantics, want := range map[uint32]string{3: "", 4: "[true,10]"} {
+		l := newLane(t)
+		l.semantics, l.checkpoint = semantics, true
+		l.mark(0)
+		l.decide(job1, startUnder(t, semantics, source, &reprisev1.JobSpec{MemoryMib: 1}))
+		for round := range 16 {
+			if round < 10 {
+				calls(20, "[0] * 1000")(l)
+			} else if round == 12 { // The helper has made room.
+				clientMessages(l)
+			}
+			l.restore()
+			l.mark(time.Second)
+		}
+		if got := l.resultOfJob1(); got != want {
+			t.Errorf("semantics %d: got %q, want %q", semantics, got, want)
+		}
 	}
 }
 
@@ -238,7 +286,7 @@ func TestWaitingCallsLeaveRoomForAnswers(t *testing.T) {
 }
 
 func TestRefusedCallsDoNotFreezeAService(t *testing.T) {
-	for semantics, want := range map[uint32]string{2: "", 3: "1"} {
+	for semantics, want := range map[uint32]string{2: "", 3: "1", 4: "1"} {
 		l := newLane(t)
 		l.semantics = semantics
 		l.mark(0)
@@ -252,24 +300,23 @@ func TestRefusedCallsDoNotFreezeAService(t *testing.T) {
 	}
 }
 
-// Calls that fit are decoded at once, and the debt for that is paid at the pace of the lowest ceiling.
+// Calls that fit are decoded at once. A debt for that would be paid at the pace of the lowest ceiling.
 func TestAcceptedCallsDoNotPauseASlowedService(t *testing.T) {
-	wakes := func(ceiling uint32, n int) bool {
+	wakes := func(semantics, ceiling uint32, n int) bool {
 		l := newLane(t)
-		l.semantics = 3
+		l.semantics = semantics
 		l.mark(0)
-		l.decide(job1, startUnder(t, 3, "def main(args):\n    sleep(1)\n    return 1", &reprisev1.JobSpec{MemoryMib: 256, Millicores: 500}))
+		l.decide(job1, startUnder(t, semantics, "def main(args):\n    sleep(1)\n    return 1", &reprisev1.JobSpec{MemoryMib: 256, Millicores: 500}))
 		l.mark(1)
 		l.decide(job1, ceilingOf(1, ceiling))
 		calls(n, "[[0]] * 5000")(l)
 		l.mark(4 * time.Second)
 		return l.resultOfJob1() == "1"
 	}
-	if !wakes(500, 300) || !wakes(10, 1) {
-		t.Fatal("the calls or the ceiling alone paused it")
+	if !wakes(3, 500, 300) || !wakes(3, 10, 1) || wakes(3, 10, 300) {
+		t.Fatal("under semantics 3 the calls and the ceiling must pause it, but only together")
 	}
-	knownbug.Fails(t, "it took no step")
-	if !wakes(10, 300) {
+	if !wakes(4, 10, 300) {
 		t.Error("it took no step for three seconds after its sleep")
 	}
 }
@@ -310,7 +357,6 @@ def main(args):
 // A worker has four times the largest limit. Its other cells may fill one of those, and a cell that
 // comes back from the disk is in memory twice for a moment: as bytes, and as values.
 func TestAFloodedPartFitsTheSmallestWorker(t *testing.T) {
-	knownbug.Fails(t, `it takes \d+ KiB of a worker's 4096`)
 	const source = `
 def main(args):
     table = [floats(128) for _ in range(800)]

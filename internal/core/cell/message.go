@@ -49,6 +49,8 @@ type message struct {
 	fingerprint      uint64
 	// size is what a message from outside the cell adds to mailBytes.
 	size int64
+	// owed is the fuel of its decoding, if that is yet to be paid.
+	owed int64
 }
 
 // bytes is what a message takes besides its value.
@@ -243,7 +245,11 @@ func (c *Cell) mailRoom() int64 { return c.memoryMiB << 20 / 2 }
 
 // fill gives a message from outside the cell its value, or says why it cannot have one.
 func (c *Cell) fill(m *message, content []byte, format encoding) reprisev1.Reason {
-	if err := c.m.Alloc(m.bytes()); err != nil {
+	own := m.bytes()
+	if m.kind == kindCall && c.rules.PricesMessages() {
+		own += entryBytes
+	}
+	if err := c.m.Alloc(own); err != nil {
 		// The job's own data is over the limit. If it lived on, every later
 		// input would count all of that data again.
 		c.failJob(c.mainPID(), err)
@@ -259,7 +265,16 @@ func (c *Cell) fill(m *message, content []byte, format encoding) reprisev1.Reaso
 	if int64(len(content)) > room {
 		return reprisev1.Reason_REASON_MAILBOX_FULL
 	}
+	priced, price := m.unasked() && c.rules.PricesMessages(), int64(0)
+	if priced {
+		if price = priceOf(content, format, room); price > room || !c.affords(price, c.mailBytes-c.unaskedBytes) {
+			return reprisev1.Reason_REASON_MAILBOX_FULL
+		}
+	}
 	value, size, refusal := c.decode(content, format)
+	if priced {
+		size = price
+	}
 	switch {
 	case refusal != noReason:
 		return refusal
@@ -305,6 +320,9 @@ func (c *Cell) arrive(pid uint64, m *message, content []byte, format encoding, r
 		refusal = c.fill(m, content, format)
 	}
 	if refusal == noReason {
+		if unasked && c.rules.PricesMessages() {
+			c.putOff(m, c.spent()-before)
+		}
 		c.post(pid, m)
 		return
 	}

@@ -128,7 +128,7 @@ func (c *Cell) walkShared(k *codec) {
 	bounded(k, &c.lanes, 1, model.MaxLanes)
 	c.walkPace(k)
 	bounded(k, &c.spawned, 1, 1<<pidNumberBits)
-	bounded(k, &c.phase, accepting, told)
+	c.walkPhase(k)
 	bounded(k, &c.overhead, 0, maxCounter)
 	bounded(k, &c.lastReservation, 0, maxCounter)
 	numbers(k, &c.seed, &c.lastCommand, &c.lastCall, &c.replies, &c.timers.lastOrder)
@@ -332,7 +332,7 @@ func (m *message) walk(k *codec) {
 	numbers(k, &m.reason)
 	numbers(k, &m.sender, &m.handle, &m.command, &m.fingerprint)
 	numbers(k, &m.tag, &m.key, &m.origin, &m.size)
-	k.flags(&m.noisy, &m.last)
+	m.walkFlags(k)
 	k.values(&m.value)
 	k.settings(&m.settings)
 }

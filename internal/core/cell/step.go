@@ -74,6 +74,7 @@ func (c *Cell) wake(p *process) {
 		if m.unread != nil {
 			c.read(m)
 		}
+		c.payOwed(m)
 		c.logDelivery(p, m)
 		if m.kind == kindCall {
 			c.noteTaker(m.origin, p)

@@ -6,6 +6,7 @@
 package backlog
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -44,12 +45,12 @@ type Planner struct {
 
 type watched struct {
 	shard.Backlog
-	owner            string
-	since, notedAt   time.Duration
-	pressedAt        time.Duration
-	perS, fuelPerS   float64
-	calls, arrivals  float64
-	rationed, spared bool
+	owner           string
+	since, notedAt  time.Duration
+	pressedAt       time.Duration
+	perS, fuelPerS  float64
+	calls, arrivals float64
+	rationed        bool
 	// unfed is how far the cell's shard has fallen behind while it had no room for its feed.
 	unfed time.Duration
 	// shortAt is when it last lacked a core, as against fuel of its own.
@@ -83,7 +84,7 @@ func (w *watched) note(now time.Duration, b shard.Backlog, full bool) {
 		w.perS = taken + kept*(w.perS-taken)
 	}
 	fuel := float64(b.Fuel-w.Fuel) / elapsed.Seconds()
-	w.fuelPerS = fuel + kept*(w.fuelPerS-fuel)
+	w.fuelPerS = fuel + math.Exp(-float64(elapsed)/float64(calmFor))*(cmp.Or(w.fuelPerS, fuel)-fuel)
 	w.calls, w.arrivals = kept*w.calls+float64(b.Calls-w.Calls), kept*w.arrivals+arrived
 
 	grew := b.Waiting > w.Waiting
@@ -149,11 +150,12 @@ func (p *Planner) Plan(now time.Duration) (rations []*meshpb.Backlogs_Cell, unow
 	light := func(w *watched) bool { return w.owner != "" && crowdingBy*uses[w.owner] < most }
 	crowded := false
 	for _, w := range p.cells {
-		w.spared = w.owner == "" && now-w.since < 2*tolerated || light(w) && w.short(now) && w.fuelPerS < ownCore && now-w.since < sparedFor
-		crowded = crowded || w.spared && light(w) && w.Lags && w.since < w.notedAt
+		if light(w) && w.short(now) && w.fuelPerS < ownCore && now-w.since < sparedFor {
+			w.rationed, crowded = false, crowded || w.Lags && w.notedAt-w.since > aim
+		}
 	}
 	for _, id := range ids {
-		if w := p.cells[id]; w.rationed && !w.spared {
+		if w := p.cells[id]; w.rationed && (w.owner != "" || now-w.since >= 2*tolerated) { // It may turn out to be crowded out.
 			rations = append(rations, w.ration(now, !light(w), crowded))
 		}
 	}

@@ -164,7 +164,6 @@ def test_pieces_grow_back_after_an_estimate_that_was_too_low(client, odd):  # no
     assert len(list(session.job.commands())) < 50
 
 
-@pytest.mark.known_bug("out of memory")
 def test_shots_of_nearly_half_the_memory_do_not_end_their_session(client, odd):  # noqa: F811
     # The shot fits the mailbox, but not beside this command and its own JSON.
     command = {"repeated": ["phases", 1, 130_000], "note": "x" * 1_000_000}

@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/lab/audit/faults"
 	"github.com/reprise-grid/reprise/internal/lab/audit/judge"
 	"github.com/reprise-grid/reprise/internal/lab/audit/load"
 	"github.com/reprise-grid/reprise/internal/lab/audit/trace"
@@ -28,7 +29,7 @@ var small = Scenario{
 	Faults: []string{
 		"outage", "revoke:leader", "isolate:leader", "pause:provider", "cut-link:data-leader", "stall-telemetry", "forget-rolled-back", "wipe-workers",
 		"overlapping-outages", "flip:follower", "blink:data-leader", "kill:provider", "restart-clocks-ahead", "clocks-ahead", "cut-workers:data-leader",
-		"gone-in-power-cut", "cut-peers:data-leader",
+		"gone-in-power-cut", "cut-peers:data-leader", "kill-zone",
 	},
 	Hostile: slices.DeleteFunc(slices.Clone(trials.Programs), func(p trials.Program) bool {
 		return !p.Starved && !slices.Contains([]string{"recursion", "huge_repeat", "cyclic_value", "colliding_keys", "hoard", "large_result"}, p.Name)
@@ -117,6 +118,12 @@ func plantsInCluster(ctx context.Context, r *run) []plant {
 		})},
 		{"a stream that outlasts its token", trace.Access, "goes on watching", tried(func(recorder *trace.Recorder) {
 			trials.WatchWithToken(ctx, recorder, r.cluster.api)()
+		})},
+		{"two copies in one zone", trace.Recovery, "cannot do without the zone", tried(func(recorder *trace.Recorder) {
+			if status, err := r.cluster.api.Cluster(ctx, &reprisev1.GetClusterRequest{WithNodes: true}); err == nil {
+				status.Nodes[slices.IndexFunc(status.Nodes, func(n *reprisev1.NodeStatus) bool { return n.Node == "worker-2" })].Zone = "zone-1"
+				recorder.Must(trace.Recovery, "spreading", faults.CheckSpread(status))
+			}
 		})},
 		{"a token in a log", trace.Access, "holds a token", func(t *trace.Trace) {
 			token, recorder := r.cluster.api.Config().Token, trace.NewRecorder("", 0)

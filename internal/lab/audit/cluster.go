@@ -83,6 +83,12 @@ func (c *cluster) start(ctx context.Context, o *Options) (err error) {
 	if slices.ContainsFunc(o.Faults, faults.Reshapes) {
 		shape.Journals = 5
 	}
+	if slices.ContainsFunc(o.Faults, faults.NeedsZones) {
+		shape.Zones = 3
+	}
+	if o.Name == "zones" { // Placement must have a choice.
+		shape.Journals, shape.Workers = max(6, shape.Replicas), cmp.Or(shape.Workers, 6)
+	}
 	if c.Cluster, err = local.Create(o.Dir, shape); err != nil {
 		return err
 	}

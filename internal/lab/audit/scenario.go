@@ -41,11 +41,17 @@ func Scenarios() []Scenario {
 	return []Scenario{
 		{
 			Name: "nodes", Size: ordinary, LoseMajority: true, Shuffle: true, Hold: 3 * time.Second, MemoryMiB: 1024,
-			Faults: slices.DeleteFunc(faults.All(), func(name string) bool { return faults.NeedsMounts(name) || faults.Reshapes(name) }),
+			Faults: slices.DeleteFunc(faults.All(), func(name string) bool {
+				return faults.NeedsMounts(name) || faults.NeedsZones(name) || faults.Reshapes(name)
+			}),
 		},
 		{
 			Name: "members", Size: ordinary, Shuffle: true, Hold: 2 * time.Second, MemoryMiB: 1024,
 			Faults: slices.Repeat(slices.DeleteFunc(faults.All(), func(name string) bool { return !faults.Reshapes(name) }), 2),
+		},
+		{
+			Name: "zones", Size: ordinary, Shuffle: true, Hold: 7 * time.Second, MemoryMiB: 1024,
+			Faults: slices.Repeat(slices.DeleteFunc(faults.All(), func(name string) bool { return !faults.NeedsZones(name) }), 2),
 		},
 		{
 			Name: "disks", Size: ordinary, Shuffle: true, Hold: 3 * time.Second, MemoryMiB: 1024,

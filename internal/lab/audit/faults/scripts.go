@@ -85,6 +85,9 @@ var ofSeveral = map[string]script{
 	"during-grow":           reshaping((*Stage).grow),
 	"during-drain":          reshaping((*Stage).drain),
 	"during-replace":        reshaping((*Stage).replace),
+	"kill-zone":             ofZone(workload.Kill),
+	"pause-zone":            ofZone(workload.Pause),
+	"isolate-zone":          ofZone(workload.Isolate),
 	"wipe-workers":          (*Stage).wipeWorkers,
 	"stall-telemetry":       (*Stage).stallTelemetry,
 	"full-telemetry":        (*Stage).fullTelemetry,
@@ -114,7 +117,7 @@ func Check(name string) error {
 func NeedsMounts(name string) bool { return strings.HasPrefix(name, "full") }
 
 func restartsSeveral(name string) bool {
-	return strings.HasPrefix(name, "restart") || strings.HasPrefix(name, "forget") || strings.HasPrefix(name, "gone")
+	return strings.HasPrefix(name, "restart") || strings.HasPrefix(name, "forget") || strings.HasPrefix(name, "gone") || NeedsZones(name)
 }
 
 func parse(name string) (script, error) {

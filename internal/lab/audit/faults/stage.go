@@ -181,9 +181,13 @@ func (s *Stage) goesOn(ctx context.Context) error {
 
 // during keeps a node failed in one of nodefault's ways while a function runs.
 func (s *Stage) during(ctx context.Context, kind string, id model.NodeID, meanwhile func() error) error {
+	return s.duringAll(ctx, kind, []model.NodeID{id}, meanwhile)
+}
+
+func (s *Stage) duringAll(ctx context.Context, kind string, ids []model.NodeID, meanwhile func() error) error {
 	failing, restore := context.WithCancel(ctx)
 	restored := make(chan error, 1)
-	go func() { restored <- s.Injector.Inject(failing, kind, id) }()
+	go func() { restored <- s.Injector.Inject(failing, kind, ids...) }()
 	load.Sleep(ctx, takesEffect)
 	err := meanwhile()
 	restore()

@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -8,13 +9,22 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-func TestADeadWorkerRunsNothing(t *testing.T) {
+func TestADeadWorkerRunsNothingAndRecordsWaitForIt(t *testing.T) {
 	c := startCluster(t)
 	b := browse(t, c, "cluster")
 	const row = `[...document.querySelectorAll("tr")].find((row) => row.textContent.startsWith("worker-1"))?.textContent`
 	b.until(row + `.includes("copies")`)
 	c.Stop(model.NodeOf(model.Worker, 1))
 	b.until(`/down.*nothing/.test(` + row + `)`)
+	b.until(row + `.includes("served lane 1, and its copies in lane 1 have yet to be replaced")`)
+	b.sees(".verdict.bad li li", "worker-1 served lane 1")
+	b.sees("main", "some jobs already wait for a second copy")
+
+	b.visit(fmt.Sprint("jobs/", submit(t, c.Client, "alone", "def main(args): emit('energy', 1)").Id))
+	b.sees(".verdict.warn", "Records and replay wait", "a second worker")
+	c.Start(model.NodeOf(model.Worker, 1))
+	b.sees("main", "emitted energy")
+	b.until(`!document.querySelector(".verdict.warn")`)
 }
 
 func TestAFaultStaysOverWhenItsDevicesFailAgain(t *testing.T) {

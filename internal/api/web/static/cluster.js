@@ -1,8 +1,11 @@
 // The cluster's health: problems, lanes and, for operators, nodes.
 
 import { call } from "./api.js";
-import { card, facts, fill, h, heading, link, muted, pill, table, worker } from "./dom.js";
+import { button, card, facts, fill, h, heading, link, muted, pill, table, worker } from "./dom.js";
 import { bytes, count, duration, millis, number, plural } from "./format.js";
+
+// A larger cluster lists only the nodes that need a look, unless it is asked for all.
+const FEW_NODES = 24;
 
 /** @param {api.LaneStatus} lane @param {api.LaneStatus | undefined} before @param {number} seconds */
 function laneRow(lane, before, seconds) {
@@ -43,6 +46,7 @@ function nodeRow(node, unreached) {
         : node.ready
           ? pill("ready", "good")
           : pill("not ready", "warn"),
+    node.zone,
     node.release,
     node.up && node.startedAt && duration(Date.now() - millis(node.startedAt)),
     !node.up
@@ -51,8 +55,32 @@ function nodeRow(node, unreached) {
         ? plural(node.replicas.length, "replica")
         : node.copies !== undefined && plural(node.copies, "copy", "copies"),
     node.diskFreeBytes && bytes(node.diskFreeBytes),
-    muted(node.problems?.join("; ")),
+    muted(node.handover ?? node.problems?.join("; ")),
   ];
+}
+
+/** Counts a zone's nodes, and says what its loss would do. @param {api.ZoneStatus} status @param {api.NodeStatus[]} nodes */
+function zoneRow({ zone, majorityOfLanes, copiesOfLanes }, nodes) {
+  const ready = ["journal", "worker"].map((role) => {
+    const all = nodes.filter((node) => node.zone === zone && !node.drained && node.node?.startsWith(role));
+    const sound = all.filter((node) => node.ready).length;
+    return all.length > 0 && pill(`${sound} of ${all.length} ready`, sound === all.length ? "good" : "bad");
+  });
+  const loss = majorityOfLanes
+    ? pill(`${plural(majorityOfLanes.length, "lane")} would stop`, "bad")
+    : copiesOfLanes && pill(`jobs in ${plural(copiesOfLanes.length, "lane")} would pause`, "warn");
+  return [zone, ...ready, loss ?? muted("the cluster goes on")];
+}
+
+function list(/** @type {import("./dom.js").Child[]} */ items = []) {
+  return (
+    items.length > 0 &&
+    h(
+      "ul",
+      "",
+      items.map((item) => h("li", "", item)),
+    )
+  );
 }
 
 /** Says which providers have devices down. */
@@ -73,10 +101,9 @@ export async function showCluster(/** @type {import("./dom.js").Visit} */ { main
   /** @type {api.LaneStatus[]} */
   let before = [];
   let asked = 0;
-  worker(
-    body,
-    signal,
-  )(async (signal) => {
+  let allNodes = false;
+  const start = worker(body, signal);
+  const refresh = async (/** @type {AbortSignal} */ signal) => {
     const withNodes = document.body.classList.contains("operator");
     // Without a majority the devices cannot be listed, and the lanes must still be shown.
     const listed = call("RepriseService/ListDevices", {}, AbortSignal.any([signal, AbortSignal.timeout(2000)])).then(
@@ -84,7 +111,9 @@ export async function showCluster(/** @type {import("./dom.js").Visit} */ { main
       () => ["The state of the devices cannot be read."],
     );
     const {
-      problems: ofNodes = [],
+      causes = [],
+      warnings = [],
+      tolerance,
       lanes = [],
       nodes = [],
       unreached = [],
@@ -92,18 +121,9 @@ export async function showCluster(/** @type {import("./dom.js").Visit} */ { main
     } = await call("RepriseService/GetCluster", { withNodes }, signal);
     const answered = performance.now();
     const seconds = (answered - asked) / 1000;
-    const problems = [...ofNodes, ...(await listed)];
+    const problems = [...causes.map(({ cause, effects }) => [cause, list(effects)]), ...(await listed)];
     const health = problems.length
-      ? h(
-          "div",
-          "verdict bad",
-          h("b", "", plural(problems.length, "problem")),
-          h(
-            "ul",
-            "",
-            problems.map((problem) => h("li", "", problem)),
-          ),
-        )
+      ? h("div", "verdict bad", h("b", "", plural(problems.length, "problem")), list(problems))
       : h("div", "verdict good", h("b", "", "✓ Healthy"), "Nothing reports a problem.");
     const epochs = facts({
       Epoch: count(cluster.epoch),
@@ -122,14 +142,30 @@ export async function showCluster(/** @type {import("./dom.js").Visit} */ { main
       ">Verified",
       ">Checkpoint",
     ];
-    const nodeHeadings = ["Node", "State", "Release", ">Up for", "Runs", ">Disk free", "Problems"];
+    const nodeHeadings = ["Node", "State", "Zone", "Release", ">Up for", "Runs", ">Disk free", "Problems"];
+    const troubled = nodes.filter((node) => !node.ready || node.problems).slice(0, FEW_NODES);
+    const shown = allNodes || nodes.length <= FEW_NODES ? nodes : troubled;
+    const showAll = () => {
+      allNodes = true;
+      start(refresh);
+    };
     fill(
       body,
       health,
+      (tolerance || warnings.length > 0) && h("div", "verdict", tolerance?.summary, list(warnings)),
       h(
         "div",
         "stack",
         h("section", "card", epochs),
+        tolerance?.zones &&
+          card(
+            "Zones",
+            null,
+            table(
+              ["Zone", "Journal nodes", "Workers", "Without it"],
+              tolerance.zones.map((zone) => zoneRow(zone, nodes)),
+            ),
+          ),
         card(
           "Lanes",
           null,
@@ -147,15 +183,17 @@ export async function showCluster(/** @type {import("./dom.js").Visit} */ { main
         nodes.length > 0 &&
           card(
             "Nodes",
-            null,
-            table(
-              nodeHeadings,
-              nodes.map((node) => nodeRow(node, unreached)),
-            ),
+            shown.length < nodes.length && button(`Show all ${count(nodes.length)}`, showAll),
+            shown.length > 0 &&
+              table(
+                nodeHeadings,
+                shown.map((node) => nodeRow(node, unreached)),
+              ),
           ),
       ),
     );
     [before, asked] = [lanes, answered];
     return 2000;
-  });
+  };
+  start(refresh);
 }

@@ -320,11 +320,26 @@ async function findFault(/** @type {import("./dom.js").Visit} */ { id, query, si
   return [{ time: millis(events[0].time), tone: "warn", label: link(`faults/${fault}`, `met fault ${fault}`) }];
 }
 
+/** Says why a job's records wait, if they do. @param {api.Job} job @param {api.LaneStatus[]} lanes */
+function whyRecordsWait(job, lanes) {
+  const all = number(job.lanes);
+  for (let part = 0; part < Math.min(all, number(job.spec?.parts) || 1); part++) {
+    const { lane, leader, verifiedEpoch, shards = [] } = lanes[1 + ((number(job.id) + part) % all)] ?? {};
+    if (!leader) return `Its lane, ${lane}, has no leader.`;
+    if (!isLive(job) && number(job.endEpoch) <= number(verifiedEpoch)) continue;
+    if (shards.some(({ workers = [], catchingUp = [] }) => workers.length - catchingUp.length < 2))
+      return `Two workers must agree on each, and lane ${lane} is waiting for a second worker.`;
+    if (shards.some((shard) => shard.quarantined))
+      return `Two workers of lane ${lane} disagree, and no third has decided.`;
+  }
+}
+
 export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
   const { main, id, signal } = visit;
   let { job = {} } = await call("RepriseService/GetJob", { job: id }, signal);
   document.title = `${jobName(job)} · Reprise`;
   const [state, summary, verdict] = [h("span"), h("section", "card"), h("div", { role: "status" })];
+  const notice = h("div", { role: "status" });
   const startReplay = worker(verdict, signal);
   const why = button("Why did it end?", () => explain({ job: id }));
   const started = job.state !== "JOB_STATE_REFUSED";
@@ -351,6 +366,7 @@ export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
           button("Replay", () => startReplay((signal) => replay(id, verdict, signal)), "primary"),
         ),
     ),
+    notice,
     verdict,
     h(
       "div",
@@ -360,6 +376,20 @@ export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
       past?.element ?? empty("This job never started, so it has no records."),
     ),
   );
+  worker(
+    notice,
+    signal,
+  )(async (signal) => {
+    // The rest of the page reports a cluster that does not answer.
+    const { lanes } = await call("RepriseService/GetCluster", {}, signal).catch(() => ({ lanes: undefined }));
+    const reason = lanes && whyRecordsWait(job, lanes);
+    fill(
+      notice,
+      reason &&
+        h("div", "verdict warn", h("b", "", "Records and replay wait"), reason, link("cluster", "See the cluster")),
+    );
+    return reason || isLive(job) ? 3000 : undefined;
+  });
   worker(
     summary,
     signal,

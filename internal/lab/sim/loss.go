@@ -17,13 +17,15 @@ import (
 const lossEvery = 17
 
 func (w *world) losesAMachine() bool {
-	return w.seed%lossEvery == lossEvery-1 && !w.grows() && !w.cutsOneSide()
+	return w.seed%lossEvery == lossEvery-1 && !w.grows() && !w.cutsOneSide() || w.repairs()
 }
 
 // loseAMachine is the run's only kind of fault. With an operator, it strikes during a change.
 func (w *world) loseAMachine() {
 	w.result.Coverage.Faults++
 	switch turn := w.seed / lossEvery; {
+	case w.repairs():
+		w.repair.loseMachines()
 	case w.reshapes() && turn%2 == 0:
 		w.net.After(0, w.loseAFounder)
 	case w.reshapes():

@@ -44,7 +44,7 @@ type surveyTick struct{}
 
 func newOperator(w *world) *operator {
 	o, lanes := &operator{world: w, lanes: map[uint32]*reprisev1.LaneStatus{}}, len(w.topology.Lanes)
-	if w.grows() {
+	if w.grows() || w.repairs() {
 		return o
 	}
 	for range pick(w.rand, 1, 3, 6) {
@@ -73,7 +73,9 @@ func (o *operator) start(env actor.Env) actor.Actor {
 	return o
 }
 
-func (o *operator) done() bool { return o == nil || len(o.changes) == 0 }
+func (o *operator) done() bool {
+	return o == nil || len(o.changes) == 0 && (o.repair == nil || !o.repair.repairing)
+}
 
 func (o *operator) Receive(_ actor.Addr, msg any) {
 	switch m := msg.(type) {
@@ -82,6 +84,9 @@ func (o *operator) Receive(_ actor.Addr, msg any) {
 	case *reprisev1.LaneStatus:
 		o.lanes[m.Lane] = m
 	case surveyTick:
+		if o.repair != nil {
+			o.repair.watchSilence()
+		}
 		if o.inForce != nil && !o.done() {
 			o.step()
 		}
@@ -128,6 +133,10 @@ func (o *operator) step() {
 			lane.WantedReplicas = append(lane.WantedReplicas, model.NodeID(id).String())
 		}
 		status.Lanes = append(status.Lanes, lane)
+	}
+	if o.repair != nil {
+		o.repair.tend(status)
+		return
 	}
 	// A refusal, as for a node that is down, is tried again.
 	switch next, pending, err := reshape.Step(o.inForce, status, o.changes[0]); {

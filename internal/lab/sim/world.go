@@ -59,6 +59,7 @@ type world struct {
 	// operator is nil in a run whose topology stays the same.
 	operator *operator
 	growth   *growth
+	repair   *repair
 	devices  deviceLog
 	clocks   clocks
 	journal  *journal
@@ -140,6 +141,9 @@ func (w *world) start() {
 	nodes := make([]*journalpb.JournalNode, w.replicas+pick(w.rand, 0, 0, 1))
 	if w.reshapes() {
 		nodes = make([]*journalpb.JournalNode, w.replicas+pick(w.rand, 1, 3))
+	} else if w.repairs() {
+		w.replicas, w.repair = pick(w.rand, 3, 4, 5, 6), newRepair(w)
+		nodes = make([]*journalpb.JournalNode, w.replicas+mostLosses)
 	} else if w.zoned() {
 		nodes, w.crew = make([]*journalpb.JournalNode, racks*perRack), racks*perRack
 	}
@@ -189,7 +193,7 @@ func (w *world) start() {
 	}
 	w.client = &client{world: w}
 	w.net.Add(clientNode, func(n *simnet.Node) {
-		if n.Spawn(actor.PortGateway, w.client.start); w.reshapes() || w.grows() {
+		if n.Spawn(actor.PortGateway, w.client.start); w.reshapes() || w.grows() || w.repairs() {
 			w.operator = newOperator(w)
 			n.Spawn(actor.PortMonitor, w.operator.start)
 		}

@@ -3,7 +3,7 @@
 package node
 
 // arena does nothing on this system.
-type arena struct{}
+type arena struct{ bytes uintptr }
 
 func reserveArena(uint64) arena { return arena{} }
 

@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -123,8 +124,13 @@ func PaceNodesCollector(ctx context.Context, role model.Role) {
 
 // processArena is as much as is ever made ready.
 var processArena = sync.OnceValue(func() arena {
-	return reserveArena(uint64(min(largestArena, debug.SetMemoryLimit(-1)/readyOf, machineMemory()/4)))
+	a := reserveArena(uint64(min(largestArena, debug.SetMemoryLimit(-1)/readyOf, machineMemory()/4)))
+	arenaBytes.Store(uint64(a.bytes))
+	return a
 })
+
+// arenaBytes is its size, which Go counts as allocated.
+var arenaBytes atomic.Uint64
 
 func pace(ctx context.Context, p pacer) {
 	if os.Getenv("GOGC") == "" {

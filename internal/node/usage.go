@@ -31,7 +31,7 @@ func Usage() *reprisev1.NodeUsage {
 	return &reprisev1.NodeUsage{
 		StartedAt: processStart, CpuSeconds: time.Duration(used.Utime.Nano() + used.Stime.Nano()).Seconds(),
 		ResidentBytes: resident * uint64(os.Getpagesize()), ContextSwitches: uint64(used.Nvcsw + used.Nivcsw),
-		Allocations: heap[0].Value.Uint64(), AllocatedBytes: heap[1].Value.Uint64(),
+		Allocations: heap[0].Value.Uint64(), AllocatedBytes: heap[1].Value.Uint64() - arenaBytes.Load(),
 	}
 }
 

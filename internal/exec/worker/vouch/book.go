@@ -24,6 +24,8 @@ const (
 	disputeFor = 3 * time.Second
 	// An unkept body may stop the worker's cells from growing. If each worker is stopped by other cells' bodies, none is ever seconded, so it is held only for unkeptFor.
 	unkeptFor = 30 * time.Second
+	// A crossing of up to packedBytes is kept as it will be sent. A larger one shares its body with the outbox.
+	packedBytes = 1 << 10
 )
 
 // Book holds the outputs of one run of a copy.
@@ -62,23 +64,22 @@ func (b *Book) AddCrossing(c Crossing) {
 	if c.Epoch <= b.settled {
 		return
 	}
-	o := output{epoch: c.Epoch, mark: markOf(&c.Input), weight: weightOf(&c.Input), crossing: &c}
+	o := output{epoch: c.Epoch, weight: weightOf(&c.Input), packed: pack(&c.Input)}
+	if o.mark = gate.Mark(o.packed); len(c.Body) > packedBytes || c.Shelved != nil || c.Last || c.Unkept {
+		o.packed, o.crossing = nil, b.keepApart(c)
+	}
+	b.crossingBytes += len(o.packed)
+	b.add(gate.StreamID{Cell: model.CellID(c.Source), Channel: uint32(c.Cell.Lane())}, c.Seq, o)
+}
+
+func (b *Book) keepApart(c Crossing) *Crossing {
 	if c.Shelved != nil {
 		c.Body = nil
 	} else if c.Unkept {
 		b.purse.Force(c.Cell.Lane(), int64(len(c.Body)))
 	}
 	b.crossingBytes += len(c.Body)
-	b.add(gate.StreamID{Cell: model.CellID(c.Source), Channel: uint32(c.Cell.Lane())}, c.Seq, o)
-}
-
-// markOf packs a crossing of the usual size on the stack.
-func markOf(in *model.Input) uint64 {
-	var room [1 << 10]byte
-	if in.Size() > len(room) {
-		return gate.Mark(pack(in))
-	}
-	return gate.Mark(in.Append(room[:0]))
+	return &c
 }
 
 // AddReply takes a reply.
@@ -87,16 +88,16 @@ func (b *Book) AddReply(reply *meshpb.Output) {
 		return
 	}
 	o := output{epoch: model.Epoch(reply.Epoch), weight: replies.Size(reply)}
-	o.reply = replies.Pack(reply)
-	o.mark = gate.Mark(o.reply)
-	b.replyBytes += markBytes + len(o.reply)
+	o.packed = replies.Pack(reply)
+	o.mark = gate.Mark(o.packed)
+	b.replyBytes += markBytes + len(o.packed)
 	b.add(gate.StreamID{Cell: model.CellID(reply.Cell), Channel: gate.Replies}, reply.Number, o)
 }
 
 func (b *Book) add(id gate.StreamID, number uint64, o output) {
 	s := b.byID[id]
 	if s == nil {
-		s = &stream{StreamID: id, first: number}
+		s = &stream{StreamID: id, first: number, oldest: o.epoch}
 		b.byID[id], b.streams = s, append(b.streams, s)
 	}
 	s.outputs = append(s.outputs, o)
@@ -180,17 +181,23 @@ func (b *Book) finish(s *stream, n int) {
 	if n <= s.done {
 		return
 	}
+	weight := 0
 	for b.pass(s, n); s.done < n; s.done++ {
 		o := &s.outputs[s.done]
+		if s.Channel == gate.Replies {
+			b.replyBytes -= len(o.packed)
+		} else {
+			b.crossingBytes -= len(o.packed)
+			weight += o.weight
+		}
 		if c := o.crossing; c != nil {
-			b.load.add(s.StreamID, -o.weight)
 			if b.crossingBytes -= len(c.Body); c.Unkept {
 				b.purse.Arrived(c.Cell.Lane(), int64(len(c.Body)))
 			}
 		}
-		b.replyBytes -= len(o.reply)
-		o.crossing, o.reply = nil, nil
+		o.crossing, o.packed = nil, nil
 	}
+	b.load.add(s.StreamID, -weight)
 	if toGrid := b.byID[gate.StreamID{Cell: s.Cell}]; toGrid != nil && toGrid.sent < len(toGrid.outputs) {
 		b.schedule(toGrid) // The cell's end may have waited for these.
 	}
@@ -202,6 +209,9 @@ func (b *Book) Forget(settled, delivered model.Epoch) {
 		b.after = max(b.after, b.covered)
 	}
 	b.streams = slices.DeleteFunc(b.streams, func(s *stream) bool {
+		if s.oldest > b.settled && (s.Channel != gate.Replies || s.oldest > max(b.covered, b.after)) {
+			return false
+		}
 		n := s.countThrough(b.settled)
 		if s.Channel == gate.Replies {
 			b.pass(s, s.countThrough(b.covered))

@@ -35,6 +35,9 @@ func weightOf(in *model.Input) int {
 }
 
 func (l *load) add(id gate.StreamID, weight int) {
+	if weight == 0 {
+		return
+	}
 	cell := l.cells[id.Cell]
 	if id.Channel != gate.Replies && model.LaneID(id.Channel) != model.ControlLane {
 		cell.toCells += weight

@@ -2,6 +2,7 @@ package vouch
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -58,7 +59,7 @@ func (b *Book) sendable(s *stream) int {
 func (s *stream) run(from, end int, bodies [][]byte) *meshpb.Run {
 	run := &meshpb.Run{
 		Cell: uint64(s.Cell), Channel: s.Channel, Floor: s.first + uint64(s.floor()) - 1, First: s.first + uint64(from),
-		Epoch: uint64(s.outputs[end-1].epoch), Bodies: bodies,
+		Epoch: uint64(s.outputs[end-1].epoch), Bodies: bodies, Marks: make([]uint64, 0, end-from),
 	}
 	for _, o := range s.outputs[from:end] {
 		run.Marks = append(run.Marks, o.mark)
@@ -70,7 +71,7 @@ func (s *stream) run(from, end int, bodies [][]byte) *meshpb.Run {
 func (b *Book) bodies(s *stream, outputs []output) (bodies [][]byte, err error) {
 	for i, size := 0, 0; i < len(outputs) && size < runBytes; i++ {
 		o := &outputs[i]
-		body := o.reply
+		body := o.packed
 		if c := o.crossing; c != nil {
 			in := c.Input
 			if c.Shelved != nil {
@@ -84,7 +85,7 @@ func (b *Book) bodies(s *stream, outputs []output) (bodies [][]byte, err error) 
 			}
 			body = pack(&in)
 		}
-		bodies, size = append(bodies, body), size+len(body)
+		bodies, size = append(slices.Grow(bodies, len(outputs)-i), body), size+len(body)
 	}
 	return bodies, nil
 }

@@ -3,6 +3,7 @@ package vouch
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sort"
 	"time"
 
@@ -19,7 +20,7 @@ type output struct {
 	weight int
 	// It has one of these until it is done.
 	crossing *Crossing
-	reply    []byte
+	packed   []byte
 	// travelling says that its body has been read from the disk, and counts in the purse.
 	travelling bool
 }
@@ -30,7 +31,9 @@ type stream struct {
 	outputs []output
 	first   uint64
 	done    int
-	due     bool
+	// oldest is the epoch of the first.
+	oldest model.Epoch
+	due    bool
 	attempt
 }
 
@@ -81,7 +84,16 @@ func (s *stream) countThrough(epoch model.Epoch) int {
 	return sort.Search(len(s.outputs), func(i int) bool { return s.outputs[i].epoch > epoch })
 }
 
+// drop keeps the array of a stream that flows steadily, which would otherwise grow a new one again and again.
 func (s *stream) drop(n int) {
-	s.outputs, s.first = s.outputs[n:], s.first+uint64(n)
+	const worthMoving = 16
+	if n*worthMoving >= cap(s.outputs) {
+		s.outputs = slices.Delete(s.outputs, 0, n)
+	} else {
+		s.outputs = s.outputs[n:]
+	}
+	if s.first += uint64(n); len(s.outputs) > 0 {
+		s.oldest = s.outputs[0].epoch
+	}
 	s.done, s.passed, s.sent = s.done-n, s.passed-n, s.sent-n
 }

@@ -60,6 +60,8 @@ type cluster struct {
 	preferred  atomic.Int32
 	preference atomic.Pointer[preference]
 	comparison comparison
+	// replaying counts the open replays, and crowded those that have begun beside another.
+	replaying, crowded atomic.Int64
 	// latency is a moving average of the time to an answer, in nanoseconds.
 	latency atomic.Int64
 	reached atomic.Bool

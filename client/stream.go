@@ -25,6 +25,10 @@ func Stream[Req, Res any](ctx context.Context, c *Client, method StreamMethod[Re
 func streamFrom[Req, Res any](ctx context.Context, c *Client, method StreamMethod[Req, Res], resume func() *Req,
 	position func(*Res) uint64, yield func(*Res) error,
 ) error {
+	return resumable(c, method, resume, position, yield).run(ctx, c)
+}
+
+func resumable[Req, Res any](c *Client, method StreamMethod[Req, Res], resume func() *Req, position func(*Res) uint64, yield func(*Res) error) subscription[Req, Res] {
 	// A node sends progress, and what it has sent before, until it finds again that it cannot go on.
 	var furthest uint64
 	advances := func(response *Res) bool {
@@ -32,7 +36,7 @@ func streamFrom[Req, Res any](ctx context.Context, c *Client, method StreamMetho
 		furthest = max(furthest, position(response))
 		return furthest > before
 	}
-	return subscription[Req, Res]{method: method, pick: c.rotation(), resume: resume, yield: yield, advances: advances}.run(ctx, c)
+	return subscription[Req, Res]{method: method, pick: c.rotation(), resume: resume, yield: yield, advances: advances}
 }
 
 // rotation returns each endpoint in turn, from the preferred one.
@@ -174,17 +178,24 @@ func (c *Client) Logs(ctx context.Context, req *reprisev1.LogsRequest, yield fun
 }
 
 // ReplayJob runs one job again from the journal and returns the verdict.
-// progress may be nil. A replay whose node fails starts over at the next.
+// progress may be nil. A replay whose node fails starts over at the next. Replays
+// that are open together go to the nodes in turn, since each node runs only a few at once.
 func (c *Client) ReplayJob(ctx context.Context, job uint64, progress func(*reprisev1.ReplayJobResponse)) (*reprisev1.ReplayJobResponse, error) {
 	var last *reprisev1.ReplayJobResponse
 	start := func() *reprisev1.ReplayJobRequest { return &reprisev1.ReplayJobRequest{Job: job} }
-	err := streamFrom(ctx, c, API.ReplayJob, start, (*reprisev1.ReplayJobResponse).GetEpochsVerified, func(response *reprisev1.ReplayJobResponse) error {
+	replay := resumable(c, API.ReplayJob, start, (*reprisev1.ReplayJobResponse).GetEpochsVerified, func(response *reprisev1.ReplayJobResponse) error {
 		if last = response; progress != nil {
 			progress(response)
 		}
 		return nil
 	})
-	if err != nil {
+	defer c.replaying.Add(-1)
+	if c.replaying.Add(1) > 1 {
+		for range c.crowded.Add(1) % int64(len(c.apis())) {
+			replay.pick()
+		}
+	}
+	if err := replay.run(ctx, c); err != nil {
 		return nil, err
 	}
 	if !last.GetDone() {

@@ -52,6 +52,9 @@ type JobOptions struct {
 	Block func(digest model.CellDigest, records []byte)
 	// Watch, if set, is asked once for the watcher of each part.
 	Watch func(model.CellID) Watcher
+	// Threads, if set, are shared with other replays, so no watcher may block. A busy job with
+	// fewer parts than that is replayed in stretches side by side, unless Block or Watch is set.
+	Threads *Threads
 }
 
 // Watcher follows one part of a job through its replay. An epoch's inputs come first, then what
@@ -76,7 +79,7 @@ type Report struct {
 	// Hash is the derived hash of the last verified epoch, or for one job, the
 	// head of its chain.
 	Hash model.Hash
-	// Stretches counts the parts of the history that Grid ran side by side and
+	// Stretches counts the parts of the history that were run side by side and
 	// joined. It has no bearing on the verdict.
 	Stretches int
 	// Misled says that a stretch had to begin again and wait for the grid in every epoch, because its lanes

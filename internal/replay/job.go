@@ -37,7 +37,7 @@ func Job(ctx context.Context, src JobSource, job *reprisev1.Job, options JobOpti
 	if job.GetId() == 0 || job.StartEpoch == 0 || job.Lanes == 0 || job.Lanes > model.MaxLanes || job.GetSpec().GetParts() > model.MaxParts {
 		return nil, errors.New("the job's id, start epoch, lanes or parts are missing or out of range; pass the job as the cluster describes it")
 	}
-	report := &Report{From: model.Epoch(job.StartEpoch) - 1, Through: cmp.Or(options.Through, model.Epoch(job.EndEpoch))}
+	report := &Report{From: model.Epoch(job.StartEpoch) - 1, Through: cmp.Or(options.Through, model.Epoch(job.EndEpoch)), Stretches: 1}
 	if report.Through == 0 {
 		head, err := src.Head(ctx)
 		if err != nil {
@@ -51,13 +51,11 @@ func Job(ctx context.Context, src JobSource, job *reprisev1.Job, options JobOpti
 	parts := make([]*partReplay, max(job.GetSpec().GetParts(), 1))
 	for i := range parts {
 		var err error
-		if parts[i], err = newPartReplay(model.CellOf(model.JobID(job.Id), i, int(job.Lanes)), programs); err != nil {
+		if parts[i], err = newPartReplay(model.CellOf(model.JobID(job.Id), i, int(job.Lanes)), nil, programs, options.Threads); err != nil {
 			return nil, err
 		}
 		parts[i].onMatch = options.Block
 	}
-	var times span
-	parts[0].player.listener = times.note
 	if options.Watch != nil {
 		for _, p := range parts {
 			p.attach(options.Watch(p.cell))
@@ -69,15 +67,19 @@ func Job(ctx context.Context, src JobSource, job *reprisev1.Job, options JobOpti
 		}
 	}
 	var err error
-	if atOnce := partsThatFit(ctx, job, len(parts)); atOnce < len(parts) {
-		err = replayInTurn(ctx, src, parts, atOnce, report, progress)
+	cuts := jobCuts(ctx, src, parts, report, options)
+	if all := len(parts) * (len(cuts) + 1); len(cuts) > 0 && partsThatFit(ctx, job, all) < all {
+		cuts = nil
+	}
+	if atOnce := partsThatFit(ctx, job, len(parts)); atOnce < len(parts) || len(cuts) > 0 {
+		err = replayApart(ctx, src, parts, cuts, atOnce, report, progress)
 	} else {
 		err = replayTogether(ctx, src, parts, report, progress)
+		report.LogicalTime = time.Duration(parts[0].times.last - parts[0].times.first)
 	}
 	if err != nil {
 		return nil, err
 	}
-	report.LogicalTime = time.Duration(times.last - times.first)
 	return report, nil
 }
 
@@ -165,15 +167,21 @@ type partReplay struct {
 	saved    []model.CellDigest
 	matched  int
 	mismatch *mismatch
+	times    span
 }
 
 // errMismatch stops a tape at the first difference.
 var errMismatch = errors.New("the replay differs")
 
-func newPartReplay(id model.CellID, programs *cell.Programs) (p *partReplay, err error) {
+func newPartReplay(id model.CellID, state []byte, programs *cell.Programs, threads *Threads) (p *partReplay, err error) {
 	p = &partReplay{cell: id}
-	p.player, err = newPlayer(nil, programs, func(other model.CellID) bool { return other == id }, p.compare)
+	p.player, err = newPlayer(state, programs, only(id), p.compare)
+	p.player.threads, p.player.listener = threads, p.times.note
 	return p, err
+}
+
+func only(id model.CellID) func(model.CellID) bool {
+	return func(other model.CellID) bool { return other == id }
 }
 
 // errEnough stops the reading of digests.

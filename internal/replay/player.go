@@ -21,6 +21,9 @@ type player struct {
 	listener func(*model.Input)
 	// sent, if set, gets the cells' crossings, commands and replies.
 	sent cell.Sink
+	// saved is set by saveAt. threads may be nil.
+	saved   func(state []byte)
+	threads *Threads
 	// epoch is that of the latest marker.
 	epoch  model.Epoch
 	blocks []block
@@ -35,8 +38,17 @@ func newPlayer(state []byte, programs *cell.Programs, wanted func(model.CellID) 
 			records = p.bytes[len(p.bytes)-len(records):]
 		}
 		p.blocks = append(p.blocks, block{digest, records})
-	}})
+	}, checkpoint: func(state []byte) { p.saved(state) }})
+	if err == nil {
+		p.set.SkipCheckpoints()
+	}
 	return p, err
+}
+
+// saveAt has the cells saved at the checkpoint of one epoch.
+func (p *player) saveAt(epoch model.Epoch, saved func(state []byte)) {
+	p.saved = saved
+	p.set.CheckpointOnly(epoch)
 }
 
 // play runs one cell through some epochs. Where the source allows, it reads
@@ -124,7 +136,7 @@ func (p *player) wakeBefore(ctx context.Context, timers *alarm, marker *model.In
 
 func (p *player) endEpoch(ctx context.Context) error {
 	p.set.End()
-	if err := runDry(ctx, p.set); err != nil {
+	if err := p.threads.runDry(ctx, p.set); err != nil {
 		return err
 	}
 	slices.SortFunc(p.blocks, func(a, b block) int { return model.CompareDigests(a.digest, b.digest) })

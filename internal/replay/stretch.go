@@ -11,6 +11,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/history"
 )
 
 const (
@@ -51,11 +52,10 @@ func chooseCuts(ctx context.Context, whole *reader, options Options) ([]model.Ep
 	if wanted < 2 || elsewhere || options.Carried != nil {
 		return nil, nil
 	}
-	checkpoints, err := whole.src.Checkpoints(ctx)
+	checkpoints, err := checkpointsBetween(ctx, whole.src, whole.from, whole.through)
 	if err != nil {
 		return nil, fmt.Errorf("list the checkpoints: %w", err)
 	}
-	checkpoints = slices.DeleteFunc(slices.Clone(checkpoints), func(e model.Epoch) bool { return e <= whole.from || e >= whole.through })
 	if options.Origin != nil {
 		// A stretch takes a whole machine, so none may be much shorter than a machine's share.
 		least, previous := (whole.through-whole.from)/model.Epoch(3*len(options.Machines)), whole.from
@@ -67,16 +67,26 @@ func chooseCuts(ctx context.Context, whole *reader, options Options) ([]model.Ep
 			return false
 		})
 	}
+	return evenCuts(checkpoints, whole.from, whole.through, wanted), nil
+}
+
+func checkpointsBetween(ctx context.Context, src history.Source, after, before model.Epoch) ([]model.Epoch, error) {
+	checkpoints, err := src.Checkpoints(ctx)
+	return slices.DeleteFunc(slices.Clone(checkpoints), func(e model.Epoch) bool { return e <= after || e >= before }), err
+}
+
+// evenCuts chooses the checkpoints that come nearest to making that many equal stretches.
+func evenCuts(checkpoints []model.Epoch, from, through model.Epoch, wanted int) []model.Epoch {
 	if len(checkpoints) < wanted {
-		return checkpoints, nil
+		return checkpoints
 	}
 	var cuts []model.Epoch
 	for i := 1; i < wanted; i++ {
-		even := whole.from + (whole.through-whole.from)*model.Epoch(i)/model.Epoch(wanted)
+		even := from + (through-from)*model.Epoch(i)/model.Epoch(wanted)
 		distance := func(e model.Epoch) model.Epoch { return max(e, even) - min(e, even) }
 		cuts = append(cuts, slices.MinFunc(checkpoints, func(a, b model.Epoch) int { return cmp.Compare(distance(a), distance(b)) }))
 	}
-	return slices.Compact(cuts), nil
+	return slices.Compact(cuts)
 }
 
 // relay replays stretches side by side. A stretch counts only once its checkpoint

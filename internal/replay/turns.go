@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -26,24 +27,24 @@ func partsThatFit(ctx context.Context, job *reprisev1.Job, parts int) int {
 	return parts
 }
 
-// replayInTurn gives the report that replayTogether would, with only a few parts in memory at once.
-func replayInTurn(ctx context.Context, src JobSource, parts []*partReplay, atOnce int, report *Report, progress func(verified uint64)) error {
+// replayApart gives the report that replayTogether would, with only a few parts in memory at once, and each cut at some checkpoints.
+func replayApart(ctx context.Context, src JobSource, parts []*partReplay, cuts []model.Epoch, atOnce int, report *Report, progress func(verified uint64)) error {
 	alone := make([]Report, len(parts))
 	var mutex sync.Mutex
 	var sum uint64
+	bounds, all := slices.Concat([]model.Epoch{report.From}, cuts, []model.Epoch{report.Through}), uint64(len(parts))*uint64(report.Through-report.From)
 	group, each := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
 	for i, p := range parts {
-		group.Go(func() error {
+		group.Go(func() (err error) {
 			defer func() { *p = partReplay{cell: p.cell} }()
-			var counted uint64
-			alone[i] = Report{From: report.From, Through: report.Through}
-			return replayTogether(each, src, parts[i:i+1], &alone[i], func(verified uint64) {
+			alone[i], err = p.replayStretches(each, src, bounds, func(more uint64) {
 				mutex.Lock()
 				defer mutex.Unlock()
-				sum, counted = sum+verified-counted, verified
+				sum = min(sum+more, all) // a stretch that does not count is run twice
 				progress(sum / uint64(len(parts)))
 			})
+			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -59,5 +60,6 @@ func replayInTurn(ctx context.Context, src JobSource, parts []*partReplay, atOnc
 	chain := Report{From: report.From, Through: report.From + model.Epoch(alone[first].EpochsVerified)}
 	err := replayTogether(ctx, src, parts, &chain, func(uint64) { progress(sum / uint64(len(parts))) })
 	report.Hash, report.EpochsVerified, report.Divergence = chain.Hash, chain.EpochsVerified, alone[first].Divergence
+	report.Stretches, report.LogicalTime = alone[0].Stretches, alone[0].LogicalTime
 	return err
 }

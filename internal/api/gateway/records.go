@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,8 @@ const progressEvery = 200 * time.Millisecond
 type recordReaders struct {
 	logs    *records.Service
 	replays *semaphore.Weighted
+	// threads keep the replays of split jobs from taking all of the node's.
+	threads *replay.Threads
 	// whatIfs has one turn, since each runs every job.
 	whatIfs *semaphore.Weighted
 	room    func(allocating int64) error
@@ -38,6 +41,7 @@ type recordReaders struct {
 func newRecordReaders(history records.Source, room func(int64) error) *recordReaders {
 	return &recordReaders{
 		logs: records.New(history), replays: semaphore.NewWeighted(max(2, spareCores())), whatIfs: semaphore.NewWeighted(1), room: room,
+		threads: replay.NewThreads(max(1, runtime.GOMAXPROCS(0)*2/3)),
 	}
 }
 
@@ -95,7 +99,7 @@ func (g *Gateway) ReplayJob(ctx context.Context, r *connect.Request[reprisev1.Re
 	var progress atomic.Pointer[reprisev1.ReplayJobResponse]
 	progress.Store(&reprisev1.ReplayJobResponse{})
 	return runReplay(ctx, g, g.records.replays, stream, progress.Load, func(ctx context.Context) (*reprisev1.ReplayJobResponse, error) {
-		report, err := replay.Job(ctx, g.historyOf(job), job, replay.JobOptions{Progress: func(verified, total uint64) {
+		report, err := replay.Job(ctx, g.historyOf(job), job, replay.JobOptions{Threads: g.records.threads, Progress: func(verified, total uint64) {
 			progress.Store(&reprisev1.ReplayJobResponse{EpochsVerified: verified, EpochsTotal: total})
 		}})
 		if err != nil {

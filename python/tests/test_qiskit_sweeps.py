@@ -89,7 +89,10 @@ def test_a_cancelled_run_keeps_its_finished_rows_on_every_device(backend, slow):
 
 
 def test_bad_sweeps_are_refused_before_any_job(backend, client):
+    inverse = QuantumCircuit(1)
+    inverse.rx(1 / Parameter("a"), 0)
     for problem, mistake in {
+        "an angle is inf at point 1": lambda: Estimator(backend).run([(inverse, "Z", [[1], [0]])]),
         r"bit\[0\] is nan at point 1 of pub 0": lambda: Sampler(backend).run([(MEASURED, [[0] * 8, [np.nan] * 8])]),
         "over the limit of 2,500,000": lambda: Estimator(backend).run([(SPELL, "Z" * 8, np.zeros((10**6, 8)))]),
         "devices is 0": lambda: Sampler(backend, devices=0),

@@ -78,11 +78,15 @@ func (d *Driver) Release(now model.Time, window *agent.Window) {
 	dev := d.devices[window.Device]
 	if t := dev.task; t != nil {
 		t.failIfOverlong(now)
-		// What it finished before the window ended still counts.
-		announced := dev.announced
-		d.news = append(d.news, func(report agent.Reporter) { dev.report(t, report, &announced) })
+		d.keepAnswers(dev, t)
 	}
 	dev.abandon()
+}
+
+// keepAnswers is for a command that is about to be abandoned. What it has finished still counts.
+func (d *Driver) keepAnswers(dev *device, t *Task) {
+	announced := dev.announced
+	d.news = append(d.news, func(report agent.Reporter) { dev.report(t, report, &announced) })
 }
 
 // Stop implements agent.Stopper, by ending [Task.Work]. A simulator does not watch that, since no successor can reach it.
@@ -164,6 +168,9 @@ func (d *Driver) IsDown(device int) bool { return d.devices[device].down }
 func (d *Driver) Fail(outage agent.Outage, until model.Time) {
 	for _, i := range outage.Devices {
 		dev := d.devices[i]
+		if t := dev.task; t != nil && t.byRow.Load() {
+			d.keepAnswers(dev, t)
+		}
 		dev.abandon()
 		dev.down, dev.backAt = true, until
 	}

@@ -50,7 +50,7 @@ func (t *Task) isSlight(loss time.Duration) bool { return loss <= t.length/10 }
 
 // room is the longest that the command, or its row, may need.
 func (t *Task) room() time.Duration {
-	if late, _ := t.lateness(); t.Command.MayEndEarly && (t.byRow || t.length-late >= worthSaving) {
+	if late, _ := t.lateness(); t.Command.MayEndEarly && (t.byRow.Load() || t.length-late >= worthSaving) {
 		return t.length - late
 	}
 	return t.length

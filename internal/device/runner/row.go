@@ -93,7 +93,7 @@ func (t *Task) CheckRowSize(r Request, registers []int) error {
 	if r.Packed {
 		entries, each = r.Shots, digitsFor(bits)
 	}
-	if t.byRow && entries > advisedRowRoom/each {
+	if t.byRow.Load() && entries > advisedRowRoom/each {
 		return rowTooLarge(advisedRowRoom / each)
 	}
 	if each *= int(t.rowsTogether.Load()); r.Packed && entries > ResultRoom/each {

@@ -26,7 +26,7 @@ func (t *Task) Sweep(r Request, run RunRow, stream func(number int, row []byte))
 	if err != nil {
 		return nil, err
 	}
-	if t.byRow = r.Stream; !t.byRow {
+	if t.byRow.Store(r.Stream); !r.Stream {
 		t.rowsTogether.Store(int64(count))
 	}
 	t.Whole.Store(true)
@@ -34,9 +34,9 @@ func (t *Task) Sweep(r Request, run RunRow, stream func(number int, row []byte))
 	var quickest time.Duration
 	for number := range count {
 		began := t.Elapsed()
-		if t.Left() <= 0 || t.byRow && t.Command.MayEndEarly && t.Left() <= quickest {
+		if t.Left() <= 0 || r.Stream && t.Command.MayEndEarly && t.Left() <= quickest {
 			return nil, errNoTimeForRow
-		} else if t.byRow {
+		} else if r.Stream {
 			t.waited.Store(int64(began))
 			t.Shots.Store(0)
 		}
@@ -45,7 +45,7 @@ func (t *Task) Sweep(r Request, run RunRow, stream func(number int, row []byte))
 			quickest = took
 		}
 		switch {
-		case !t.byRow:
+		case !r.Stream:
 			outcome, err = appendRow(outcome, row, number, count, r.Shots, err)
 		case len(row) > rowRoom:
 			err = rowTooLarge(r.Shots * advisedRowRoom / len(row))

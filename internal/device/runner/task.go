@@ -27,7 +27,7 @@ type Task struct {
 	Whole atomic.Bool
 	// rowsTogether is how many rows must all finish for any to be kept. With byRow, a sweep's rows are fitted to the window singly.
 	rowsTogether atomic.Int64
-	byRow        bool
+	byRow        atomic.Bool
 
 	// Answers count until cancel ends ctx. The device is to work until that, or stop, ends work.
 	ctx, work    context.Context

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
@@ -21,6 +22,19 @@ func TestASweepIsAnsweredWithItsRows(t *testing.T) {
 			if took := time.Since(began); string(got.Payload) != want || took.Round(10*time.Millisecond) != time.Second {
 				b.Errorf("got %s after %v, want %s after 1s", got.Payload, took, want)
 			}
+		}
+	})
+}
+
+func TestRowsThatFinishedJustBeforeAFailureAreKept(t *testing.T) {
+	withBench(t, map[string]float64{"shot_s": 1}, func(b *bench) {
+		b.start(quantumDevice, object{"program": turned, "shots": 1, "inputs": object{"a": make([]int, 9), "b": 1}, "stream": true})
+		time.Sleep(2500 * time.Millisecond)
+		if err := b.driver.Control(now(), &reprisev1.ControlDeviceRequest{Target: "lab", Action: "fail"}); err != nil {
+			b.Fatal(err)
+		}
+		if b.pollFor(time.Minute); len(b.answers) != 2 {
+			b.Errorf("%d rows were reported, want 2", len(b.answers))
 		}
 	})
 }

@@ -75,7 +75,7 @@ class Command:
         self._call, self._write = call, write
         self._finished, self._reported = False, 0
         self.id: str = call["command"]
-        """JOB.PART.COMMAND, as ``Job.commands`` numbers them. None is ever handed over twice, even across restarts."""
+        """JOB.PART.COMMAND, as ``Job.commands`` numbers them, and in a sweep .ROW. None is ever handed over twice."""
         self.shots: int = call["shots"]
         self.inputs: dict[str, float] = call["inputs"] or {}
         self.stream: bool = call["stream"]

@@ -43,6 +43,9 @@ class Points:
             where = f"parameter {parameters[column].name} is {self._values[point, column]} at point {point} of pub {n}"
             raise CannotRun(f"{where}; give a finite number")
         self._template = Template.of(pub.circuit, self._values)
+        for angles in self._template.columns.values() if self._template else ():
+            for point in np.flatnonzero(~np.isfinite(angles))[:1]:
+                raise CannotRun(f"an angle is {angles[point]} at point {point} of pub {n}; give other values there")
         self._exported: dict[Hashable, Command] = {}
 
     def commands(

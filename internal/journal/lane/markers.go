@@ -89,9 +89,10 @@ func (s *markerSources) betterPlaced(self model.NodeID) model.NodeID {
 }
 
 // cutOff returns the nodes whose hosts have fallen silent, so that the lead is not handed to them.
+// One that has left the control lane has no host, so its silence shows nothing.
 func (s *markerSources) cutOff() (nodes []model.NodeID) {
 	for _, h := range s.hosts {
-		if h.silent > silentWatches {
+		if h.silent > silentWatches && slices.Contains(s.log.Topology.Lanes[model.ControlLane].Replicas, uint32(h.node)) {
 			nodes = append(nodes, h.node)
 		}
 	}

@@ -31,6 +31,7 @@ type node struct {
 	answerSend func(*reprisev1.SendRequest) (*reprisev1.SendResponse, error)
 	// sendFrom, if set, is first told the address of a Send's connection.
 	sendFrom func(peer string)
+	replay   func()
 	logs     func(*reprisev1.LogsRequest, func(*reprisev1.LogsResponse) error) error
 	replies  func(context.Context, *reprisev1.RepliesRequest, func(*reprisev1.RepliesResponse) error) error
 	logged   func(*reprisev1.ReadRepliesRequest, func(*reprisev1.RepliesResponse) error) error
@@ -69,8 +70,12 @@ func (n *node) ReadReplies(_ context.Context, r *connect.Request[reprisev1.ReadR
 	return n.logged(r.Msg, s.Send)
 }
 
-// ReplayJob never gets beyond its first report.
-func (*node) ReplayJob(_ context.Context, _ *connect.Request[reprisev1.ReplayJobRequest], s *connect.ServerStream[reprisev1.ReplayJobResponse]) error {
+// ReplayJob never gets beyond its first report, unless the node has a replay.
+func (n *node) ReplayJob(_ context.Context, _ *connect.Request[reprisev1.ReplayJobRequest], s *connect.ServerStream[reprisev1.ReplayJobResponse]) error {
+	if n.replay != nil {
+		n.replay()
+		return s.Send(&reprisev1.ReplayJobResponse{Done: true})
+	}
 	return errors.Join(s.Send(&reprisev1.ReplayJobResponse{EpochsVerified: 3}), failure(connect.CodeUnavailable))
 }
 
@@ -166,6 +171,31 @@ func TestRetriesAreBounded(t *testing.T) {
 	servers[0].Close()
 	if _, err := c.Job(t.Context(), 1); err == nil || !strings.Contains(err.Error(), "reprise up") {
 		t.Errorf("with no cluster: %v", err)
+	}
+}
+
+func TestReplaysThatAreOpenTogetherGoToTheNodesInTurn(t *testing.T) {
+	const each = 2
+	var counts [3]atomic.Int32
+	var arriving, replays sync.WaitGroup
+	var nodes []*node
+	for i := range counts {
+		arriving.Add(each)
+		nodes = append(nodes, &node{replay: func() { counts[i].Add(1); arriving.Done(); arriving.Wait() }})
+	}
+	c, _ := serve(t, nodes...)
+	for range each * len(nodes) {
+		replays.Go(func() {
+			if _, err := c.ReplayJob(t.Context(), 1, nil); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	replays.Wait()
+	for i := range counts {
+		if got := counts[i].Load(); got != each {
+			t.Errorf("node %d had %d", i, got)
+		}
 	}
 }
 

@@ -115,7 +115,7 @@ No hour has been run since.
 | Shared | Rule |
 |---|---|
 | A node's reads | A researcher gets 64 MiB a second, where a call counts 16 KiB and a list four times its size; 2 to 4 lists or logs at once; half of the node's replays; and 5% of a grid's time. |
-| A journal node's cores | Replays, deriving records and compiling get a quarter each. |
+| A journal node's cores | Replays, deriving records and compiling get a quarter each. The parts and stretches of jobs' replays share two thirds. |
 | A node's connections | It accepts 500 a second, and keeps 4,096 that have shown no token. The last quarter of its room is for callers who hold little. Of requests without a known token it keeps the newest 1,024, for 30 s each. |
 | A node's memory for callers | [One account](../docs/api.md#limits) prices connections, open requests and unread answers. Those that have stopped reading are ended first. |
 | A lane's room for early messages | Past 512 KiB a second, a caller's messages for an epoch that the gateway has not seen wait at the gateway. |

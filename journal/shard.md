@@ -43,7 +43,7 @@ The price is that a shard whose keeper dies during an upload skips that checkpoi
 to 64 KiB is kept by both copies. So is any state after a checkpoint that has not reached the lane. And a move waits for the keeper's upload.
 
 Cells with mail pay for themselves, about 0.15 ms each in corvane. The idle ones were saved back to back, which on shared threads
-is a queue in front of every route. They are now spread over up to 200 ms of logical time, by which that epoch's hash is late.
+is a queue in front of every route. They are now spread over up to 200 ms of logical time, or [900 if they are large](large-state.md), by which that epoch's hash is late.
 
 | Not built | Why not |
 |---|---|

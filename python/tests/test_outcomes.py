@@ -172,6 +172,17 @@ def test_shots_of_nearly_half_the_memory_do_not_end_their_session(client, odd): 
     assert outcome.ok or "give it more memory_mib" in str(outcome.error)
 
 
+@pytest.mark.parametrize("size", [1_040_000, 1_400_000])
+def test_a_command_of_a_third_of_the_memory_does_not_end_its_session(client, odd, size):  # noqa: F811
+    small = {"repeated": ["phases", 1, 1]}
+    with client.session("odd/scripted", memory_mib=4) as session:
+        try:
+            session.submit([small | {"note": "x" * size}], shots=1, stream=True).result(120)
+        except reprise.RepriseError as error:
+            assert "memory_mib" in str(error)
+        assert session.run(small, shots=1, timeout=120).ok
+
+
 LATE_READER = """
 def read():
     window = book("odd/scripted", 30)

@@ -304,6 +304,7 @@ class Session(Portable):
         return self._queue(_messages(encoded, rules), deadline or Deadline(None))
 
     def _queue(self, messages: list[Json], deadline: Deadline) -> Batch:
+        self._check_sizes(messages)
         most_free, patience = -1, Deadline(None)
         while True:
             key, tag = self._key(), self._new_tag()
@@ -324,6 +325,14 @@ class Session(Portable):
             if patience.passed or deadline.passed or messages[0]["later"] > self._args["room"]:
                 raise self._full(free)
             time.sleep(deadline.remaining(_ROOM_POLL_S))
+
+    def _check_sizes(self, messages: list[Json]) -> None:
+        """A running command is in memory three times, so it may take two thirds of the queue's room."""
+        most = self._args.get("room", 3 * _MAX_COMMAND_BYTES) * 2 // 3
+        for message in messages:  # A large command has a message to itself.
+            if (size := _size(message["commands"][0])) > most:
+                limit = f"a command of {size:,} bytes is over the {most:,} that session {self.id} can run"
+                raise ApiError("resource_exhausted", f"{limit}; open the session with more memory_mib")
 
     def _offer(self, messages: list[Json], key: int, tag: int, deadline: Deadline) -> int | None:
         """Returns None if the session has taken the batch, or else how many bytes it has room for."""

@@ -43,6 +43,9 @@ type hog struct {
 	session              *client.Session
 	jobs                 []uint64
 	sent, saved, replied atomic.Int64
+	// During the flood, savedAt has the time at which some messages were saved, by their job and tag.
+	flooding atomic.Bool
+	savedAt  sync.Map
 }
 
 func newHog(r *run) *hog {
@@ -55,6 +58,9 @@ func newHog(r *run) *hog {
 	h.session, err = r.api.As("hog").OpenSession(r.Context(), func(reply *reprisev1.Reply) {
 		if last[reply.Job]++; reply.Tag != last[reply.Job] || reply.Payload.GetJson() != sum {
 			r.Errorf("a wrong reply: %v", reply)
+		}
+		if at, timed := h.savedAt.LoadAndDelete([2]int64{int64(reply.Job), reply.Tag}); timed {
+			r.note("the hog's, once saved", at.(time.Time), time.Since(at.(time.Time)))
 		}
 		h.replied.Add(1)
 	})
@@ -72,7 +78,8 @@ func (h *hog) offer(span time.Duration, due func(elapsed time.Duration) int64) f
 	for ; time.Since(began) < span; time.Sleep(time.Millisecond) {
 		for range due(time.Since(began)) {
 			n, jobs := h.sent.Add(1)-1, int64(len(h.jobs))
-			if err := h.session.Post(client.Message{Job: h.jobs[n%jobs], Tag: n/jobs + 1, WantReply: true, Payload: payload}, h.noteSaved); err != nil {
+			m := client.Message{Job: h.jobs[n%jobs], Tag: n/jobs + 1, WantReply: true, Payload: payload}
+			if err := h.session.Post(m, func(err error) { h.noteSaved(m, err) }); err != nil {
 				h.Fatal(err)
 			}
 		}
@@ -80,7 +87,10 @@ func (h *hog) offer(span time.Duration, due func(elapsed time.Duration) int64) f
 	return float64(h.replied.Load()-before) / time.Since(began).Seconds()
 }
 
-func (h *hog) noteSaved(err error) {
+func (h *hog) noteSaved(m client.Message, err error) {
+	if m.Tag%8 == 0 && h.flooding.Load() {
+		h.savedAt.Store([2]int64{int64(m.Job), m.Tag}, time.Now())
+	}
 	if h.saved.Add(1); err != nil && h.session.Err() == nil {
 		h.Error(err)
 	}
@@ -124,7 +134,9 @@ func BenchmarkOverload(b *testing.B) {
 			r.hashLag(b.Context())
 		}
 	})
+	h.flooding.Store(true)
 	goodput := h.steadily(*duration, *times*before, int64(before))
+	h.flooding.Store(false)
 
 	// It has recovered once, at half of capacity, no more than a fifth of a second's messages are unanswered.
 	ended := time.Now()
@@ -139,6 +151,6 @@ func BenchmarkOverload(b *testing.B) {
 	}
 	after := h.capacity()
 	r.reportWaits()
-	fmt.Printf("capacity %.0f a second before and %.0f after; goodput %.0f, or %.0f%% of their mean; recovery %.1f s; workers judged slow: %v\n",
-		before, after, goodput, 200*goodput/(before+after), recovery.Seconds(), slices.Compact(slices.Sorted(slices.Values(slow))))
+	fmt.Printf("capacity %.0f a second before and %.0f after; goodput %.0f, or %.0f%% of the higher; recovery %.1f s; workers judged slow: %v\n",
+		before, after, goodput, 100*goodput/max(before, after), recovery.Seconds(), slices.Compact(slices.Sorted(slices.Values(slow))))
 }

@@ -2,18 +2,18 @@ package script
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 
 	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
 // localFile is one on this machine that has been hashed.
@@ -51,11 +51,7 @@ func copyChecked(path, hash string, to io.Writer) error {
 		return err
 	}
 	defer file.Close()
-	sum := sha256.New()
-	if _, err = io.Copy(io.MultiWriter(to, sum), file); err == nil && hex.EncodeToString(sum.Sum(nil)) != hash {
-		return fmt.Errorf("%s has changed since the job was submitted", path)
-	}
-	return err
+	return record.CopyChecked(to, file, hash, fmt.Errorf("%s has changed since the job was submitted", path))
 }
 
 // upload gives a job the bundle's files. Those of a record have been unpacked in a folder.
@@ -126,6 +122,24 @@ type boundedWriter struct {
 func (w *boundedWriter) Write(data []byte) (int, error) {
 	if w.left -= int64(len(data)); w.left < 0 {
 		return 0, errors.New("a file is larger than the job's record says")
+	}
+	return w.Writer.Write(data)
+}
+
+// A runner leaves sparedBytes of its disk, which may be a journal's too, to all but the first smallBytes of each file.
+const sparedBytes, smallBytes = 1 << 30, 64 << 10
+
+// sparingWriter writes a file in a runner's folder. It looks at each write, since other scripts' files may be arriving too.
+type sparingWriter struct {
+	io.Writer
+	folder  string
+	written int
+}
+
+func (w *sparingWriter) Write(data []byte) (int, error) {
+	var room syscall.Statfs_t
+	if w.written += len(data); w.written > smallBytes && syscall.Statfs(w.folder, &room) == nil && room.Bavail*uint64(room.Bsize) < sparedBytes {
+		return 0, errors.New("its runner's disk is too full for its files")
 	}
 	return w.Writer.Write(data)
 }

@@ -87,7 +87,7 @@ func (b *Bundle) copy(ctx context.Context, file record.File, to io.Writer) error
 	}
 	err := b.fetch(ctx, file.SHA256, &boundedWriter{to, file.Size})
 	if connect.CodeOf(err) == connect.CodeNotFound {
-		return fmt.Errorf("the job lacks %s, as it stopped before that was saved; cancel it, and run the script again", file.Name)
+		return fmt.Errorf("the job lacks %s, as it stopped before that was saved, or a recovery has lost it; cancel it, and run the script again", file.Name)
 	}
 	return err
 }

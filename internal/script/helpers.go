@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -21,6 +22,9 @@ import (
 // mapMark is in the name of a map's strand, and so of all within it.
 const mapMark = "/mapped:"
 
+// Beyond mapsAtOnce, a script's further maps get no helpers.
+const mapsAtOnce = 16
+
 // mappable are the requests that may be made twice, by a helper and by its job.
 var mappable = map[string]bool{record.OpStep: true, record.OpEmit: true, record.OpSave: true, record.OpOrder: true, record.OpNow: true, record.OpSleep: true}
 
@@ -32,6 +36,8 @@ type helpers struct {
 	beside func(func(context.Context))
 	// byShare has a *helper by its share's strand, or a nil one if the script has got there first.
 	byShare sync.Map
+	// maps counts those for which helpers are being started.
+	maps atomic.Int32
 }
 
 type helper struct {
@@ -66,6 +72,10 @@ func (h *host) beginMap(asked *request) (given response, _ error) {
 
 // start begins a helper whenever the last one has a runner, so that only one waits.
 func (s *helpers) start(ctx context.Context, name string, sizes []int) {
+	defer s.maps.Add(-1)
+	if s.maps.Add(1) > mapsAtOnce {
+		return
+	}
 	for number := len(sizes) - 1; number > 0; number-- {
 		strand, h := record.Share{Map: name, Number: number}.Strand(), &helper{started: make(chan struct{})}
 		if s.host.playback.reaches(strand, sizes[number]) {

@@ -15,6 +15,7 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -101,6 +102,7 @@ type host struct {
 	share   *record.Share
 	// outputs has the files that the script has saved, and the names that the record has.
 	outputs outputs
+	moving  *semaphore.Weighted
 	// greet gets the script's environment.
 	greet func(record.Environment)
 	// changed says that the program is not the recorded one, so that its steps and emitted values are its own.
@@ -123,7 +125,10 @@ func newHost(r *record.Record, replies *batches, o Options, keep func([]record.L
 			}
 		}
 	}
-	return &host{transcript: newTranscript(r.Output, o, keep), options: o, record: r, playback: newPlayback(r.Entries), batches: replies, outputs: outputs{recorded: r.Outputs()}}
+	return &host{
+		transcript: newTranscript(r.Output, o, keep), options: o, record: r, playback: newPlayback(r.Entries), batches: replies,
+		outputs: outputs{recorded: r.Outputs()}, moving: semaphore.NewWeighted(filesAtOnce),
+	}
 }
 
 // hasReplies reports whether an entry is a request that a session took.
@@ -199,6 +204,12 @@ func (h *host) respond(ctx context.Context, asked *request) (given response, err
 	if _, known := h.batches.get(asked.Batch); asked.Batch != 0 && asked.Job == 0 && !known {
 		return response{Answer: refusal(connect.CodeNotFound, "job %d has no batch %x", h.record.Job.Id, asked.Batch)}, nil
 	}
+	if asked.passed != nil {
+		if err := h.moving.Acquire(ctx, 1); err != nil {
+			return given, err
+		}
+		defer h.moving.Release(1)
+	}
 	switch asked.Op {
 	case opWait:
 		return h.wait(ctx, asked)
@@ -244,7 +255,7 @@ func between(replies []string, from, to int) []string {
 
 // answer gives the record's answer if it has one, and otherwise acts.
 func (h *host) answer(ctx context.Context, asked *request) ([]byte, error) {
-	if refused, err := h.takeFile(asked); refused != nil || err != nil {
+	if refused, err := h.takeFile(ctx, asked); refused != nil || err != nil {
 		return refused, err
 	}
 	computed := isComputed(asked.Op)

@@ -3,11 +3,10 @@ package script
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/reprise-grid/reprise/client"
@@ -15,8 +14,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
-// A runner copies copiedBytes of a script's files into its folder, and leaves sparedBytes of its disk, which may be a journal's too.
-const copiedBytes, sparedBytes = 32 << 20, 1 << 30
+// A runner copies copiedBytes of a script's files into its folder.
+const copiedBytes = 32 << 20
 
 // Hosted says how a runner starts a script. It is zero anywhere else.
 type Hosted struct {
@@ -55,9 +54,9 @@ func (h Hosted) isolation() *process.Isolation {
 
 // unpack links the files that would take the script's folder past copiedBytes, since a sandbox has that in memory.
 func (h Hosted) unpack(ctx context.Context, b *Bundle) (site, error) {
-	var room syscall.Statfs_t
-	if size := sizeOf(b.Manifest.Files); size > copiedBytes && syscall.Statfs(filepath.Dir(h.Folder), &room) == nil && uint64(size+sparedBytes) > room.Bavail*uint64(room.Bsize) {
-		return site{}, fmt.Errorf("its runner's disk is too full for its %d MiB of files", size>>20)
+	fetch := b.fetch
+	b.fetch = func(ctx context.Context, sha256 string, to io.Writer) error {
+		return fetch(ctx, sha256, &sparingWriter{Writer: to, folder: filepath.Dir(h.Folder)})
 	}
 	var copied, linked []record.File
 	left := min(copiedBytes, h.MemoryMiB<<20/4)

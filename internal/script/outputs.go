@@ -18,8 +18,12 @@ import (
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
-// maxNameBytes is as in script.py.
-const maxNameBytes = 255
+const (
+	// maxNameBytes is as in script.py.
+	maxNameBytes = 255
+	// filesAtOnce bounds the memory that a script's files take in its host.
+	filesAtOnce = 4
+)
 
 var errBadFile = errors.New("the script's client did not pass a file as this build expects")
 
@@ -51,35 +55,48 @@ func (o *outputs) add(file record.File) bool {
 	return true
 }
 
-// spool gives a request a file without a name, in a folder, or if that is empty, in the system's.
+// spool gives a request a file without a name, in a runner's folder, or if that is empty, in the system's.
 func (r *request) spool(folder string, fill func(io.Writer) error) (err error) {
 	if r.passed, err = os.CreateTemp(folder, "reprise-file-"); err != nil {
 		return err
 	}
-	return cmp.Or(os.Remove(r.passed.Name()), fill(r.passed))
+	return cmp.Or(os.Remove(r.passed.Name()), fill(&sparingWriter{Writer: r.passed, folder: folder}))
 }
 
 func (r *request) closeFile() { _ = r.passed.Close() } // It may be nil.
 
 // hashFile makes a request's file its entry's.
-func (r *request) hashFile() error {
+func (r *request) hashFile(ctx context.Context) error {
 	found, err := r.passed.Stat()
 	if err != nil || !found.Mode().IsRegular() {
 		return errBadFile
 	}
-	if r.content, err = client.NewContent(r.Name, r.passed, found.Size()); err == nil {
+	if r.content, err = client.NewContent(r.Name, endingReader{ctx, r.passed}, found.Size()); err == nil {
 		r.File = &record.File{SHA256: r.content.SHA256(), Size: found.Size()}
 	}
 	return err
 }
 
+// endingReader keeps a large file from outlasting its script.
+type endingReader struct {
+	ctx  context.Context
+	file *os.File
+}
+
+func (r endingReader) ReadAt(data []byte, offset int64) (int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return r.file.ReadAt(data, offset)
+}
+
 // takeFile hashes the output or the step's result that has come with a request. A script's own word for an entry's files counts for nothing.
-func (h *host) takeFile(asked *request) (refused []byte, _ error) {
+func (h *host) takeFile(ctx context.Context, asked *request) (refused []byte, _ error) {
 	asked.Answer, asked.AnswerFile, asked.File = "", nil, nil
 	if asked.Op != record.OpSave && (asked.Op != record.OpStep || asked.passed == nil) {
 		return nil, nil
 	}
-	if err := asked.hashFile(); err != nil || asked.Op == record.OpStep {
+	if err := asked.hashFile(ctx); err != nil || asked.Op == record.OpStep {
 		return nil, err
 	}
 	if asked.File.Name = asked.Name; !fs.ValidPath(asked.Name) || max(len(asked.Name), len(asked.Body)) > maxNameBytes || json.Unmarshal(asked.Body, &asked.File.Kind) != nil {

@@ -112,7 +112,7 @@ func (o *outside) download(ctx context.Context, asked *request) error {
 	} else if err := asked.spool(o.scratch, func(to io.Writer) error { return o.link.api.Download(ctx, asked.Job, sha256, to) }); err != nil {
 		return err
 	}
-	return asked.hashFile()
+	return asked.hashFile(ctx)
 }
 
 // waitOrLook returns a job once it has ended, or as it is when the patience has.

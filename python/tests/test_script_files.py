@@ -71,6 +71,7 @@ def test_files_go_in_and_out_and_the_journal_has_only_their_hashes(cluster, clie
     # A rerun from evidence has the input and the step's result, and makes the output again.
     evidence = job.export(tmp_path / "job.evidence")
     assert 2 * len(data) < evidence.stat().st_size < 3 * len(data)
+    assert f"{hashlib.sha256(large).hexdigest()}  out.bin".encode() in cli("verify", evidence, caller=None).stdout
     (tmp_path / "in put.bin").unlink()
     offline = ["--key", cluster.config.cluster_key, "--config", tmp_path / "none.json", "--no-sandbox", "--json"]
     rerun = json.loads(cli("rerun", evidence, *offline, "--outputs=again", caller=None).stdout.splitlines()[-1])

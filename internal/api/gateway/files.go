@@ -152,8 +152,8 @@ func (g *Gateway) neededFiles(ctx context.Context, job *reprisev1.Job) evidence.
 		}
 		for _, sha256 := range slices.Sorted(maps.Keys(named.Read)) {
 			file, err := g.findFile(ctx, job.Id, sha256)
-			if connect.CodeOf(err) == connect.CodeNotFound && !named.Began {
-				continue
+			if connect.CodeOf(err) == connect.CodeNotFound {
+				continue // The job stopped before it was saved, or a recovery lost it. The rest can still be proved.
 			} else if err != nil {
 				return err
 			}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -127,7 +128,14 @@ func (o *rerunOptions) offline(out *printer, verdict *evidence.Verdict, recordin
 		if err != nil {
 			return err
 		}
-		recorded.Fetch = evidence.Fetcher(out.command.Flags().Arg(0))
+		file, err := os.Open(out.command.Flags().Arg(0))
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if recorded.Fetch, err = evidence.Fetcher(file); err != nil {
+			return err
+		}
 		return o.rerunScript(out, recorded, !isOwnEvidence(out.command, job))
 	}
 	request, err := o.rerunRequest(out.command, job)

@@ -4,7 +4,9 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -46,10 +48,16 @@ func newVerifyCommand() *cobra.Command {
 				text.add("file", file.SHA256+"  "+file.Name)
 			}
 		}
+		for _, name := range slices.Sorted(maps.Keys(verdict.Outputs)) {
+			text.add("output", verdict.Outputs[name].SHA256+"  "+name)
+		}
 		if !client.Final(verdict.Job.State) {
 			text.detail("covers", fmt.Sprintf("only the run through epoch %d", verdict.Through))
 		}
 		report := format.Message(verdict.Job).With("verified", verdict.Divergence == nil && verdict.Job.Mismatch == nil).With("through_epoch", verdict.Through)
+		if len(verdict.Outputs) > 0 {
+			report = report.With("outputs", verdict.Outputs)
+		}
 		replayed := verdictOf("The replay", verdict.Report, began)
 		replayed.basis = record.ReplayBasis(verdict.Job)
 		err = out.showVerdict(report, text.String()+"\nThe signature is the cluster's.\n", replayed)

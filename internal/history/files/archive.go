@@ -50,7 +50,7 @@ func (s *Store) Secure(ctx context.Context, segment *historypb.Summary) error {
 func (s *Store) span(_ context.Context, span *historypb.ClaimSpan) (*historypb.FileClaims, error) {
 	found := new(historypb.FileClaims)
 	for _, c := range s.shelf.all() {
-		if c.Lane == span.Lane && span.From <= c.Time && c.Time <= span.Through {
+		if c.Lane == span.Lane && span.From <= max(c.Time, c.askedAt.Load()) && c.Time <= span.Through {
 			found.Claims = append(found.Claims, c.FileClaim)
 		}
 	}

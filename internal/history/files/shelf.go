@@ -12,6 +12,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -58,6 +59,8 @@ type claim struct {
 	id hash
 	// since is when it came, or zero if that was before the node started.
 	since time.Time
+	// askedAt is the time of its latest retry, which may be the first that was acknowledged.
+	askedAt atomic.Int64
 	// seenAt has, for each other node, the run in which it had the claim whole. It needs the spreader's lock.
 	seenAt map[model.NodeID]uint64
 }
@@ -264,7 +267,12 @@ func (s *shelf) keep(c *historypb.FileClaim) (lacking []owned, _ error) {
 		return lacking, nil
 	}
 	id := idOf(c)
-	known, _ := s.lookUp(id)
+	s.mu.Lock()
+	kept, known := s.claims[id]
+	s.mu.Unlock()
+	if known {
+		kept.askedAt.Store(max(kept.askedAt.Load(), c.Time))
+	}
 	if known && len(loose) == 0 {
 		return nil, nil
 	}

@@ -2,9 +2,8 @@ package evidence
 
 import (
 	"archive/zip"
+	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +13,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/record"
+	script "github.com/reprise-grid/reprise/internal/script/record"
 )
 
 func fileName(sha256 string) string { return "files/" + sha256 }
@@ -26,22 +27,14 @@ func (w *writer) addFile(sha256 string) (io.Writer, error) {
 	return w.archive.CreateHeader(&zip.FileHeader{Name: fileName(sha256), Method: zip.Store, Modified: w.job.SubmittedAt.AsTime()})
 }
 
-// Fetcher returns the Fetch of a script's record, for the evidence at a path. A file counts by its hash, so the evidence need not be verified again.
-func Fetcher(path string) func(ctx context.Context, sha256 string, to io.Writer) error {
+// Fetcher returns the Fetch of a script's record. A file counts by its hash, so the evidence need not be verified again.
+func Fetcher(file *os.File) (func(ctx context.Context, sha256 string, to io.Writer) error, error) {
+	size, err := file.Seek(-int64(trailerBytes), io.SeekEnd)
+	if err != nil {
+		return nil, err
+	}
+	members, err := zip.NewReader(file, size)
 	return func(_ context.Context, hash string, to io.Writer) error {
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		size, err := file.Seek(-int64(trailerBytes), io.SeekEnd)
-		if err != nil {
-			return err
-		}
-		members, err := zip.NewReader(file, size)
-		if err != nil {
-			return err
-		}
 		member, err := members.Open(fileName(hash))
 		if errors.Is(err, fs.ErrNotExist) {
 			return connect.NewError(connect.CodeNotFound, err)
@@ -49,10 +42,19 @@ func Fetcher(path string) func(ctx context.Context, sha256 string, to io.Writer)
 			return err
 		}
 		defer member.Close()
-		sum := sha256.New()
-		if _, err = io.Copy(io.MultiWriter(to, sum), member); err == nil && hex.EncodeToString(sum.Sum(nil)) != hash {
-			return fmt.Errorf("the file %s in %s has another hash", hash, path)
+		return script.CopyChecked(to, member, hash, fmt.Errorf("the evidence's %s has another hash", fileName(hash)))
+	}, err
+}
+
+// noteOutputs adds the files that a block of a script's job says were saved.
+func noteOutputs(outputs map[string]script.File, block []byte) {
+	if outputs == nil || !bytes.Contains(block, []byte(script.OpSave)) {
+		return
+	}
+	for packed := range record.All(block) {
+		r, _ := packed.Decode() // The replay has just made it.
+		if e, isEntry := script.Decode(r.GetTelemetry()).(*script.Entry); isEntry && e.Output() != nil {
+			outputs[e.File.Name] = *e.File
 		}
-		return err
 	}
 }

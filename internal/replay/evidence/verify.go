@@ -37,6 +37,8 @@ var (
 type Verdict struct {
 	Job *reprisev1.Job
 	*replay.Report
+	// Outputs has the last file that a script saved under each name.
+	Outputs map[string]script.File
 	// logged has the blocks of a script's job, if the replay was watched.
 	logged [][]byte
 }
@@ -89,9 +91,12 @@ func Watch(ctx context.Context, file io.ReaderAt, size int64, key ed25519.Public
 	}
 	var result *reprisev1.Payload
 	var logged [][]byte
-	keepsBlocks := watch != nil && script.ManifestOf(job.Spec) != nil
+	var outputs map[string]script.File
+	if script.ManifestOf(job.Spec) != nil {
+		outputs = map[string]script.File{}
+	}
 	report, err := replay.Job(ctx, src, job, replay.JobOptions{Through: through, Progress: progress, Watch: watch, Block: func(d model.CellDigest, records []byte) {
-		if keepsBlocks {
+		if noteOutputs(outputs, records); watch != nil && outputs != nil {
 			logged = append(logged, bytes.Clone(records))
 		}
 		if d.Cell == cells[0] {
@@ -108,7 +113,7 @@ func Watch(ctx context.Context, file io.ReaderAt, size int64, key ed25519.Public
 	case job.State == reprisev1.JobState_JOB_STATE_SUCCEEDED && !proto.Equal(result, job.Result):
 		return nil, errors.New("the result that it shows is not the one that the replay returns")
 	}
-	return &Verdict{Job: job, Report: report, logged: logged}, nil
+	return &Verdict{Job: job, Report: report, Outputs: outputs, logged: logged}, nil
 }
 
 func checkSignature(file io.ReaderAt, size int64, key ed25519.PublicKey) error {

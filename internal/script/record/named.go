@@ -1,13 +1,17 @@
 package record
 
-import "github.com/reprise-grid/reprise/api/reprisev1"
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"io"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+)
 
 // Named gathers the hashes of all the files that a job names, without holding its record.
 type Named struct {
 	// Read has those that its script reads, and Saved its outputs.
 	Read, Saved map[string]bool
-	// Began says that its script has, and so that the manifest's files were saved.
-	Began bool
 }
 
 // NewNamed starts with a manifest's.
@@ -23,13 +27,8 @@ func NewNamed(m *Manifest) *Named {
 func (n *Named) Add(response *reprisev1.LogsResponse) error {
 	for _, block := range response.Blocks {
 		for _, r := range block.Records {
-			switch t := r.GetTelemetry(); t.GetName() {
-			case EnvironmentName:
-				n.Began = true
-			case EntryName:
-				if e, isEntry := Decode(t).(*Entry); isEntry {
-					n.addEntry(e)
-				}
+			if e, isEntry := Decode(r.GetTelemetry()).(*Entry); isEntry {
+				n.addEntry(e)
 			}
 		}
 	}
@@ -44,4 +43,14 @@ func (n *Named) addEntry(e *Entry) {
 	for _, file := range e.Files() {
 		into[file.SHA256] = true
 	}
+}
+
+// CopyChecked copies a file, and returns differs unless that had the hash.
+func CopyChecked(to io.Writer, from io.Reader, hash string, differs error) error {
+	sum := sha256.New()
+	_, err := io.Copy(io.MultiWriter(to, sum), from)
+	if err == nil && hex.EncodeToString(sum.Sum(nil)) != hash {
+		return differs
+	}
+	return err
 }

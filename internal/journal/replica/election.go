@@ -13,9 +13,8 @@ import (
 const (
 	// baseGrace is how late a leader's heartbeat may be. It doubles while elections are frequent.
 	baseGrace = 150 * time.Millisecond
-	// shortGrace takes its place on machines that have been punctual for latenessMemory.
-	shortGrace     = 30 * time.Millisecond
-	latenessMemory = 30 * time.Second
+	// shortGrace takes its place on punctual machines.
+	shortGrace = 30 * time.Millisecond
 	// graceMargin is what the grace leaves beyond the worst lateness.
 	graceMargin = 20 * time.Millisecond
 	// staggerStep separates the followers' campaigns, so that they rarely split a vote.
@@ -54,23 +53,6 @@ func (b *backoff) stretch(wait, now, memory time.Duration) time.Duration {
 	return wait << min(max((b.clearAt-now)/memory+1-freeEvents, 0), maxDoublings)
 }
 
-// peak holds the largest duration noted within the last one to two spans of its memory.
-type peak struct{ current, previous, since time.Duration }
-
-func (p *peak) note(now, memory, d time.Duration) {
-	p.value(now, memory)
-	p.current = max(p.current, d)
-}
-
-func (p *peak) value(now, memory time.Duration) time.Duration {
-	if age := now - p.since; age >= 2*memory {
-		*p = peak{since: now}
-	} else if age >= memory {
-		*p = peak{previous: p.current, since: p.since + memory}
-	}
-	return max(p.current, p.previous)
-}
-
 // election is when and why a replica that does not lead will campaign.
 type election struct {
 	at                time.Duration
@@ -89,8 +71,8 @@ type election struct {
 	deposer           *position // the log of a candidate that has just ended the term
 	nearMissAt        time.Duration
 	recent            backoff
-	lateness          peak // of its own timers, which it states when it leads
-	beatsLate         peak // soon forgotten, since a pre-vote already guards against one poor link
+	lateness          lateness // of its own timers, which it states when it leads
+	beatsLate         lateness // soon forgotten, since a pre-vote already guards against one poor link
 }
 
 // suitor is a request for a pre-vote that came a little before this replica gave its leader up.
@@ -106,7 +88,7 @@ func (g *Group) leaderGrace() time.Duration {
 	if g.now < g.vote.recent.clearAt {
 		return g.grace()
 	}
-	worst := max(g.vote.beatsLate.value(g.now, electionMemory), g.peer(g.leader).lateness)
+	worst := max(g.vote.beatsLate.recent(g.now), g.peer(g.leader).lateness)
 	return min(max(shortGrace, worst+graceMargin), baseGrace)
 }
 
@@ -114,6 +96,9 @@ func (g *Group) noteElection(term uint64) {
 	g.vote.invitedUntil, g.vote.leaderDue, g.vote.standingSince, g.vote.canvassed = 0, 0, g.now, false
 	if term != g.vote.deliberate && term != g.vote.orphaned {
 		g.vote.recent.note(g.now, electionMemory)
+		if g.role == raft.StateLeader {
+			g.vote.lateness.noteDeposed(g.now)
+		}
 	}
 }
 
@@ -125,7 +110,7 @@ func (g *Group) noteLateness(late time.Duration) {
 		g.vote.stalledUntil, g.vote.excused = max(g.vote.stalledUntil, g.now+max(late, pulseEvery)), true
 	}
 	if late <= baseGrace { // no grace would have covered more
-		g.vote.lateness.note(g.now, latenessMemory, late)
+		g.vote.lateness.note(g.now, late)
 	}
 	g.noteNearMiss(late)
 }
@@ -171,7 +156,7 @@ func (g *Group) stagger() time.Duration {
 
 func (g *Group) heardLeader(beat time.Duration) {
 	if g.vote.leaderDue != 0 {
-		g.vote.beatsLate.note(g.now, electionMemory, g.now-g.vote.leaderDue)
+		g.vote.beatsLate.note(g.now, g.now-g.vote.leaderDue)
 		g.noteNearMiss(g.now - g.vote.leaderDue)
 	}
 	g.vote.leaderDue, g.vote.excused = g.now+min(beat, quietBeat), false

@@ -94,7 +94,7 @@ func (g *Group) sendWithin(d time.Duration, p *peer, m *meshpb.ReplicaMessage) {
 func (g *Group) describe(m *meshpb.ReplicaMessage) {
 	m.FromRun, m.Stamp, m.Term, m.Proven = g.run, int64(g.now), g.term, g.guard.proven && !g.lostSuffix()
 	m.Founded, m.DiskExhausted = g.guard.founded, g.config.Log.Exhausted()
-	m.Backlog, m.Lateness = int64(g.work.backlog.worst()), int64(g.vote.lateness.value(g.now, latenessMemory))
+	m.Backlog, m.Lateness = int64(g.work.backlog.worst()), int64(g.vote.lateness.expected(g.now))
 	m.DiskDelay, m.DiskFull = int64(g.diskDelay()), !g.config.Log.Writable()
 	m.CommittedIndex, m.CommittedTerm = g.committed.index, g.committed.term
 	m.Beat = int64(g.nextWord())

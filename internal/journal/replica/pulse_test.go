@@ -38,6 +38,20 @@ func TestABusyLaneHasANewLeaderWithin60Ms(t *testing.T) {
 	}
 }
 
+func TestOneHarmlessStallDelaysNoLaterFailover(t *testing.T) {
+	t.Parallel()
+	c := warm(t, 1, 3, preferFirst, func(c *cluster) { c.pace = 3 * ms })
+	leader := c.leader(0)
+	c.sim.Node(leader.self).Pause()
+	c.sim.After(80*ms, c.sim.Node(leader.self).Resume)
+	if c.sim.Run(2*latenessSpan + time.Second); !leader.Leading() {
+		t.Fatal("a stall just after the first election moved the lead")
+	}
+	if took := c.timeToReplace((*simnet.Node).Pause); took > 60*ms {
+		t.Errorf("the failover took %v", took)
+	}
+}
+
 func TestOneClosedConnectionDeposesNobody(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, 4, func(t *testing.T, seed uint64) {

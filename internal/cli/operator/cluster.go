@@ -99,10 +99,17 @@ func (c Cluster) await(ctx context.Context, objections func(*reprisev1.GetCluste
 	})
 }
 
-// AwaitHealthy waits until the cluster answers, and has no problems.
+// AwaitHealthy waits until the cluster answers, has no problems, and could lose a worker without a stall.
 func (c Cluster) AwaitHealthy(ctx context.Context) error {
 	c.outlastsSilence = true
-	return c.await(ctx, (*reprisev1.GetClusterResponse).GetProblems)
+	staffing := reshape.Staffing{}
+	return c.await(ctx, func(status *reprisev1.GetClusterResponse) []string {
+		if len(status.Problems) > 0 {
+			clear(staffing)
+			return status.Problems
+		}
+		return staffing.Pending(status)
+	})
 }
 
 // silence returns the error of a call that no node answered, or nil. A node that is not trusted has answered.

@@ -64,7 +64,7 @@ func defaultBudget(cluster *config.Cluster, role model.Role, total int64) int64 
 func busyCores(cluster *config.Cluster, machine, process int) int {
 	cores := process - 1
 	if cluster.Journals[0].OnLoopback() {
-		cores = min(cores, machine*3/4/max(1, cluster.Workers))
+		cores = min(cores, machine*3/4/cluster.SharingWorkers(machine))
 	}
 	return max(1, cores)
 }

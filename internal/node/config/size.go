@@ -29,7 +29,7 @@ func DefaultLanes(journals []Journal, workers, cores int) int {
 	machines := map[string]bool{}
 	for _, j := range journals {
 		if j.OnLoopback() {
-			return max(placement.LanesFor(workers), min(cores/coresPerLane, len(journals)))
+			return max(1, min(cores/coresPerLane, len(journals))) // More workers add no cores.
 		}
 		machines[j.Host()] = true
 	}

@@ -97,7 +97,7 @@ func (c *Cluster) StartNode(id model.NodeID) error {
 	defer log.Close()
 	command := exec.Command(c.Binary, "node", id.String(), "--cluster", c.Path())
 	// Nodes that each took every core for their own would stall one another at each collection.
-	share := max(2, 3*runtime.GOMAXPROCS(0)/2/(len(c.Journals)+c.Workers))
+	share := max(2, 3*runtime.GOMAXPROCS(0)/2/(len(c.Journals)+c.SharingWorkers(runtime.NumCPU())))
 	if id.Role() == model.Worker {
 		share += share / 2 // under heavy load, workers do two thirds of the work
 	} else if id.Role() == model.Journal {

@@ -3,6 +3,7 @@ package control
 import (
 	"fmt"
 	"net"
+	"net/netip"
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -22,7 +23,7 @@ func (c *Leader) laneAdvice() string {
 // adviseLanes says why more lanes would help, or returns "".
 func adviseLanes(topology *journalpb.Topology, workers int, loads []balance.Load, limits balance.Limits) string {
 	lanes := len(topology.Lanes) - 1
-	if more := placement.LanesFor(workers) - lanes; more > 0 {
+	if more := placement.LanesFor(workers) - lanes; more > 0 && !onLoopback(topology) {
 		return fmt.Sprintf("%d of %d workers can get no work, since a lane uses at most %d; run `reprise cluster add-lane %d`",
 			workers-lanes*placement.MostWorkers, workers, placement.MostWorkers, more)
 	}
@@ -47,4 +48,12 @@ func machines(topology *journalpb.Topology) int {
 		hosts[host] = true
 	}
 	return len(hosts)
+}
+
+// onLoopback reports whether all nodes share one machine, where more workers add no cores.
+func onLoopback(topology *journalpb.Topology) bool {
+	return slices.ContainsFunc(topology.Nodes, func(node *journalpb.JournalNode) bool {
+		address, _ := netip.ParseAddrPort(node.MeshAddress)
+		return address.Addr().IsLoopback()
+	})
 }

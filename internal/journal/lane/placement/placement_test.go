@@ -133,14 +133,15 @@ func TestRosterGivesEachWorkerFewLanes(t *testing.T) {
 		r.Balance(step.lanes, nil)
 		serving := make([]int, step.lanes)
 		for _, w := range workers {
-			if len(w.Lanes) == 0 || len(w.Lanes) > step.most {
+			if len(w.Lanes) == 0 && step.workers <= step.lanes*MostWorkers || len(w.Lanes) > step.most {
 				t.Fatalf("%+v: %s serves %v", step, w.Node, w.Lanes)
 			}
 			for _, lane := range w.Lanes {
 				serving[lane-1]++
 			}
 		}
-		if slices.Min(serving) < min(step.workers, Copies) || slices.Max(serving)-slices.Min(serving) > 1 {
+		least := max(min(step.workers, Copies), min(step.workers/step.lanes, MostWorkers))
+		if slices.Min(serving) < least || slices.Max(serving)-slices.Min(serving) > 1 {
 			t.Errorf("%+v: the lanes have %v workers", step, serving)
 		}
 		if changed := r.Balance(step.lanes, nil); len(changed) > 0 {

@@ -82,6 +82,7 @@ func (r *Roster) Balance(lanes int, drained []uint32) (changed []*Enlisted) {
 			b.workers = append(b.workers, w)
 		}
 	}
+	b.workers = withoutSpares(b.workers, lanes*MostWorkers)
 	quota := func(lane uint32) int {
 		return min(len(b.workers)-vacant[lane], evenShare(int(lane), lanes, len(b.workers))+r.lent[lane])
 	}
@@ -99,6 +100,24 @@ func (r *Roster) Balance(lanes int, drained []uint32) (changed []*Enlisted) {
 		b.mix()
 	}
 	return b.moved()
+}
+
+// withoutSpares leaves out the workers that serve no lane while their zone has enough that do. Each
+// seat costs a lane hellos, and a question at each election, whether or not it has a copy for that worker.
+func withoutSpares(workers []*Enlisted, enough int) []*Enlisted {
+	seated := map[string]int{}
+	for _, w := range workers {
+		if slices.ContainsFunc(w.Lanes, w.countsIn) {
+			seated[w.Zone]++
+		}
+	}
+	return slices.DeleteFunc(workers, func(w *Enlisted) bool {
+		if len(w.Lanes) > 0 {
+			return false
+		}
+		seated[w.Zone]++
+		return seated[w.Zone] > enough
+	})
 }
 
 // evenShare returns how many of the workers serve a lane, loans aside.

@@ -106,12 +106,14 @@ func TestTheOtherCopyKeepsACheckpointOnlyAfterOneWasMissed(t *testing.T) {
 	}
 }
 
-func TestACopyThatIsTwoCheckpointsBehindStartsFromTheLatest(t *testing.T) {
-	f, _ := started()
-	if give(f, &meshpb.Feed{News: &meshpb.LaneNews{CheckpointEpochs: []uint64{30}}}); !f.Restored() {
-		t.Fatal("one checkpoint ahead has ended the run")
+func TestACopyThatStandsStillStartsFromALaterCheckpoint(t *testing.T) {
+	f, env := started()
+	env.Clock += TickEvery
+	if f.Tick(); !f.Restored() {
+		t.Fatal("the run has ended, with nothing better to start from")
 	}
-	if give(f, &meshpb.Feed{News: &meshpb.LaneNews{CheckpointEpochs: []uint64{60}}}); f.Restored() {
+	give(f, &meshpb.Feed{News: &meshpb.LaneNews{CheckpointEpochs: []uint64{30}}})
+	if f.Tick(); f.Restored() {
 		t.Error("the copy goes on from where it is")
 	}
 }

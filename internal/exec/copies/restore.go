@@ -244,6 +244,7 @@ func (f *Subscriber) resume(ref *journalpb.CheckpointRef, saved stored.File) {
 	case err != nil:
 		f.Reject(err)
 	default:
+		f.restoredAt = f.env.Uptime()
 		f.look()
 	}
 }

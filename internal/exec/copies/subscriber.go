@@ -2,7 +2,6 @@ package copies
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -18,6 +17,8 @@ const (
 	creditBytes = 4 << 20
 	// TickEvery is how often the embedding actor calls Tick.
 	TickEvery = 250 * time.Millisecond
+	// A copy gives up its state for a later checkpoint only to save at least worthSkipping.
+	worthSkipping = 500 * time.Millisecond
 )
 
 // Machine is the state machine that a copy runs.
@@ -45,6 +46,8 @@ type Subscriber struct {
 	replica model.NodeID
 	session uint64
 	restore *restore // until the machine has its checkpoint
+	// These are the uptimes at which the session began, and at which its machine had a state.
+	beganAt, restoredAt time.Duration
 
 	// The entries from next come through the window, or else through a feed of the copy's own.
 	next   uint64
@@ -56,16 +59,15 @@ type Subscriber struct {
 	input model.Input
 
 	epoch model.Epoch
-	// lag is how far the copy was behind the lane's latest checkpoint when that came.
-	lag model.Epoch
 	// cutPending says that the latest marker asked for a checkpoint.
 	cutPending bool
 	// deciding says that more of its decisions are to come.
 	deciding bool
 	// News is what the replica last said about the lane's present.
 	News News
-	// Troubles are for the machine to set.
+	// Troubles are for the machine to set, as is Hurried while another copy waits for its checkpoint.
 	Troubles Troubles
+	Hurried  bool
 
 	reporter reporter
 	uploads  uploads
@@ -94,7 +96,7 @@ func New(env actor.Env, lane model.LaneID, shard int, window *Window, replica mo
 // Begin starts a new session from the latest checkpoint.
 func (f *Subscriber) Begin() {
 	f.own.stop()
-	f.session = f.env.Rand().Uint64()
+	f.session, f.beganAt = f.env.Rand().Uint64(), f.env.Uptime()
 	f.restore, f.reporter, f.uploads, f.cutPending = &restore{}, reporter{}, uploads{}, false
 	f.deciding, f.heard, f.own.session, f.ahead = false, nil, f.session, ahead{}
 	f.askRestore()
@@ -161,6 +163,9 @@ func (f *Subscriber) Tick() {
 	f.Troubles.Tell(f)
 	if !f.Restored() {
 		f.retryRestore()
+	} else if f.overtaken() {
+		f.env.Log().Info("this copy is far behind the latest checkpoint; going on from that", "lane", f.lane, "shard", f.shard)
+		f.Begin()
 	}
 }
 
@@ -202,7 +207,10 @@ func (f *Subscriber) look() reading {
 func (f *Subscriber) Draw() (left bool) {
 	for room := 0; f.Restored(); {
 		r := f.look()
-		if r.news != f.heard && !f.hear(r.news) || r.entry == nil {
+		if r.news != f.heard {
+			f.hear(r.news)
+		}
+		if r.entry == nil {
 			break
 		}
 		if room <= 0 {
@@ -223,10 +231,10 @@ func (f *Subscriber) HasRoom() bool { return f.Restored() && f.room() > 0 }
 
 // feed takes a message of the copy's own feed, up to the first entry that the window has too.
 func (f *Subscriber) feed(m *meshpb.Feed) {
-	if !f.own.expects(m) || !f.hear(m.News) {
+	if !f.own.expects(m) {
 		return
 	}
-	if m.Gone {
+	if f.hear(m.News); m.Gone {
 		f.gone()
 		return
 	}
@@ -244,16 +252,15 @@ func (f *Subscriber) failed(err error) bool {
 	return err != nil
 }
 
-// hear takes the lane's news, if there is any, and reports whether this session goes on.
-func (f *Subscriber) hear(m *meshpb.LaneNews) bool {
+// hear takes the lane's news, if there is any.
+func (f *Subscriber) hear(m *meshpb.LaneNews) {
 	if f.heard = m; m == nil {
-		return true
+		return
 	}
 	var checkpoint model.Epoch
 	if f.shard < len(m.CheckpointEpochs) {
 		checkpoint = model.Epoch(m.CheckpointEpochs[f.shard])
 	}
-	lapped := f.lapped(checkpoint)
 	f.News.Verified = max(f.News.Verified, model.Epoch(m.VerifiedEpoch))
 	f.News.Checkpoint = max(f.News.Checkpoint, checkpoint)
 	f.News.Settled = max(f.News.Settled, model.Epoch(m.SettledEpoch))
@@ -261,11 +268,6 @@ func (f *Subscriber) hear(m *meshpb.LaneNews) bool {
 	if slices.ContainsFunc(m.States, func(s *journalpb.StateDigest) bool { return int(s.Shard) == f.shard }) {
 		f.uploads.agreed = m.States
 	}
-	if lapped {
-		f.env.Log().Warn("this copy is two checkpoints behind and does not gain; starting again from the latest", "lane", f.lane, "shard", f.shard)
-		f.Begin()
-	}
-	return !lapped
 }
 
 // run gives the machine the shard's inputs in its next entry, and returns their size.
@@ -300,17 +302,15 @@ func (f *Subscriber) run(e *entry) (bytes int, err error) {
 	return bytes, e.err
 }
 
-// lapped takes the lane's latest checkpoint, and reports whether the copy is two behind and has not gained since the last. Nothing waits
-// for the third copy, so a slow one could fall too far behind to stand in for another. One that gains may only have been long in loading.
-func (f *Subscriber) lapped(latest model.Epoch) bool {
-	if f.lane == model.ControlLane || latest <= f.News.Checkpoint {
+// overtaken reports whether the copy would reach the lane's latest checkpoint clearly sooner by loading it than at its pace so far.
+// Two other copies have agreed on that checkpoint, so no output waits for the epochs that it skips.
+func (f *Subscriber) overtaken() bool {
+	reached, ran := f.reporter.through, f.env.Uptime()-f.restoredAt
+	if f.lane == model.ControlLane || reached >= f.News.Checkpoint || ran < TickEvery/2 {
 		return false
 	}
-	before := f.lag
-	if f.lag = math.MaxUint64; f.epoch > f.News.Origin { // The first news after a load may be old.
-		f.lag = latest - min(latest, f.epoch)
-	}
-	return f.epoch < f.News.Checkpoint && f.lag >= before
+	loading := 2*(f.restoredAt-f.beganAt) + worthSkipping
+	return float64(f.News.Checkpoint-reached)*ran.Seconds() > float64(reached-f.News.Origin)*loading.Seconds()
 }
 
 func (f *Subscriber) advance(in *model.Input, index uint64) error {

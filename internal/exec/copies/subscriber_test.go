@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/stored"
@@ -110,21 +111,31 @@ func TestACopyWaitsForTheLastPieceOfAnEpochAndIsFedMeanwhile(t *testing.T) {
 	}
 }
 
-// Its state took three checkpoints to load, and would again. The lane has one in 100 epochs.
-func TestACopyFarBehindStartsAgainOnlyIfItDoesNotGain(t *testing.T) {
-	for speed, wantAgain := range map[int]bool{5: true, 15: false} {
-		f, _ := started()
+// The lane has 100 epochs and one checkpoint a second, and is 30 s ahead when the copy starts.
+func TestACopyFarBehindLoadsALaterCheckpointOnlyIfThatIsSooner(t *testing.T) {
+	for _, c := range []struct {
+		loading    time.Duration
+		epochsPerS model.Epoch
+		wantAgain  bool
+	}{{0, 400, true}, {0, 8000, false}, {15 * time.Second, 48, true}, {15 * time.Second, 152, false}} {
+		f, env := started()
+		f.Begin()
+		env.Clock += c.loading
 		session := f.session
-		for lane := uint64(390); lane < 1500 && f.Restored(); lane += 10 {
-			m := &meshpb.Feed{News: &meshpb.LaneNews{CheckpointEpochs: []uint64{lane / 100 * 100}}}
-			for epoch := f.epoch + 1; epoch <= min(f.epoch+model.Epoch(speed), model.Epoch(lane)); epoch++ {
+		f.Receive(replica, &meshpb.FoundCheckpoint{Session: session})
+		for lane := model.Epoch(3000); lane < 6000 && f.Restored(); lane += 25 {
+			m := &meshpb.Feed{News: &meshpb.LaneNews{CheckpointEpochs: []uint64{uint64(lane-1) / 100 * 100}}}
+			for epoch := f.epoch + 1; epoch <= min(f.epoch+c.epochsPerS/4, lane); epoch++ {
 				marker := model.Seal{Epoch: epoch, Lanes: 1}.Input(model.KindMarker)
 				m.Entries = append(m.Entries, marker.Append(nil))
 			}
 			give(f, m)
+			f.Report(Status{Complete: f.epoch - 1})
+			env.Clock += TickEvery
+			f.Tick()
 		}
-		if again := f.session != session; again != wantAgain {
-			t.Errorf("at %d epochs to the lane's 10, it starts again: %t", speed, again)
+		if again := f.session != session; again != c.wantAgain {
+			t.Errorf("%+v: it starts again: %t", c, again)
 		}
 	}
 }

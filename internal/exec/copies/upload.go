@@ -150,7 +150,7 @@ func (f *Subscriber) Upload(uploader bool, safe model.Epoch) {
 	case a == nil:
 	case a.packing:
 		a.progressed = now
-		f.env.Send(actor.Addr{Node: f.env.Self().Node, Port: actor.UploadPort(f.lane, f.shard)}, packs.Wanted{Replica: f.replica})
+		f.env.Send(actor.Addr{Node: f.env.Self().Node, Port: actor.UploadPort(f.lane, f.shard)}, packs.Wanted{Replica: f.replica, Hurried: f.Hurried})
 	case a.layout.GetBaseEpoch() != 0 && f.News.Checkpoint > model.Epoch(a.layout.BaseEpoch):
 		u.active = nil // Another copy's upload came between.
 	default:

@@ -69,9 +69,9 @@ type Manager struct {
 
 	lanes []*servedLane
 	// closing holds the ports of dismissed copies until they have given back their memory.
-	closing    []actor.Port
-	enlistAt   time.Duration
-	enlistedIn uint64 // the term of the control lane
+	closing             []actor.Port
+	startedAt, enlistAt time.Duration
+	enlistedIn          uint64 // the term of the control lane
 	// enlisted says that the last Enlist was answered.
 	enlisted bool
 	// news says that a copy has moved on since the last hello.
@@ -124,6 +124,7 @@ func New(env actor.Env, cfg Config) *Manager {
 	env.Send(env.Self(), helloTick{})
 	m := &Manager{
 		env:        env,
+		startedAt:  env.Uptime(),
 		zone:       cfg.Zone,
 		producer:   producer.New(env, cfg.Topology),
 		programs:   new(cell.Programs),
@@ -234,11 +235,12 @@ func (m *Manager) copies() map[uint32]int {
 }
 
 func (m *Manager) tick() {
-	// A worker without lanes keeps asking, in case the roster that gave it some was lost.
 	m.overload.due = true
 	// A new leader of the control lane has no roster, and can staff no new lane without one.
 	term := m.producer.Term(model.ControlLane)
-	if now := m.env.Uptime(); now >= m.enlistAt || !m.enlisted || len(m.lanes) == 0 || term != m.enlistedIn {
+	// A new worker without lanes keeps asking, in case the roster that gave it some was lost. After that it is a spare.
+	eager := len(m.lanes) == 0 && m.env.Uptime() < m.startedAt+2*enlistEvery
+	if now := m.env.Uptime(); now >= m.enlistAt || !m.enlisted || eager || term != m.enlistedIn {
 		m.enlistedIn = term
 		if !m.enlisted && m.enlistAt > 0 {
 			m.producer.Suspect(model.ControlLane)
@@ -344,7 +346,7 @@ func (m *Manager) place(lane *servedLane, shard int, a *meshpb.Assignment) {
 		}
 		return
 	}
-	next := orders{leader: lane.tapped.leader, term: lane.term, replica: lane.tapped.replica, uploader: a.Keeper, terse: a.Terse}
+	next := orders{leader: lane.tapped.leader, term: lane.term, replica: lane.tapped.replica, uploader: a.Keeper, terse: a.Terse, hurried: a.Hurried}
 	switch {
 	case slices.Contains(m.closing, addr.Port):
 		return // the next hello is answered with the same assignment

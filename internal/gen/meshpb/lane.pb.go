@@ -1313,7 +1313,9 @@ type Assignment struct {
 	// This copy stores the shard's telemetry and uploads its checkpoints.
 	Keeper bool `protobuf:"varint,3,opt,name=keeper,proto3" json:"keeper,omitempty"`
 	// Two other copies send the gate their bodies, so this one sends only marks.
-	Terse         bool `protobuf:"varint,6,opt,name=terse,proto3" json:"terse,omitempty"`
+	Terse bool `protobuf:"varint,6,opt,name=terse,proto3" json:"terse,omitempty"`
+	// Another copy has far to catch up, and waits for the checkpoint.
+	Hurried       bool `protobuf:"varint,60,opt,name=hurried,proto3" json:"hurried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1365,6 +1367,13 @@ func (x *Assignment) GetKeeper() bool {
 func (x *Assignment) GetTerse() bool {
 	if x != nil {
 		return x.Terse
+	}
+	return false
+}
+
+func (x *Assignment) GetHurried() bool {
+	if x != nil {
+		return x.Hurried
 	}
 	return false
 }
@@ -1518,6 +1527,8 @@ type LaneReport struct {
 	// About how much memory one copy of each of the lane's cells takes.
 	CellBytes             uint64 `protobuf:"varint,8,opt,name=cell_bytes,json=cellBytes,proto3" json:"cell_bytes,omitempty"`
 	InputsSinceCheckpoint uint64 `protobuf:"varint,9,opt,name=inputs_since_checkpoint,json=inputsSinceCheckpoint,proto3" json:"inputs_since_checkpoint,omitempty"`
+	// What one copy uses of the shards that wait for another to catch up.
+	ShorthandedMillicores uint32 `protobuf:"varint,60,opt,name=shorthanded_millicores,json=shorthandedMillicores,proto3" json:"shorthanded_millicores,omitempty"`
 	// The lane's load: the bytes of its entries since it began, what one copy of its cells uses, and their number.
 	Bytes      uint64 `protobuf:"varint,41,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Millicores uint32 `protobuf:"varint,42,opt,name=millicores,proto3" json:"millicores,omitempty"`
@@ -1619,6 +1630,13 @@ func (x *LaneReport) GetCellBytes() uint64 {
 func (x *LaneReport) GetInputsSinceCheckpoint() uint64 {
 	if x != nil {
 		return x.InputsSinceCheckpoint
+	}
+	return 0
+}
+
+func (x *LaneReport) GetShorthandedMillicores() uint32 {
+	if x != nil {
+		return x.ShorthandedMillicores
 	}
 	return 0
 }
@@ -1859,12 +1877,13 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x06shards\x18\x01 \x03(\v2\x1b.reprise.mesh.v1.AssignmentR\x06shards\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05stamp\x18\b \x01(\x03R\x05stamp\x12\x18\n" +
-	"\areplica\x18\x03 \x01(\rR\areplica\"P\n" +
+	"\areplica\x18\x03 \x01(\rR\areplica\"j\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06keeper\x18\x03 \x01(\bR\x06keeper\x12\x14\n" +
-	"\x05terse\x18\x06 \x01(\bR\x05terse\"m\n" +
+	"\x05terse\x18\x06 \x01(\bR\x05terse\x12\x18\n" +
+	"\ahurried\x18< \x01(\bR\ahurried\"m\n" +
 	"\fWatchMarkers\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +
@@ -1873,7 +1892,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\aMarkers\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12\x1b\n" +
-	"\tfrom_cell\x18\x03 \x01(\x04R\bfromCell\"\xc0\x03\n" +
+	"\tfrom_cell\x18\x03 \x01(\x04R\bfromCell\"\xf7\x03\n" +
 	"\n" +
 	"LaneReport\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
@@ -1885,7 +1904,8 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\bbalances\x18\a \x03(\x06R\bbalances\x12\x1d\n" +
 	"\n" +
 	"cell_bytes\x18\b \x01(\x04R\tcellBytes\x126\n" +
-	"\x17inputs_since_checkpoint\x18\t \x01(\x04R\x15inputsSinceCheckpoint\x12\x14\n" +
+	"\x17inputs_since_checkpoint\x18\t \x01(\x04R\x15inputsSinceCheckpoint\x125\n" +
+	"\x16shorthanded_millicores\x18< \x01(\rR\x15shorthandedMillicores\x12\x14\n" +
 	"\x05bytes\x18) \x01(\x04R\x05bytes\x12\x1e\n" +
 	"\n" +
 	"millicores\x18* \x01(\rR\n" +

@@ -193,7 +193,7 @@ func (d *dataDuties) report() {
 	report := &meshpb.LaneReport{
 		Lane: uint32(d.log.Lane), First: uint64(first), Settled: uint64(d.reported.settled), Busy: d.reported.busy, Divergences: d.log.Ledger.Divergences,
 		CellBytes: uint64(d.crew.Placement.Bytes()), InputsSinceCheckpoint: d.inputsSinceCheckpoint(),
-		Epoch: uint64(d.log.Ledger.Seal.Epoch),
+		Epoch: uint64(d.log.Ledger.Seal.Epoch), ShorthandedMillicores: uint32(d.crew.ShorthandedMillicores),
 		Bytes: d.log.Ledger.Bytes, Millicores: uint32(d.crew.Millicores), Cells: uint32(d.crew.Placement.Cells()), Crew: d.crew.Roll(),
 	}
 	for epoch := first; epoch <= d.reported.final && epoch < first+maxReportDigests; epoch++ {

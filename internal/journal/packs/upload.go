@@ -22,6 +22,8 @@ const (
 	// New packs go out likewise within half of that time. All shards checkpoint at once, and a
 	// worker runs dozens, so each pack leaves at a random moment of its turn, and few share the link.
 	sendRate = 256 << 10
+	// Both rates are haste times as high while a copy waits for the checkpoint.
+	haste = 16
 	// The time between checkpoints counts as at most longestPeriod.
 	longestPeriod = 30 * time.Second
 	// headsInFlight are asked for at a time. Those that have not come within headsWait are done without.
@@ -54,6 +56,8 @@ type Checkpoint struct {
 type Wanted struct {
 	// Replica is the one to ask about the lane.
 	Replica model.NodeID
+	// Hurried says that a copy waits for the checkpoint.
+	Hurried bool
 }
 
 // Uploaded ends an upload. Unless Err is set, a majority of the replicas hold the layout's packs.
@@ -95,11 +99,14 @@ type upload struct {
 	shown   int
 	held    map[model.NodeID]int
 	durable int
-	// showAt is when each new pack is due.
-	showAt []time.Duration
+	// The new packs have freshBytes. showAt is the byte at which each is due, and so many are allowed by now.
+	freshBytes int64
+	showAt     []int64
+	allowed    float64
 
-	began, progressed, wanted time.Duration
-	needsLeader               bool
+	// paced is the uptime through which the cutting, and then the sending, has had its share.
+	paced, progressed, wanted time.Duration
+	needsLeader, hurried      bool
 }
 
 // StartUpload begins an upload in place of any other of the shard, and answers with an Uploaded of that id.
@@ -120,7 +127,7 @@ func (u *upload) store(node model.NodeID) actor.Addr {
 func (u *upload) Receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case Wanted:
-		u.replica, u.wanted = m.Replica, u.env.Uptime()
+		u.replica, u.hurried, u.wanted = m.Replica, m.Hurried, u.env.Uptime()
 	case uploadTick:
 		if m.id == u.id {
 			u.tick()
@@ -243,24 +250,29 @@ func (u *upload) gotHead(from model.NodeID, m *meshpb.GotPiece) {
 }
 
 func (u *upload) startCutting() {
-	u.cutter, u.began = newCutter(u.Bytes, u.basePacks(), u.Known), u.env.Uptime()
+	u.cutter, u.paced = newCutter(u.Bytes, u.basePacks(), u.Known), u.env.Uptime()
 	u.cutSome()
 }
 
-// takes returns how long some of a total number of bytes may take.
-func takes(bytes, total int64, rate float64, within time.Duration) time.Duration {
-	return time.Duration(float64(bytes) / max(rate, float64(total)/within.Seconds()) * float64(time.Second))
+// rate returns the bytes a second for a stage that has so many in all, and so much time.
+func (u *upload) rate(usual float64, total int64, within time.Duration) float64 {
+	if u.hurried {
+		usual *= haste
+	}
+	return max(usual, float64(total)/within.Seconds())
 }
 
 func (u *upload) cutSome() {
+	from := u.cutter.at
 	done, err := u.cutter.cut(cutStep)
 	switch u.progressed = u.env.Uptime(); {
 	case err != nil:
 		u.end(err)
 	case !done:
-		u.env.After(max(0, u.began+takes(u.cutter.at, u.Bytes.Size(), cutRate, u.Period/4)-u.progressed), cutMore{u.id})
+		u.paced += time.Duration(float64(u.cutter.at-from) / u.rate(cutRate, u.Bytes.Size(), u.Period/4) * float64(time.Second))
+		u.env.After(max(0, u.paced-u.progressed), cutMore{u.id})
 	default:
-		u.plan, u.began = u.cutter.pack(uint32(u.Shard), uint64(u.Epoch), u.basePacks()), u.progressed
+		u.plan, u.paced = u.cutter.pack(uint32(u.Shard), uint64(u.Epoch), u.basePacks()), u.progressed
 		l := u.plan.layout
 		if len(u.plan.fresh) < len(l.Packs) {
 			l.BaseEpoch = u.base.Latest.Epoch
@@ -276,13 +288,9 @@ func (u *upload) cutSome() {
 }
 
 func (u *upload) schedule(fresh []*journalpb.Pack) {
-	var total, before int64
 	for _, p := range fresh {
-		total += int64(p.Size)
-	}
-	for _, p := range fresh {
-		u.showAt = append(u.showAt, u.began+takes(before+u.env.Rand().Int64N(int64(p.Size)), total, sendRate, u.Period/2))
-		before += int64(p.Size)
+		u.showAt = append(u.showAt, u.freshBytes+u.env.Rand().Int64N(int64(p.Size)))
+		u.freshBytes += int64(p.Size)
 	}
 }
 
@@ -293,7 +301,8 @@ func (u *upload) show() {
 	if u.durable == u.shown {
 		u.progressed = now
 	}
-	for u.shown < len(all) && (u.shown < old || now >= u.showAt[u.shown-old]) {
+	u.allowed, u.paced = u.allowed+(now-u.paced).Seconds()*u.rate(sendRate, u.freshBytes, u.Period/2), now
+	for u.shown < len(all) && (u.shown < old || int64(u.allowed) >= u.showAt[u.shown-old]) {
 		u.shown++
 	}
 	u.needsLeader = u.needsLeader || len(u.roles.Replicas) < 3 || now > u.progressed+spareLeaderFor

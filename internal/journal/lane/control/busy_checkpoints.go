@@ -14,14 +14,28 @@ const (
 	earlyPeriod = model.Time(time.Second)
 )
 
+// A shard that waits for a copy to catch up cannot lose another. So one also comes early once it would spare
+// that copy a second of a core for each bytesPerSparedSecond, which is about twice what it costs.
+const (
+	bytesPerSparedSecond = 16 << 20
+	shorthandedPeriod    = model.Time(2 * time.Second)
+)
+
 // checkpointPeriod shortens the usual one if the data lanes have done much work on little state.
 func (s *Standby) checkpointPeriod(usual model.Time) model.Time {
 	var inputs, bytes uint64
+	var shorthandedCores float64
 	for lane := range s.reports {
-		inputs, bytes = inputs+s.report(lane).GetInputsSinceCheckpoint(), bytes+s.report(lane).GetCellBytes()
+		report := s.report(lane)
+		inputs, bytes = inputs+report.GetInputsSinceCheckpoint(), bytes+report.GetCellBytes()
+		shorthandedCores += float64(report.GetShorthandedMillicores()) / 1000
 	}
 	if inputs >= earlyInputs+bytes {
 		return min(usual, earlyPeriod)
+	}
+	const fixedBytes = 4 << 20 // stand for the grid, and for the files of all shards
+	if paysAfter := float64(bytes+fixedBytes) / bytesPerSparedSecond / shorthandedCores * float64(time.Second); paysAfter < float64(usual) {
+		return min(usual, max(model.Time(paysAfter), shorthandedPeriod))
 	}
 	return usual
 }

@@ -22,3 +22,19 @@ func TestOnlyMuchWorkOnLittleStateBringsACheckpointForward(t *testing.T) {
 		}
 	}
 }
+
+func TestACheckpointComesEarlyForACopyOnlyOnceItSparesMoreThanItCosts(t *testing.T) {
+	const second, usual = model.Time(time.Second), model.Time(30 * time.Second)
+	for _, c := range []struct {
+		millicores uint32
+		bytes      uint64
+		want       model.Time
+	}{{0, 0, usual}, {5, 0, usual}, {2000, 4 << 20, shorthandedPeriod}, {2000, 156 << 20, 5 * second}, {2000, 2400 << 20, usual}} {
+		l := &Standby{reports: []*laneReport{
+			nil, {LaneReport: &meshpb.LaneReport{ShorthandedMillicores: c.millicores}}, {LaneReport: &meshpb.LaneReport{CellBytes: c.bytes}},
+		}}
+		if got := l.checkpointPeriod(usual); got != c.want {
+			t.Errorf("%+v: the period is %v", c, time.Duration(got))
+		}
+	}
+}

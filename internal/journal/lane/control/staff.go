@@ -77,7 +77,7 @@ func (s *staff) staffNewLanes(topology *journalpb.Topology, epoch model.Epoch) {
 	for id, config := range topology.Lanes {
 		isNew := config.AfterEpoch != 0 && config.AfterEpoch+newForEpochs > uint64(epoch)
 		crew := s.standby.report(id).GetCrew()
-		if id > 0 && (isNew || crew != nil && len(crew.Sound) < placement.Quorum && s.roster.HasIdle()) {
+		if id > 0 && (isNew || crew != nil && len(crew.Sound) < placement.Copies && s.roster.HasIdle()) {
 			for _, w := range s.roster.Staff(uint32(id), topology.Drained) {
 				s.sendRoster(w, topology)
 			}

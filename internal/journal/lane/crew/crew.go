@@ -39,6 +39,8 @@ type Crew struct {
 	// As of the last tick, Millicores is what one copy of the cells used, and WakeSoon says that some cell's timer is near.
 	Millicores int
 	WakeSoon   bool
+	// ShorthandedMillicores are those of the shards that wait for a copy to catch up.
+	ShorthandedMillicores int
 
 	env    actor.Env
 	log    *logbook.Log
@@ -53,6 +55,8 @@ type Crew struct {
 	stamped  map[copyID]model.Epoch
 	ticks    int
 	hearings map[model.NodeID]hearing
+	// straggled counts the ticks in a row for which each shard has had stragglers.
+	straggled [model.ShardsPerLane]int
 }
 
 type copyID struct {
@@ -80,6 +84,7 @@ func (c *Crew) Tick() (news bool) {
 	}
 	if c.ticks++; c.ticks > AdoptTicks {
 		news = c.judgeWorkers()
+		c.noteStragglers(&shards)
 		c.Placement.Spoiler = c.record.Spoiler
 		c.Placement.Tick(deadTicks, &shards)
 	}
@@ -107,7 +112,7 @@ func (c *Crew) Describe(status *reprisev1.LaneStatus) {
 			Millicores: uint32(c.describe(i).Millicores),
 		}
 		for _, run := range c.copiesOf(i) {
-			if shard.Workers = append(shard.Workers, run.Worker.String()); !run.KeepsUp {
+			if shard.Workers = append(shard.Workers, run.Worker.String()); !run.KeepsUp || c.reached(i, run.Worker) == 0 {
 				shard.CatchingUp = append(shard.CatchingUp, run.Worker.String())
 			}
 		}
@@ -168,7 +173,9 @@ func (c *Crew) Hello(from actor.Addr, m *meshpb.Hello) {
 		}
 		c.settle(shard)
 		// Any two copies include one that sends bodies. The keeper has other work, so it is the one that is spared.
-		reply.Shards = append(reply.Shards, &meshpb.Assignment{Shard: uint32(shard), Keeper: at == 0, Terse: at == 0 && len(workers) > 2})
+		reply.Shards = append(reply.Shards, &meshpb.Assignment{
+			Shard: uint32(shard), Keeper: at == 0, Terse: at == 0 && len(workers) > 2, Hurried: c.shorthanded(shard),
+		})
 	}
 	c.env.Send(from, reply)
 }

@@ -10,6 +10,12 @@ import (
 // Between uploads it also evens that duty out, which no move does while every worker runs every shard.
 func (l *Lane) chooseKeeper(shard int, s *Shard) {
 	workers, unfit := l.Workers[shard], append(l.laggards(shard), l.Spoiler)
+	for _, node := range s.Stragglers {
+		// One that is merely behind may be saving the only copy of a checkpoint.
+		if p := l.lapOf(shard, node); p == nil || !p.proven || p.restarted || l.member(node) == nil || l.member(node).silent > heardTicks/2 {
+			unfit = append(unfit, node)
+		}
+	}
 	fit := func(n model.NodeID) bool { return !slices.Contains(unfit, n) }
 	relieves := func(n model.NodeID) bool {
 		return l.keeps(n)+1 < l.keeps(workers[0]) && fit(n) && s.CaughtUp(n) && !l.unwanted(shard, l.member(n))

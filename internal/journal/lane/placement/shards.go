@@ -35,6 +35,8 @@ type Shard struct {
 	Uploading bool
 	// CaughtUp reports whether a worker's copy has reached the present.
 	CaughtUp func(model.NodeID) bool
+	// Stragglers are far behind its other copies, and wait for its next checkpoint.
+	Stragglers []model.NodeID
 }
 
 // Lane places the shards of one lane.

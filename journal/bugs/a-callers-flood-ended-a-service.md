@@ -20,6 +20,5 @@ A checkpoint's census threshold can now be up to four times the limit.
 
 **Test.** `TestOutsidersCannotEndAService`, `TestAServiceThatLivedMeetsNoNewRefusal` and `TestAFloodDoesNotExcuseAProgramsOwnData`.
 
-**Still open.** A message that a process has taken is the program's own data. So a service can still be ended by one call that decodes to more than it has free, up to half of its limit
-(`TestOneLargeCallCannotEndAService`), or by a flood that it passes on to its own processes without bound.
-On arrival the cell cannot know whether the program will keep a value, or free other data first, so a refusal then would also meet services that live today. No fix was tried.
+**In semantics 4.** A message that a process has taken is the program's own data, so one large call, or a flood that the service passed on, could still end it.
+Outsiders now get [only the memory that is free](../pricing-messages.md). See `TestOneLargeCallCannotEndAService` and `TestAFloodThatIsPassedOnCannotEndAService`.

@@ -5,6 +5,7 @@
 **How it showed.** `TestJobsThatOutgrowTheWorkersAllFinishAndNoNodeDies` failed in one full run of the checks, at 3e946525. One worker died with "cannot allocate memory" at the test's cap of 1,365 MiB of address space. The other had held at most 779 MiB of its 1,024.
 
 **Cause.** [The margin was already thin](../spilling.md#address-space). Between 300 and 550 MB are live, and each array of 100 MiB needs addresses in one piece, which Go never gives back. With three copies, each of three workers now goes through every job, not two thirds of them.
+That also accounts for the test's spills of about 10 GB: its jobs keep 3,020 MiB, and each worker keeps a fifth of its 1,024 MiB in memory.
 
 **What was tried.** None of these moved the highest peak reliably, so none was kept, and the test is unchanged. Up to six runs shared 28 cores, and no worker died in them.
 

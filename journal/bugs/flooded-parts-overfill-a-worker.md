@@ -1,6 +1,6 @@
 # Flooded parts overfill a worker
 
-**Open.** No node should ever hold more than `node_memory_mib`.
+No node should ever hold more than `node_memory_mib`.
 
 **How it showed.** Three workers had 1,024 MiB each. Each service had the default limit of 256 MiB, which is the largest allowed there, and kept 240 MiB.
 These are the highest `VmHWM` of any worker, in MiB, one figure for each run of 40 to 80 s. No kernel limit was set, and no worker died.
@@ -19,16 +19,9 @@ These are the highest `VmHWM` of any worker, in MiB, one figure for each run of 
 
 **Cause.** From the code; no heap profile was taken. The worker does count mail and open calls, and sends such cells to the disk. But one cell at a time must fit beside the others' share,
 and while it is loaded it is in memory as bytes and as values. A limit of a quarter of the worker allows for that only if a cell holds little more than its limit.
-It could always hold half as much again between two censuses. Now it can hold three times its limit for good.
+It could always hold half as much again between two censuses. In semantics 3 it can hold three times its limit for good.
 
-**What to do.** Keep the `memory_mib` of a service that may be flooded under a twelfth of `node_memory_mib`, so that three times that is a quarter. In one run, four services of 85 MiB with the last flood scaled to them took a worker to 970 MiB.
+**Fix.** In semantics 4, calls and clients' messages get [only the memory that the program leaves free](../pricing-messages.md), so they take no part past its limit.
+Waiting results can add half of the limit, as they always could.
 
-**Why it is not fixed.** It was found minutes before the release, and no fix was tried.
-
-- Admitting only a twelfth would refuse the default limit on workers under 3 GiB, as in a local cluster.
-- Refusing calls while the last census was over the limit would meet only jobs that used to end. But a service that then allocates nothing has no further census, and would refuse for good. It also leaves the older hole.
-- Loading a cell from its file in pieces would need no new rule, but is not small.
-
-**Test.** `TestAFloodedPartFitsTheSmallestWorker` is marked. It checks that arithmetic on a real cell, since a worker's peak differs from run to run.
-
-**Why the wider room stays.** Without it, an ordinary burst of calls ends another researcher's service, and a worker can still be overfilled.
+**Test.** `TestAFloodedPartFitsTheSmallestWorker` checks that arithmetic on a real cell, since a worker's peak differs from run to run. The table was not measured again.

@@ -13,8 +13,6 @@ Refusing without decoding while in debt would have turned away calls that fit.
 
 **Test.** `TestRefusedCallsDoNotFreezeAService`.
 
-**Still open.** With a whole cluster on four cores, the flood that first showed this left the workers 8 s behind, and the longest pause fell from 68 s to 12 s, not to nothing.
-That is a debt, and not only the workers' lag: in a repeat, no step ran for 13.5 s of logical time, while refusals went on.
-The calls that fit are still decoded at the service's cost, a mailbox's worth at once. Decoding the refused ones keeps the workers short of cores,
-so they lower the service's ceiling, there to 10 millicores, and the debt is paid at that pace. The mailbox's room bounds it.
-`TestAcceptedCallsDoNotPauseASlowedService` shows it, and that neither the calls nor the ceiling do it alone. No fix was tried.
+**In semantics 4.** With a whole cluster on four cores, that fix cut the longest pause from 68 s to 12 s. The calls that fitted were still paid for at once, and the debt
+was paid at the service's ceiling of 10 millicores. Now [a refused call is not decoded, and any other is paid for when it is taken](../pricing-messages.md).
+See `TestAcceptedCallsDoNotPauseASlowedService`. The flood was not repeated on real processes.

@@ -19,7 +19,6 @@ A stream thus needs half of the memory for the mailbox, 1 MB for waiting shots a
 
 **What failed.** The first fix counted 25 bytes for each phase. That missed nested phases, a provider's own shots, and the commands that run again.
 
-**Still open.** A shot that takes nearly half of `memory_mib` can end the session if large commands wait beside it. At 4 MiB, one of 130,000 small numbers does so beside a command of 1 MB, but not one of 100 kB.
-At that size a command of 1.4 MB does so by itself. Two such shots in a row no longer do, since [waiting mail is not held against the limit](a-callers-flood-ended-a-service.md), except before semantics 3.
-At the default of 256 MiB, no flat list that fits a reply is that large. No fix was tried.
-`test_shots_of_nearly_half_the_memory_do_not_end_their_session` is expected to fail.
+**In semantics 4.** At 4 MiB, a shot of 130,000 small numbers could still end the session beside a command of 1 MB, and so could a command of 1.4 MB by itself.
+Such a shot is now [priced](../pricing-messages.md), and fails its command. `submit` refuses a command of over a quarter of the memory, since a running one is held three times.
+See `test_shots_of_nearly_half_the_memory_do_not_end_their_session` and the test after it.

@@ -1,0 +1,40 @@
+# Shedding overload at the door
+
+## Problem
+
+Lanes took client messages at any backlog. A burst of 3.5 times capacity left routes of 62 s, hashes 39 s behind, and every healthy worker judged slow.
+And a request had one outcome, so a Go session that also wrote to a dead lane soon had all of its 256 requests waiting there.
+
+## Design
+
+A worker names each cell whose backlog has passed a second and still grows. It adds how many messages a second would bring that to 0.3 s, going by what the cell has lately taken.
+The lane's leader goes by the second fastest copy, as for [ceilings](busy-neighbours.md#ceilings), and refuses what is past the ration. A refusal changes no result, so it is not journaled.
+
+A request may be saved in part. Its answer names the first unsaved message of each part, for a backlog and for a dead lane alike. The client rests those streams, and the rest go on.
+A dead lane's streams share one request until it answers.
+
+Results cannot be refused. So the leader journals the owners of such cells, and the grid postpones their bookings.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How much is let in? | A rate for each cell | A door that is open or shut: a client that has queued 64 MiB would send it all before any lag showed. For that reason a ration also ends gradually. |
+| Who is the cause? | The cells that lag, as their workers see them | Whoever sends most: a thousand cheap messages may cost less than one dear one. |
+| An owner with one job, beside one with hundreds | Is spared for 10 s, while the other's rations are cut | Turns by owner in the workers: it would cost every message a look-up. |
+| A failover's burst | Does not grow, so is no overload | Lag alone, which a stall has too |
+| Where does a booking wait? | In its cell, which asks again each second | An error: programs would have to handle it. In the grid: its state would grow with the overload. |
+| How does a client tell lanes apart? | It is told when one fails | By looking up each job: a call for each, and a request for each lane even while all are well |
+
+Only the chosen ones were built.
+
+## Numbers
+
+`BenchmarkOverload` in `internal/lab/bench/neighbours` finds a cluster's capacity in a closed loop, offers three times that, and checks every reply. Its source skips messages while a second's worth are unsaved.
+On four shared cores, goodput was 84 to 114% of the higher of two measures of capacity, a bystander's p99 47 to 80 ms, and recovery took 2 to 3 s.
+
+## Limits
+
+- A flood is taken whole for about 1.5 s, up to the API's rates. Nothing knows what a message costs before some have run.
+- Windows that are booked, and requests that are in the queue, stay. `corvane` books about 30 s ahead, so overload by its devices is shed only after that.
+- Calls are not rationed. A flooded service refuses them once [its memory is full](pricing-messages.md), and neither owner waits for windows.
+- All who write to one part share its ration.
+- A Go session's streams that rest may queue 64 MiB together. A goroutine that posts more to them waits, and so posts nothing to others either.

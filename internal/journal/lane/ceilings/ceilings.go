@@ -85,6 +85,17 @@ func (t *Table) Decide(now time.Duration, copies func(shard int) []Copy) *journa
 	return &decided
 }
 
+// Swamped returns the workers that cannot keep up with a cell, and whose twins cannot either.
+func (t *Table) Swamped() (workers []model.NodeID) {
+	for _, s := range t.cells {
+		if s.granted > 0 {
+			workers = slices.AppendSeq(workers, maps.Keys(s.wishes))
+		}
+	}
+	slices.Sort(workers)
+	return slices.Compact(workers)
+}
+
 // pace returns the ceiling that the second fastest copy needs, or 0, and the wishes for that one or a lower one.
 func (s *slowed) pace(copies []Copy) (ceiling uint32, binding []*wish) {
 	binding = fromSecond(copies, &wish{millicores: unlimited}, func(worker model.NodeID) *wish { return s.wishes[worker] }, func(w *wish) uint32 { return w.millicores })

@@ -1,6 +1,8 @@
 package crew
 
 import (
+	"slices"
+
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ceilings"
@@ -23,7 +25,7 @@ func (c *Crew) Ration(backlogs *ceilings.Backlogs) *journalpb.Overload {
 	} else if before > 0 && backlogs.Len() == 0 {
 		c.env.Log().Info("no part has a backlog any more", "lane", c.log.Lane)
 	}
-	for _, worker := range backlogs.Swamped {
+	for _, worker := range slices.Concat(backlogs.Swamped, c.Wishes.Swamped()) {
 		c.Placement.NoteSwamped(worker)
 	}
 	if len(backlogs.Owners) == 0 || c.ticks%renewalTicks != 0 {

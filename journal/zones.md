@@ -44,7 +44,7 @@ start again elsewhere. That costs room: 30 workers in three zones admit what 20 
 Problems are sentences from many parts of the system. Giving each a code and subjects would touch them all, and every later one. Instead a problem goes under the outage of a node that it names, and more than three
 lines that differ only in their numbers become one. So a new kind of problem is folded with no more code, but only outages are recognised as causes. `--all` and `--json` keep every line.
 
-The tolerance counts healthy voters and copies that have caught up, and not the wanted layout. A dead worker counts for up to 2 s more.
+The tolerance counts healthy voters, and grids and copies that have caught up, and not the wanted layout. A dead worker counts for up to 2 s more.
 
 ## Measured
 
@@ -69,6 +69,7 @@ So that node could never be handed a lead again, by `balance` either. Only the c
 
 ## Limits
 
+- A lane changes one voter at a time. While a replica moves within its zone, both vote for a moment, and losing that zone just then stops a lane of three or five until one of them returns.
 - If the preferred leader is down, the election takes any replica, even if another is in its zone.
 - Copies, feeds and couriers ignore the distance between zones.
 - The workers that [witness](stale-disks.md) absences are the first by number, whatever their zones.

@@ -54,7 +54,11 @@ func clusterReport(status *reprisev1.GetClusterResponse, all bool) string {
 	if status.Shortage != "" {
 		sections = append(sections, paragraph("Submissions wait: %s.", []string{status.Shortage}))
 	}
-	sections = append(sections, paragraph("Warning: %s.", status.Warnings), problemSection(status, all))
+	warnings := status.Warnings
+	if !all {
+		warnings = overview.Fold(warnings)
+	}
+	sections = append(sections, paragraph("Warning: %s.", warnings), problemSection(status, all))
 	return strings.TrimSuffix(strings.Join(slices.DeleteFunc(sections, func(s string) bool { return s == "" }), "\n"), "\n")
 }
 

@@ -67,6 +67,11 @@ func TestALargeClustersReportFitsAScreen(t *testing.T) {
 		"two replicas share a rack": {largeCluster(3, moved("journal-5", "rack-1")), 0, []string{"Losing zone rack-1 would stop lane 1.", "cluster balance"}},
 		"two copies share a rack":   {largeCluster(3, moved("worker-5", "rack-1")), 0, []string{"Losing zone rack-1 would pause jobs in lane 1."}},
 		"a node may be in any":      {largeCluster(3, moved("journal-5", "")), 0, []string{"rack-1 would stop lane 1", "rack-3 would stop lane 1", "no zone is known for journal-5"}},
+		"a grid has not started": {largeCluster(3, func(n *reprisev1.NodeStatus) {
+			if n.Node == "journal-1" {
+				n.Replicas = []*reprisev1.LocalReplica{{Epoch: 5000}}
+			}
+		}), 0, []string{"Losing zone rack-2 would stop lane 0."}},
 		"every disk is full": {largeCluster(3, func(n *reprisev1.NodeStatus) { n.Problems = []string{n.Node + ": its disk is full"} }), 2,
 			[]string{"journal-1: its disk is full (and 38 more like it: journal-2 to 39)", "worker-2 to 363"}},
 	} {

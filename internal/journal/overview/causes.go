@@ -55,7 +55,8 @@ func (s survey) causes() (groups []*reprisev1.ProblemGroup) {
 // outages has one for each zone of which most is down, and then one for the other nodes of each role, or if they are few, for each.
 func (s survey) outages() (outages []*outage) {
 	isDown := func(name string) bool {
-		return !s.nodes[name].Up && len(reshape.NodeProblems(s.nodes[name])) > 0 && !slices.Contains(s.Unreached, name)
+		own := reshape.NodeProblems(s.nodes[name])
+		return !s.nodes[name].Up && len(own) > 0 && slices.Contains(s.Problems, own[0])
 	}
 	byKey := map[any]*outage{}
 	for _, zone := range s.zoneNames() {

@@ -41,7 +41,7 @@ func Add(status *reprisev1.GetClusterResponse) {
 	for _, lane := range s.Lanes {
 		s.Warnings = append(s.Warnings, reshape.SlowWorkers(lane)...)
 	}
-	s.Warnings, s.Causes = Fold(s.Warnings), s.causes()
+	s.Causes = s.causes()
 }
 
 // Role returns that of a listed node.

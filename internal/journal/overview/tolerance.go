@@ -8,7 +8,9 @@ import (
 	"strings"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/journal/lane/placement"
+	"github.com/reprise-grid/reprise/internal/journal/reshape"
 )
 
 func (s survey) zoneNames() []string {
@@ -41,9 +43,14 @@ func (s survey) tolerance() *reprisev1.Tolerance {
 	}
 	for _, lane := range s.Lanes {
 		working, majority := s.voters(lane)
-		t.Journals = min(t.Journals, int32(len(working)-majority))
-		for _, zone := range s.vital(t.Zones, working, majority) {
-			zone.MajorityOfLanes = append(zone.MajorityOfLanes, lane.Lane)
+		needs := func(nodes []string, needed int) {
+			t.Journals = min(t.Journals, int32(len(nodes)-needed))
+			for _, zone := range s.vital(t.Zones, nodes, needed) {
+				zone.MajorityOfLanes = slices.Compact(append(zone.MajorityOfLanes, lane.Lane))
+			}
+		}
+		if needs(working, majority); lane.Lane == uint32(model.ControlLane) {
+			needs(slices.DeleteFunc(working, func(node string) bool { return reshape.GridLag(s.nodes[node]) > 0 }), min(majority, placement.Quorum))
 		}
 		for _, shard := range lane.Shards {
 			copies := s.copies(shard)
@@ -82,7 +89,7 @@ func zoneRisks(all []*reprisev1.ZoneStatus) (risks []string) {
 func summary(t *reprisev1.Tolerance, risks []string) string {
 	switch {
 	case t.Journals < 0:
-		return "The cluster can lose nothing more: a lane lacks a working majority."
+		return "The cluster can lose nothing more: some lane already has too few working replicas."
 	case t.Workers < 0:
 		return fmt.Sprintf("The cluster would survive the loss of %s, but some jobs already wait for a second copy.", count(int(t.Journals), "journal node"))
 	}

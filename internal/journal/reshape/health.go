@@ -128,6 +128,16 @@ func packProblems(node *reprisev1.NodeStatus) (problems []string) {
 	return problems
 }
 
+// GridLag returns by how many epochs a node's grid is behind if that makes it of no use, and otherwise 0.
+func GridLag(node *reprisev1.NodeStatus) uint64 {
+	for _, r := range node.Replicas {
+		if r.Lane == 0 && (r.GridEpoch == 0 || r.GridEpoch+lagEpochs < r.Epoch) {
+			return r.Epoch - r.GridEpoch
+		}
+	}
+	return 0
+}
+
 // SlowWorkers warns of those that a lane does without for now. The lane has got round them, so nothing waits for that to pass.
 func SlowWorkers(lane *reprisev1.LaneStatus) (warnings []string) {
 	for _, worker := range lane.SlowWorkers {

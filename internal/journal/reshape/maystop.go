@@ -46,10 +46,8 @@ func MayStop(status *reprisev1.GetClusterResponse, nodes ...model.NodeID) (reaso
 			continue
 		}
 		reasons = append(reasons, packProblems(other)...)
-		for _, r := range other.Replicas {
-			if r.Lane == 0 && r.Epoch > 0 && (r.GridEpoch == 0 || r.GridEpoch+lagEpochs < r.Epoch) && stopsJournal {
-				reasons = append(reasons, fmt.Sprintf("%s: its grid is %d epochs behind", other.Node, r.Epoch-r.GridEpoch))
-			}
+		if lag := GridLag(other); lag > 0 && stopsJournal {
+			reasons = append(reasons, fmt.Sprintf("%s: its grid is %d epochs behind", other.Node, lag))
 		}
 	}
 	return reasons

@@ -6,6 +6,7 @@ import { bytes, count, duration, millis, number, plural } from "./format.js";
 
 // A larger cluster lists only the nodes that need a look, unless it is asked for all.
 const FEW_NODES = 24;
+const FEW_WARNINGS = 8;
 
 /** @param {api.LaneStatus} lane @param {api.LaneStatus | undefined} before @param {number} seconds */
 function laneRow(lane, before, seconds) {
@@ -143,6 +144,7 @@ export async function showCluster(/** @type {import("./dom.js").Visit} */ { main
       ">Checkpoint",
     ];
     const nodeHeadings = ["Node", "State", "Zone", "Release", ">Up for", "Runs", ">Disk free", "Problems"];
+    const more = warnings.length - FEW_WARNINGS;
     const troubled = nodes.filter((node) => !node.ready || node.problems).slice(0, FEW_NODES);
     const shown = allNodes || nodes.length <= FEW_NODES ? nodes : troubled;
     const showAll = () => {
@@ -152,7 +154,14 @@ export async function showCluster(/** @type {import("./dom.js").Visit} */ { main
     fill(
       body,
       health,
-      (tolerance || warnings.length > 0) && h("div", "verdict", tolerance?.summary, list(warnings)),
+      (tolerance || warnings.length > 0) &&
+        h(
+          "div",
+          "verdict",
+          tolerance?.summary,
+          list(warnings.slice(0, FEW_WARNINGS)),
+          more > 0 && muted(`and ${count(more)} more, which \`reprise cluster\` lists`),
+        ),
       h(
         "div",
         "stack",

@@ -22,14 +22,7 @@ function source(/** @type {api.Script} */ { main, files = [] }) {
     h(
       "details",
       { open: name === main },
-      h(
-        "summary",
-        "",
-        h("bdi", "", name),
-        input && pill("input", ""),
-        muted(bytes(number(size))),
-        hash(sha256),
-      ),
+      h("summary", "", h("bdi", "", name), input && pill("input", ""), muted(bytes(number(size))), hash(sha256)),
       text
         ? h(
             "pre",

@@ -65,7 +65,7 @@ func newPauseRepairCommand() *cobra.Command {
 		if lasts == 0 {
 			done = "Repair goes on."
 		}
-		return done, cluster.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_PauseRepair{PauseRepair: durationpb.New(lasts)}})
+		return done, cluster.PauseRepair(ctx, lasts)
 	})
 }
 

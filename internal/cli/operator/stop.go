@@ -50,3 +50,8 @@ func (c Cluster) LeaseStop(ctx context.Context, lease *reprisev1.LeaseStop) erro
 	}
 	return nil
 }
+
+// PauseRepair keeps the cluster from replacing silent journal nodes for some time. 0 ends a pause.
+func (c Cluster) PauseRepair(ctx context.Context, lasts time.Duration) error {
+	return c.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_PauseRepair{PauseRepair: durationpb.New(lasts)}})
+}

@@ -116,6 +116,11 @@ func plantsInCluster(ctx context.Context, r *run) []plant {
 				r.stage.TryRemoved(ctx, recorder, credentials)
 			}
 		})},
+		{"a replica that is never replaced", trace.Recovery, "has not replaced journal-1", tried(func(recorder *trace.Recorder) {
+			brief, cancel := context.WithTimeout(ctx, 3*time.Second)
+			defer cancel()
+			recorder.Must(trace.Recovery, "repairing", r.stage.AwaitReplaced(brief, "journal-1", 3))
+		})},
 		{"a stream that outlasts its token", trace.Access, "goes on watching", tried(func(recorder *trace.Recorder) {
 			trials.WatchWithToken(ctx, recorder, r.cluster.api)()
 		})},

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/lab/audit/faults"
@@ -71,10 +72,13 @@ func (c *cluster) open(ctx context.Context, o *Options) (err error) {
 			settings.Endpoints[i] = "https://" + c.injector.Route(nodefault.Outside, config.ID(c.Journals[i].Name), c.Journals[i].API)
 		}
 	}
-	if c.api, err = client.New(settings); err == nil {
-		c.api = c.api.RetryingFor(load.Patience)
+	if c.api, err = client.New(settings); err != nil {
+		return err
 	}
-	return err
+	if c.api = c.api.RetryingFor(load.Patience); c.injector != nil && slices.Contains(o.Faults, faults.Repair) {
+		return operator.Cluster{API: c.api}.PauseRepair(ctx, faults.RepairPause)
+	}
+	return nil
 }
 
 func (c *cluster) start(ctx context.Context, o *Options) (err error) {
@@ -93,6 +97,11 @@ func (c *cluster) start(ctx context.Context, o *Options) (err error) {
 		return err
 	}
 	c.Binary, c.injector = o.Binary, nodefault.Attach(c.Cluster)
+	if slices.Contains(o.Faults, faults.Repair) {
+		if err := c.writeSettings(c.Path(), fmt.Sprintf("replace_after = %q", faults.ReplaceAfter)); err != nil {
+			return err
+		}
+	}
 	if o.Crowd {
 		if err := c.shrinkWorkers(); err != nil {
 			return err
@@ -111,10 +120,6 @@ func (c *cluster) start(ctx context.Context, o *Options) (err error) {
 // shrinkWorkers gives the workers settings of their own. The journal nodes keep their
 // budget, since the audit has them derive the whole grid's records, with all of its state at once.
 func (c *cluster) shrinkWorkers() error {
-	settings, err := os.ReadFile(c.Path())
-	if err != nil {
-		return err
-	}
 	path, flags := filepath.Join(filepath.Dir(c.Path()), "workers.toml"), c.Flags
 	c.Flags = func(id model.NodeID) []string {
 		if id.Role() == model.Worker {
@@ -122,7 +127,16 @@ func (c *cluster) shrinkWorkers() error {
 		}
 		return flags(id)
 	}
-	return os.WriteFile(path, fmt.Appendf(nil, "node_memory_mib = %d\n%s", trials.CrowdedMiB, settings), 0o600)
+	return c.writeSettings(path, fmt.Sprintf("node_memory_mib = %d", trials.CrowdedMiB))
+}
+
+// writeSettings writes the cluster's settings to a file, with one more.
+func (c *cluster) writeSettings(path, setting string) error {
+	settings, err := os.ReadFile(c.Path())
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, fmt.Appendf(nil, "%s\n%s", setting, settings), 0o600)
 }
 
 func (c *cluster) startAgent(n int, provider string, driver agent.Driver) (stop func(), err error) {

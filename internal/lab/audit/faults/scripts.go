@@ -88,6 +88,7 @@ var ofSeveral = map[string]script{
 	"kill-zone":             ofZone(workload.Kill),
 	"pause-zone":            ofZone(workload.Pause),
 	"isolate-zone":          ofZone(workload.Isolate),
+	Repair:                  reshaping((*Stage).repair),
 	"wipe-workers":          (*Stage).wipeWorkers,
 	"stall-telemetry":       (*Stage).stallTelemetry,
 	"full-telemetry":        (*Stage).fullTelemetry,
@@ -117,7 +118,7 @@ func Check(name string) error {
 func NeedsMounts(name string) bool { return strings.HasPrefix(name, "full") }
 
 func restartsSeveral(name string) bool {
-	return strings.HasPrefix(name, "restart") || strings.HasPrefix(name, "forget") || strings.HasPrefix(name, "gone") || NeedsZones(name)
+	return strings.HasPrefix(name, "restart") || strings.HasPrefix(name, "forget") || strings.HasPrefix(name, "gone") || name == Repair || NeedsZones(name)
 }
 
 func parse(name string) (script, error) {

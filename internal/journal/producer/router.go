@@ -38,6 +38,8 @@ type route struct {
 	reign
 	term    uint64
 	nextAsk time.Duration
+	// handing is the node that has just named another as the leader. Until that one has won, it names the first in turn.
+	handing model.NodeID
 	// ledUntil is how long the last such word shows the lane to have a majority.
 	ledUntil time.Duration
 	// used says that something was sent since the last roll call.
@@ -144,7 +146,7 @@ func (r *Router) Receive(from actor.Addr, msg any) bool {
 		// The guessed leader is believed in any term, so that a wrong term cannot stick.
 		rt := r.routeOf(from)
 		if rt != nil && m.Node != 0 && (m.Term >= rt.term || from.Node == rt.leader) {
-			rt.leader, rt.term = model.NodeID(m.Node), m.Term
+			rt.leader, rt.term, rt.handing = model.NodeID(m.Node), m.Term, 0
 			if rt.leader == from.Node {
 				rt.confirmed, rt.ledUntil = m.Term, r.env.Uptime()+Vouched
 			}
@@ -155,8 +157,8 @@ func (r *Router) Receive(from actor.Addr, msg any) bool {
 		if rt == nil || m.Status != meshpb.OfferReply_STATUS_NOT_LEADER || from.Node != rt.leader {
 			break
 		}
-		if m.Leader != 0 {
-			rt.leader = model.NodeID(m.Leader)
+		if named := model.NodeID(m.Leader); named != 0 && named != rt.handing {
+			rt.leader, rt.handing = named, from.Node
 		} else {
 			lane, _ := from.Port.Lane()
 			r.Suspect(lane)

@@ -5,7 +5,9 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/actortest"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 )
 
@@ -31,5 +33,19 @@ func TestALaneThatARecoveryGaveUpIsUnknownUntilItIsAddedAgain(t *testing.T) {
 	})
 	if w.Run(refreshGap); router.Leader(1) != journal(3) {
 		t.Errorf("the new lane's leader is taken to be %s", router.Leader(1))
+	}
+}
+
+// Each change of the guess has every open offer sent again.
+func TestAProducerStaysWithTheSuccessorDuringAHandover(t *testing.T) {
+	router := NewRouter(actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Agent, 1)}), topology(1, 1, 2, 3))
+	replica := func(n int) actor.Addr { return actor.Addr{Node: journal(n), Port: actor.LanePort(0)} }
+	router.Receive(replica(1), &meshpb.OfferReply{Status: meshpb.OfferReply_STATUS_NOT_LEADER, Leader: uint32(journal(2))})
+	router.Receive(replica(2), &meshpb.OfferReply{Status: meshpb.OfferReply_STATUS_NOT_LEADER, Leader: uint32(journal(1))})
+	if router.Leader(0) != journal(2) {
+		t.Fatalf("it went back to %s", router.Leader(0))
+	}
+	if router.Receive(replica(1), &meshpb.Leader{Node: uint32(journal(1)), Term: 2}); router.Leader(0) != journal(1) {
+		t.Error("it stays with a successor that has failed")
 	}
 }

@@ -16,6 +16,8 @@ const (
 	// usualSlackVariable carries the slack of all other threads across the restart.
 	usualSlackVariable = "REPRISE_USUAL_TIMER_SLACK"
 	restoreEvery       = 50 * time.Millisecond
+	// A process that uses under 1/idleShare of a core starts few threads, and that pace would be most of its work.
+	idleShare, idleRestoreEvery = 50, time.Second
 )
 
 // Calm gives the monitor thread a long slack. That thread starts before any of the program's code, so Calm starts the program
@@ -43,9 +45,22 @@ func Calm() {
 // restoreSlack keeps timers prompt. Other threads inherit the long slack too, also later on, as the monitor
 // starts some of them. It matters only in a thread that waits for timers, and such a thread soon runs this loop.
 func restoreSlack(usual int) {
-	for range time.Tick(restoreEvery) {
+	for wait, used := restoreEvery, processorTime(); ; {
+		time.Sleep(wait)
 		setSlack(usual)
+		before := used
+		if used = processorTime(); (used-before)*idleShare < wait {
+			wait = min(2*wait, idleRestoreEvery)
+		} else {
+			wait = restoreEvery
+		}
 	}
+}
+
+func processorTime() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used)
+	return time.Duration(used.Nano())
 }
 
 func slack() int {

@@ -2,8 +2,10 @@ package crew
 
 import (
 	"slices"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/lane/placement"
 )
 
@@ -14,19 +16,41 @@ const (
 	stragglingEpochs = 80
 	// The workers have orderTicks to hear which of them is to store that checkpoint.
 	orderTicks = 2
+	// A worker that has said nothing for absentAfter may be dead, and whoever takes its place will need the checkpoint.
+	absentAfter = 500 * time.Millisecond
+	// One comes too late for a copy that catches up within deliveryTime. None runs over 1/leastLoad times as fast as its lane.
+	deliveryTime = time.Second
+	leastLoad    = 0.15
 )
 
 func (c *Crew) noteStragglers(shards *[model.ShardsPerLane]placement.Shard) {
-	c.ShorthandedMillicores = 0
+	millicores, awaited := 0, false
 	for i := range shards {
 		shards[i].Stragglers = c.stragglers(i)
 		if c.straggled[i]++; len(shards[i].Stragglers) == 0 {
 			c.straggled[i] = 0
 		}
 		if c.shorthanded(i) {
-			c.ShorthandedMillicores += shards[i].Millicores
+			millicores += shards[i].Millicores
+			awaited = awaited || slices.ContainsFunc(shards[i].Stragglers, func(node model.NodeID) bool { return c.awaits(node, i, shards[i].Millicores) })
 		}
 	}
+	if c.ShorthandedMillicores = 0; awaited {
+		c.ShorthandedMillicores = millicores
+	}
+}
+
+// awaits reports whether a straggler would still be behind when a new checkpoint came.
+func (c *Crew) awaits(node model.NodeID, shard, millicores int) bool {
+	if h, heard := c.hearings[node]; heard && c.env.Uptime()-h.heardAt > absentAfter {
+		return true
+	}
+	at := model.Epoch(c.log.Ledger.Checkpoints[shard].GetEpoch())
+	if run := c.shards[shard].Find(node); run != nil {
+		at = max(at, run.At)
+	}
+	lag, load := time.Duration(c.writer.Epoch-min(at, c.writer.Epoch))*logbook.DefaultEpoch, max(float64(millicores)/1000, leastLoad)
+	return lag.Seconds()*load > deliveryTime.Seconds()*(1-load)
 }
 
 func (c *Crew) shorthanded(shard int) bool { return c.straggled[shard] > orderTicks }

@@ -39,7 +39,7 @@ type site struct{ folder, working string }
 func (b *Bundle) siteHere(working string) (site, bool) {
 	for _, folder := range []string{working, b.Folder} {
 		if folder != "" && !slices.ContainsFunc(b.Manifest.Files, func(f record.File) bool {
-			return !liesIn(folder, f) || f.Input && !liesIn(working, f)
+			return !b.liesIn(folder, f) || f.Input && folder != working && !b.liesIn(working, f)
 		}) {
 			return site{folder, working}, true
 		}
@@ -47,9 +47,11 @@ func (b *Bundle) siteHere(working string) (site, bool) {
 	return site{}, false
 }
 
-func liesIn(folder string, file record.File) bool {
+func (b *Bundle) liesIn(folder string, file record.File) bool {
 	path := filepath.Join(folder, file.Name)
-	if found, err := os.Stat(path); err != nil || !found.Mode().IsRegular() || found.Size() != file.Size {
+	if hashed, _ := filepath.Abs(b.here[file.SHA256].path); hashed == path { // It fails only without a working folder.
+		return true
+	} else if found, err := os.Stat(path); err != nil || !found.Mode().IsRegular() || found.Size() != file.Size {
 		return false
 	}
 	return copyChecked(path, file.SHA256, io.Discard) == nil
@@ -95,7 +97,7 @@ func (b *Bundle) copy(ctx context.Context, file record.File, to io.Writer) error
 // clear undoes unpack, but leaves whatever the script has written.
 func (b *Bundle) clear(folder string) {
 	for _, file := range b.Manifest.Files {
-		if !filepath.IsLocal(file.Name) || !liesIn(folder, file) {
+		if !filepath.IsLocal(file.Name) || !b.liesIn(folder, file) {
 			continue
 		}
 		// Each removal fails if the folder still holds something.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -29,16 +30,20 @@ func (e Exceeded) Error() string { return string(e) }
 // watch returns why the processes below root must end, or nil once the context has.
 func (s *Script) watch(ctx context.Context, root int, asked *requests) error {
 	yield(root)
-	pace := newThrottle(s.Cores)
+	pace, last := newThrottle(s.Cores), new(look)
 	for ticks, stoppedFor := time.Tick(watchEvery), 0; ; stoppedFor++ {
 		select {
 		case <-ticks:
 		case <-ctx.Done():
 			return nil
 		}
+		if !pace.holds() && last.stillTrue() {
+			continue
+		}
 		all := family(root)
+		last = &look{time.Now(), all, statsOf(all)}
 		resident, stopped := kilobytes(all, "status", "VmRSS:")
-		if held := pace.hold(all); held || !stopped {
+		if held := pace.hold(last); held || !stopped {
 			stoppedFor = 0
 		}
 		files, left := s.scratchKilobytes(all), s.MemoryMiB<<10-asked.bytes.Load()>>10
@@ -57,6 +62,24 @@ func (s *Script) watch(ctx context.Context, root int, asked *requests) error {
 			return errors.New("its script was stopped by a signal")
 		}
 	}
+}
+
+// look is what /proc said of a family.
+type look struct {
+	at            time.Time
+	family, stats []string
+}
+
+func statsOf(processes []string) (stats []string) {
+	for _, pid := range processes {
+		stats = append(stats, procFile(pid, "stat"))
+	}
+	return stats
+}
+
+// stillTrue spares a script that sleeps a full look, for up to a second. Computing, forking and taking memory all change a process's stat.
+func (l *look) stillTrue() bool {
+	return time.Since(l.at) < time.Second && slices.Equal(l.stats, statsOf(l.family))
 }
 
 // yield has a process and its offspring give way to nodes, and be the first to go if the machine runs out of memory.

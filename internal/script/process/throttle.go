@@ -27,16 +27,18 @@ func newThrottle(cores int) *throttle {
 	return &throttle{cores: time.Duration(cores), credit: time.Duration(cores) * burst, lookedAt: time.Now()}
 }
 
-// hold stops or continues a family, and reports whether it had stopped them at the last look.
-func (t *throttle) hold(family []string) (held bool) {
-	used, now := processorTime(family), time.Now()
-	held = t.credit < 0
-	t.credit = min(t.credit+t.cores*now.Sub(t.lookedAt)-max(used-t.used, 0), t.cores*burst)
-	t.used, t.lookedAt = used, now
-	if t.credit < 0 {
-		signal(family, syscall.SIGSTOP)
+func (t *throttle) holds() bool { return t.credit < 0 }
+
+// hold stops or continues a family, and reports whether it had stopped them at the look before.
+func (t *throttle) hold(now *look) (held bool) {
+	used := processorTime(now.stats)
+	held = t.holds()
+	t.credit = min(t.credit+t.cores*now.at.Sub(t.lookedAt)-max(used-t.used, 0), t.cores*burst)
+	t.used, t.lookedAt = used, now.at
+	if t.holds() {
+		signal(now.family, syscall.SIGSTOP)
 	} else if held {
-		signal(family, syscall.SIGCONT)
+		signal(now.family, syscall.SIGCONT)
 	}
 	return held
 }
@@ -50,10 +52,9 @@ func signal(family []string, signal syscall.Signal) {
 }
 
 // processorTime sums that of some processes, and of the children that they have waited for.
-func processorTime(processes []string) (sum time.Duration) {
+func processorTime(stats []string) (sum time.Duration) {
 	const first, last = 11, 14 // of the fields after the program's name, which may hold anything
-	for _, pid := range processes {
-		text := procFile(pid, "stat")
+	for _, text := range stats {
 		fields := strings.Fields(text[strings.LastIndexByte(text, ')')+1:])
 		for i := first; i <= last && i < len(fields); i++ {
 			ticks, _ := strconv.Atoi(fields[i]) // The kernel wrote it.

@@ -53,6 +53,7 @@ type Runner struct {
 	// ended has word that a turn is over.
 	ended   chan struct{}
 	running atomic.Int32
+	shared  sharedClient
 }
 
 // New looks at the machine, and clears away what an earlier start has left.
@@ -95,6 +96,7 @@ func (r *Runner) Run(ctx context.Context) {
 		}
 	}
 	r.tasks.Wait()
+	r.shared.close()
 	last := r.report()
 	last.Leaving = true
 	_, _ = r.poll(context.WithoutCancel(ctx), last, true) // Otherwise its silence says the same.

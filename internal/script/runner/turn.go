@@ -71,7 +71,7 @@ func (r *Runner) take(ctx context.Context, t *turn) error {
 	if err != nil {
 		return err
 	}
-	defer api.Close()
+	api = r.shared.like(api)
 	job, err := api.Job(ctx, s.Job)
 	if err != nil {
 		return err

@@ -15,7 +15,10 @@ dependencies:
   - h2
   - hatchling
   - httpx
+  - ipykernel
+  - nbclient
   - numpy
+  - pandas
   - pip
   - psutil
   - pyarrow

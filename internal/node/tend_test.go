@@ -15,6 +15,9 @@ import (
 )
 
 func TestTheClusterEndsLeasesAndReplacesSilentNodesByItself(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits on a real clock")
+	}
 	t.Parallel()
 	c := nodetest.New(t, local.Shape{Journals: 4, Replicas: 3, Lanes: 1, Workers: 2})
 	c.ReplaceAfter.Duration = 2 * time.Second

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"sort"
 )
 
@@ -25,8 +26,12 @@ func CompareDigests(a, b CellDigest) int {
 	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Cell, b.Cell))
 }
 
+// usualDigestBytes is room for a packed digest, unless its epoch or job is past 2^28.
+const usualDigestBytes = 9 + 4 + 7 + sha256.Size
+
 // AppendDigests packs digests onto buf.
 func AppendDigests(buf []byte, digests ...CellDigest) []byte {
+	buf = slices.Grow(buf, len(digests)*usualDigestBytes)
 	for i := range digests {
 		d := &digests[i]
 		// No block has epoch 0, which leaves that byte to announce contents.
@@ -61,7 +66,13 @@ func ReadDigests(buf []byte) ([]CellDigest, error) {
 
 // LaneDigest hashes the digests of one lane in one epoch, given in order.
 func LaneDigest(digests []CellDigest) Hash {
-	return sha256.Sum256(AppendDigests(nil, digests...))
+	const atOnce = 32
+	var room [atOnce * usualDigestBytes]byte
+	sum := sha256.New()
+	for some := range slices.Chunk(digests, atOnce) {
+		sum.Write(AppendDigests(room[:0], some...))
+	}
+	return Hash(sum.Sum(room[:0]))
 }
 
 // EpochHash chains an epoch onto the hash of the one before; that of epoch 0 is

@@ -76,7 +76,9 @@ type stream struct {
 	added, saved uint64
 	epoch        model.Epoch
 
-	gap, closedAt, progressAt, probeAt, backoff time.Duration
+	spacing actor.Spacing
+
+	gap, progressAt, probeAt, backoff time.Duration
 }
 
 type offer struct {
@@ -166,7 +168,7 @@ func (p *Producer) stream(lane model.LaneID) *stream {
 		p.streams = append(p.streams, nil)
 	}
 	if p.streams[lane] == nil {
-		p.streams[lane] = &stream{gap: firstGap, backoff: minResend, closedAt: -time.Hour}
+		p.streams[lane] = &stream{gap: firstGap, backoff: minResend}
 	}
 	return p.streams[lane]
 }
@@ -190,7 +192,7 @@ func (p *Producer) due(s *stream) bool {
 	if len(s.offers) >= maxOffers {
 		return false
 	}
-	at, now := s.closedAt+s.gap, p.env.Uptime()
+	at, now := s.spacing.Due(s.gap), p.env.Uptime()
 	if at > now && (p.gapEndsAt == 0 || at < p.gapEndsAt) {
 		p.gapEndsAt = at
 		p.env.After(at-now, gapEnded{p})
@@ -200,7 +202,7 @@ func (p *Producer) due(s *stream) bool {
 
 func (p *Producer) send(lane model.LaneID, s *stream) {
 	if len(s.open) > 0 && p.due(s) {
-		s.closedAt = p.env.Uptime()
+		s.spacing.Note(p.env.Uptime(), s.gap)
 		p.close(s)
 	}
 	if len(s.offers) == 0 {

@@ -196,6 +196,11 @@ func TestAnInputWaitsOneGapHoweverLongTheRoundTrip(t *testing.T) {
 				t.Fatal("an input waited although no offer had left lately")
 			}
 			p.Receive(actor.Addr{Node: p.Leader(0), Port: actor.LanePort(0)}, &meshpb.OfferReply{Id: first[0].Id, Gap: int64(named)})
+			for range 3 {
+				if len(offersAfter(0)) != 1 {
+					t.Error("an input waited although a lull had saved turns")
+				}
+			}
 			for range 10 {
 				if len(offersAfter(gap/2)) != 0 {
 					t.Error("an input did not wait for company")

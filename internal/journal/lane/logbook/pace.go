@@ -10,7 +10,7 @@ import (
 // commits queue. In each beat the leader proposes one entry, and its producers share offersPerBeat offers.
 // Feeds, replies and acknowledgements follow the entries, and so need no timer of their own.
 const (
-	shortestBeat = time.Millisecond
+	shortestBeat = 250 * time.Microsecond
 	longestBeat  = 5 * time.Millisecond
 	// A control input does nothing before its seal.
 	controlBeat   = DefaultEpoch
@@ -19,6 +19,8 @@ const (
 	beatsPerQueue = 2
 	// floorTicks of the leader is how long the fastest commit is remembered, at least.
 	floorTicks = 50
+	// Distance lengthens the beat until entriesPerTrip are on their way to the replicas, but not past distantBeat.
+	entriesPerTrip, distantBeat = 80, time.Millisecond
 	// The most entries that distance adds to those that may be uncommitted.
 	distantEntries = 112
 	// A producer has at most 128 offers unanswered, each for two commits' time, so it may make only so many in one.
@@ -66,13 +68,18 @@ func (p *pace) tick() {
 
 func (p *pace) floor() time.Duration { return min(p.floors[0], p.floors[1]) }
 
-// beat is the least time between two entries. The distance between the replicas is in the floor, so it lengthens nothing.
+// calmBeat is the beat while no commit queues.
+func (p *pace) calmBeat() time.Duration {
+	return max(p.least, min(p.floor()/entriesPerTrip, distantBeat))
+}
+
+// beat is the mean time between two entries of a busy lane. The distance between the replicas is in the floor, so it counts as no queue.
 func (p *pace) beat() time.Duration {
-	return max(p.least, min((p.usual-p.floor())/beatsPerQueue, longestBeat))
+	return max(p.calmBeat(), min((p.usual-p.floor())/beatsPerQueue, longestBeat))
 }
 
 // window is how many entries may be uncommitted. Those that are merely on their way to distant replicas are no queue.
-func (p *pace) window() int { return pacedEntries + int(min(p.floor()/p.least, distantEntries)) }
+func (p *pace) window() int { return pacedEntries + int(min(p.floor()/p.calmBeat(), distantEntries)) }
 
 // offerGap is the least time between two offers of one producer.
 func (p *pace) offerGap() time.Duration {

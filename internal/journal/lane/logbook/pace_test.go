@@ -7,7 +7,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-func TestTheBeatFollowsQueuesAndNotDistance(t *testing.T) {
+func TestTheBeatFollowsQueuesAndHardlyDistance(t *testing.T) {
 	const ms = time.Millisecond
 	for _, c := range []struct {
 		name         string
@@ -15,9 +15,11 @@ func TestTheBeatFollowsQueuesAndNotDistance(t *testing.T) {
 		producers    int
 		beat, gap    time.Duration
 	}{
-		{"calm", 2 * ms, 3 * ms, 5, ms, ms / 2},
-		{"between sites", 24 * ms, 25 * ms, 5, ms, ms / 2},
-		{"many producers", 2 * ms, 3 * ms, 30, ms, 3 * ms},
+		{"calm", 2 * ms, 2 * ms, 8, ms / 4, ms / 5},
+		{"busy", 2 * ms, 3 * ms, 5, ms / 2, ms / 4},
+		{"between sites", 24 * ms, 24 * ms, 5, 3 * ms / 10, ms / 2},
+		{"between continents", 144 * ms, 144 * ms, 5, ms, 3 * ms},
+		{"many producers", 2 * ms, 4 * ms, 30, ms, 3 * ms},
 		{"loaded", 2 * ms, 8 * ms, 10, 3 * ms, 3 * ms},
 		{"overloaded, at the limit of producers", 2 * ms, time.Second, 1000, longestBeat, longestBeat},
 	} {

@@ -40,7 +40,7 @@ type Writer struct {
 
 	entry       []byte
 	proposed    uint64
-	proposedAt  time.Duration
+	spacing     actor.Spacing
 	uncommitted []proposal
 	// answers wait for their entries to commit, in order; the last unproposed wait for entry.
 	answers    []Answer
@@ -124,7 +124,7 @@ func (w *Writer) Ride(add func()) { w.riding = add }
 
 // Flush proposes the open entry if its beat has come. It returns the uptime at which it must be called again, or 0.
 func (w *Writer) Flush() (wakeAt time.Duration) {
-	switch due := w.proposedAt + w.pace.beat(); {
+	switch due := w.spacing.Due(w.pace.beat()); {
 	case w.riding == nil && (len(w.entry) == 0 || w.log.Raft.Pending() >= w.pace.window()):
 	case w.env.Uptime() >= due:
 		if add := w.riding; add != nil {
@@ -202,8 +202,10 @@ func (w *Writer) Propose() {
 		w.env.Fail(err)
 		return
 	}
-	w.proposed, w.proposedAt, w.entry = index, w.env.Uptime(), w.entry[:0]
-	if w.uncommitted = append(w.uncommitted, proposal{index, w.proposedAt}); cap(w.entry) > 4*entryBytes {
+	now := w.env.Uptime()
+	w.proposed, w.entry = index, w.entry[:0]
+	w.spacing.Note(now, w.pace.beat())
+	if w.uncommitted = append(w.uncommitted, proposal{index, now}); cap(w.entry) > 4*entryBytes {
 		w.entry = nil
 	}
 	for ; w.unproposed > 0; w.unproposed-- {

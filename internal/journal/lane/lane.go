@@ -342,7 +342,7 @@ func (l *Lane) Apply(index uint64, entry []byte) {
 		l.announceTopology()
 	}
 	if l.log.Ledger.Seal.Epoch != epoch && l.log.Ledger.Seal.Checkpoint {
-		l.env.Send(l.log.Local(actor.ReaderPort(l.log.Lane)), saveLedger(l.log.Ledger.Save()))
+		l.env.Send(l.log.Local(actor.ReaderPort(l.log.Lane)), saveLedger(l.log.Ledger.SaveLater()))
 	}
 	// An entry of a later term may sit at an index that this leader proposed.
 	if l.leader != nil && l.leader.writer.Term == l.log.Raft.Term() {

@@ -25,7 +25,7 @@ type reader struct {
 }
 
 // saveLedger keeps a ledger on disk, which spares a restart the entries before it.
-type saveLedger []byte
+type saveLedger func() []byte
 
 func (r *reader) Receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
@@ -36,7 +36,7 @@ func (r *reader) Receive(from actor.Addr, msg any) {
 			r.sendChunk(from, m)
 		}
 	case saveLedger:
-		if err := disk.WriteChecked(r.disk, ledgerFile(r.lane), m); err != nil {
+		if err := disk.WriteChecked(r.disk, ledgerFile(r.lane), m()); err != nil {
 			r.env.Log().Warn("cannot save a lane's ledger; a restart will take longer", "lane", r.lane, "error", err)
 		}
 	}

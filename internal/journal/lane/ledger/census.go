@@ -2,40 +2,45 @@ package ledger
 
 import "github.com/reprise-grid/reprise/internal/core/model"
 
-// maxClients bounds a lane's streams of clients, idle or not.
-const maxClients = 1 << 19
+const (
+	// maxClients bounds a lane's streams of clients, idle or not. That allows about 1,600 new ones a second.
+	maxClients = 1 << 20
+	// A job gets a new stream while the lane has more than leftPerOwn left for each of the job's own.
+	leftPerOwn = 3
+)
 
-// census counts the streams of clients. It is taken again after each sweep.
+// census counts the streams of the jobs that may be near their bound. It is taken again after each sweep.
 type census struct {
 	sweep model.Epoch
-	total int
 	ofJob map[model.JobID]int
+	// counted names the pages that it covers.
+	counted map[model.JobID]bool
 }
 
-// HasRoom reports whether a leader may save an input that is Next, and if so counts it. A job gets a new stream
-// while it has fewer than the lane has left. So one job can take half, and those with few are the last to be refused.
+// HasRoom reports whether a leader may save an input that is Next, and if so counts it.
+// One job can take a quarter of the lane's streams, and those with few are the last to be refused.
 func (s *Streams) HasRoom(in *model.Input) bool {
-	if in.Kind != model.KindClient || len(s.last) < maxClients/2 {
+	if in.Kind != model.KindClient {
 		return true
-	} else if _, known := s.last[keyOf(in)]; known {
+	} else if _, known := s.clients.get(keyOf(in)); known {
 		return true
 	}
 	if sweep := s.epoch / sweepEvery; s.census == nil || s.census.sweep != sweep {
-		s.census = &census{sweep: sweep, ofJob: map[model.JobID]int{}}
-		for key := range s.last {
-			if model.Kind(key.kind) == model.KindClient {
-				s.census.add(key.cell.Job())
-			}
+		s.census = &census{sweep: sweep, ofJob: map[model.JobID]int{}, counted: map[model.JobID]bool{}}
+	}
+	c, number, left := s.census, pageOf(keyOf(in)), maxClients-s.clients.count
+	if p := s.clients.of[number]; !c.counted[number] {
+		if p == nil || leftPerOwn*len(p.last) < left {
+			return left > 0
+		}
+		c.counted[number] = true
+		for key := range p.last {
+			c.ofJob[key.cell.Job()]++
 		}
 	}
-	if s.census.ofJob[in.Cell.Job()] >= maxClients-s.census.total {
+	if leftPerOwn*c.ofJob[in.Cell.Job()] >= left {
 		return false
 	}
-	s.census.add(in.Cell.Job())
+	c.ofJob[in.Cell.Job()]++
 	return true
-}
-
-func (c *census) add(job model.JobID) {
-	c.total++
-	c.ofJob[job]++
 }

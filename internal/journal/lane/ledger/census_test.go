@@ -20,8 +20,8 @@ func TestNewSessionsAreRefusedOnlyToJobsThatHaveMany(t *testing.T) {
 	}
 	for job := model.JobID(1); job <= 3; job++ {
 		for session := uint64(1); admit(first(job, session, 0)); session++ {
-			if len(leader.last) > maxClients {
-				t.Fatalf("the lane has %d streams", len(leader.last))
+			if leader.count() > maxClients {
+				t.Fatalf("the lane has %d streams", leader.count())
 			}
 		}
 	}

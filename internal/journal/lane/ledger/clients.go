@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
@@ -25,7 +26,7 @@ var earlierRulesKey = streamKey{kind: uint64(model.KindMarker)}
 
 // Horizon returns the last epoch in which a forgotten stream to a cell can have been used, or 0. If a time is known too, it returns that.
 func (s *Streams) Horizon(cell model.CellID) (model.Epoch, model.Time) {
-	if own, set := s.last[horizonKey(cell)]; set {
+	if own, set := s.clients.get(horizonKey(cell)); set {
 		return own.epoch, 0
 	}
 	all := s.last[earlierRulesKey]
@@ -39,8 +40,8 @@ func (s *Streams) mayBeForgotten(in *model.Input) bool {
 	return horizon != 0 && in.Epoch <= horizon
 }
 
-func (s *Streams) idleClient(key streamKey, at position) bool {
-	return model.Kind(key.kind) == model.KindClient && int64(s.now)-at.touched > int64(RetryPeriod)
+func (s *Streams) idleClients() iter.Seq2[streamKey, position] {
+	return s.clients.touchedBefore(int64(s.now) - int64(RetryPeriod))
 }
 
 // IdleJobs lists the jobs of which something could be forgotten, if they have ended.
@@ -48,10 +49,8 @@ func (s *Streams) IdleJobs() (jobs []uint64) {
 	if !s.rules.KeepsStreams() {
 		return nil
 	}
-	for key, at := range s.last {
-		if s.idleClient(key, at) {
-			jobs = append(jobs, uint64(key.cell.Job()))
-		}
+	for key := range s.idleClients() {
+		jobs = append(jobs, uint64(key.cell.Job()))
 	}
 	jobs = s.agents.appendSurplusJobs(jobs)
 	slices.Sort(jobs)
@@ -61,33 +60,36 @@ func (s *Streams) IdleJobs() (jobs []uint64) {
 // ForgetEnded forgets the idle streams and the horizons of jobs, which are in order.
 func (s *Streams) ForgetEnded(jobs []uint64) {
 	s.agents.forgetEnded(jobs)
-	maps.DeleteFunc(s.last, func(key streamKey, at position) bool {
-		if !s.idleClient(key, at) {
-			return false
+	for key := range s.idleClients() {
+		if _, ended := slices.BinarySearch(jobs, uint64(key.cell.Job())); ended {
+			s.clients.delete(key)
 		}
-		_, ended := slices.BinarySearch(jobs, uint64(key.cell.Job()))
-		return ended
-	})
+	}
 }
 
 func (s *Streams) boundIdleClients() {
-	idle, total := map[model.CellID][]streamKey{}, 0
-	for key, at := range s.last {
-		if key.source != 0 && s.idleClient(key, at) {
-			idle[key.cell], total = append(idle[key.cell], key), total+1
+	var keys []streamKey
+	for key := range s.idleClients() {
+		if key.source != 0 {
+			keys = append(keys, key)
 		}
 	}
+	idle, total := map[model.CellID][]streamKey{}, len(keys)
 	if total <= maxIdleClients {
 		return
 	}
+	for _, key := range keys {
+		idle[key.cell] = append(idle[key.cell], key)
+	}
 	mostFirst := func(a, b model.CellID) int { return cmp.Or(len(idle[b])-len(idle[a]), cmp.Compare(a, b)) }
 	for _, cell := range slices.SortedFunc(maps.Keys(idle), mostFirst) {
-		horizon := s.last[horizonKey(cell)]
+		horizon, _ := s.clients.get(horizonKey(cell))
 		for _, key := range idle[cell] {
-			horizon.epoch = max(horizon.epoch, s.last[key].epoch)
-			delete(s.last, key)
+			at, _ := s.clients.get(key)
+			horizon.epoch = max(horizon.epoch, at.epoch)
+			s.clients.delete(key)
 		}
-		s.last[horizonKey(cell)] = horizon
+		s.clients.set(horizonKey(cell), horizon)
 		if total -= len(idle[cell]); total <= maxIdleClients {
 			return
 		}

@@ -47,7 +47,7 @@ func TestAClientIsRememberedUntilItsJobHasEnded(t *testing.T) {
 	apply(t, l, model.Input{Kind: model.KindEnded, Body: model.Marshal(&journalpb.JobList{Jobs: []uint64{2}})})
 	want(t, l, first(1, 1, 0), Duplicate)
 	want(t, l, first(2, 2, 0), Duplicate)
-	if n := len(l.Streams.last); n != 2 {
+	if n := l.Streams.count(); n != 2 {
 		t.Errorf("%d streams are left", n)
 	}
 }
@@ -61,7 +61,7 @@ func TestACrowdedCellRefusesWhatItMayHaveForgotten(t *testing.T) {
 	}
 	age(t, l, time.Hour)
 	age(t, l, time.Hour)
-	if n := len(l.Streams.last); n != 2 {
+	if n := l.Streams.count(); n != 2 {
 		t.Fatalf("%d streams are left", n)
 	}
 	want(t, l, first(1, 1, 0), Duplicate)
@@ -73,7 +73,7 @@ func TestACrowdedCellRefusesWhatItMayHaveForgotten(t *testing.T) {
 	want(t, l, first(2, 7, 5), Duplicate)
 
 	apply(t, l, model.Input{Kind: model.KindEnded, Body: model.Marshal(&journalpb.JobList{Jobs: l.Streams.IdleJobs()})})
-	if n := len(l.Streams.last); n != 1 {
+	if n := l.Streams.count(); n != 1 {
 		t.Errorf("%d streams outlive their jobs", n)
 	}
 }
@@ -90,7 +90,7 @@ func TestAnAgentIsRememberedUntilItHasLongBeenReplaced(t *testing.T) {
 	age(t, l, year)
 	want(t, l, results(keptIncarnations), Duplicate)
 	want(t, l, results(1), Duplicate)
-	if n := len(l.Streams.last); n != keptIncarnations {
+	if n := l.Streams.count(); n != keptIncarnations {
 		t.Errorf("%d incarnations are remembered", n)
 	}
 }

@@ -52,7 +52,7 @@ func TestSixNeverHidesALostFive(t *testing.T) {
 	pass(t, l, sweepEvery, RetryPeriod/sweepEvery/2, false)
 	want(t, l, message(1, 0), Duplicate)
 	pass(t, l, 2*sweepEvery, RetryPeriod/sweepEvery, false)
-	if n := len(l.Streams.last); n != 0 {
+	if n := l.Streams.count(); n != 0 {
 		t.Errorf("%d idle streams are still remembered", n)
 	}
 	want(t, l, message(6, 4), Gap)
@@ -70,7 +70,7 @@ func TestSettledCrossingsAreForgottenAndStayDuplicates(t *testing.T) {
 	want(t, l, crossing(1, 0, 1), Duplicate)
 
 	pass(t, l, 2*sweepEvery, time.Second, true)
-	if n := len(l.Streams.last); n != 0 {
+	if n := l.Streams.count(); n != 0 {
 		t.Errorf("%d settled streams are still remembered", n)
 	}
 	now := l.Seal.Epoch

@@ -25,10 +25,23 @@ func CheckTopology(t *journalpb.Topology) error {
 }
 
 // Save returns the ledger as an encoded journalpb.LaneState.
-func (l *Ledger) Save() []byte {
+func (l *Ledger) Save() []byte { return l.Streams.saveInto(l.stateButStreams()) }
+
+// SaveLater returns a function that gives what Save does now. Any goroutine may call that, and so do most of the work.
+func (l *Ledger) SaveLater() func() []byte {
+	state, streams := proto.CloneOf(l.stateButStreams()), l.Streams.Clone()
+	return func() []byte { return streams.saveInto(state) }
+}
+
+func (s *Streams) saveInto(state *journalpb.LaneState) []byte {
+	state.Streams, state.CellAgents = s.save(), s.agents.save()
+	return model.Marshal(state)
+}
+
+func (l *Ledger) stateButStreams() *journalpb.LaneState {
 	state := &journalpb.LaneState{
-		Format: stateFormat, CellAgents: l.Streams.agents.save(), States: slices.Concat(l.States...), Undecided: uint64(l.Undecided),
-		Index: l.Index, Streams: l.Streams.save(), VerifiedEpoch: uint64(l.Verified), DeliveredEpoch: uint64(l.Delivered),
+		Format: stateFormat, States: slices.Concat(l.States...), Undecided: uint64(l.Undecided),
+		Index: l.Index, VerifiedEpoch: uint64(l.Verified), DeliveredEpoch: uint64(l.Delivered),
 		LaneDigests: model.JoinHashes(l.Unchained), Balances: l.balances, Uploads: l.uploads, Divergences: l.Divergences,
 		Inputs: l.Inputs, Crossings: l.Crossings, Bytes: l.Bytes, CarriedBytes: l.CarriedBytes,
 		Topology: l.Topology, ChainedEpoch: uint64(l.Chained), Hash: l.Hash[:], CheckpointTime: int64(l.CheckpointTime),
@@ -46,7 +59,7 @@ func (l *Ledger) Save() []byte {
 			state.Lasting = append(state.Lasting, lasting)
 		}
 	}
-	return model.Marshal(state)
+	return state
 }
 
 // Load reads what Save returned.

@@ -39,7 +39,9 @@ const (
 
 // Streams knows how far each producer's numbered inputs have come.
 type Streams struct {
+	// last has all streams but those of clients.
 	last           map[streamKey]position
+	clients        pages
 	now            model.Time
 	epoch, settled model.Epoch
 	rules          rules.Set
@@ -70,6 +72,33 @@ func keyOf(in *model.Input) streamKey {
 	return key
 }
 
+func (s *Streams) get(key streamKey) (position, bool) {
+	if model.Kind(key.kind) == model.KindClient {
+		return s.clients.get(key)
+	}
+	at, known := s.last[key]
+	return at, known
+}
+
+func (s *Streams) set(key streamKey, at position) {
+	if model.Kind(key.kind) == model.KindClient {
+		s.clients.set(key, at)
+	} else {
+		s.last[key] = at
+	}
+}
+
+func (s *Streams) count() int { return len(s.last) + s.clients.count }
+
+func (s *Streams) every(yield func(streamKey, position) bool) {
+	for key, at := range s.last {
+		if !yield(key, at) {
+			return
+		}
+	}
+	s.clients.every(yield)
+}
+
 // Judge says whether an input is the next of its stream.
 func (s *Streams) Judge(in *model.Input) Verdict {
 	if in.Seq == 0 {
@@ -79,7 +108,7 @@ func (s *Streams) Judge(in *model.Input) Verdict {
 	if crossing && in.Epoch <= s.settled {
 		return Duplicate
 	}
-	at, known := s.last[keyOf(in)]
+	at, known := s.get(keyOf(in))
 	switch {
 	case known && in.Seq <= at.seq:
 		return Duplicate
@@ -109,7 +138,7 @@ func (s *Streams) Note(in *model.Input) {
 	} else if in.Kind == model.KindClient && s.rules.KeepsStreams() {
 		at.epoch = s.epoch
 	}
-	s.last[keyOf(in)] = at
+	s.set(keyOf(in), at)
 }
 
 // Advance moves to a new epoch, and now and then forgets finished streams.
@@ -122,14 +151,14 @@ func (s *Streams) Advance(seal model.Seal) {
 	}
 	s.now, s.epoch, s.settled = seal.Time, seal.Epoch, seal.Settled
 	if first || kept != s.rules.KeepsStreams() {
-		for key, at := range s.last {
+		for key, at := range s.every {
 			if first && model.Kind(key.kind) != model.KindCrossing {
 				at.touched = int64(seal.Time)
 			}
 			if model.Kind(key.kind) == model.KindClient && s.rules.KeepsStreams() {
 				at.epoch = seal.Epoch
 			}
-			s.last[key] = at
+			s.set(key, at)
 		}
 	}
 	if seal.Epoch%sweepEvery != 0 {
@@ -139,6 +168,10 @@ func (s *Streams) Advance(seal model.Seal) {
 	if s.rules.KeepsStreams() {
 		s.boundIdleClients()
 		s.boundIncarnations()
+		return
+	}
+	for key := range s.idleClients() {
+		s.clients.delete(key)
 	}
 }
 
@@ -149,7 +182,7 @@ func (s *Streams) expired(key streamKey, at position) bool {
 	case model.KindChunk:
 		return int64(s.now)-at.touched > int64(RetryPeriod)
 	default:
-		return !s.rules.KeepsStreams() && (s.idleClient(key, at) || s.idleIncarnation(key, at))
+		return !s.rules.KeepsStreams() && s.idleIncarnation(key, at)
 	}
 }
 
@@ -178,13 +211,13 @@ func (s *Streams) boundIncarnations() {
 // Clone returns a copy, which a leader advances ahead of what is committed.
 func (s *Streams) Clone() Streams {
 	clone := *s
-	clone.last, clone.agents = maps.Clone(s.last), s.agents.clone()
+	clone.last, clone.clients, clone.agents = maps.Clone(s.last), s.clients.clone(), s.agents.clone()
 	return clone
 }
 
 func (s *Streams) save() []*journalpb.Stream {
-	saved := make([]*journalpb.Stream, 0, len(s.last))
-	for key, at := range s.last {
+	saved := make([]*journalpb.Stream, 0, s.count())
+	for key, at := range s.every {
 		saved = append(saved, &journalpb.Stream{
 			Kind: uint32(key.kind), Source: key.source, Cell: uint64(key.cell), Seq: at.seq, Touched: at.touched, Epoch: uint64(at.epoch),
 		})
@@ -197,10 +230,10 @@ func (s *Streams) save() []*journalpb.Stream {
 
 func loadStreams(state *journalpb.LaneState, seal model.Seal) Streams {
 	saved := state.GetStreams()
-	s := Streams{last: make(map[streamKey]position, len(saved)), now: seal.Time, epoch: seal.Epoch, settled: seal.Settled, rules: rules.Of(seal)}
+	s := Streams{last: map[streamKey]position{}, now: seal.Time, epoch: seal.Epoch, settled: seal.Settled, rules: rules.Of(seal)}
 	s.agents = loadCellAgents(state.GetCellAgents())
 	for _, st := range saved {
-		s.last[streamKey{st.Source, model.CellID(st.Cell), uint64(st.Kind)}] = position{st.Seq, st.Touched, model.Epoch(st.Epoch)}
+		s.set(streamKey{st.Source, model.CellID(st.Cell), uint64(st.Kind)}, position{st.Seq, st.Touched, model.Epoch(st.Epoch)})
 	}
 	return s
 }

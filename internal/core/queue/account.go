@@ -129,14 +129,17 @@ func (q *Queue) SetShare(name string, share float64) {
 	for a := range q.accounts {
 		if a.name == name {
 			a.share = cmp.Or(share, 1)
-			q.reorder(a)
+			a.reorder()
 		}
 	}
 }
 
-func (q *Queue) reorder(a *Account) {
+// reorder has the account's seats moved when their lines are next looked at. It may wait in a hundred, and be charged again before most have a free device.
+func (a *Account) reorder() {
 	a.seats.Scan(func(_ uint64, s *seat) bool {
-		q.place(s)
+		if !s.misplaced {
+			s.misplaced, s.line.misplaced = true, append(s.line.misplaced, s)
+		}
 		return true
 	})
 }
@@ -150,14 +153,14 @@ func (q *Queue) Advance(now model.Time) {
 	}
 	for a := range q.accounts {
 		a.use = math.Ldexp(a.use, -halvings)
-		if q.reorder(a); a.project != nil && a.use < leastUse && a.seats.Len() == 0 {
+		if a.reorder(); a.project != nil && a.use < leastUse && a.seats.Len() == 0 {
 			a.project.members.Delete(a.name)
 			a.forgotten = true
 		}
 	}
 	for _, project := range q.projects.Values() {
 		// Its seats count express requests, which its members may just have gained.
-		if q.reorder(project); project.members.Len() == 0 {
+		if project.reorder(); project.members.Len() == 0 {
 			q.projects.Delete(project.name)
 		}
 	}
@@ -175,7 +178,7 @@ func (q *Queue) Charge(user *Account, length, at model.Time) {
 	}
 	for a := user; a != nil; a = a.project {
 		a.use = max(a.use+float64(float64(length)*weight), 0)
-		q.reorder(a)
+		a.reorder()
 	}
 }
 

@@ -20,6 +20,7 @@ func (q *Queue) Ahead(r *Request, lines []*Line) Ahead {
 	user, e := r.User(), estimate{Queue: q, request: r}
 	var own, colleagues, others summary
 	for _, l := range lines {
+		l.settle()
 		if s, seated := user.seats.Get(l.number); seated {
 			own = own.plus(user.expected(s.requests.front(func(o *Request) bool { return o.compare(r) < 0 })))
 		}

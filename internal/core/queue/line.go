@@ -53,6 +53,8 @@ func (r *Request) Express() bool { return r.node.own.express > 0 && r.User().fre
 
 // Before reports whether a request is served before another, which may be in any line.
 func (r *Request) Before(o *Request) bool {
+	r.seat.line.settle()
+	o.seat.line.settle()
 	switch a, b := r.seat, o.seat; {
 	case r.Express() != o.Express():
 		return r.Express()
@@ -80,6 +82,23 @@ func (r *Request) Elder() (elder *Request) {
 type Line struct {
 	number   uint64
 	projects *tree[*seat]
+	// misplaced are the seats whose accounts have changed. Only counts of requests may be read before settle.
+	misplaced []*seat
+}
+
+// settle moves the misplaced seats, and returns those of the projects. Researchers' go first, since a project's sums them up.
+func (l *Line) settle() *tree[*seat] {
+	for _, researchers := range [...]bool{true, false} {
+		for _, s := range l.misplaced {
+			if s.node.item != nil && researchers == (s.project != nil) {
+				s.misplaced = false
+				s.place()
+			}
+		}
+	}
+	clear(l.misplaced)
+	l.misplaced = l.misplaced[:0]
+	return l.projects
 }
 
 // Len returns the number of its requests.
@@ -87,7 +106,7 @@ func (l *Line) Len() int { return l.projects.sum().count }
 
 // Work returns the time for which its requests are likely to hold each of their devices, in all.
 func (l *Line) Work() model.Time {
-	return min(model.Time(l.projects.sum().workMs), forever/2/millisecond) * millisecond
+	return min(model.Time(l.settle().sum().workMs), forever/2/millisecond) * millisecond
 }
 
 // First returns the first request that can do with some length, and with what is left to its project, and that the caller accepts; or nil.
@@ -99,7 +118,7 @@ func (l *Line) First(length model.Time, left func(project string) model.Time, ac
 }
 
 func (l *Line) first(v sieve, left func(project string) model.Time, accepts func(*Request) bool) (first *Request) {
-	l.projects.visit(v, func(project *seat) bool {
+	l.settle().visit(v, func(project *seat) bool {
 		first = project.first(sieve{min(v.length, left(project.account.name)), v.express}, accepts)
 		return first == nil
 	})
@@ -121,6 +140,7 @@ func (s *seat) first(v sieve, accepts func(*Request) bool) (first *Request) {
 // Leader looks, in each line, at the first request of r's project that can do with some length. It returns the oldest of those that the caller accepts, or nil.
 func (r *Request) Leader(length model.Time, accepts func(*Request) bool) (leader *Request) {
 	r.User().project.seats.Scan(func(_ uint64, s *seat) bool {
+		s.line.settle()
 		o := s.first(sieve{length: length}, func(*Request) bool { return true })
 		if o != nil && accepts(o) && (leader == nil || cmp.Or(o.age().compare(leader.age()), cmp.Compare(o.ID, leader.ID)) < 0) {
 			leader = o
@@ -138,8 +158,9 @@ type seat struct {
 	members  *tree[*seat]
 	requests *tree[*Request]
 	// rank is the account's, as of when the seat was last placed.
-	rank float64
-	node tree[*seat]
+	rank      float64
+	misplaced bool
+	node      tree[*seat]
 }
 
 func (s *seat) compare(o *seat) int {
@@ -154,29 +175,29 @@ func (q *Queue) Add(l *Line, user *Account, r *Request) {
 	if l.number == 0 {
 		l.number = q.draw()
 	}
-	s := seatOf(user, l)
+	s := q.seatOf(user, l)
 	r.seat, r.node = s, tree[*Request]{item: r, own: summary{1, r.Least, int64(r.Length/millisecond) + 1, r.age(), 0}, height: q.draw()}
 	if r.Length <= expressLength {
 		r.node.own.express = 1
 	}
 	s.requests = s.requests.with(&r.node)
-	q.place(s)
-	q.place(s.project)
+	s.place()
+	s.project.place()
 }
 
 // Remove takes a request out of its line.
 func (q *Queue) Remove(r *Request) {
 	s := r.seat
 	s.requests, r.seat = s.requests.without(r), nil
-	q.place(s)
-	q.place(s.project)
+	s.place()
+	s.project.place()
 }
 
-func seatOf(a *Account, l *Line) *seat {
+func (q *Queue) seatOf(a *Account, l *Line) *seat {
 	s, seated := a.seats.Get(l.number)
 	if !seated {
-		if s = (&seat{account: a, line: l}); a.project != nil {
-			s.project = seatOf(a.project, l)
+		if s = (&seat{account: a, line: l, node: tree[*seat]{height: q.draw()}}); a.project != nil {
+			s.project = q.seatOf(a.project, l)
 		}
 		a.seats.Set(l.number, s)
 	}
@@ -184,7 +205,7 @@ func seatOf(a *Account, l *Line) *seat {
 }
 
 // place moves a seat to where it now belongs, or removes one that is empty.
-func (q *Queue) place(s *seat) {
+func (s *seat) place() {
 	among, below := &s.line.projects, s.members.sum()
 	if s.project != nil {
 		among, below = &s.project.members, s.account.expected(s.requests.sum())
@@ -194,9 +215,10 @@ func (q *Queue) place(s *seat) {
 	}
 	if below.count == 0 {
 		s.account.seats.Delete(s.line.number)
+		s.node.item = nil
 		return
 	}
-	s.rank, s.node = s.account.rank(), tree[*seat]{item: s, own: below, height: q.draw()}
+	s.rank, s.node = s.account.rank(), tree[*seat]{item: s, own: below, height: s.node.height}
 	*among = (*among).with(&s.node)
 }
 

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -58,20 +56,16 @@ func (s *Streams) advanceGuard(before rules.Set, first bool) {
 }
 
 func (s *Streams) noteAgents(in *model.Input) {
-	var all journalpb.Decisions
-	if proto.Unmarshal(in.Body, &all) != nil {
-		return // as its cell does
-	}
 	a, every := &s.agents, s.rules.GuardsEveryCell()
-	for _, d := range all.Decisions {
+	for _, decision := range fields(in.Body) {
 		named, guarded := a.named[in.Cell]
-		agent := max(d.GetGranted().GetAgent(), d.GetShared().GetAgent(), d.GetSuccession().GetAgent(), d.GetAgent())
-		if !guarded && (d.GetStart() != nil && !s.strict() || agent != 0 && every) {
+		agent, starts := skim(decision)
+		if !guarded && (starts && !s.strict() || agent != 0 && every) {
 			if guarded = true; !every && len(a.started) == maxGuardedCells {
 				delete(a.named, a.started[0])
 				a.started = a.started[1:]
 			}
-			if d.GetStart() == nil && !s.strict() {
+			if !starts && !s.strict() {
 				named = []uint32{earlierAgents}
 			}
 			a.guard(in.Cell, named)

@@ -140,7 +140,7 @@ func (c *shardCopy) sendCommands() {
 			certain = append(certain, encoded)
 		}
 	}
-	for _, m := range c.vouches(nil, certain) {
+	for _, m := range c.vouches(certain).messages {
 		c.env.Send(actor.Addr{Node: c.env.Self().Node, Port: actor.PortMain}, stranded{m})
 	}
 }

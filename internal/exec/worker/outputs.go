@@ -102,55 +102,57 @@ func (c *shardCopy) reviewSoon() {
 
 func (c *shardCopy) sendOutputs() {
 	o := &c.outputs
-	runs, err := o.book.Runs(c.env.Uptime(), c.orders.terse)
-	if err != nil {
+	all := c.vouches(o.commands)
+	if err := o.book.Runs(c.env.Uptime(), c.orders.terse, all.add); err != nil {
 		c.governor.lost = err
 		return
 	}
-	for _, m := range c.vouches(runs, o.commands) {
-		m.AheadTerm, m.AheadIndex = c.subscriber.Ahead()
+	for _, m := range all.messages {
+		if m.AheadTerm, m.AheadIndex = c.subscriber.Ahead(); len(m.Runs) > 0 {
+			c.reviewSoon()
+		}
 		c.toLeader(m)
 	}
-	if o.commands = nil; len(runs) > 0 {
-		c.reviewSoon()
-	}
+	o.commands = nil
 	c.limitOutputs()
 }
 
 // vouches cuts runs and commands into messages, since all of a shard's may be more than the mesh carries in one.
-func (c *shardCopy) vouches(runs []*meshpb.Run, commands [][]byte) (messages []*meshpb.Vouch) {
-	size := vouchBytes
-	roomFor := func(bytes int) *meshpb.Vouch {
-		if size >= vouchBytes {
-			messages, size = append(messages, &meshpb.Vouch{Shard: uint32(c.shard), Coverage: c.outputs.coverage}), 0
-		}
-		size += bytes
-		return messages[len(messages)-1]
-	}
+type vouches struct {
+	of       *shardCopy
+	messages []*meshpb.Vouch
+	// size is about that of the last.
+	size int
+}
+
+func (c *shardCopy) vouches(commands [][]byte) vouches {
+	all := vouches{of: c}
 	for _, command := range commands {
-		m := roomFor(len(command))
+		m := all.roomFor(len(command))
 		m.Commands = append(m.Commands, command)
 	}
-	for _, run := range runs {
-		m := roomFor(runSize(run))
-		m.Runs = append(m.Runs, run)
-	}
-	return messages
+	return all
 }
 
-// runSize and vouchSize are about the sizes of those messages, and cheaper to find.
-func runSize(run *meshpb.Run) int {
-	const headBytes, outputBytes = 48, 24
-	return headBytes + outputBytes*len(run.Marks) + totalSize(run.Bodies)
+func (v *vouches) roomFor(bytes int) *meshpb.Vouch {
+	if len(v.messages) == 0 || v.size >= vouchBytes {
+		v.messages, v.size = append(v.messages, &meshpb.Vouch{Shard: uint32(v.of.shard), Coverage: v.of.outputs.coverage}), 0
+	}
+	v.size += bytes
+	return v.messages[len(v.messages)-1]
 }
 
-func vouchSize(m *meshpb.Vouch) int {
-	size := totalSize(m.Commands)
-	for _, run := range m.Runs {
-		size += runSize(run)
+func (v *vouches) add(run *gate.Run) {
+	const headBytes, outputBytes, usualRuns = 24, 16, 4
+	m := v.roomFor(headBytes + outputBytes*len(run.Marks) + totalSize(run.Bodies))
+	if m.Runs == nil {
+		m.Runs, m.Bodies = make([]byte, 0, usualRuns*headBytes), make([][]byte, 0, usualRuns*min(len(run.Bodies), 1))
 	}
-	return size
+	run.AddTo(m)
 }
+
+// vouchSize is about the size of the message, and cheaper to find.
+func vouchSize(m *meshpb.Vouch) int { return len(m.Runs) + totalSize(m.Bodies) + totalSize(m.Commands) }
 
 func totalSize(bodies [][]byte) (size int) {
 	for _, body := range bodies {

@@ -34,11 +34,12 @@ func exchange(c *fedCopy, g *gate.Gate) (passed []model.Input) {
 	}
 	c.sendOutputs()
 	for _, m := range actortest.Take[*meshpb.Vouch](c.env) {
-		for _, run := range m.Runs {
-			one := &meshpb.Vouch{Shard: uint32(model.CellID(run.Cell).Shard()), Coverage: m.Coverage, Runs: []*meshpb.Run{run}}
-			g.Take(1, one)
-			run.Bodies = nil
-			g.Take(2, one)
+		for run := range gate.Runs(m) {
+			for worker := model.NodeID(1); worker <= 2; worker, run.Bodies = worker+1, nil {
+				one := &meshpb.Vouch{Shard: uint32(run.Cell.Shard()), Coverage: m.Coverage}
+				run.AddTo(one)
+				g.Take(worker, one)
+			}
 		}
 	}
 	for _, packed := range g.Drain().Crossings {

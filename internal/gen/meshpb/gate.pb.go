@@ -27,7 +27,9 @@ type Vouch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Coverage *Coverage              `protobuf:"bytes,2,opt,name=coverage,proto3" json:"coverage,omitempty"`
-	Runs     []*Run                 `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
+	// Packed values of gate.Run, and the bodies of them all. Messages for each would be most of a busy leader's garbage.
+	Runs   []byte   `protobuf:"bytes,3,opt,name=runs,proto3" json:"runs,omitempty"`
+	Bodies [][]byte `protobuf:"bytes,7,rep,name=bodies,proto3" json:"bodies,omitempty"`
 	// Each is an encoded Command.
 	Commands [][]byte `protobuf:"bytes,4,rep,name=commands,proto3" json:"commands,omitempty"`
 	// The last entry that the copy has run, unless it knows that to be committed.
@@ -81,9 +83,16 @@ func (x *Vouch) GetCoverage() *Coverage {
 	return nil
 }
 
-func (x *Vouch) GetRuns() []*Run {
+func (x *Vouch) GetRuns() []byte {
 	if x != nil {
 		return x.Runs
+	}
+	return nil
+}
+
+func (x *Vouch) GetBodies() [][]byte {
+	if x != nil {
+		return x.Bodies
 	}
 	return nil
 }
@@ -173,109 +182,12 @@ func (x *Coverage) GetThrough() uint64 {
 	return 0
 }
 
-// Consecutive outputs of one stream, which is a cell's replies, or its crossings to one lane.
-type Run struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Cell  uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	// The lane, or gate.Replies.
-	Channel uint32 `protobuf:"varint,2,opt,name=channel,proto3" json:"channel,omitempty"`
-	// The outputs through this number need not pass in this term.
-	Floor uint64 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
-	// The number of the first output, and the epoch of the last.
-	First uint64 `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
-	Epoch uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The gate.Mark of each output's body.
-	Marks []uint64 `protobuf:"fixed64,6,rep,packed,name=marks,proto3" json:"marks,omitempty"`
-	// The bodies of the first so many: packed inputs, or packed replies.
-	Bodies        [][]byte `protobuf:"bytes,7,rep,name=bodies,proto3" json:"bodies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Run) Reset() {
-	*x = Run{}
-	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Run) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Run) ProtoMessage() {}
-
-func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Run.ProtoReflect.Descriptor instead.
-func (*Run) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_gate_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Run) GetCell() uint64 {
-	if x != nil {
-		return x.Cell
-	}
-	return 0
-}
-
-func (x *Run) GetChannel() uint32 {
-	if x != nil {
-		return x.Channel
-	}
-	return 0
-}
-
-func (x *Run) GetFloor() uint64 {
-	if x != nil {
-		return x.Floor
-	}
-	return 0
-}
-
-func (x *Run) GetFirst() uint64 {
-	if x != nil {
-		return x.First
-	}
-	return 0
-}
-
-func (x *Run) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Run) GetMarks() []uint64 {
-	if x != nil {
-		return x.Marks
-	}
-	return nil
-}
-
-func (x *Run) GetBodies() [][]byte {
-	if x != nil {
-		return x.Bodies
-	}
-	return nil
-}
-
 // From a lane's leader to the copies of a shard: how far some of its streams have come.
 type Passed struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Term    uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Streams []*Passed_Stream       `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// Packed values of gate.Progress.
+	Streams []byte `protobuf:"bytes,2,opt,name=streams,proto3" json:"streams,omitempty"`
 	// The shard's replies through this epoch need no more vouching in this term.
 	Covered uint64 `protobuf:"varint,3,opt,name=covered,proto3" json:"covered,omitempty"`
 	// To one copy: why no lane would take a crossing that it has sent.
@@ -287,7 +199,7 @@ type Passed struct {
 
 func (x *Passed) Reset() {
 	*x = Passed{}
-	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[3]
+	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +211,7 @@ func (x *Passed) String() string {
 func (*Passed) ProtoMessage() {}
 
 func (x *Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[3]
+	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +224,7 @@ func (x *Passed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Passed.ProtoReflect.Descriptor instead.
 func (*Passed) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_gate_proto_rawDescGZIP(), []int{3}
+	return file_reprise_mesh_v1_gate_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Passed) GetTerm() uint64 {
@@ -322,7 +234,7 @@ func (x *Passed) GetTerm() uint64 {
 	return 0
 }
 
-func (x *Passed) GetStreams() []*Passed_Stream {
+func (x *Passed) GetStreams() []byte {
 	if x != nil {
 		return x.Streams
 	}
@@ -368,7 +280,7 @@ type Bypass struct {
 
 func (x *Bypass) Reset() {
 	*x = Bypass{}
-	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[4]
+	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +292,7 @@ func (x *Bypass) String() string {
 func (*Bypass) ProtoMessage() {}
 
 func (x *Bypass) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[4]
+	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +305,7 @@ func (x *Bypass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bypass.ProtoReflect.Descriptor instead.
 func (*Bypass) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_gate_proto_rawDescGZIP(), []int{4}
+	return file_reprise_mesh_v1_gate_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Bypass) GetSender() uint32 {
@@ -458,103 +370,16 @@ func (*Bypass_Offer) isBypass_Kind() {}
 
 func (*Bypass_Reply) isBypass_Kind() {}
 
-type Passed_Stream struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Cell    uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Channel uint32                 `protobuf:"varint,2,opt,name=channel,proto3" json:"channel,omitempty"`
-	// The outputs through this number need no more vouching in this term.
-	Passed uint64 `protobuf:"varint,3,opt,name=passed,proto3" json:"passed,omitempty"`
-	// The crossings through this number are saved in their lane.
-	Stamped uint64 `protobuf:"varint,4,opt,name=stamped,proto3" json:"stamped,omitempty"`
-	// Two workers vouch for the next output, and the gate lacks its body.
-	LacksBody bool `protobuf:"varint,5,opt,name=lacks_body,json=lacksBody,proto3" json:"lacks_body,omitempty"`
-	// Workers vouch for different bytes as the next output, and no two for the same.
-	Disputed      bool `protobuf:"varint,6,opt,name=disputed,proto3" json:"disputed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Passed_Stream) Reset() {
-	*x = Passed_Stream{}
-	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Passed_Stream) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Passed_Stream) ProtoMessage() {}
-
-func (x *Passed_Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Passed_Stream.ProtoReflect.Descriptor instead.
-func (*Passed_Stream) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_gate_proto_rawDescGZIP(), []int{3, 0}
-}
-
-func (x *Passed_Stream) GetCell() uint64 {
-	if x != nil {
-		return x.Cell
-	}
-	return 0
-}
-
-func (x *Passed_Stream) GetChannel() uint32 {
-	if x != nil {
-		return x.Channel
-	}
-	return 0
-}
-
-func (x *Passed_Stream) GetPassed() uint64 {
-	if x != nil {
-		return x.Passed
-	}
-	return 0
-}
-
-func (x *Passed_Stream) GetStamped() uint64 {
-	if x != nil {
-		return x.Stamped
-	}
-	return 0
-}
-
-func (x *Passed_Stream) GetLacksBody() bool {
-	if x != nil {
-		return x.LacksBody
-	}
-	return false
-}
-
-func (x *Passed_Stream) GetDisputed() bool {
-	if x != nil {
-		return x.Disputed
-	}
-	return false
-}
-
 var File_reprise_mesh_v1_gate_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_gate_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/mesh/v1/gate.proto\x12\x0freprise.mesh.v1\x1a\x1areprise/mesh/v1/edge.proto\"\xda\x01\n" +
+	"\x1areprise/mesh/v1/gate.proto\x12\x0freprise.mesh.v1\x1a\x1areprise/mesh/v1/edge.proto\"\xdc\x01\n" +
 	"\x05Vouch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x125\n" +
-	"\bcoverage\x18\x02 \x01(\v2\x19.reprise.mesh.v1.CoverageR\bcoverage\x12(\n" +
-	"\x04runs\x18\x03 \x03(\v2\x14.reprise.mesh.v1.RunR\x04runs\x12\x1a\n" +
+	"\bcoverage\x18\x02 \x01(\v2\x19.reprise.mesh.v1.CoverageR\bcoverage\x12\x12\n" +
+	"\x04runs\x18\x03 \x01(\fR\x04runs\x12\x16\n" +
+	"\x06bodies\x18\a \x03(\fR\x06bodies\x12\x1a\n" +
 	"\bcommands\x18\x04 \x03(\fR\bcommands\x12\x1d\n" +
 	"\n" +
 	"ahead_term\x18\x05 \x01(\x04R\taheadTerm\x12\x1f\n" +
@@ -563,29 +388,13 @@ const file_reprise_mesh_v1_gate_proto_rawDesc = "" +
 	"\bCoverage\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x04R\athrough\"\xa3\x01\n" +
-	"\x03Run\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x18\n" +
-	"\achannel\x18\x02 \x01(\rR\achannel\x12\x14\n" +
-	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12\x14\n" +
-	"\x05first\x18\x04 \x01(\x04R\x05first\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05marks\x18\x06 \x03(\x06R\x05marks\x12\x16\n" +
-	"\x06bodies\x18\a \x03(\fR\x06bodies\"\xcc\x02\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\"\x86\x01\n" +
 	"\x06Passed\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x128\n" +
-	"\astreams\x18\x02 \x03(\v2\x1e.reprise.mesh.v1.Passed.StreamR\astreams\x12\x18\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
+	"\astreams\x18\x02 \x01(\fR\astreams\x12\x18\n" +
 	"\acovered\x18\x03 \x01(\x04R\acovered\x12\x18\n" +
 	"\arefusal\x18\x05 \x01(\tR\arefusal\x12\x14\n" +
-	"\x05shard\x18\x06 \x01(\rR\x05shard\x1a\xa3\x01\n" +
-	"\x06Stream\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x18\n" +
-	"\achannel\x18\x02 \x01(\rR\achannel\x12\x16\n" +
-	"\x06passed\x18\x03 \x01(\x04R\x06passed\x12\x18\n" +
-	"\astamped\x18\x04 \x01(\x04R\astamped\x12\x1d\n" +
-	"\n" +
-	"lacks_body\x18\x05 \x01(\bR\tlacksBody\x12\x1a\n" +
-	"\bdisputed\x18\x06 \x01(\bR\bdisputedJ\x04\b\x04\x10\x05\"\xbd\x01\n" +
+	"\x05shard\x18\x06 \x01(\rR\x05shardJ\x04\b\x04\x10\x05\"\xbd\x01\n" +
 	"\x06Bypass\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\rR\x06sender\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x1a\n" +
@@ -606,28 +415,24 @@ func file_reprise_mesh_v1_gate_proto_rawDescGZIP() []byte {
 	return file_reprise_mesh_v1_gate_proto_rawDescData
 }
 
-var file_reprise_mesh_v1_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_reprise_mesh_v1_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_reprise_mesh_v1_gate_proto_goTypes = []any{
-	(*Vouch)(nil),         // 0: reprise.mesh.v1.Vouch
-	(*Coverage)(nil),      // 1: reprise.mesh.v1.Coverage
-	(*Run)(nil),           // 2: reprise.mesh.v1.Run
-	(*Passed)(nil),        // 3: reprise.mesh.v1.Passed
-	(*Bypass)(nil),        // 4: reprise.mesh.v1.Bypass
-	(*Passed_Stream)(nil), // 5: reprise.mesh.v1.Passed.Stream
-	(*Offer)(nil),         // 6: reprise.mesh.v1.Offer
-	(*OfferReply)(nil),    // 7: reprise.mesh.v1.OfferReply
+	(*Vouch)(nil),      // 0: reprise.mesh.v1.Vouch
+	(*Coverage)(nil),   // 1: reprise.mesh.v1.Coverage
+	(*Passed)(nil),     // 2: reprise.mesh.v1.Passed
+	(*Bypass)(nil),     // 3: reprise.mesh.v1.Bypass
+	(*Offer)(nil),      // 4: reprise.mesh.v1.Offer
+	(*OfferReply)(nil), // 5: reprise.mesh.v1.OfferReply
 }
 var file_reprise_mesh_v1_gate_proto_depIdxs = []int32{
 	1, // 0: reprise.mesh.v1.Vouch.coverage:type_name -> reprise.mesh.v1.Coverage
-	2, // 1: reprise.mesh.v1.Vouch.runs:type_name -> reprise.mesh.v1.Run
-	5, // 2: reprise.mesh.v1.Passed.streams:type_name -> reprise.mesh.v1.Passed.Stream
-	6, // 3: reprise.mesh.v1.Bypass.offer:type_name -> reprise.mesh.v1.Offer
-	7, // 4: reprise.mesh.v1.Bypass.reply:type_name -> reprise.mesh.v1.OfferReply
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 1: reprise.mesh.v1.Bypass.offer:type_name -> reprise.mesh.v1.Offer
+	5, // 2: reprise.mesh.v1.Bypass.reply:type_name -> reprise.mesh.v1.OfferReply
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_gate_proto_init() }
@@ -636,7 +441,7 @@ func file_reprise_mesh_v1_gate_proto_init() {
 		return
 	}
 	file_reprise_mesh_v1_edge_proto_init()
-	file_reprise_mesh_v1_gate_proto_msgTypes[4].OneofWrappers = []any{
+	file_reprise_mesh_v1_gate_proto_msgTypes[3].OneofWrappers = []any{
 		(*Bypass_Offer)(nil),
 		(*Bypass_Reply)(nil),
 	}
@@ -646,7 +451,7 @@ func file_reprise_mesh_v1_gate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_gate_proto_rawDesc), len(file_reprise_mesh_v1_gate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

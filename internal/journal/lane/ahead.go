@@ -5,6 +5,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 )
 
@@ -42,21 +43,16 @@ func (a *anteroom) take(worker model.NodeID, m *meshpb.Vouch) {
 // admitInward lets crossings to the same lane go on at once, and returns the rest. Their stamps
 // follow their causes in this leader's log, and so cannot be committed without them.
 func (a *anteroom) admitInward(worker model.NodeID, m *meshpb.Vouch) *meshpb.Vouch {
-	isInward := func(run *meshpb.Run) bool { return run.Channel == uint32(a.log.Lane) }
-	if !slices.ContainsFunc(m.Runs, isInward) {
-		return m
-	}
-	inward := &meshpb.Vouch{Shard: m.Shard, Coverage: m.Coverage}
-	rest := &meshpb.Vouch{Shard: m.Shard, Coverage: m.Coverage, Commands: m.Commands, AheadIndex: m.AheadIndex}
-	for _, run := range m.Runs {
-		if isInward(run) {
-			inward.Runs = append(inward.Runs, run)
-		} else {
-			rest.Runs = append(rest.Runs, run)
+	own := uint32(a.log.Lane)
+	for run := range gate.Runs(m) {
+		if run.Channel == own {
+			inward := gate.Sift(m, func(channel uint32) bool { return channel == own })
+			inward.Commands = nil
+			a.admit(worker, inward)
+			return gate.Sift(m, func(channel uint32) bool { return channel != own })
 		}
 	}
-	a.admit(worker, inward)
-	return rest
+	return m
 }
 
 func (a *anteroom) flush() {

@@ -79,10 +79,10 @@ func (o *outlet) receive(from actor.Addr, msg any) {
 
 // take keeps out a crossing that its lane would refuse, since all others to that lane would wait behind it. It then returns what to tell the copy.
 func (o *outlet) take(worker model.NodeID, m *meshpb.Vouch) (refusal *meshpb.Passed) {
-	for _, run := range m.Runs {
+	for run := range gate.Runs(m) {
 		for i := 0; run.Channel != gate.Replies && i < len(run.Bodies); i++ {
-			if err := o.check(run, i); err != nil {
-				return &meshpb.Passed{Shard: m.Shard, Term: o.term, Refusal: fmt.Sprintf("the journal refused a message of %v: %v", model.CellID(run.Cell), err)}
+			if err := o.check(&run, i); err != nil {
+				return &meshpb.Passed{Shard: m.Shard, Term: o.term, Refusal: fmt.Sprintf("the journal refused a message of %v: %v", run.Cell, err)}
 			}
 		}
 	}
@@ -90,10 +90,10 @@ func (o *outlet) take(worker model.NodeID, m *meshpb.Vouch) (refusal *meshpb.Pas
 	return nil
 }
 
-func (o *outlet) check(run *meshpb.Run, i int) error {
+func (o *outlet) check(run *gate.Run, i int) error {
 	var in model.Input
 	n, err := in.Read(run.Bodies[i])
-	if err != nil || n != len(run.Bodies[i]) || in.Kind != model.KindCrossing || in.Source != run.Cell ||
+	if err != nil || n != len(run.Bodies[i]) || in.Kind != model.KindCrossing || model.CellID(in.Source) != run.Cell ||
 		model.CellID(in.Source).Lane() != o.lane || in.Seq != run.First+uint64(i) {
 		return errors.New("a crossing is not the one that its copy names")
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -17,9 +16,7 @@ func burstBesideDeafLanes() *world {
 	w.calm = true
 	w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
 		if m, ok := msg.(*meshpb.Vouch); ok && w.net.Now() <= faultsFor {
-			m.Runs = slices.DeleteFunc(m.Runs, func(run *meshpb.Run) bool {
-				return run.Channel != uint32(model.ControlLane) && run.Channel != gate.Replies
-			})
+			keepRuns(m, func(channel uint32) bool { return channel == uint32(model.ControlLane) || channel == gate.Replies })
 		}
 		return true
 	})

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -144,7 +143,7 @@ func TestALateReplyThatNobodyInheritedIsNoticed(t *testing.T) {
 	w.calm = true
 	w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
 		if m, ok := msg.(*meshpb.Vouch); ok && !ended && w.net.Now() > faultsFor/2 {
-			m.Runs = slices.DeleteFunc(m.Runs, func(run *meshpb.Run) bool { return run.Channel == gate.Replies })
+			keepRuns(m, func(channel uint32) bool { return channel != gate.Replies })
 		}
 		return true
 	})

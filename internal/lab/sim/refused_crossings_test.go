@@ -25,8 +25,8 @@ func TestACrossingThatIsAlwaysRefusedStallsOnlyItsShardAndIsNotLost(t *testing.T
 			troubled = append(troubled, m.Shard)
 		}
 		for _, run := range crossingRuns(msg) {
-			if now := w.net.Now(); now > time.Second && now < mendedAt && (bad == 0 || run.Cell == uint64(bad)) {
-				bad = model.CellID(run.Cell)
+			if now := w.net.Now(); now > time.Second && now < mendedAt && (bad == 0 || run.Cell == bad) {
+				bad = run.Cell
 				run.Bodies[0][len(run.Bodies[0])-1]++
 			}
 		}
@@ -40,7 +40,12 @@ func TestACrossingThatIsAlwaysRefusedStallsOnlyItsShardAndIsNotLost(t *testing.T
 }
 
 // crossingRuns returns the runs of a message that bring the bodies of crossings.
-func crossingRuns(msg any) []*meshpb.Run {
+func crossingRuns(msg any) []gate.Run {
 	m, _ := msg.(*meshpb.Vouch)
-	return slices.DeleteFunc(slices.Clone(m.GetRuns()), func(run *meshpb.Run) bool { return run.Channel == gate.Replies || len(run.Bodies) == 0 })
+	return slices.DeleteFunc(slices.Collect(gate.Runs(m)), func(run gate.Run) bool { return run.Channel == gate.Replies || len(run.Bodies) == 0 })
+}
+
+func keepRuns(m *meshpb.Vouch, keep func(channel uint32) bool) {
+	kept := gate.Sift(m, keep)
+	m.Runs, m.Bodies = kept.Runs, kept.Bodies
 }

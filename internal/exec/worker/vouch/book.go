@@ -41,6 +41,13 @@ type Book struct {
 	load load
 	// These are the bytes in memory.
 	replyBytes, crossingBytes int
+
+	// room spares a short run its allocations.
+	room struct {
+		run    gate.Run
+		marks  [8]uint64
+		bodies [8][]byte
+	}
 }
 
 // Crossing is one that a cell has sent.
@@ -132,8 +139,8 @@ func (b *Book) Hear(m *meshpb.Passed, now time.Duration) {
 		return
 	}
 	b.covered = max(b.covered, model.Epoch(m.Covered))
-	for _, news := range m.Streams {
-		s := b.byID[gate.StreamID{Cell: model.CellID(news.Cell), Channel: news.Channel}]
+	for news := range gate.Streams(m) {
+		s := b.byID[news.StreamID]
 		if s == nil {
 			continue
 		}
@@ -145,12 +152,12 @@ func (b *Book) Hear(m *meshpb.Passed, now time.Duration) {
 		if s.first+uint64(s.passed) != news.Passed+1 {
 			continue // The rest is about an output that is not this copy's next.
 		}
-		if !news.Disputed {
+		if news.Next != gate.Disputed {
 			s.disputedAt = 0
 		} else if s.disputedAt == 0 {
 			s.disputedAt = now
 		}
-		if news.LacksBody && now >= s.supplyAt {
+		if news.Next == gate.LacksBody && now >= s.supplyAt {
 			s.wanted = true
 			b.schedule(s)
 		}

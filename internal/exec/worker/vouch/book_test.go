@@ -102,8 +102,9 @@ func (t *trial) turnOfCopy(i int) {
 	}
 	_, _ = c.Review(t.now, 0)
 	c.stamped, c.coverage = c.Progress(c.ran)
-	runs, _ := c.Runs(t.now, i == 2)
-	m := proto.CloneOf(&meshpb.Vouch{Shard: uint32(cell.Shard()), Coverage: c.coverage, Runs: runs})
+	m := &meshpb.Vouch{Shard: uint32(cell.Shard()), Coverage: c.coverage}
+	_ = c.Runs(t.now, i == 2, func(run *gate.Run) { run.AddTo(m) })
+	m = proto.CloneOf(m)
 	if i == 0 && t.fault(3) {
 		packed := model.Marshal(m)
 		packed[t.IntN(len(packed))] ^= 1 << t.IntN(8)
@@ -241,9 +242,13 @@ func TestACopyStartsAgainOverAnOutputThatCannotPass(t *testing.T) {
 	} {
 		b := New(budget.New(1<<30, nil).NewPurse(), 1, 0)
 		b.AddCrossing(Crossing{Input: crossingOf(1), Unkept: c.unkept})
-		_, _ = b.Runs(time.Second, false)
+		_ = b.Runs(time.Second, false, func(*gate.Run) {})
 		_, _ = b.Review(time.Second, 0)
-		b.Hear(&meshpb.Passed{Term: 1, Streams: []*meshpb.Passed_Stream{{Cell: uint64(cell), Channel: uint32(cell.Lane()), Disputed: c.disputed}}}, time.Second)
+		news := gate.Progress{StreamID: gate.StreamID{Cell: cell, Channel: uint32(cell.Lane())}}
+		if c.disputed {
+			news.Next = gate.Disputed
+		}
+		b.Hear(&meshpb.Passed{Term: 1, Streams: news.Append(nil)}, time.Second)
 		if _, err := b.Review(time.Second+c.after, c.verified); (err != nil) != c.again {
 			t.Errorf("%s: %v", name, err)
 		}

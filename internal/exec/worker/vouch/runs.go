@@ -7,14 +7,14 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/stored"
-	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 )
 
 // A run takes no more bodies once it has runBytes of them. The gate asks for the rest.
 const runBytes = 4 << 20
 
-// Runs returns what is to be sent now. A terse copy sends only the bodies that the gate asks for, as any copy does with those on its disk.
-func (b *Book) Runs(now time.Duration, terse bool) (runs []*meshpb.Run, _ error) {
+// Runs gives send what is to be sent now, which it must not keep. A terse copy sends only the bodies that the gate asks for, as any copy does with those on its disk.
+func (b *Book) Runs(now time.Duration, terse bool, send func(*gate.Run)) error {
 	for _, s := range b.due {
 		if s.due = false; s.repeating || !s.open() {
 			s.repeatAt = now + max(s.wait, firstWait)
@@ -29,21 +29,23 @@ func (b *Book) Runs(now time.Duration, terse bool) (runs []*meshpb.Run, _ error)
 		} else if !terse && !s.repeating {
 			// A new leader gets the marks of those that are done, and then the others whole.
 			if from < s.done {
-				runs, from = append(runs, s.run(from, s.done, nil)), s.done
+				send(b.run(s, from, s.done, nil))
+				from = s.done
 			}
 			bodies, err = b.bodies(s, s.outputs[from:end])
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%v: %w", s.Cell, err)
+			return fmt.Errorf("%v: %w", s.Cell, err)
 		}
 		if from < end || s.repeating && end > 0 {
-			runs = append(runs, s.run(from, end, bodies))
+			send(b.run(s, from, end, bodies))
 		}
+		clear(b.room.bodies[:])
 		s.sent, s.repeating = end, false
 	}
 	clear(b.due)
 	b.due = b.due[:0]
-	return runs, nil
+	return nil
 }
 
 // sendable counts a stream's outputs, but for a cell's end that must wait.
@@ -56,10 +58,11 @@ func (b *Book) sendable(s *stream) int {
 }
 
 // run describes some outputs. With none, it only draws an answer.
-func (s *stream) run(from, end int, bodies [][]byte) *meshpb.Run {
-	run := &meshpb.Run{
-		Cell: uint64(s.Cell), Channel: s.Channel, Floor: s.first + uint64(s.floor()) - 1, First: s.first + uint64(from),
-		Epoch: uint64(s.outputs[end-1].epoch), Bodies: bodies, Marks: make([]uint64, 0, end-from),
+func (b *Book) run(s *stream, from, end int, bodies [][]byte) *gate.Run {
+	run := &b.room.run
+	*run = gate.Run{
+		StreamID: s.StreamID, Floor: s.first + uint64(s.floor()) - 1, First: s.first + uint64(from),
+		Epoch: s.outputs[end-1].epoch, Bodies: bodies, Marks: slices.Grow(b.room.marks[:0], end-from),
 	}
 	for _, o := range s.outputs[from:end] {
 		run.Marks = append(run.Marks, o.mark)
@@ -69,6 +72,7 @@ func (s *stream) run(from, end int, bodies [][]byte) *meshpb.Run {
 
 // bodies returns those of the first of some outputs, as far as they may go now.
 func (b *Book) bodies(s *stream, outputs []output) (bodies [][]byte, err error) {
+	bodies = b.room.bodies[:0]
 	for i, size := 0, 0; i < len(outputs) && size < runBytes; i++ {
 		o := &outputs[i]
 		body := o.packed

@@ -18,6 +18,8 @@ const (
 	maxWaitingBytes = 32 << 20
 	// Past maxUnstampedBytes on their way to one lane, further crossings to it wait. Each counts crossingBytes besides its body.
 	maxUnstampedBytes, crossingBytes = 8 << 20, 64
+
+	usualProgressBytes = 12
 )
 
 // Mark stands for a body. Workers may be faulty but are not hostile, so it need not resist forgery.
@@ -95,26 +97,26 @@ func (g *Gate) Take(worker model.NodeID, m *meshpb.Vouch) {
 	if !g.Cover(worker, m.Shard, m.Coverage) {
 		return
 	}
-	for _, run := range m.Runs {
-		id := StreamID{model.CellID(run.Cell), run.Channel}
+	for run := range Runs(m) {
+		id := run.StreamID
 		if id.Cell.Shard() != int(m.Shard) || id.Channel > Replies {
 			continue
 		}
 		s := g.streams[id]
 		if s == nil {
-			s = &stream{StreamID: id}
+			s = newStream(id)
 			g.streams[id] = s
 		}
 		// A copy that began after replies which are still owed cannot tell that none of them is this cell's.
 		if id.Channel != Replies || model.Epoch(m.Coverage.After) <= g.shards[m.Shard].delivery.covered {
 			g.waitingBytes -= s.raiseFloor(worker, run.Floor)
 		}
-		s.epoch, s.idle = max(s.epoch, model.Epoch(run.Epoch)), false
-		g.count(worker, s, run)
+		s.epoch, s.idle = max(s.epoch, run.Epoch), false
+		g.count(worker, s, &run)
 	}
 }
 
-func (g *Gate) count(worker model.NodeID, s *stream, run *meshpb.Run) {
+func (g *Gate) count(worker model.NodeID, s *stream, run *Run) {
 	g.advance(s)
 	for i, mark := range run.Marks {
 		number, v := run.First+uint64(i), vote{worker: worker, mark: mark}
@@ -207,11 +209,12 @@ func (g *Gate) Answer(shard int) *meshpb.Passed {
 	if len(of.news) == 0 {
 		return nil
 	}
-	m := &meshpb.Passed{Shard: uint32(shard), Term: g.term, Covered: uint64(of.delivery.covered)}
+	m := &meshpb.Passed{Shard: uint32(shard), Term: g.term, Covered: uint64(of.delivery.covered), Streams: make([]byte, 0, usualProgressBytes*len(of.news))}
 	for _, s := range of.news {
-		s.announced, m.Streams = false, append(m.Streams, s.describe())
+		s.announced, m.Streams = false, s.describe().Append(m.Streams)
 	}
-	of.news = nil
+	clear(of.news)
+	of.news = of.news[:0]
 	return m
 }
 

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -15,39 +16,43 @@ var (
 )
 
 // runOf has some bodies of a cell's crossings to lane 1.
-func runOf(first uint64, bodies ...string) *meshpb.Run {
-	run := &meshpb.Run{Cell: uint64(cell), Channel: 1, First: first, Epoch: 5}
+func runOf(first uint64, bodies ...string) *Run {
+	run := &Run{StreamID: StreamID{cell, 1}, First: first, Epoch: 5}
 	for _, body := range bodies {
 		run.Marks, run.Bodies = append(run.Marks, Mark([]byte(body))), append(run.Bodies, []byte(body))
 	}
 	return run
 }
 
-func with(run *meshpb.Run, change func(*meshpb.Run)) *meshpb.Run {
+func with(run *Run, change func(*Run)) *Run {
 	change(run)
 	return run
 }
 
-func terse(run *meshpb.Run) *meshpb.Run { return with(run, func(r *meshpb.Run) { r.Bodies = nil }) }
+func terse(run *Run) *Run { return with(run, func(r *Run) { r.Bodies = nil }) }
 
-func above(floor uint64, run *meshpb.Run) *meshpb.Run {
-	return with(run, func(r *meshpb.Run) { r.Floor = floor })
+func above(floor uint64, run *Run) *Run {
+	return with(run, func(r *Run) { r.Floor = floor })
 }
 
 type word struct {
 	worker model.NodeID
-	run    *meshpb.Run
+	run    *Run
 }
 
 func tell(g *Gate, words ...word) Effects {
 	for _, w := range words {
-		g.Take(w.worker, &meshpb.Vouch{Shard: uint32(cell.Shard()), Coverage: &meshpb.Coverage{Term: term}, Runs: []*meshpb.Run{w.run}})
+		m := &meshpb.Vouch{Shard: uint32(cell.Shard()), Coverage: &meshpb.Coverage{Term: term}}
+		w.run.AddTo(m)
+		g.Take(w.worker, m)
 	}
 	return g.Drain()
 }
 
+func hindrance(g *Gate) Hindrance { return slices.Collect(Streams(g.Answer(cell.Shard())))[0].Next }
+
 func TestOnlyWhatTwoWorkersVouchForPassesAndInOrder(t *testing.T) {
-	flipped := with(runOf(1, "a"), func(r *meshpb.Run) { r.Bodies[0] = []byte("x") })
+	flipped := with(runOf(1, "a"), func(r *Run) { r.Bodies[0] = []byte("x") })
 	for name, c := range map[string]struct {
 		words           []word
 		want            string
@@ -66,7 +71,7 @@ func TestOnlyWhatTwoWorkersVouchForPassesAndInOrder(t *testing.T) {
 	} {
 		g := New(term, 0)
 		got := fmt.Sprintf("%s", tell(g, c.words...).Crossings)
-		if s := g.Answer(cell.Shard()).Streams[0]; got != c.want || s.LacksBody != c.lacks || s.Disputed != c.disputed {
+		if s := hindrance(g); got != c.want || (s == LacksBody) != c.lacks || (s == Disputed) != c.disputed {
 			t.Errorf("%s: %s passed, and the answer is %v", name, got, s)
 		}
 	}
@@ -95,12 +100,12 @@ func TestALaneThatIsDownFillsNoMoreThanItsBounds(t *testing.T) {
 	for n := range uint64(count) {
 		passed += len(tell(g, word{1, runOf(n+1, body)}, word{2, runOf(n+1, body)}).Crossings)
 	}
-	if lacks := g.Answer(cell.Shard()).Streams[0].LacksBody; passed*each > maxUnstampedBytes || g.waitingBytes > maxWaitingBytes || lacks {
+	if lacks := hindrance(g) == LacksBody; passed*each > maxUnstampedBytes || g.waitingBytes > maxWaitingBytes || lacks {
 		t.Fatalf("%d MiB have passed, and %d wait; it asks for more: %t", passed, g.waitingBytes>>20, lacks)
 	}
 	for range count {
 		g.Stamped(1, uint64(passed))
-		if passed += len(g.Drain().Crossings); passed < count && g.Answer(cell.Shard()).Streams[0].LacksBody {
+		if passed += len(g.Drain().Crossings); passed < count && hindrance(g) == LacksBody {
 			passed += len(tell(g, word{1, runOf(uint64(passed+1), body)}).Crossings)
 		}
 	}
@@ -157,6 +162,26 @@ func TestAReplyThatAWrongCopyWithholdsIsGivenUpInTheEnd(t *testing.T) {
 		}
 		if want := map[bool]model.Epoch{false: 8}[advances]; told != want {
 			t.Errorf("listeners are told of a loss through epoch %d, want %d", told, want)
+		}
+	}
+}
+
+func TestAVouchThatIsCutShortYieldsOnlyWholeRuns(t *testing.T) {
+	runs, whole := []*Run{runOf(1, "a", "b"), terse(runOf(300, "c")), runOf(1<<40, "d")}, new(meshpb.Vouch)
+	for _, run := range runs {
+		run.AddTo(whole)
+	}
+	for size := range len(whole.Runs) + 1 {
+		for bodies := range len(whole.Bodies) + 1 {
+			n := 0
+			for run := range Runs(&meshpb.Vouch{Runs: whole.Runs[:size], Bodies: whole.Bodies[:bodies]}) {
+				if n++; fmt.Sprint(run) != fmt.Sprint(*runs[n-1]) {
+					t.Fatalf("%d bytes and %d bodies give %v", size, bodies, run)
+				}
+			}
+			if uncut := size == len(whole.Runs) && bodies == len(whole.Bodies); uncut != (n == len(runs)) {
+				t.Errorf("%d bytes and %d bodies give %d runs", size, bodies, n)
+			}
 		}
 	}
 }

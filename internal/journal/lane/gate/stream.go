@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
 // usualCopies sizes the lists that have a place for each worker.
@@ -22,6 +21,19 @@ type stream struct {
 	epoch model.Epoch
 	// idle says that no copy has named it since the last sweep.
 	idle, announced, blocked bool
+
+	// The lists begin here, since a leader of many small jobs waits mostly for memory.
+	room struct {
+		floors  [usualCopies]floor
+		ballots [1]*ballot
+		ballot  ballot
+	}
+}
+
+func newStream(id StreamID) *stream {
+	s := &stream{StreamID: id}
+	s.floors, s.ballots, s.spare = s.room.floors[:0], s.room.ballots[:0], &s.room.ballot
+	return s
 }
 
 // floor is a worker's word that the outputs through a number need not pass.
@@ -71,9 +83,9 @@ func (s *stream) ballot(number uint64) *ballot {
 	if !found {
 		b := s.spare
 		if b == nil {
-			b = &ballot{votes: make([]vote, 0, 2)}
+			b = new(ballot)
 		}
-		b.number, b.votes = number, b.votes[:0]
+		b.number, b.votes = number, b.room[:0]
 		s.ballots, s.spare = slices.Insert(s.ballots, at, b), nil
 	}
 	return s.ballots[at]
@@ -87,18 +99,21 @@ func (s *stream) next() votes {
 	return s.ballots[0].votes
 }
 
-func (s *stream) describe() *meshpb.Passed_Stream {
-	_, agreed := s.next().outcome()
-	return &meshpb.Passed_Stream{
-		Cell: uint64(s.Cell), Channel: s.Channel, Passed: s.passed, Stamped: s.stamped,
-		LacksBody: agreed && !s.blocked, Disputed: !agreed && len(s.next()) > 1,
+func (s *stream) describe() Progress {
+	p := Progress{StreamID: s.StreamID, Passed: s.passed, Stamped: s.stamped}
+	if _, agreed := s.next().outcome(); agreed && !s.blocked {
+		p.Next = LacksBody
+	} else if !agreed && len(s.next()) > 1 {
+		p.Next = Disputed
 	}
+	return p
 }
 
 // ballot has each worker's latest word on one output.
 type ballot struct {
 	number uint64
 	votes  votes
+	room   [2]vote
 }
 
 type votes []vote
@@ -129,6 +144,7 @@ func (b *ballot) dropBodies() (freed int) {
 	for i := range b.votes {
 		freed, b.votes[i].body = freed+len(b.votes[i].body), nil
 	}
+	b.room[0].body, b.room[1].body = nil, nil // The votes may have outgrown it.
 	return freed
 }
 

@@ -40,17 +40,25 @@ func TestCrossingsGoAroundACutBetweenTwoLeaders(t *testing.T) {
 }
 
 // Each direction between each two leaders is cut in turn. One of them then loses its offers, and the other its answers.
+// The cut begins with an offer, since a lead that moves before any is made leaves nothing to go around.
 func TestCrossingsGoAroundAOneWayCutBetweenTwoLeaders(t *testing.T) {
 	t.Parallel()
 	for _, lanes := range [][2]model.LaneID{{1, 2}, {2, 1}, {0, 1}, {1, 0}, {0, 2}, {2, 0}} {
 		w := calmWorld(0, func(w *world) bool { return len(w.topology.Lanes) == 3 })
 		mute, deaf, bypasses := w.laneStatus(lanes[0]).Leader, w.laneStatus(lanes[1]).Leader, 0
+		cut, ends := false, map[actor.Port]bool{actor.LanePort(lanes[0]): true, actor.LanePort(lanes[1]): true}
 		w.drop(func(from, to actor.Addr, msg any) bool {
-			if _, bypass := msg.(*meshpb.Bypass); bypass {
+			switch msg.(type) {
+			case *meshpb.Bypass:
 				bypasses++
+			case *meshpb.Offer:
+				cut = cut || ends[from.Port] && ends[to.Port]
 			}
-			return from.Node.String() == mute && to.Node.String() == deaf
+			return cut && from.Node.String() == mute && to.Node.String() == deaf
 		})
+		for giveUp := w.net.Now() + 4*time.Second; !cut && w.net.Now() < giveUp; {
+			w.net.Run(time.Millisecond)
+		}
 		if lag := w.longestLag(4 * time.Second); lag > time.Second || bypasses == 0 || len(w.result.Violations) > 0 {
 			t.Errorf("lanes %v: a hash took %v, with %d bypasses; violations: %v", lanes, lag, bypasses, w.result.Violations)
 		}

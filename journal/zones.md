@@ -60,7 +60,8 @@ It ran at `a651d301` on an idle machine with 32 cores, with seeds 55101 to 55103
 
 A freeze costs more than a kill, as no connection closes. No run was made on separate machines, or with a delay between zones.
 
-`reprise audit zones` ran its 12 nodes on two cores, where routes stalled for up to 990 ms without any fault. Ten checks passed. That of timing failed, with stalls of 1.5 and 1.6 s in two of six faults.
+`reprise audit zones` ran twice with its 12 nodes on two cores, where routes stalled for up to 1.0 and 2.2 s without any fault. Ten checks passed each time. That of timing failed, with stalls
+of 1.4 to 2.6 s in five of nine faults of a zone, and in one of three of a single node. It has not run with cores to spare.
 
 ## What it found
 

@@ -74,6 +74,7 @@ func TestLeadersStayInThePreferredZone(t *testing.T) {
 		g.change(inZone(fmt.Sprint("rack-", i%3), name(journal(i+1))), "")
 	}
 	g.change(inZone("no rack", "journal-1"), "needs a name like rack-1")
+	g.change(inZone(fmt.Sprintf("%064d", 0), "journal-1"), "needs a name like rack-1")
 	g.change(inZone("rack-1", "journal-10"), "not a journal node")
 	g.change(ledFrom("rack-9"), "no journal node is in that zone")
 	g.step(ledFrom("rack-2"))

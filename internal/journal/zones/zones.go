@@ -8,15 +8,16 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-var wellNamed = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN._-]{0,62}$`)
+var wellNamed = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN._-]*$`)
 
 // CheckName refuses what cannot name a zone.
 func CheckName(zone string) error {
-	if !wellNamed.MatchString(zone) {
+	if utf8.RuneCountInString(zone) > 63 || !wellNamed.MatchString(zone) {
 		return fmt.Errorf(`the zone %.80q needs a name like rack-1, of up to 63 letters, digits, ".", "_" and "-"`, zone)
 	}
 	return nil
@@ -34,7 +35,7 @@ func Of(topology *journalpb.Topology, node uint32) string {
 
 // OfWorker is Of for a node that may have been started in a zone, which then holds.
 func OfWorker(topology *journalpb.Topology, node uint32, said string) string {
-	if said != "" && wellNamed.MatchString(said) {
+	if said != "" && CheckName(said) == nil {
 		return said
 	}
 	return Of(topology, node)

@@ -46,8 +46,15 @@ func AppendDigests(buf []byte, digests ...CellDigest) []byte {
 }
 
 // ReadDigests unpacks what AppendDigests packed.
-func ReadDigests(buf []byte) ([]CellDigest, error) {
-	digests := make([]CellDigest, 0, len(buf)/(sha256.Size+2))
+func ReadDigests(buf []byte) ([]CellDigest, error) { return new(DigestReader).Read(buf) }
+
+// DigestReader unpacks digests into the same memory each time.
+type DigestReader struct{ room []CellDigest }
+
+// Read is ReadDigests, but its result lasts only until the next call.
+func (dr *DigestReader) Read(buf []byte) ([]CellDigest, error) {
+	dr.room = slices.Grow(dr.room, len(buf)/(sha256.Size+2))
+	digests := dr.room
 	for r := (reader{buf: buf}); r.at < len(buf); {
 		var d CellDigest
 		if buf[r.at] == 0 {

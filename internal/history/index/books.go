@@ -42,7 +42,7 @@ func (l *Lane) laneDigestsSpan(ctx context.Context, from, through model.Epoch, o
 			if in.Kind != model.KindDigests {
 				continue
 			}
-			digests, err := digestsOf(in)
+			digests, err := digestsOf(in, new(model.DigestReader))
 			if err != nil {
 				return err
 			}

@@ -72,6 +72,7 @@ type builder struct {
 	checkpoints []uint64
 	bytes       int
 	openedAt    model.Time
+	digests     model.DigestReader
 }
 
 func newBuilder(number uint64, books *ledger.Ledger, unmatched []uint64) *builder {
@@ -175,7 +176,7 @@ func (b *builder) addBookkeeping(in *model.Input, packed []byte) error {
 }
 
 func (b *builder) addDigests(in *model.Input) error {
-	digests, err := digestsOf(in)
+	digests, err := digestsOf(in, &b.digests)
 	if err != nil {
 		return err
 	}
@@ -189,12 +190,12 @@ func (b *builder) addDigests(in *model.Input) error {
 	return nil
 }
 
-func digestsOf(in *model.Input) ([]model.CellDigest, error) {
+func digestsOf(in *model.Input, reader *model.DigestReader) ([]model.CellDigest, error) {
 	var saved journalpb.Digests
 	if err := proto.Unmarshal(in.Body, &saved); err != nil {
 		return nil, err
 	}
-	return model.ReadDigests(saved.Cells)
+	return reader.Read(saved.Cells)
 }
 
 // addCheckpoint notes one shard's checkpoint, and the lane's once every shard has one at that epoch.

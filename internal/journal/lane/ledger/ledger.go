@@ -58,7 +58,8 @@ type Ledger struct {
 	// Reshaped says that a topology follows the latest seal, as after a recovery or a restore. It is not saved.
 	Reshaped bool
 
-	audits audits
+	audits  audits
+	digests model.DigestReader
 }
 
 // New returns the ledger of an empty lane.
@@ -223,7 +224,7 @@ func (l *Ledger) dropChained(chained model.Epoch) {
 }
 
 func (l *Ledger) applyDigests(d *journalpb.Digests) error {
-	cells, err := model.ReadDigests(d.Cells)
+	cells, err := l.digests.Read(d.Cells)
 	if err != nil {
 		return err
 	}

@@ -35,6 +35,7 @@ type Verifier struct {
 	writer    *logbook.Writer
 	journaled model.Epoch
 	nextAt    time.Duration
+	reported  model.DigestReader
 	// news says that some shard's agreement has advanced.
 	news bool
 }
@@ -66,7 +67,7 @@ func (v *Verifier) Take(from model.NodeID, m *meshpb.Report, outvoted func(*jour
 		return nil
 	}
 	// Digests that make no sense count as none. If the report were ignored, the copy would repeat it for ever, and never be outvoted.
-	digests, _ := model.ReadDigests(m.Digests)
+	digests, _ := v.reported.Read(m.Digests)
 	shard := v.Shards[m.Shard]
 	run := shard.Run(from, m.Session, model.Epoch(m.Oldest))
 	run.Wake, run.Millicores = model.Time(m.Wake), int(m.Millicores)
@@ -127,7 +128,7 @@ func (v *Verifier) take() *journalpb.Digests {
 	if v.news = through < agreed; through <= v.journaled {
 		return nil
 	}
-	var cells []model.CellDigest
+	cells := make([]model.CellDigest, 0, v.count(through))
 	var states []*journalpb.StateDigest
 	for shard, s := range v.Shards {
 		for _, d := range s.Between(v.journaled, through) {

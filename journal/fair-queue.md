@@ -70,7 +70,9 @@ The jobs take 1.26 and 1.34 s, beside 1.19 and 1.22 with `movable=True`, and 1.2
 | 2,000 | 1.00 ms | 4.7 ms | 1.44 and 5.1 ms |
 | 100,000 | 0.34 ms | 3.6 ms | 1.04 and 4.0 ms |
 
-So the p99 misses the aim of 2 ms, and has been as high as 13. We did not trace that tail.
+Half of that time moved a researcher who had been charged, in each of the up to 91 lines where they wait. A line now catches up only when it is looked at.
+Side by side on six busy cores, one run each, that took the medians from 0.52, 0.88 and 0.39 ms to 0.31, 0.75 and 0.31. The p99s went from 1.3, 5.3 and 2.8 to 0.8, 2.7 and 4.5, so two still miss the aim of 2 ms, and the last was worse.
+That one was 2.8 to 5.4 in three runs before the change, one of them without the collector.
 Counting what is ahead of a new request was 37 of its 42 µs, so only a part's first 16 waiting requests log that, and none in a line of over 4,096. `status` counts it for any.
 
 ## Second reading

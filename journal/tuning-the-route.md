@@ -48,7 +48,7 @@ A second series ran while the host kept the machine's processors waiting, for 65
 | A beat of at least 1 ms | 18,100 and 30,000 | 8.8 and 5.0 | 5.8 and 6.2 |
 | At least 0.25 ms, and 40 offers a beat | 24,200 and 36,000 | 6.2 and 4.1 | 7.4 and 7.6 |
 
-The shorter beat was not kept. A lane may have 128 entries uncommitted, which at that beat covers only 32 ms of distance, so the beat would have to follow the distance too. Its cost for other loads was not measured.
+A lane may have 128 entries uncommitted, which at that beat covers only 32 ms of distance. So it was [kept only once it followed the distance too](short-jobs.md#the-beat).
 
 ## Overload loses nothing, but fails a check
 
@@ -58,7 +58,7 @@ A worker's collector then marks for up to 550 ms at a time.
 That run at `--scale 6`, and two that overloaded six cores, failed only the check of containment: a logged lapse "has no cause". In the run that we traced, the lapse was true.
 One update came 199 ms after the last one's seal. It took back the window that the device was running, and granted another job a window that was already over.
 That job lost its time and was refunded. But the device was never without a window, and the check accepts a lapse only if the provider saw it so.
-The check was left as it is. Those two runs also lost 3.9% and 4.95% of their results to idle time, where the check of devices allows 5%.
+The check was left as it is, and windows got [more notice](bugs/the-benchmark-misses-a-lost-window.md#short-jobs). Those two runs also lost 3.9% and 4.95% of their results to idle time, where the check of devices allows 5%.
 
 ## Not solved
 

@@ -11,3 +11,5 @@
 **Tests.** `TestNewSessionsAreRefusedOnlyToJobsThatHaveMany`.
 
 **Cost.** Past half, the leader counts its streams again after each sweep. No rule or format changes.
+
+**Later.** Short jobs reached that bound in ordinary use, so it was [doubled](../short-jobs.md#sessions-outlive-their-jobs). One job can take a quarter, which is as many as before.

@@ -17,8 +17,8 @@ import (
 // FilesPath is where the bytes of jobs' files go in and out. files.proto says how.
 const FilesPath = "/reprise.v1.Files"
 
-// A request that moves no byte for plainPatience goes to the next node. That doubles with each round of the nodes, so many times.
-const mostDoublings = 5
+// A request that moves no byte for transferPatience goes to the next node. That allows for a queue of others' pieces, and doubles with each round of the nodes.
+const transferPatience, mostDoublings = 10 * time.Second, 3
 
 var errSilent = errors.New("the node has gone silent")
 
@@ -63,7 +63,7 @@ func (t *transfer) persist(ctx context.Context, try attempt) error {
 	retries, hopeAt := retries{client: t.Client}, time.Now()
 	for {
 		urls, node := t.endpoints.Load().urls, t.node.Load()
-		endpoint, patience := int(node)%len(urls), plainPatience<<min(retries.failures/len(urls), mostDoublings)
+		endpoint, patience := int(node)%len(urls), transferPatience<<min(retries.failures/len(urls), mostDoublings)
 		call, cancel := context.WithCancelCause(ctx)
 		watch := time.AfterFunc(patience, func() { cancel(errSilent) })
 		gained, refused, err := try(call, strings.TrimRight(urls[endpoint], "/")+FilesPath, func() { watch.Reset(patience) })

@@ -24,7 +24,8 @@ func (o *Options) startFiles(credentials *pki.Credentials, topology func() *jour
 	}}
 	config := files.Config{
 		Self: o.ID, Disk: fs, Topology: topology, Client: &http.Client{Transport: o.identity.Transport(transport)},
-		KeepLocal: o.Cluster.KeepLocal.Duration, Quota: min(o.Cluster.FilesMiB, math.MaxInt64>>21) << 20, Log: o.Log,
+		KeepLocal: o.Cluster.KeepLocal.Duration, Quota: min(o.Cluster.FilesMiB, math.MaxInt64>>21) << 20,
+		WritesPerSecond: int64(o.Cluster.FilesMiBPerSecond) << 20, Log: o.Log,
 	}
 	if location := o.Cluster.ArchiveLocation(); location != "" {
 		if config.Archive, err = archive.Open(location); err != nil {

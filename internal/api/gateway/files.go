@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/files"
 	"github.com/reprise-grid/reprise/internal/history/records"
 	"github.com/reprise-grid/reprise/internal/replay/evidence"
@@ -85,7 +86,14 @@ func (g *Gateway) putPiece(_ http.ResponseWriter, r *http.Request, id uint64) er
 	if err != nil {
 		return err
 	}
+	job.Alone = r.ContentLength == client.PieceBytes && g.runsAlone(r.Context(), id)
 	return g.files.Put(r.Context(), job, r.ContentLength, r.Body)
+}
+
+// runsAlone reports whether a job is known to be the cluster's only live one.
+func (g *Gateway) runsAlone(ctx context.Context, id uint64) bool {
+	live, err := g.uplink.Query(ctx, &journalpb.Query{Kind: &journalpb.Query_Jobs{Jobs: &reprisev1.ListJobsRequest{LiveOnly: true, Limit: 2}}})
+	return err == nil && len(live.Jobs) == 1 && live.Jobs[0].Id == id
 }
 
 func (g *Gateway) findFile(ctx context.Context, id uint64, sha256 string) (files.File, error) {

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -64,13 +65,14 @@ func (s *Store) archiveFile(ctx context.Context, c *historypb.FileClaim, file *r
 		return err
 	}
 	for p := range piecesOf(file) {
-		if err := s.awaitPace(ctx, p); err != nil {
+		if err := s.reads.await(ctx, p); err != nil {
 			return err
 		}
 		scratch, giveBack := borrow(p.size)
 		err := kept.ReadOwnPiece(ctx, p.name[:], scratch, p.is)
 		if errors.Is(err, archive.ErrMissing) {
-			if err = s.usePiece(ctx, c, file, p, func(data []byte) error { return kept.WritePiece(ctx, p.name[:], data) }); err == nil {
+			write := func(data []byte) error { return cmp.Or(s.writes.await(ctx, p), kept.WritePiece(ctx, p.name[:], data)) }
+			if err = s.usePiece(ctx, c, file, p, write); err == nil {
 				err = kept.ReadOwnPiece(ctx, p.name[:], scratch, p.is)
 			}
 		}

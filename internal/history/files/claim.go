@@ -24,6 +24,8 @@ type Job struct {
 	Owner     string
 	// Lanes is how many data lanes there were at its start.
 	Lanes int
+	// Alone says that no other job is running, so that its pieces need not be paced.
+	Alone bool
 }
 
 // claim returns the job's claim on some files.

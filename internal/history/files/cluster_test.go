@@ -14,8 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -73,7 +71,7 @@ func (c *cluster) place(replicas ...uint32) {
 
 func (n *node) start() {
 	n.Store = Open(n.config)
-	n.pace.SetLimit(rate.Inf)
+	n.reads, n.writes = newPace(1<<40), newPace(1<<40)
 	_, handler := n.Handler()
 	n.serving.Store(&handler)
 }

@@ -32,7 +32,6 @@ const (
 	piecesFolder = Folder + "/pieces"
 	looseFolder  = Folder + "/loose"
 
-	syncBytes = 4 << 20
 	// blockBytes is the least that a piece or a claim counts for.
 	blockBytes = 4 << 10
 	// Files leave the log its reserve, and a margin of marginPerByte times their size, up to maxMargin. So a script still fits where its data does not.
@@ -215,15 +214,15 @@ func (s *shelf) has(o owned) bool {
 	return s.holds(o)
 }
 
-// put saves a loose piece. Its name becomes durable with a claim.
-func (s *shelf) put(o owned, data []byte) error {
+// put saves a loose piece, so many bytes at a time. Its name becomes durable with a claim.
+func (s *shelf) put(o owned, data []byte, step int) error {
 	draft := path.Join(looseFolder, rand.Text())
 	file, err := s.fs.Create(draft)
 	if err != nil {
 		return err
 	}
-	for at := 0; at < len(data) && err == nil; at += syncBytes {
-		_, err = file.WriteAt(data[at:min(at+syncBytes, len(data))], int64(at))
+	for at := 0; at < len(data) && err == nil; at += step {
+		_, err = file.WriteAt(data[at:min(at+step, len(data))], int64(at))
 		err = cmp.Or(err, file.Sync())
 	}
 	if err = errors.Join(err, file.Close()); err != nil {

@@ -233,9 +233,9 @@ func (s *Store) fetch(ctx context.Context, c *historypb.FileClaim) error {
 			if s.shelf.has(o) {
 				continue
 			}
-			err := s.shelf.checkRoom(cost(p.size))
+			err := cmp.Or(s.writes.await(ctx, p), s.shelf.checkRoom(cost(p.size)))
 			if err == nil {
-				err = s.usePiece(ctx, c, file, p, func(data []byte) error { return s.shelf.put(o, data) })
+				err = s.usePiece(ctx, c, file, p, func(data []byte) error { return s.shelf.put(o, data, gentleStep) })
 			}
 			if err != nil {
 				s.shelf.sort(c) // Those that have come are still wanted.

@@ -10,9 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
@@ -26,8 +23,6 @@ const (
 	// A loose piece is collected once nobody has wanted it for looseLife.
 	looseLife = time.Hour
 	tendEvery = time.Second
-	// bytesPerSecond bounds the pieces that a node reads and writes, since its log has the same disk, cores and links.
-	bytesPerSecond = 128 << 20
 )
 
 // Config connects a store to its journal node.
@@ -39,18 +34,18 @@ type Config struct {
 	Client *http.Client
 	// Archive is nil if the cluster has none.
 	Archive *archive.Archive
-	// KeepLocal is how long the node keeps files that the archive can have, and Quota is in bytes. 0 means the default.
-	KeepLocal time.Duration
-	Quota     int64
-	Log       *slog.Logger
+	// KeepLocal is how long the node keeps files that the archive can have, and Quota and WritesPerSecond are in bytes. 0 means the default.
+	KeepLocal              time.Duration
+	Quota, WritesPerSecond int64
+	Log                    *slog.Logger
 }
 
 // Store is one journal node's part of the cluster's files, and its way to the rest. It checks nobody's rights.
 type Store struct {
-	config Config
-	shelf  *shelf
-	pace   *rate.Limiter
-	spread spreader
+	config        Config
+	shelf         *shelf
+	reads, writes pace
+	spread        spreader
 	// adopting lets one claim at a time be fetched, so that two holders who offer it do not cause two copies.
 	adopting chan struct{}
 	// failedAt has the time at which each node last failed to answer, and lost has the key of each file that nothing holds whole.
@@ -64,7 +59,8 @@ func Open(config Config) *Store {
 	if err != nil {
 		config.Log.Warn("some files cannot be read, and will come from their other holders", "error", err)
 	}
-	s := &Store{config: config, shelf: own, pace: rate.NewLimiter(bytesPerSecond, client.PieceBytes), adopting: make(chan struct{}, 1)}
+	writes := cmp.Or(config.WritesPerSecond, defaultWritesPerSecond)
+	s := &Store{config: config, shelf: own, reads: newPace(max(leastReadsPerSecond, 4*writes)), writes: newPace(writes), adopting: make(chan struct{}, 1)}
 	s.spread = spreader{store: s, peers: map[model.NodeID]*peerState{}}
 	return s
 }
@@ -120,13 +116,6 @@ func (s *Store) Problems() []string {
 
 // Owed counts the node's files that would be on less than a majority of their holders without it.
 func (s *Store) Owed() int { return s.spread.owed() }
-
-func (s *Store) awaitPace(ctx context.Context, p piece) error {
-	if p.size <= smallPiece {
-		return nil
-	}
-	return s.pace.WaitN(ctx, p.size)
-}
 
 func holdersIn(topology *journalpb.Topology, lane uint32) []uint32 {
 	if lanes := topology.GetLanes(); int(lane) < len(lanes) {

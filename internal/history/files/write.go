@@ -85,10 +85,12 @@ func (s *Store) Put(ctx context.Context, job Job, size int64, from io.Reader) er
 	}
 	p := pieceOf(data)
 	query := p.query()
-	query.Set("owner", job.Owner)
+	if query.Set("owner", job.Owner); job.Alone {
+		query.Set("alone", "")
+	}
 	_, all, err := atHolders(ctx, s, job.lane(), func(ctx context.Context, node model.NodeID) (none struct{}, _ error) {
 		if node == s.config.Self {
-			return none, s.putHere(ctx, job.Owner, p, data)
+			return none, s.putHere(ctx, job.Owner, p, data, job.Alone)
 		}
 		return none, s.movePiece(ctx, node, piecePatience, "PUT", query, data, nil)
 	})
@@ -98,14 +100,17 @@ func (s *Store) Put(ctx context.Context, job Job, size int64, from io.Reader) er
 	return err
 }
 
-func (s *Store) putHere(ctx context.Context, researcher string, p piece, data []byte) error {
-	o := owned{ownerOf(researcher), p}
+func (s *Store) putHere(ctx context.Context, researcher string, p piece, data []byte, alone bool) (err error) {
+	o, step := owned{ownerOf(researcher), p}, p.size
 	if s.shelf.has(o) {
 		return nil
-	} else if err := cmp.Or(s.awaitPace(ctx, p), s.shelf.admit(researcher, cost(p.size))); err != nil {
+	} else if !alone {
+		step, err = gentleStep, s.writes.await(ctx, p)
+	}
+	if err := cmp.Or(err, s.shelf.admit(researcher, cost(p.size))); err != nil {
 		return err
 	}
-	return s.shelf.put(o, data)
+	return s.shelf.put(o, data, step)
 }
 
 // Keep makes files a job's on a majority of its holders, unless it returns the names of pieces to Put first. now is the cluster's time.

@@ -44,6 +44,8 @@ type Cluster struct {
 	TelemetryMiB int64 `toml:"telemetry_mib,omitempty"`
 	// FilesMiB bounds each researcher's files on the journal nodes; 0 means the default.
 	FilesMiB int64 `toml:"files_mib,omitempty"`
+	// FilesMiBPerSecond bounds the files that a journal node writes while other jobs run; 0 means the default.
+	FilesMiBPerSecond uint16 `toml:"files_mib_per_second,omitempty"`
 	// NodeMemoryMiB is what each node may use; 0 means a share of its machine.
 	NodeMemoryMiB int64 `toml:"node_memory_mib,omitempty"`
 	// Archive is a folder or a URL. Without one, the journal stays on the nodes' disks.

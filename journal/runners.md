@@ -27,7 +27,7 @@ A resume by hand counts as later than all turns.
 ## Files
 
 The submitter could have been a first incarnation that stores the files and then asks for a runner. One that died between the two would leave a job that nobody runs.
-Instead the job's spec asks for the runner, and the job keeps the runner's `begin` waiting until it has the files. Pieces are numbered, so a retry completes the upload.
+Instead the job's spec asks for the runner, and the job keeps the runner's `begin` waiting until it is told that the [files](files.md) are saved. A retry completes the upload.
 
 ## Authority
 
@@ -41,6 +41,11 @@ the script. Such variables now pass, and two runners are alike only if they agre
 
 Control groups need a delegation that laptops and Slurm jobs often lack. A limit on address space breaks BLAS, which reserves far more than it uses.
 So the runner reads its scripts' resident memory ten times a second, and their proportional share only once that is over the limit. A script can overshoot for that tenth of a second.
+
+The same look holds a script to its cores, by stopping its processes while they are ahead. Pinning was not built: a script can undo it, and two runners on one machine would choose the same cores.
+
+With a client for each script, 200 of them on two cores spent a third of the runner's time in handshakes, and the grid gave the runner up again and again. They now share its connections.
+In the same trial none was then interrupted, at least 189 ran at once, and all succeeded in 221 s. The runner took 470 MB.
 
 A crash counts against a script until its record next grows. A runner's death counts too, since the script may have caused it.
 

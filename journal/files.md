@@ -1,0 +1,66 @@
+# Jobs' files
+
+## Problem
+
+A script's inputs rode in its job's log, in messages of 512 KiB. Each byte was journaled, run by three copies, hashed and cached, so 32 MiB was the limit. Nothing could come out but telemetry.
+
+## Where they lie
+
+| Option | Against |
+|---|---|
+| Only in the archive | A cluster need not have one, and works while it is down. |
+| On the replicas of the job's lane | One data set would end up on every journal node, and a quota would need a sum over lanes. |
+| On those of a lane chosen by the hash | A folder of small files would need every lane up. |
+| **On those of a lane chosen by the owner** | One researcher's files must fit on one disk. After lanes are added, new jobs may send their files again. |
+
+Only the last was built. A file is cut into pieces of 4 MiB, so that each can be checked before it leaves, sent again at another node, and held in a pooled buffer.
+A **claim** lists a job's files with their pieces. Claims are only added, so they need no order and stay out of Raft. Pieces that no claim has wanted for an hour are deleted.
+
+## Who may read
+
+The log cannot say, since a script writes its own log and could name any hash. Only a claim lets a job read. To make one, the owner must name each piece, by a hash with a prefix that no answer shows,
+and must have sent it. A second researcher sends the same bytes again, and so does not learn that they are there, but the disk keeps one copy.
+
+## Healing and leaving
+
+Every node offers its claims to the lane's present replicas, which fetch what they lack. It asks each once a second for a number that changes at every start and loss, and then offers everything again.
+That one rule covers an empty disk, an old one, a flipped bit, a new replica and a leaver. Had nodes pulled instead, a leaver could not have known when to delete.
+It deletes only on the word of holders that have its own topology, or two nodes could each leave a file to the other. Draining and `may-stop` wait while a node's files would lack a majority without it.
+
+## The archive
+
+Whoever archives a segment first archives the files that any node was given in its time. A restore ends where the shortest lane does, so it has every file that its history says was saved.
+After `keep_local`, each node reads the archive's copy, mends it if need be, and drops its own.
+
+## What they cost other jobs
+
+[One job](experiments/files-beside-routes/main.go) answered 500 messages a second, for 3 s alone and then for about 4.5 s beside an upload, the hashing of its file included.
+Three journal nodes shared one disk of an idle 32-core machine. Alone, the job's p99 was 3.5 to 4.3 ms.
+
+| Synced every | Pace, MiB/s | Rise of the p99 in three runs |
+|---|---|---|
+| 4 MiB | None: 1 GB in under 4 s | 600%, 500%, 540% |
+| 256 KiB | None: about 230 | 86%, 140%, 130% |
+| 4 MiB | 128 | 320%, 65%, 81% |
+| 256 KiB | 128 | 45%, 62%, 43% |
+| 1 MiB | 64 | 31%, 53%, 32% |
+| 4 MiB | 32 | 24%, 44%, 58% |
+| 256 KiB | 32 | 30%, 36%, 16% |
+| **64 KiB** | **32** | 8%, 15%, 3% |
+
+The first guess was the third row. Only the last stays within a fifth, at a tenth of the disk's speed. So an upload is not paced while its job is the only live one, and `files_mib_per_second` is there for nodes with disks of their own.
+Reads sync nothing, and get four times that pace. What they, healing and archiving cost a route has not been measured on an idle machine.
+
+On two shared cores, a command that sent 1 GB peaked at 92 MB, and one that fetched it at 46 MB. The upload outlived a journal node that was killed, which then got the file back onto an empty disk.
+
+## Evidence
+
+Evidence holds every file that the script read, or a reviewer would need the cluster to rerun it. Outputs are only pinned, since the rerun makes them again.
+A save is matched by its name and not its hash, because formats such as ZIP carry the time, and would stop every resume.
+
+## Limits
+
+- No claim is deleted but for the archive or another holder, so without an archive `files_mib` only fills. `record.Named` tells which files a job's log names, and each claim names its job.
+- A script that dies between a save and its entry leaves its job a claim that the log does not name.
+- The pace is shared by order of arrival, not by researcher.
+- A node walks all its claims each second.

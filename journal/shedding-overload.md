@@ -13,7 +13,7 @@ The lane's leader goes by the second fastest copy, as for [ceilings](busy-neighb
 A request may be saved in part. Its answer names the first unsaved message of each part, for a backlog and for a dead lane alike. The client rests those streams, and the rest go on.
 A dead lane's streams share one request until it answers.
 
-Results cannot be refused. So the leader journals the owners of such cells, and the grid postpones their bookings.
+Results cannot be refused. So the leader journals the owner of a cell whose messages it refuses, or whose results have outrun it for 3 s more, and the grid postpones that owner's bookings.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
@@ -24,7 +24,8 @@ Results cannot be refused. So the leader journals the owners of such cells, and 
 | Where does a booking wait? | In its cell, which asks again each second | An error: programs would have to handle it. In the grid: its state would grow with the overload. |
 | How does a client tell lanes apart? | It is told when one fails | By looking up each job: a call for each, and a request for each lane even while all are well |
 
-Only the chosen ones were built.
+The rejected ones were not built. The first version named an owner at once, and estimated every wait from counts. It so withheld windows in `backlog`, whose agent releases 6 s of work at once,
+and in `heavy-work`, where two inputs looked like over a second.
 
 ## Numbers
 

@@ -102,7 +102,7 @@ type job struct {
 	mailBytes int64
 	// unaskedBytes is the part of mailBytes that calls and client messages take. It is not saved, but added up by load.
 	unaskedBytes int64
-	clients      clientMail
+	untaken      waitingMail
 	cramped      cramped
 	supervisors  []*supervisor
 

@@ -101,8 +101,8 @@ func (c *Cell) newMessage(fields message) *message {
 func (c *Cell) recycle(m *message) {
 	c.mailBytes -= m.size
 	c.unaskedBytes -= m.unaskedSize()
-	if m.kind == kindClient && m.size > 0 {
-		c.clients = clientMail{c.clients.waiting - 1, c.now}
+	if c.untaken.add(m, -1); m.kind == kindClient && m.size > 0 {
+		c.untaken.takenAt = c.now
 	}
 	if len(c.env.messages) < pooledMessages {
 		m.value, m.settings, m.cause, m.unread = vm.Value{}, vm.Value{}, nil, nil
@@ -284,7 +284,7 @@ func (c *Cell) fill(m *message, content []byte, format encoding) reprisev1.Reaso
 	m.value, m.fingerprint, m.size = value, xxhash.Sum64(content), messageBytes+size
 	c.mailBytes += m.size
 	c.unaskedBytes += m.unaskedSize()
-	c.clients.count(m)
+	c.untaken.add(m, 1)
 	return noReason
 }
 

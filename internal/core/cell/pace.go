@@ -136,16 +136,21 @@ func (c *Cell) walkPace(k *codec) {
 	})
 }
 
-// clientMail follows the client messages in a cell's mailboxes. It changes no output, and is not saved.
-type clientMail struct {
-	waiting int
+// waitingMail counts what is in a cell's mailboxes. It changes no output, and is not saved.
+type waitingMail struct {
+	clients, results int
+	// takenAt is when a client's message last left.
 	takenAt model.Time
 }
 
-// count adds a message, which may be nil, if it is a client's.
-func (w *clientMail) count(m *message) {
-	if m != nil && m.kind == kindClient {
-		w.waiting++
+// add counts a message, which may be nil, so many times.
+func (w *waitingMail) add(m *message, n int) {
+	switch {
+	case m == nil || m.size == 0:
+	case m.kind == kindClient:
+		w.clients += n
+	case m.kind == kindResult:
+		w.results += n
 	}
 }
 
@@ -159,6 +164,8 @@ type Strain struct {
 	MailBytes int64
 	// Clients counts the client messages that wait for the fuel. It is 0 if none has lately been taken, as the fuel then goes on other work.
 	Clients int
+	// Results counts the devices' results that wait while a ceiling hinders the cell.
+	Results int
 }
 
 // Strain describes the cell as it stands.
@@ -167,8 +174,11 @@ func (c *Cell) Strain() Strain {
 	if len(c.ceilings) > 0 {
 		s.Ceiling, s.Hindered = int(c.paceMillicores()), c.runnable() && c.spent() >= c.paceLimit
 	}
-	if c.runnable() && c.now-c.clients.takenAt < burst {
-		s.Clients = c.clients.waiting
+	if c.runnable() && c.now-c.untaken.takenAt < burst {
+		s.Clients = c.untaken.clients
+	}
+	if s.Hindered {
+		s.Results = c.untaken.results
 	}
 	return s
 }

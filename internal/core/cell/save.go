@@ -101,10 +101,10 @@ func (c *Cell) load(program *Program, state []byte) error {
 		c.walkProcess(k, p)
 		k.require(p.pid == pid)
 		c.unaskedBytes += p.handed.unaskedSize()
-		c.clients.count(p.handed)
+		c.untaken.add(p.handed, 1)
 		for m := p.mailbox.head; m != nil; m = m.next {
 			c.unaskedBytes += m.unaskedSize()
-			c.clients.count(m)
+			c.untaken.add(m, 1)
 		}
 	})
 	c.walkSchedule(k)

@@ -19,10 +19,11 @@ const (
 // Backlog is what a cell has been given and has yet to get through. It varies between copies, and changes no output.
 type Backlog struct {
 	Cell model.CellID
-	// Waiting counts the inputs that wait for a core, and the client messages that wait in mailboxes for fuel.
-	Waiting int
-	// Lags says that some do wait for a core, and Hindered that a ceiling withholds the fuel.
-	Lags, Hindered bool
+	// Waiting counts the inputs that wait for a core, and the messages that wait in mailboxes for fuel. Clients have sent so many of the latter.
+	Waiting, Clients int
+	// Lag is how long the first of the former has waited, or 0. Hindered says that a ceiling withholds the fuel.
+	Lag      time.Duration
+	Hindered bool
 	// Fed is the time of the Set's latest marker.
 	Fed model.Time
 	tally
@@ -57,11 +58,12 @@ func (g *Governed) noteArrival(sl *slot, in *model.Input) {
 func (g *Governed) Backlogs(full bool) (backlogs []Backlog) {
 	g.backlogged = slices.DeleteFunc(g.backlogged, func(sl *slot) bool {
 		b := Backlog{Cell: sl.id, Fed: g.time, tally: sl.tally}
-		if g.byID[sl.id] == sl && sl.strain.Clients > fewMessages {
-			b.Waiting, b.Hindered = sl.strain.Clients-fewMessages, sl.strain.Hindered
+		if g.byID[sl.id] == sl {
+			b.Clients, b.Hindered = max(0, sl.strain.Clients-fewMessages), sl.strain.Hindered
+			b.Waiting = max(0, sl.strain.Clients+sl.strain.Results-fewMessages)
 		}
 		if next := sl.inputs.first(); next != nil && (sl.queued || sl.away) && (full || g.time-next.at.time > idleLag) {
-			b.Waiting, b.Lags = b.Waiting+sl.inputs.len(), true
+			b.Waiting, b.Lag = b.Waiting+sl.inputs.len(), max(1, time.Duration(g.time-next.at.time))
 		}
 		if sl.lingers--; b.Waiting > 0 {
 			sl.lingers = lingering

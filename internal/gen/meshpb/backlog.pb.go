@@ -73,8 +73,11 @@ type Backlogs_Cell struct {
 	PerS float64 `protobuf:"fixed64,2,opt,name=per_s,json=perS,proto3" json:"per_s,omitempty"`
 	// The cause is a lack of cores, and not the job's own millicores.
 	ShortOfCores bool `protobuf:"varint,3,opt,name=short_of_cores,json=shortOfCores,proto3" json:"short_of_cores,omitempty"`
-	// If set, this owner should get no new windows meanwhile.
-	Owner         string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	// If set, this owner is the cause.
+	Owner string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	// How many inputs of all kinds it takes in a second, and whether over a second's worth still wait.
+	TakesPerS     float64 `protobuf:"fixed64,5,opt,name=takes_per_s,json=takesPerS,proto3" json:"takes_per_s,omitempty"`
+	Behind        bool    `protobuf:"varint,6,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,18 +140,34 @@ func (x *Backlogs_Cell) GetOwner() string {
 	return ""
 }
 
+func (x *Backlogs_Cell) GetTakesPerS() float64 {
+	if x != nil {
+		return x.TakesPerS
+	}
+	return 0
+}
+
+func (x *Backlogs_Cell) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
+}
+
 var File_reprise_mesh_v1_backlog_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_backlog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/mesh/v1/backlog.proto\x12\x0freprise.mesh.v1\"\xad\x01\n" +
+	"\x1dreprise/mesh/v1/backlog.proto\x12\x0freprise.mesh.v1\"\xe6\x01\n" +
 	"\bBacklogs\x124\n" +
-	"\x05cells\x18\x01 \x03(\v2\x1e.reprise.mesh.v1.Backlogs.CellR\x05cells\x1ak\n" +
+	"\x05cells\x18\x01 \x03(\v2\x1e.reprise.mesh.v1.Backlogs.CellR\x05cells\x1a\xa3\x01\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x13\n" +
 	"\x05per_s\x18\x02 \x01(\x01R\x04perS\x12$\n" +
 	"\x0eshort_of_cores\x18\x03 \x01(\bR\fshortOfCores\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05ownerB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
+	"\x05owner\x18\x04 \x01(\tR\x05owner\x12\x1e\n" +
+	"\vtakes_per_s\x18\x05 \x01(\x01R\ttakesPerS\x12\x16\n" +
+	"\x06behind\x18\x06 \x01(\bR\x06behindB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 
 var (
 	file_reprise_mesh_v1_backlog_proto_rawDescOnce sync.Once

@@ -42,5 +42,5 @@ func askCeiling(worker *simnet.Node, leader model.NodeID, job *reprisev1.Job, mi
 func askRation(worker *simnet.Node, leader model.NodeID, job *reprisev1.Job, perS float64) {
 	cell := model.CellOf(model.JobID(job.Id), 0, int(job.Lanes))
 	worker.Post(actor.Addr{Node: leader, Port: actor.LanePort(cell.Lane())},
-		&meshpb.Backlogs{Cells: []*meshpb.Backlogs_Cell{{Cell: uint64(cell), PerS: perS, ShortOfCores: true, Owner: job.Owner}}})
+		&meshpb.Backlogs{Cells: []*meshpb.Backlogs_Cell{{Cell: uint64(cell), PerS: perS, ShortOfCores: true, Behind: true, Owner: job.Owner}}})
 }

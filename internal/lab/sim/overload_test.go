@@ -108,8 +108,10 @@ func TestAnOwnerWithABacklogWaitsForNewWindows(t *testing.T) {
 		fmt.Sprintf("book([%q, %q], 0.1)[1]", one, other):  true,
 		fmt.Sprintf("book(%q, 0.1, at = now() + 60)", one): false,
 	} {
-		w, j := rationed(2, "def main(args):\n    recv()\n    return "+call+".ok\n")
-		w.client.messagePart(j, 0, 0)
+		w, j := rationed(2, "def main(args):\n    [recv() for _ in range(12)]\n    return "+call+".ok\n")
+		for range 20 {
+			w.client.messagePart(j, 0, 0)
+		}
 		if w.net.Run(3 * time.Second); final(j.job) == waits {
 			t.Errorf("%s: the job is %s", call, j.job.State)
 		}

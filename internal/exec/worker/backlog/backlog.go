@@ -88,7 +88,7 @@ func (w *watched) note(now time.Duration, b shard.Backlog, full bool) {
 	w.calls, w.arrivals = kept*w.calls+float64(b.Calls-w.Calls), kept*w.arrivals+arrived
 
 	grew := b.Waiting > w.Waiting
-	if lost := elapsed - time.Duration(b.Fed-w.Fed); full && b.Lags {
+	if lost := elapsed - time.Duration(b.Fed-w.Fed); full && b.Lag > 0 {
 		w.unfed, grew = max(0, w.unfed+lost), lost > 0
 	} else {
 		w.unfed = 0
@@ -97,10 +97,12 @@ func (w *watched) note(now time.Duration, b shard.Backlog, full bool) {
 		w.since = now
 		return
 	}
-	if w.pressedAt = now; b.Lags || b.Hindered {
+	if w.pressedAt = now; b.Lag > 0 || b.Hindered {
 		w.shortAt = now
 	}
-	w.rationed = w.rationed || now-w.since >= tolerated && (grew && w.wait() > tolerated || w.perS > 0 && w.wait() > hopeless)
+	// A few dear inputs give a poor estimate, so those that wait for a core must really have waited.
+	waited := b.Lag == 0 || b.Clients > 0 || b.Lag+w.unfed >= tolerated
+	w.rationed = w.rationed || waited && now-w.since >= tolerated && (grew && w.wait() > tolerated || w.perS > 0 && w.wait() > hopeless)
 }
 
 // wait is how long the cell needs for its backlog.
@@ -142,7 +144,7 @@ func (p *Planner) Plan(now time.Duration) (rations []*meshpb.Backlogs_Cell, unow
 		if w := p.cells[id]; w.owner == "" {
 			unowned = append(unowned, id.Job())
 		} else if w.short(now) {
-			if uses[w.owner] += w.fuelPerS; w.rationed {
+			if uses[w.owner] += w.fuelPerS; w.rationed || w.wait() > tolerated {
 				most = max(most, uses[w.owner])
 			}
 		}
@@ -151,7 +153,7 @@ func (p *Planner) Plan(now time.Duration) (rations []*meshpb.Backlogs_Cell, unow
 	crowded := false
 	for _, w := range p.cells {
 		if light(w) && w.short(now) && w.fuelPerS < ownCore && now-w.since < sparedFor {
-			w.rationed, crowded = false, crowded || w.Lags && w.notedAt-w.since > aim
+			w.rationed, crowded = false, crowded || w.Lag > 0 && w.notedAt-w.since > aim
 		}
 	}
 	for _, id := range ids {
@@ -167,7 +169,12 @@ func (w *watched) ration(now time.Duration, heavy, crowded bool) *meshpb.Backlog
 	if heavy && crowded && w.short(now) {
 		share, w.pressedAt, w.shortAt = min(share, givingWay), now, now
 	}
-	r := &meshpb.Backlogs_Cell{Cell: uint64(w.Cell), PerS: share * max(w.perS, leastPerS), ShortOfCores: w.short(now)}
+	r := &meshpb.Backlogs_Cell{
+		Cell: uint64(w.Cell), PerS: share * max(w.perS, leastPerS), ShortOfCores: w.short(now), TakesPerS: w.perS, Behind: w.wait() > tolerated,
+	}
+	if w.Lag == 0 && w.Clients == 0 { // Only results wait, and a client may be about to stop them.
+		r.PerS = max(r.PerS, leastPerS)
+	}
 	if r.ShortOfCores && !w.called() && (heavy || w.wait() > hopeless) {
 		r.Owner = w.owner
 	}

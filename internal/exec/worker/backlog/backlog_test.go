@@ -57,7 +57,8 @@ func (w *worker) run(span time.Duration, perS float64) float64 {
 		for _, q := range w.queues {
 			taken := int(min(float64(q.Waiting), fair.Level(demands, perS*tick.Seconds())))
 			q.Waiting, q.Fuel, done = q.Waiting-taken, q.Fuel+int64(taken)*1e9/capacity, done+taken
-			q.Lags, q.Fed, q.longest, q.ration = q.Waiting > 0, model.Time(w.now), max(q.longest, q.Waiting), math.Inf(1)
+			q.Lag = time.Duration(float64(q.Waiting) / q.offered * float64(time.Second))
+			q.Fed, q.longest, q.ration = model.Time(w.now), max(q.longest, q.Waiting), math.Inf(1)
 			w.Note(w.now, []shard.Backlog{q.Backlog}, false)
 			w.Own(map[model.JobID]string{q.Cell.Job(): q.owner})
 		}
@@ -73,7 +74,7 @@ func (w *worker) run(span time.Duration, perS float64) float64 {
 func TestAFloodIsHeldToCapacity(t *testing.T) {
 	var w worker
 	hog, light := w.add(10, "hog", 3*capacity), w.add(1, "light", 100)
-	if used := w.run(10*time.Second, capacity); used < 0.95 || hog.longest > 3*capacity/10 || !hog.blamed {
+	if used := w.run(10*time.Second, capacity); used < 0.95 || hog.longest > 3.5*capacity/10 || !hog.blamed {
 		t.Errorf("%.2f of the capacity was used; the hog: %+v", used, hog)
 	}
 	hog.longest = 0
@@ -121,7 +122,7 @@ func TestAServicesOwnerIsNotBlamedForItsCallers(t *testing.T) {
 func TestAFullShardCountsTheFeedThatItHasYetToTake(t *testing.T) {
 	for speed, rationed := range map[float64]bool{1.0 / 3: true, 2: false} {
 		var p Planner
-		b := shard.Backlog{Cell: model.CellOf(1, 0, 1), Waiting: 10, Lags: true}
+		b := shard.Backlog{Cell: model.CellOf(1, 0, 1), Waiting: 10, Lag: 1}
 		for now := tick; now <= 3*time.Second; now += tick {
 			b.Arrived, b.Fed = b.Arrived+100, model.Time(speed*float64(now))
 			p.Note(now, []shard.Backlog{b}, true)
@@ -129,5 +130,17 @@ func TestAFullShardCountsTheFeedThatItHasYetToTake(t *testing.T) {
 		if rations, _ := p.Plan(3 * time.Second); (len(rations) == 1 && rations[0].PerS == 0) != rationed {
 			t.Errorf("at %.1f times the lane's speed, the rations are %v", speed, rations)
 		}
+	}
+}
+
+func TestAFewDearInputsAreNoBacklog(t *testing.T) {
+	var p Planner
+	b := shard.Backlog{Cell: model.CellOf(1, 0, 1), Lag: 700 * time.Millisecond}
+	for now := tick; now <= 5*time.Second; now += tick {
+		b.Arrived, b.Waiting = int(now/time.Second), 3-int(now%time.Second/(2*tick))
+		p.Note(now, []shard.Backlog{b}, false)
+	}
+	if rations, _ := p.Plan(5 * time.Second); len(rations) > 0 {
+		t.Errorf("the rations are %v", rations)
 	}
 }

@@ -295,6 +295,12 @@ func (d *Desk) admit(from actor.Addr, offer *meshpb.Offer, queue queue) (rest []
 
 // exceedsRation reports whether an input is a client's message to a cell with a backlog, and is one too many or follows one that was.
 func (d *Desk) exceedsRation(in *model.Input, verdict ledger.Verdict) bool {
-	return in.Kind == model.KindClient && d.Backlogs.Rationed(in.Cell) &&
-		(verdict == ledger.Gap || verdict == ledger.Next && !d.Backlogs.Take(in.Cell, d.env.Uptime()))
+	switch {
+	case !d.Backlogs.Rationed(in.Cell):
+	case in.Kind == model.KindClient:
+		return verdict == ledger.Gap || verdict == ledger.Next && !d.Backlogs.Take(in.Cell, d.env.Uptime())
+	case verdict == ledger.Next:
+		d.Backlogs.Note(in.Cell)
+	}
+	return false
 }

@@ -20,6 +20,8 @@ const (
 	// wantedFor. To end it at once would let in all that its clients have queued.
 	regrowth, leastRegrown = 4, 16
 	wantedFor              = time.Second
+	// Results must outrun their cell for outrunFor before its owner waits for windows. What an agent has held back comes faster.
+	outrunFor = 3 * time.Second
 )
 
 // Backlogs rations the client messages to cells that are given more than two of their copies get through. The zero value is ready.
@@ -30,6 +32,8 @@ type Backlogs struct {
 	// As of the last Decide, these owners should get no new windows, and these workers are short of cores along with others.
 	Owners  []string
 	Swamped []model.NodeID
+	// Shedding says that messages are being refused, or windows withheld.
+	Shedding bool
 }
 
 type word struct {
@@ -40,6 +44,22 @@ type word struct {
 type ration struct {
 	perS, left      float64
 	at, wantedUntil time.Duration
+	// others counts the inputs that cannot be refused, since countedAt. They were last within the cell's pace at withinAt.
+	others              int
+	countedAt, withinAt time.Duration
+	outrun              bool
+}
+
+// pressed reports whether the cell is still being given too much, or is working off what it was long given.
+func (r *ration) pressed(now time.Duration, word *meshpb.Backlogs_Cell) bool {
+	if span := now - r.countedAt; span >= time.Second {
+		if float64(r.others) <= word.TakesPerS*span.Seconds() {
+			r.withinAt = now
+		}
+		r.others, r.countedAt = 0, now
+	}
+	r.outrun = word.Behind && (r.outrun || r.countedAt-r.withinAt >= outrunFor)
+	return r.outrun || now < r.wantedUntil
 }
 
 func (r *ration) refill(now time.Duration) {
@@ -68,9 +88,11 @@ func (b *Backlogs) Decide(now time.Duration, copies func(shard int) []Copy) {
 			if binding == nil {
 				continue
 			}
-			r := cmp.Or(b.rations[id], &ration{at: now})
+			r := cmp.Or(b.rations[id], &ration{at: now, countedAt: now, withinAt: now})
 			r.refill(now)
-			r.perS, rations[id], owners[binding.Owner] = binding.PerS, r, true
+			if r.perS, rations[id] = binding.PerS, r; r.pressed(now, binding) {
+				owners[binding.Owner] = true
+			}
 			if binding.ShortOfCores {
 				swamped[worker] = true
 			}
@@ -83,7 +105,10 @@ func (b *Backlogs) Decide(now time.Duration, copies func(shard int) []Copy) {
 		}
 	}
 	delete(owners, "")
-	b.decided = now
+	b.decided, b.Shedding = now, len(owners) > 0
+	for _, r := range rations {
+		b.Shedding = b.Shedding || now < r.wantedUntil
+	}
 	b.rations, b.Owners, b.Swamped = rations, slices.Sorted(maps.Keys(owners)), slices.Sorted(maps.Keys(swamped))
 }
 
@@ -97,11 +122,11 @@ func (b *Backlogs) seconded(id model.CellID, copies []Copy) *meshpb.Backlogs_Cel
 	return binding[0]
 }
 
-// Len returns how many cells are rationed.
-func (b *Backlogs) Len() int { return len(b.rations) }
-
 // Rationed reports whether a cell has a backlog.
 func (b *Backlogs) Rationed(id model.CellID) bool { return b.rations[id] != nil }
+
+// Note counts an input to such a cell that is no client's message.
+func (b *Backlogs) Note(id model.CellID) { b.rations[id].others++ }
 
 // Take reports whether such a cell may be given one more message, and counts that.
 func (b *Backlogs) Take(id model.CellID, now time.Duration) bool {

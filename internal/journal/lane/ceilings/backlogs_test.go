@@ -43,7 +43,7 @@ func TestARationFollowsTheSecondCopyAndEndsGradually(t *testing.T) {
 	for range 4 {
 		flood()
 	}
-	if b.Len() > 0 {
+	if b.Rationed(id) || b.Shedding {
 		t.Error("the ration has not ended")
 	}
 }
@@ -55,6 +55,24 @@ func TestWorkersAreSwampedOnlyIfTheirCeilingIsGranted(t *testing.T) {
 		table.Ask(model.NodeID(i+1), wish, 0)
 		if table.Decide(0, threeCopies); !slices.Equal(table.Swamped(), want) {
 			t.Errorf("got %v, want %v", table.Swamped(), want)
+		}
+	}
+}
+
+func TestOnlyResultsThatKeepOutrunningACellCostItsOwnerWindows(t *testing.T) {
+	for lasting, blamed := range map[time.Duration]bool{2 * time.Second: false, 5 * time.Second: true} {
+		var b Backlogs
+		id := model.CellOf(1, 0, 1)
+		for now := time.Duration(0); now <= 10*time.Second; now += 100 * time.Millisecond {
+			word := &meshpb.Backlogs{Cells: []*meshpb.Backlogs_Cell{{Cell: uint64(id), Owner: "ada", TakesPerS: 5, Behind: now < 9*time.Second}}}
+			b.Hear(1, word, now)
+			b.Hear(2, word, now)
+			if b.Decide(now, threeCopies); now < lasting {
+				b.Note(id)
+			}
+			if want := blamed && now >= outrunFor && now < 9*time.Second; (len(b.Owners) > 0) != want {
+				t.Fatalf("%v into a burst of %v, the owners are %v", now, lasting, b.Owners)
+			}
 		}
 	}
 }

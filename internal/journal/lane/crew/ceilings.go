@@ -19,11 +19,11 @@ func (c *Crew) Ceilings() *journalpb.Overload {
 // Ration brings the rations of the cells with backlogs up to date at a tick. It returns what the grid is to hear of their owners, or nil.
 func (c *Crew) Ration(backlogs *ceilings.Backlogs) *journalpb.Overload {
 	const renewalTicks = 5
-	before := backlogs.Len()
-	if backlogs.Decide(c.env.Uptime(), c.copiesOf); before == 0 && backlogs.Len() > 0 {
+	before := backlogs.Shedding
+	if backlogs.Decide(c.env.Uptime(), c.copiesOf); !before && backlogs.Shedding {
 		c.env.Log().Warn("some parts have over a second of backlog, so their messages are rationed", "lane", c.log.Lane, "owners", backlogs.Owners)
-	} else if before > 0 && backlogs.Len() == 0 {
-		c.env.Log().Info("no part has a backlog any more", "lane", c.log.Lane)
+	} else if before && !backlogs.Shedding {
+		c.env.Log().Info("nothing is refused for a backlog any more", "lane", c.log.Lane)
 	}
 	for _, worker := range slices.Concat(backlogs.Swamped, c.Wishes.Swamped()) {
 		c.Placement.NoteSwamped(worker)

@@ -97,7 +97,7 @@ def ask(op: str, what: object = None, place: tuple[str, int] | None = None, **fi
     """Makes the strand's next request. It is the recorded one if ``what`` is the same; the ``fields`` may differ."""
     name, position = place or (strand().name, strand().next("request"))
     text = "" if what is None else encode_json(what, allow_nan=True)
-    identity = {"ask": text[:_ASK_LENGTH], "hash": hashlib.sha256(text.encode()).hexdigest()}
+    identity: Json = {"ask": text[:_ASK_LENGTH], "hash": hashlib.sha256(text.encode()).hexdigest()}
     response = tell(op, strand=name, position=position, line=line(), **identity, **fields)
     tag = position + 1 if name == MAIN else int.from_bytes(digest(f"{name}#{position}")[:8]) >> 2 | 1 << 62
     return Asked(tag, response.get("answer"), response.get("replies", []), response.get("file", {}).get("sha256"))

@@ -557,7 +557,9 @@ type JournalNode struct {
 	MeshAddress string                 `protobuf:"bytes,2,opt,name=mesh_address,json=meshAddress,proto3" json:"mesh_address,omitempty"`
 	ApiAddress  string                 `protobuf:"bytes,3,opt,name=api_address,json=apiAddress,proto3" json:"api_address,omitempty"`
 	// While it is drained: the node that an operator has chosen to take its replicas.
-	Successor     uint32 `protobuf:"varint,10,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor uint32 `protobuf:"varint,10,opt,name=successor,proto3" json:"successor,omitempty"`
+	// The version of the topology that last took it back after the cluster had drained it for silence, or 0.
+	ResumedIn     uint64 `protobuf:"varint,11,opt,name=resumed_in,json=resumedIn,proto3" json:"resumed_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,6 +618,13 @@ func (x *JournalNode) GetApiAddress() string {
 func (x *JournalNode) GetSuccessor() uint32 {
 	if x != nil {
 		return x.Successor
+	}
+	return 0
+}
+
+func (x *JournalNode) GetResumedIn() uint64 {
+	if x != nil {
+		return x.ResumedIn
 	}
 	return 0
 }
@@ -1969,14 +1978,16 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12#\n" +
-	"\rending_before\x18\x02 \x01(\x03R\fendingBefore\"\x7f\n" +
+	"\rending_before\x18\x02 \x01(\x03R\fendingBefore\"\x9e\x01\n" +
 	"\vJournalNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12!\n" +
 	"\fmesh_address\x18\x02 \x01(\tR\vmeshAddress\x12\x1f\n" +
 	"\vapi_address\x18\x03 \x01(\tR\n" +
 	"apiAddress\x12\x1c\n" +
 	"\tsuccessor\x18\n" +
-	" \x01(\rR\tsuccessor\"\x99\x02\n" +
+	" \x01(\rR\tsuccessor\x12\x1d\n" +
+	"\n" +
+	"resumed_in\x18\v \x01(\x04R\tresumedIn\"\x99\x02\n" +
 	"\n" +
 	"LaneConfig\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12\x1a\n" +

@@ -143,6 +143,12 @@ func (p *plan) setReplicas(set *reprisev1.SetReplicas) error {
 		}
 		target = append(target, uint32(id))
 	}
+	present := p.next.Lanes[set.Lane].Replicas
+	for _, id := range target {
+		if len(target) > len(present) && !slices.Contains(present, id) && !p.awaitReturnKnown(id) {
+			return nil
+		}
+	}
 	p.move(int(set.Lane), target)
 	return nil
 }

@@ -119,7 +119,7 @@ func (p *plan) addJournal(add *reprisev1.AddJournal) error {
 		return fmt.Errorf("%q must be a name like journal-4 that was never used", add.Node)
 	}
 	added := &journalpb.JournalNode{Id: uint32(id), MeshAddress: add.MeshAddress, ApiAddress: add.ApiAddress}
-	if known := p.journal(added.Id); proto.Equal(known, added) {
+	if known := p.journal(added.Id); known != nil && known.MeshAddress == added.MeshAddress && known.ApiAddress == added.ApiAddress {
 		return nil
 	} else if known != nil {
 		return fmt.Errorf("%s is already at %s; add the new machine under another name", id, known.ApiAddress)
@@ -201,7 +201,7 @@ func (p *plan) resume(text string) error {
 	if node := p.journal(uint32(id)); node != nil {
 		node.Successor = 0
 	}
-	p.next.Drained = without(p.next.Drained, uint32(id))
+	p.undrain(uint32(id))
 	return err
 }
 

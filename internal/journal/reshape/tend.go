@@ -134,10 +134,30 @@ func (p *plan) holdsBack(now model.Time) string {
 func (p *plan) resumeReturned() (resumed bool) {
 	for _, id := range p.next.Silent {
 		if p.node(id).GetUp() && slices.Contains(p.next.Drained, id) {
-			p.next.Drained, resumed = without(p.next.Drained, id), true
+			p.undrain(id)
+			resumed = true
 		}
 	}
 	return resumed
+}
+
+func (p *plan) undrain(id uint32) {
+	if slices.Contains(p.next.Silent, id) && slices.Contains(p.next.Drained, id) {
+		p.journal(id).ResumedIn = p.next.Version + 1
+	}
+	p.next.Drained = without(p.next.Drained, id)
+}
+
+// awaitReturnKnown reports whether a lane may grow onto a node. A starting replica asks no drained node whether its lane has grown.
+// So one that missed this node's return could fork the lane, together with the further stale disk that growth allows.
+func (p *plan) awaitReturnKnown(id uint32) bool {
+	for _, other := range p.next.Nodes {
+		if p.node(other.Id).GetTopologyVersion() < p.journal(id).ResumedIn {
+			p.await("%s may not know that %s is back, so no lane can grow onto that yet; start %[1]s, or `reprise cluster remove` it", name(other.Id), name(id))
+			return false
+		}
+	}
+	return true
 }
 
 // spreadAgain undoes the crowding of a zone that a repair had to accept while a node was away. It reports whether it changed anything.

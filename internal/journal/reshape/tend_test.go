@@ -228,3 +228,33 @@ func TestALaneIsSpreadAgainWhenAZonesNodeReturns(t *testing.T) {
 		}
 	}
 }
+
+func TestALaneGrowsOntoNodesThatWereSilentOnlyOnceAllKnowOfTheirReturn(t *testing.T) {
+	c := newTended(t, 5)
+	c.distort = func(s *reprisev1.GetClusterResponse) {
+		for _, node := range s.Nodes {
+			if node.Up {
+				node.TopologyVersion = c.topology.Version
+			}
+		}
+	}
+	grow := func() (pending string) {
+		for range 4 {
+			wanted, why, _ := Step(c.topology, c.survey(), onNodes(1, 2, 3, 4, 5))
+			c.save(wanted)
+			c.settle()
+			pending = why
+		}
+		return pending
+	}
+	c.silence(4, 5)
+	c.pass(6 * time.Minute)
+	c.silence(3)
+	if why := grow(); !strings.Contains(why, "journal-3 may not know that journal-4 is back") {
+		t.Errorf("it waits for %q", why)
+	}
+	c.wantOn(0, 1, 2, 3)
+	c.silence()
+	grow()
+	c.wantOn(0, 1, 2, 3, 4, 5)
+}

@@ -93,7 +93,9 @@ type Testimony struct {
 	// The witness has failed to save it.
 	Unsaved bool `protobuf:"varint,3,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
 	// The stamp of the question.
-	Stamp         int64 `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamp int64 `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Where the lane's log ends on the witness's own node.
+	LastIndex     uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +154,13 @@ func (x *Testimony) GetUnsaved() bool {
 func (x *Testimony) GetStamp() int64 {
 	if x != nil {
 		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Testimony) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
 	}
 	return 0
 }
@@ -246,12 +255,14 @@ const file_reprise_mesh_v1_witness_proto_rawDesc = "" +
 	"\x06Attest\x126\n" +
 	"\x06record\x18\x01 \x01(\v2\x1e.reprise.journal.v1.LaneRecordR\x06record\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x14\n" +
-	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\"\x85\x01\n" +
+	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\"\xa4\x01\n" +
 	"\tTestimony\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x126\n" +
 	"\x06record\x18\x02 \x01(\v2\x1e.reprise.journal.v1.LaneRecordR\x06record\x12\x18\n" +
 	"\aunsaved\x18\x03 \x01(\bR\aunsaved\x12\x14\n" +
-	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\"!\n" +
+	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x05 \x01(\x04R\tlastIndex\"!\n" +
 	"\tNodesLost\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\x10\n" +
 	"\x0eWitnessPresentB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"

@@ -42,12 +42,18 @@ type tally struct {
 	deposed  bool // all who were heard had left every term of an earlier run when they were asked
 	excused  bool // a settled absence covers all who are silent
 	expired  bool // every vote of an earlier run had expired when they were asked
+	ungrown  bool // no other node can have become a voter
 }
 
 func (t tally) quorum() int { return t.voters/2 + 1 }
 
-// mayBeStale is the largest minority. Two voters have none, but lie on the way from three, and so allow for one.
-func (t tally) mayBeStale() int { return max((t.voters-1)/2, min(t.voters-1, 1)) }
+// mayBeStale is the largest minority of one voter more, unless the lane is known to have no more. Two voters lie on the way from three, and so always allow for one.
+func (t tally) mayBeStale() int {
+	if t.ungrown && t.voters > 2 {
+		return (t.voters - 1) / 2
+	}
+	return t.voters / 2
+}
 
 // coversEveryMajority reports whether no majority can consist only of silent and stale voters.
 func (t tally) coversEveryMajority() bool {
@@ -92,12 +98,12 @@ func (g *Group) newestMembers() *journalpb.Members {
 
 // takeCensus sums up the answers to probes that were sent at that time or later.
 func (g *Group) takeCensus(since time.Duration) census {
-	members := g.newestMembers()
-	c := g.censusOf(members, members, since)
+	c := g.censusOf(g.newestMembers(), since)
+	c.ungrown = g.hasNoNewcomer(c, since)
 	for _, voters := range [][]uint32{c.members.GetFormerVoters(), c.lastVoters} {
 		if len(voters) > 0 && !slices.Equal(voters, c.members.GetVoters()) {
-			other := g.censusOf(&journalpb.Members{Voters: voters}, members, since)
-			c.deposed, other.deposed = false, false // A commit's only sound holder that is heard may be the mover, whose log is left out.
+			other := g.censusOf(&journalpb.Members{Voters: voters}, since)
+			c.ungrown, c.deposed, other.deposed = false, false, false // The term to leave was chosen by one set's reports.
 			c.floor, c.adjacent = c.floor.raisedTo(other.floor), append(c.adjacent, other)
 		}
 	}
@@ -105,7 +111,7 @@ func (g *Group) takeCensus(since time.Duration) census {
 }
 
 // censusOf counts the newest members, or an adjacent set.
-func (g *Group) censusOf(members, newest *journalpb.Members, since time.Duration) census {
+func (g *Group) censusOf(members *journalpb.Members, since time.Duration) census {
 	c := census{members: members, tally: tally{voters: len(members.GetVoters()), expired: since >= g.guard.started+voteLifetime}}
 	var reports []*meshpb.ReplicaMessage
 	var heard, latecomers []uint32
@@ -121,13 +127,9 @@ func (g *Group) censusOf(members, newest *journalpb.Members, since time.Duration
 			c.gone++
 		}
 	}
-	for i, m := range reports {
+	for _, m := range reports {
 		latecomers = append(latecomers, m.GetReport().GetLatecomers()...)
 		last := position{m.GetReport().GetLastTerm(), m.GetReport().GetLastIndex()}
-		// One that has left, or not yet joined, cannot stand, so nobody could reach the end of its log. All of it that counts is with a sound voter too.
-		if node := model.NodeID(heard[i]); !isVoter(newest, node) && !isVoter(m.GetReport().GetMembers(), node) {
-			last = position{}
-		}
 		if c.floor.log.before(last) {
 			c.lastVoters = m.GetReport().GetLastVoters()
 		}

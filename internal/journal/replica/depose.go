@@ -1,6 +1,6 @@
 package replica
 
-// Four or six replicas have a heard, sound member in every majority even while one is silent. But the silent one may be a leader that
+// Four or six replicas that have not grown have a heard, sound member in every majority even while one is silent. But that may be a leader that
 // lives, and holds an acknowledgement which this replica has forgotten. With another's, given after that one has reported, it could
 // still commit an entry that the census missed. So the census first deposes it:
 //

@@ -119,7 +119,7 @@ func TestChaosOnEvenLanes(t *testing.T) {
 	})
 }
 
-// The model shows why: a commit could lie only with the leader, a stale replica and the newcomer, whose log is left out of the floor.
+// The lane may have five voters, and a commit may lie only with the leader and two stale ones.
 func TestNoLeaderIsDeposedWhileTheVotersChange(t *testing.T) {
 	t.Parallel()
 	c, running := change{from: 4, to: []int{1, 2, 3, 4, 5}}.begin(t, 1)
@@ -131,5 +131,45 @@ func TestNoLeaderIsDeposedWhileTheVotersChange(t *testing.T) {
 	c.start(slices.Concat(c.others(leader), among(node(5)), c.witnesses)...)
 	if c.sim.Run(10 * time.Second); c.leader(0) != nil || !strings.Contains(c.host(c.others(leader)[0], 0).Stuck(), "reprise cluster lost") {
 		t.Errorf("it says %q", c.host(c.others(leader)[0], 0).Stuck())
+	}
+}
+
+// One more replica lets one more disk be stale. Here those disks, a founder that was cut off and the workers all know only the even lane.
+func TestAnEvenLaneThatHasGrownByOneIsNotForkedByItsFounders(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []int{4, 6} {
+		for _, newcomerIs := range []string{"silent", "unaware of its promotion"} {
+			t.Run(fmt.Sprint(replicas, ", and the newcomer is ", newcomerIs), func(t *testing.T) {
+				c := warm(t, 1, replicas, withWorkers)
+				leader, newcomer, workers, backups := c.leader(0).self, node(replicas+1), c.witnesses, c.backUp()
+				stale, behind := c.others(leader)[:replicas/2], c.others(leader)[replicas/2:]
+				c.wanted = nodes(replicas + 1)
+				c.add(newcomer)
+				back := slices.Concat(stale, behind, workers)
+				if newcomerIs == "silent" {
+					c.sim.Isolate(slices.Concat(behind, workers)...)
+				} else {
+					back = append(back, newcomer)
+					c.host(leader, 0).PromoteOnly(func(model.NodeID) bool {
+						c.sim.Isolate(slices.Concat(behind, workers, among(newcomer))...)
+						return true
+					})
+				}
+				c.await(10*time.Second, "the growth", c.hasMoved)
+				c.settle(time.Second, leader)
+
+				c.cutPower()
+				c.sim.Heal()
+				for _, id := range stale {
+					c.sim.Node(id).Disk().Restore(backups[id])
+				}
+				c.wanted, c.witnesses = nil, slices.Concat(workers, nodes(replicas+1))
+				c.start(back...)
+				c.sim.Run(10 * time.Second)
+				c.check()
+				c.start(leader, newcomer)
+				c.settle(5*time.Second, nodes(replicas+1)...)
+			})
+		}
 	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -21,6 +22,10 @@ func (g *Group) DeclareLost(nodes []model.NodeID) {
 			g.logger.Warn("an operator says that this node is gone for good", "lost", node)
 		}
 	}
+}
+
+func (g *Group) isLost(node model.NodeID) bool {
+	return slices.ContainsFunc(g.peers, func(p *peer) bool { return p.node == node && p.lost })
 }
 
 // startOrDeclare says what to do about nodes that are waited for.

@@ -164,7 +164,11 @@ func (g *Group) forgetProgress(node model.NodeID) {
 func (g *Group) steer() {
 	keepingUp := map[model.NodeID]bool{}
 	for _, view := range g.Peers() {
-		keepingUp[view.Node] = view.Healthy && g.commit-view.Lag >= g.lead.beatCommit
+		needed := g.lead.beatCommit
+		if !view.Voter { // A census knows a newcomer by the entry that made it a learner.
+			needed = max(needed, g.lead.changeIndex, g.lastTermFrom)
+		}
+		keepingUp[view.Node] = view.Healthy && g.commit-view.Lag >= needed
 		if view.Node != g.self {
 			p := g.peer(view.Node)
 			if g.rate(p); !keepingUp[view.Node] {

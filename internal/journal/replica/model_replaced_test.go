@@ -161,7 +161,7 @@ func (l replacements) fork(s succession) string {
 
 // starts asks the product's tally about one set of voters, and if they are the newest, about the nodes outside it.
 func (l replacements) starts(voters, heard uint, newest bool) bool {
-	t := tally{voters: bits.OnesCount(voters), silent: bits.OnesCount(voters &^ heard), unproven: bits.OnesCount(voters & heard), expired: true, deposed: true}
+	t := tally{voters: bits.OnesCount(voters), silent: bits.OnesCount(voters &^ heard), unproven: bits.OnesCount(voters & heard), expired: true, deposed: true, ungrown: true}
 	if l.flaw == declaresSilentLost {
 		t.gone = t.silent
 	}

@@ -28,8 +28,9 @@ const (
 	awaitsNoExpiry           flaw = "votes are not left to expire"
 	needsNoLeader            flaw = "the leader need not report"
 	deposesAsItAsks          flaw = "a replica leaves the leader's term only as it reports"
-	deposesAmidAChange       flaw = "a leader is deposed while the voters change"
+	ignoresNewcomersLog      flaw = "a newcomer's log is left out"
 	deposesNobody            flaw = "the leader is taken for deposed"
+	ignoresNewcomers         flaw = "a lane is taken not to have grown"
 	asksAMajority            flaw = "a majority of reports is enough"
 	asksNoWitness            flaw = "the census asks no witness"
 	excusesUnsettled         flaw = "an absence counts before it is settled"
@@ -107,6 +108,8 @@ type attempt struct {
 	underWay, waited          bool
 	sawChange, sawEnd         bool
 	sawTerm                   bool // some reporter had yet to leave it
+	sawNewcomer               bool
+	newcomerHolds             bool // the decision
 	knowsSequel, knowsSettled bool
 }
 
@@ -240,6 +243,12 @@ func (l *modelLane) leaveTerm(w world, i int, next func(world)) {
 	next(w)
 }
 
+// minorityIsStale goes by the larger set of voters for as long as any replica may count by that.
+func (l *modelLane) minorityIsStale(w *world) bool {
+	voters := [...]int{unchanged: l.before, changeCommitted: l.size(), sequelCommitted: l.after}[w.change]
+	return 2*bits.OnesCount(l.those(w, func(r modelReplica) bool { return r.stale })) < voters
+}
+
 // endRun has a replica recover, restart with its own disk or an earlier one, or be lost for good. A minority at most is stale or lost.
 func (l *modelLane) endRun(w world, i int, next func(world)) {
 	r := &w.replicas[i]
@@ -253,7 +262,7 @@ func (l *modelLane) endRun(w world, i int, next func(world)) {
 	r.collects, r.news = false, w.underWay && r.report == noReport
 	next(w)
 	r.stale, r.leftTerm = true, r.leftTerm && w.majorityLeft
-	if 2*bits.OnesCount(l.those(&w, func(r modelReplica) bool { return r.stale })) >= min(l.before, l.after) {
+	if !l.minorityIsStale(&w) {
 		return
 	}
 	next(w)
@@ -271,19 +280,21 @@ func (l *modelLane) hear(w world, i int, next func(world)) {
 	if keeps := l.flaw == keepsReportsAfterRestart && !r.gone || l.flaw == keepsReportsAfterLoss && r.gone; r.news && !keeps {
 		return
 	}
-	// The log of one that has left, or not yet joined, is left out of the floor.
+	// The log of one that has not yet joined counts only if another's shows its promotion.
 	joins := r.moves && l.after > l.before && !w.knowsSequel
-	left := r.moves && l.after < l.before && r.hasChange
 	w.sawTerm = w.sawTerm || !r.gone && !r.leftTerm && !w.election && l.deposes()
 	switch w.underWay = true; {
 	case r.gone:
 		r.report = declaredLost
 	case r.stale:
 		r.report = unprovenReport
-	case r.collects || r.promised && (w.election || !joins && !left):
+	case r.collects || r.promised && (w.election || !joins):
 		return
 	default:
 		r.report, w.sawChange, w.sawEnd = provenReport, w.sawChange || r.hasChange && !joins, w.sawEnd || w.allHeldEnd && !r.absent
+		if joins {
+			w.sawNewcomer, w.newcomerHolds = w.change > unchanged, r.promised
+		}
 	}
 	next(w)
 }
@@ -309,7 +320,7 @@ func (l *modelLane) ask(w world, next func(world)) {
 		n.waited = true
 		next(n)
 	}
-	if l.hasHeardEnough(&w) {
+	if l.hasHeardEnough(&w) && (!w.newcomerHolds || !w.sawChange || l.flaw == ignoresNewcomersLog) {
 		w.asking, w.blind, w.attempt = false, true, attempt{}
 		for i := range w.replicas {
 			w.replicas[i].report, w.replicas[i].news = noReport, false
@@ -333,13 +344,17 @@ func (l *modelLane) covers(w *world, changed bool) bool {
 		expired: w.waited || l.flaw == awaitsNoExpiry,
 		// After an election any replica may still take itself for the leader. The newest leader knows of a commit.
 		led:     w.election || l.flaw == needsNoLeader,
-		deposed: l.deposes() && (!w.sawTerm || l.flaw == deposesNobody) && (w.knowsSequel || !w.sawChange || l.flaw == deposesAmidAChange),
+		deposed: l.deposes() && (!w.sawTerm || l.flaw == deposesNobody) && (w.knowsSequel || !w.sawChange),
 		excused: w.knowsSettled && !w.sawEnd &&
 			changed == w.absentAfterChange && (l.witnessesThat(w, answered) == l.witnesses || l.flaw == asksNoWitness),
 	}
+	t.ungrown = w.knowsSequel || !w.sawChange
 	for i, r := range w.replicas {
 		switch {
 		case voters&(1<<i) == 0:
+			// A newcomer's log shows it, unless that is stale, or has yet to begin.
+			hidden := r.report == unprovenReport || r.report == declaredLost || r.report == provenReport && !w.sawNewcomer
+			t.ungrown = t.ungrown && (!r.moves || changed || hidden || l.flaw == ignoresNewcomers)
 		case r.asks || r.report == unprovenReport:
 			t.unproven++
 		case r.report != provenReport:
@@ -374,8 +389,9 @@ func (l *modelLane) changeVoters(w world, next func(world)) {
 		return
 	}
 	voters := l.voters(&w, w.change == changeCommitted)
-	w.change++
-	l.commit(w, voters, next)
+	if w.change++; l.minorityIsStale(&w) {
+		l.commit(w, voters, next)
+	}
 }
 
 // beginAbsence opens the absence, or settles it. All learn of each at once, since knowing less only excuses less.

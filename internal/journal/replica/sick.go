@@ -9,7 +9,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
-// A replica whose disk takes no writes cannot lead. If its log is the best after a start, it still sets the others'
+// A replica cannot lead if its disk takes no writes, or it has left or not yet joined. If its log is the best after a start, it still sets the others'
 // floor, and no leader will bring them there. So they copy its last entries, and if those cannot be read, it is stale.
 
 // sickAfter this long, a write that has not been made shows that the disk takes none.
@@ -23,8 +23,9 @@ func (g *Group) diskDead() bool {
 
 func (g *Group) mayCopyFrom(p *peer) bool {
 	gd, report := &g.guard, p.report.GetReport()
-	return gd.fenced && !gd.proven && g.leader == 0 && g.now > gd.started+sickAfter && g.last.before(gd.floor.log) &&
-		p.full && !g.shunsAbsent(p.node) && !(position{report.GetLastTerm(), report.GetLastIndex()}).before(gd.floor.log)
+	cannotLead := p.full && g.now > gd.started+sickAfter || !isVoter(report.GetMembers(), p.node)
+	return gd.fenced && !gd.proven && g.leader == 0 && g.last.before(gd.floor.log) &&
+		cannotLead && !g.shunsAbsent(p.node) && !(position{report.GetLastTerm(), report.GetLastIndex()}).before(gd.floor.log)
 }
 
 // nextToCopy returns the first index at which the peer's log may differ.

@@ -67,6 +67,13 @@ func (g *Group) attest() {
 }
 
 func (g *Group) callRoll() {
+	if members := g.newestMembers(); len(members.GetVoters())%2 == 0 {
+		for _, node := range g.nonVoters(members) {
+			if g.roll.answers[node] != nil { // hasNoNewcomer needs a fresh answer.
+				g.toWitness(node, &meshpb.Attest{Run: g.run})
+			}
+		}
+	}
 	for _, node := range g.roll.witnesses {
 		if g.roll.answers[node] != nil {
 			continue
@@ -136,12 +143,28 @@ func (g *Group) answered(node model.NodeID) bool {
 	return g.roll.answers[node] != nil || seen.last >= seen.first+rollCallFor
 }
 
-// outsiders returns the journal nodes that the lane may have grown onto, and that have not answered.
-func (g *Group) outsiders(c census) []model.NodeID {
+// nonVoters returns the journal nodes that the lane may have grown onto.
+func (g *Group) nonVoters(members *journalpb.Members) []model.NodeID {
 	nodes := slices.Concat(g.roll.witnesses, g.wanted)
 	slices.Sort(nodes)
 	return slices.DeleteFunc(slices.Compact(nodes), func(node model.NodeID) bool {
-		return node.Role() != model.Journal || node == g.self || isVoter(c.members, node) || g.answered(node) || g.peer(node).lost || g.peer(node).report != nil
+		return node.Role() != model.Journal || node == g.self || isVoter(members, node)
+	})
+}
+
+// outsiders returns the nonVoters that have not answered.
+func (g *Group) outsiders(c census) []model.NodeID {
+	return slices.DeleteFunc(g.nonVoters(c.members), func(node model.NodeID) bool {
+		return g.answered(node) || g.peer(node).lost || g.peer(node).report != nil
+	})
+}
+
+// hasNoNewcomer reports whether no other node can have been a voter at the moment of a census. A newcomer need not know of its promotion,
+// but holds the entry that made it a learner. So either the members name it, or its log goes beyond them, or it is one of the stale disks.
+func (g *Group) hasNoNewcomer(c census, since time.Duration) bool {
+	return isVoter(c.members, g.self) && len(c.members.GetLearners()) == 0 && !slices.ContainsFunc(g.nonVoters(c.members), func(node model.NodeID) bool {
+		m := g.roll.answers[node]
+		return (m == nil || time.Duration(m.Stamp) < since || m.LastIndex > c.floor.commit) && !g.isLost(node)
 	})
 }
 
@@ -174,7 +197,7 @@ func (g *Group) doubt(c census) string {
 			informed += int(min(g.roll.answers[node].GetRecord().GetIndex(), 1))
 		}
 	}
-	// To outgrow its old disks a lane takes two more replicas, and both know. So one may go unheard.
+	// Unless all have answered, the tally allows for one more voter. To outgrow that a lane takes two, and both know. So one may go unheard.
 	outsiders, few := g.outsiders(c), len(c.members.GetVoters()) < selfReliant
 	switch hasWorkers := slices.ContainsFunc(g.roll.witnesses, func(node model.NodeID) bool { return node.Role() == model.Worker }); {
 	case len(outsiders) > 1:

@@ -213,7 +213,11 @@ func (w *Witness) Flush() {
 	}
 	for _, q := range w.asked {
 		lane, _ := q.from.Port.Lane()
-		w.env.Send(q.from, &meshpb.Testimony{Run: q.run, Stamp: q.stamp, Record: Merge(w.lanes[uint32(lane)], w.logged(lane)), Unsaved: w.unsaved})
+		m := &meshpb.Testimony{Run: q.run, Stamp: q.stamp, Record: Merge(w.lanes[uint32(lane)], w.logged(lane)), Unsaved: w.unsaved}
+		if w.log != nil {
+			m.LastIndex = w.log.Last(lane)
+		}
+		w.env.Send(q.from, m)
 	}
 	w.asked = nil
 }

@@ -39,11 +39,16 @@ func NewFiller(env actor.Env, lane model.LaneID, window *Window) *Filler {
 // Follow takes the worker's shards, the lane's leader, and the replica to catch up from.
 func (f *Filler) Follow(shards feed.Shards, leader, replica model.NodeID) {
 	if f.shards, f.leader, f.replica = shards, leader, replica; shards == 0 {
-		f.feed.stop()
-		f.undo(0)
-		f.window.restart(0)
-		f.current = false
+		f.stop()
 	}
+}
+
+// stop leaves it to the first copy that loads a checkpoint to say where the window begins.
+func (f *Filler) stop() {
+	f.feed.stop()
+	f.undo(0)
+	f.window.restart(0)
+	f.current = false
 }
 
 // wanted returns the shards to be fed. Only whole entries come before their commit, which is worth up to twice the bytes.
@@ -80,7 +85,11 @@ func (f *Filler) Take(m *meshpb.Feed) {
 		e.fate.Store(committed)
 	}
 	if f.pending = slices.Delete(f.pending, 0, int(f.tail.Committed()-before)); !kept {
-		f.undo(f.tail.Committed())
+		// Were the window to stay in the present, the replica would read the whole lane once for each copy.
+		if f.undo(f.tail.Committed()); f.window.deserted(f.shards) {
+			f.stop()
+			return
+		}
 	}
 	if f.tail.NeedsAgain(taken, f.feed.next) {
 		f.feed.rewind(f.tail.Committed() + 1)

@@ -136,10 +136,22 @@ func (w *Window) undo(entries []*entry) {
 	w.first, w.total = min(w.first, end), entries[0].offset
 	w.entries = slices.Delete(w.entries, int(end-w.first), len(w.entries))
 	for shard, cursor := range w.cursors {
-		if cursor <= before {
-			w.cursors[shard] = min(cursor, end)
+		if end < cursor && cursor <= before {
+			w.cursors[shard] = 0
 		}
 	}
+}
+
+// deserted reports whether all of those copies have yet to load a checkpoint.
+func (w *Window) deserted(shards feed.Shards) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for shard, cursor := range w.cursors {
+		if shards.Has(shard) && cursor != 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // keepingUp returns the shards whose copies are near the end.

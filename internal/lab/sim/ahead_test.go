@@ -9,6 +9,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -97,6 +98,22 @@ func TestANewLeaderWaitsOutAStallOfAllWorkers(t *testing.T) {
 	o.dropFences(func(model.NodeID) bool { return o.net.Now() < orphanedAt+800*time.Millisecond })
 	if mustKeepPromises(t, o.world); len(o.wentBack) > 0 {
 		t.Errorf("%v went back", o.wentBack)
+	}
+}
+
+func TestCopiesThatAllGoBackShareOneFeed(t *testing.T) {
+	t.Parallel()
+	o, fedApart := orphan(1), map[actor.Addr]bool{}
+	o.dropFences(everyWorker)
+	o.tune = func(s *lane.Settings) { s.CheckpointEvery = time.Minute }
+	o.tamper = append(o.tamper, func(from, to actor.Addr, msg any) bool {
+		if is[*meshpb.Subscribe](msg) && to.Port == actor.LanePort(1) && from.Port != actor.TapPort(1) && o.net.Now() > orphanedAt {
+			fedApart[from] = true
+		}
+		return true
+	})
+	if mustKeepPromises(t, o.world); len(o.wentBack) < 3 || len(fedApart) > 0 {
+		t.Errorf("%v went back, and %d copies were fed apart", o.wentBack, len(fedApart))
 	}
 }
 

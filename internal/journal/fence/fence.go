@@ -43,9 +43,14 @@ type Promises map[model.NodeID]uint32
 
 // Suffice reports whether every shard has two, or else whether all the workers that were asked have given one.
 func (p Promises) Suffice(asked int) bool {
+	return p.Seconded() == allShards || len(p) >= max(asked, 2)
+}
+
+// Seconded returns a bit for each shard that has two.
+func (p Promises) Seconded() uint32 {
 	var once, twice uint32
 	for _, shards := range p {
 		once, twice = once|shards, twice|once&shards
 	}
-	return twice&allShards == allShards || len(p) >= max(asked, 2)
+	return twice & allShards
 }

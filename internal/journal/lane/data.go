@@ -192,7 +192,7 @@ func (d *dataDuties) report() {
 	first := d.log.Ledger.FirstUnchained()
 	report := &meshpb.LaneReport{
 		Lane: uint32(d.log.Lane), First: uint64(first), Settled: uint64(d.reported.settled), Busy: d.reported.busy, Divergences: d.log.Ledger.Divergences,
-		CellBytes: uint64(d.crew.Placement.Bytes()), InputsSinceCheckpoint: d.inputsSinceCheckpoint(),
+		CellBytes: uint64(d.crew.Placement.Bytes()), InputsSinceCheckpoint: d.work.since(d.log.Ledger.CheckpointTime, d.log.Ledger.Inputs+d.log.Ledger.Crossings),
 		Epoch: uint64(d.log.Ledger.Seal.Epoch), ShorthandedMillicores: uint32(d.crew.ShorthandedMillicores),
 		Bytes: d.log.Ledger.Bytes, Millicores: uint32(d.crew.Millicores), Cells: uint32(d.crew.Placement.Cells()), Crew: d.crew.Roll(),
 	}
@@ -203,16 +203,15 @@ func (d *dataDuties) report() {
 	d.log.ToControlReplicas(actor.LanePort(model.ControlLane), report)
 }
 
-// workCount counts a data lane's inputs since its last checkpoint, or since its leader took over.
+// workCount counts some of a lane's work since its last checkpoint, or since the count began.
 type workCount struct {
 	checkpointTime model.Time
 	before         uint64
 }
 
-func (d *dataDuties) inputsSinceCheckpoint() uint64 {
-	total := d.log.Ledger.Inputs + d.log.Ledger.Crossings
-	if d.work.checkpointTime != d.log.Ledger.CheckpointTime {
-		d.work = workCount{d.log.Ledger.CheckpointTime, total}
+func (w *workCount) since(checkpointTime model.Time, total uint64) uint64 {
+	if w.checkpointTime != checkpointTime || total < w.before {
+		*w = workCount{checkpointTime, total}
 	}
-	return total - d.work.before
+	return total - w.before
 }

@@ -72,6 +72,7 @@ type Lane struct {
 	askers  askers
 	vitals  vitals
 	workers crew.Record
+	logged  workCount
 	// standby is set in the control lane.
 	standby *control.Standby
 	// told are the checkpoints that the store of packs last heard of.
@@ -193,6 +194,7 @@ func (l *Lane) receiveLocal(from actor.Addr, msg any) bool {
 		l.tellRoles()
 		l.config.View.setStuck(l.log.Raft.Stuck())
 		l.links.Expire()
+		l.log.Raft.NoteUncheckpointed(l.logged.since(l.log.Ledger.CheckpointTime, l.log.Ledger.Bytes))
 		l.vitals.tick(l.env.Uptime(), l.marks(), l.leader != nil)
 		if l.workers.Tick(l.log.Ledger.Seal.Time); l.standby != nil {
 			l.standby.Tick()

@@ -20,9 +20,11 @@ import (
 // once it has the promises; see package fence. So the fence usually costs an election no time.
 
 const (
-	// Votes wait for fenceWait only if two workers of one shard are silent. That shard
-	// stands still until they are back, and for much longer if they must then load checkpoints.
-	fenceWait = time.Second
+	// Votes wait for fenceWait only if two workers of one shard are silent. That shard stands still until they are back, and
+	// for much longer if they must then load checkpoints. If every shard does, they wait as long as that would take, up to longFenceWait.
+	fenceWait, longFenceWait = time.Second, 3 * time.Second
+	// A worker with few cores to spare runs about redoneBytesPerS of a lane again.
+	redoneBytesPerS = 16 << 20
 	// They wait shortFenceWait if a shard lacks two promises for another reason: a copy is loading, or the replica has just started.
 	shortFenceWait = 100 * time.Millisecond
 	fenceAgain     = 30 * time.Millisecond
@@ -42,6 +44,8 @@ type fencing struct {
 	votes  []heldVote
 	// heldSince is when a vote first waited since the lane last had a leader, or 0.
 	heldSince time.Duration
+	// redoTime is how long copies would take to come back from the last checkpoint.
+	redoTime time.Duration
 }
 
 type heldVote struct {
@@ -77,12 +81,20 @@ func (g *Group) standing() bool {
 	return g.role == raft.StatePreCandidate || g.role == raft.StateCandidate
 }
 
+// NoteUncheckpointed takes the bytes of the lane's entries since its last checkpoint.
+func (g *Group) NoteUncheckpointed(bytes uint64) {
+	g.fencing.redoTime = time.Duration(bytes/redoneBytesPerS) * time.Second
+}
+
 func (g *Group) fenceEnds() time.Duration {
-	f := &g.fencing
-	if len(f.promises)+1 >= len(f.workers) {
+	switch f := &g.fencing; {
+	case len(f.promises)+1 >= len(f.workers):
 		return f.heldSince + shortFenceWait
+	case f.promises.Seconded() == 0:
+		return f.heldSince + min(max(f.redoTime, fenceWait), longFenceWait)
+	default:
+		return f.heldSince + fenceWait
 	}
-	return f.heldSince + fenceWait
 }
 
 func (g *Group) promised() bool {

@@ -84,9 +84,10 @@ func newAuditCommand() *cobra.Command {
 	flags.BoolVar(&asJSON, "json", false, "print the report as one JSON object")
 	flags.IntVar(&options.Shape.Replicas, "replicas", 0, "journal nodes, which each hold every lane (default 3)")
 	flags.IntVar(&options.Shape.Lanes, "lanes", 0, "data lanes (default 2)")
-	flags.IntVar(&options.Shape.Workers, "workers", 0, "workers (default 3)")
+	flags.IntVar(&options.Shape.Workers, "workers", 0, "workers (default 3, or 6 for zones and soak)")
+	flags.DurationVar(&options.Shape.Epoch, "epoch", 0, "the length of an epoch; a longer one needs fewer cores (default 10ms)")
 	flags.DurationVar(&options.Shape.CheckpointEvery, "checkpoint-every", 10*time.Second, "the time between checkpoints")
-	for _, name := range []string{"faults", "replicas", "lanes", "workers", "checkpoint-every", "history"} {
+	for _, name := range []string{"faults", "replicas", "lanes", "workers", "epoch", "checkpoint-every", "history"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
 	return command

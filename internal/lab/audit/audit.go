@@ -5,6 +5,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -97,6 +98,12 @@ func (r *run) exercise(ctx context.Context) error {
 	}
 	r.say("ending the jobs")
 	r.stage.Load.Stop(ctx)
+	if slices.ContainsFunc(r.Faults, faults.ForGood) {
+		if err := r.cluster.dialSurvivors(); err != nil {
+			return err
+		}
+		r.stage.Load.Direct = r.cluster.direct
+	}
 	secrets := trials.Access(ctx, r.recorder, r.cluster.api)
 	if err := r.gather(ctx); err != nil {
 		return err
@@ -136,7 +143,11 @@ func (r *run) disturb(ctx context.Context) error {
 		r.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	}
 	load.Sleep(ctx, calm)
+	duration := cmp.Or(r.Duration, r.Soak)
 	for i, name := range names {
+		if r.Soak > 0 && load.Sleep(ctx, duration*time.Duration(i+1)/time.Duration(len(names)+1)-r.recorder.Now()) {
+			r.sayGrowth(ctx)
+		}
 		r.say("%s (%d of %d)", name, i+1, len(names))
 		if err := r.stage.Run(ctx, name); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
@@ -153,7 +164,7 @@ func (r *run) disturb(ctx context.Context) error {
 		r.say("overload")
 		trials.Overload(ctx, r.recorder, r.cluster.api, r.cluster.direct[0], r.Flood)
 	}
-	load.Sleep(ctx, max(calm, r.Duration-r.recorder.Now()))
+	load.Sleep(ctx, max(calm, duration-r.recorder.Now()))
 	return r.stage.Settle(ctx)
 }
 

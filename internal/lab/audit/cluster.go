@@ -62,13 +62,10 @@ func (c *cluster) open(ctx context.Context, o *Options) (err error) {
 		return err
 	}
 	for i, endpoint := range settings.Endpoints {
-		alone := settings
-		alone.Endpoints, alone.Pinned = []string{endpoint}, true
-		direct, err := client.New(alone)
-		if err != nil {
+		if err := c.dialDirect(settings, endpoint); err != nil {
 			return err
 		}
-		if c.direct = append(c.direct, direct); c.injector != nil {
+		if c.injector != nil {
 			settings.Endpoints[i] = "https://" + c.injector.Route(nodefault.Outside, config.ID(c.Journals[i].Name), c.Journals[i].API)
 		}
 	}
@@ -81,16 +78,40 @@ func (c *cluster) open(ctx context.Context, o *Options) (err error) {
 	return nil
 }
 
+func (c *cluster) dialDirect(settings client.Config, endpoint string) error {
+	settings.Endpoints, settings.Pinned = []string{endpoint}, true
+	direct, err := client.New(settings)
+	if err == nil {
+		c.direct = append(c.direct, direct)
+	}
+	return err
+}
+
+// dialSurvivors replaces the founders' direct clients by those of the journal nodes that there are now.
+func (c *cluster) dialSurvivors() (err error) {
+	for _, direct := range c.direct {
+		direct.Close()
+	}
+	c.direct = nil
+	for _, j := range c.Journals {
+		if slices.Contains(c.Nodes(), config.ID(j.Name)) {
+			err = errors.Join(err, c.dialDirect(c.api.Config(), "https://"+j.API))
+		}
+	}
+	return err
+}
+
 func (c *cluster) start(ctx context.Context, o *Options) (err error) {
 	shape := o.Shape
 	shape.Providers, shape.Lanes = []string{simulated}, cmp.Or(shape.Lanes, 2)
 	if slices.ContainsFunc(o.Faults, faults.Reshapes) {
 		shape.Journals = 5
 	}
-	if slices.ContainsFunc(o.Faults, faults.NeedsZones) {
+	forGood := slices.ContainsFunc(o.Faults, faults.ForGood)
+	if forGood || slices.ContainsFunc(o.Faults, faults.NeedsZones) {
 		shape.Zones = 3
 	}
-	if o.Name == "zones" { // Placement must have a choice.
+	if forGood || o.Name == "zones" { // Placement must have a choice.
 		shape.Journals, shape.Workers = max(6, shape.Replicas), cmp.Or(shape.Workers, 6)
 	}
 	if c.Cluster, err = local.Create(o.Dir, shape); err != nil {
@@ -98,9 +119,12 @@ func (c *cluster) start(ctx context.Context, o *Options) (err error) {
 	}
 	c.Binary, c.injector = o.Binary, nodefault.Attach(c.Cluster)
 	if slices.Contains(o.Faults, faults.Repair) {
-		if err := c.writeSettings(c.Path(), fmt.Sprintf("replace_after = %q", faults.ReplaceAfter)); err != nil {
-			return err
-		}
+		err = c.writeSettings(c.Path(), fmt.Sprintf("replace_after = %q", faults.ReplaceAfter))
+	} else if forGood {
+		err = c.writeSettings(c.Path(), fmt.Sprintf("replace_after = %q", faults.ReplaceLostAfter))
+	}
+	if err != nil {
+		return err
 	}
 	if o.Crowd {
 		if err := c.shrinkWorkers(); err != nil {

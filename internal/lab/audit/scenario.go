@@ -17,6 +17,8 @@ type Scenario struct {
 	Faults  []string
 	Shuffle bool
 	Hold    time.Duration
+	// Soak, if set, is the default Duration, over which the faults are then spread evenly.
+	Soak time.Duration
 	// Hostile programs run after the faults, beside the load.
 	Hostile []trials.Program
 	// Flood, if set, is how many messages each session of a greedy researcher then sends at once.
@@ -33,6 +35,9 @@ type Scenario struct {
 
 var ordinary = load.Size{Slots: 12, Messages: 400, Results: 50, Holders: 8, Windows: 4, Idlers: 2, Bulk: 8000}
 
+// light leaves a history of half an hour that still fits in memory.
+var light = load.Size{Slots: 6, Messages: 100, Results: 10, Holders: 4, Windows: 2, Idlers: 2, Bulk: 500, Sparing: true}
+
 // Scenarios returns them all, the default first.
 func Scenarios() []Scenario {
 	outage, telemetry := ordinary, ordinary
@@ -42,7 +47,7 @@ func Scenarios() []Scenario {
 		{
 			Name: "nodes", Size: ordinary, LoseMajority: true, Shuffle: true, Hold: 3 * time.Second, MemoryMiB: 1024,
 			Faults: slices.DeleteFunc(faults.All(), func(name string) bool {
-				return faults.NeedsMounts(name) || faults.NeedsZones(name) || faults.Reshapes(name)
+				return faults.NeedsMounts(name) || faults.NeedsZones(name) || faults.Reshapes(name) || faults.ForGood(name)
 			}),
 		},
 		{
@@ -52,6 +57,14 @@ func Scenarios() []Scenario {
 		{
 			Name: "zones", Size: ordinary, Shuffle: true, Hold: 7 * time.Second, MemoryMiB: 1024,
 			Faults: slices.Repeat(slices.DeleteFunc(faults.All(), func(name string) bool { return !faults.NeedsZones(name) }), 2),
+		},
+		{
+			Name: "soak", Size: light, Soak: 30 * time.Minute, Hold: 2 * faults.ReplaceLostAfter, MemoryMiB: 1024,
+			Faults: []string{
+				"lose:leader", "lose:worker", "spares-join", "kill-zone",
+				"lose:data-leader", "spares-join", "lose:follower", "lose:worker", "spares-join", "pause-zone",
+				"lose:leader", "spares-join", "lose:data-leader", "lose:worker", "spares-join", "kill-zone",
+			},
 		},
 		{
 			Name: "disks", Size: ordinary, Shuffle: true, Hold: 3 * time.Second, MemoryMiB: 1024,

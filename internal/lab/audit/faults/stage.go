@@ -40,6 +40,9 @@ type Stage struct {
 	fault *trace.Fault
 	// rotten holds the journal nodes whose files were damaged while they ran, which they may not have noticed.
 	rotten []model.NodeID
+	// vacant holds the machines that are lost for good, until spares take their places.
+	vacant []model.NodeID
+	spares []spare
 }
 
 // Run injects a fault, undoes it, and waits until the cluster is healthy. An error means that the run cannot go on.
@@ -87,7 +90,10 @@ func (s *Stage) Settle(ctx context.Context) error {
 		if err := unhealthy(status, epoch); err != nil {
 			return err
 		}
-		for _, direct := range s.Load.Direct {
+		for endpoint, direct := range s.Load.Direct {
+			if s.lost(endpoint) {
+				continue
+			}
 			attempt, cancel := context.WithTimeout(ctx, time.Second)
 			_, err := direct.API().ListDevices(attempt, connect.NewRequest(&reprisev1.ListDevicesRequest{}))
 			if cancel(); err != nil {
@@ -198,8 +204,8 @@ func (s *Stage) duringAll(ctx context.Context, kind string, ids []model.NodeID, 
 func (s *Stage) silent(ctx context.Context, reads bool, nodes ...model.NodeID) {
 	from := s.Load.Recorder.Now()
 	s.hold(ctx)
-	for endpoint, id := range s.nodes(model.Journal) {
-		if slices.Contains(nodes, id) {
+	for endpoint, j := range s.Cluster.Journals {
+		if slices.Contains(nodes, config.ID(j.Name)) {
 			s.fault.Silences = append(s.fault.Silences, trace.Silence{Endpoint: endpoint, From: from, To: s.Load.Recorder.Now(), Reads: reads})
 		}
 	}

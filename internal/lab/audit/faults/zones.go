@@ -25,8 +25,8 @@ func ofZone(kind string) script {
 		if err != nil {
 			return err
 		}
-		zone, nodes := s.Cluster.ZoneMates(id)
-		nodes = slices.DeleteFunc(nodes, func(id model.NodeID) bool { return id.Role() == model.Agent })
+		zone := s.zoneOf(id)
+		nodes := slices.DeleteFunc(s.Cluster.Nodes(), func(id model.NodeID) bool { return id.Role() == model.Agent || s.zoneOf(id) != zone })
 		s.fault.Node, s.fault.Single = zone, true // It has no more right to stall a route.
 		err = s.duringAll(ctx, kind, nodes, func() error {
 			if kind == workload.Isolate {

@@ -92,7 +92,7 @@ func (l *Load) probe(ctx context.Context, endpoint int, write bool, request func
 // probeWrites offers messages to one node. One that it refuses is repeated through
 // any node, so that each probe is of a message that no node can have saved before.
 func (l *Load) probeWrites(ctx, sending context.Context, endpoint int) {
-	for n := 0; Sleep(sending, probeEvery); n++ {
+	for n := 0; Sleep(sending, l.pace()); n++ {
 		in := l.offer(&trace.Input{Tag: l.newTag(trace.Plain), Job: l.steady[0].ID, Sender: fmt.Sprint("probe-", endpoint, "-", n)})
 		req := &reprisev1.SendRequest{Session: in.Sender, Messages: []*reprisev1.ClientMessage{
 			{Job: in.Job, Seq: 1, Tag: in.Tag, Payload: payloadOf(in.Tag)},
@@ -115,7 +115,7 @@ func (l *Load) probeWrites(ctx, sending context.Context, endpoint int) {
 
 // probeReads asks one node about the job that changed last, in turn by its id and from the list of jobs.
 func (l *Load) probeReads(sending context.Context, endpoint int) {
-	for n := 0; Sleep(sending, probeEvery); n++ {
+	for n := 0; Sleep(sending, l.pace()); n++ {
 		id, asked, read := l.sighted.Load(), l.Recorder.Now(), getJob
 		if n%2 == 1 {
 			read = listJob

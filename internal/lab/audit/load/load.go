@@ -36,6 +36,16 @@ type Size struct {
 	Holders, Windows, Idlers int
 	// Bulk is telemetry records per second, besides those of the tallies.
 	Bulk int
+	// Sparing has a tenth of the probes and passing readers, and one stuck reader in all. They would otherwise outweigh a light load.
+	Sparing bool
+}
+
+// pace returns the time between two probes, or two passing readers.
+func (s Size) pace() time.Duration {
+	if s.Sparing {
+		return 10 * probeEvery
+	}
+	return probeEvery
 }
 
 // Config connects a load to a cluster.

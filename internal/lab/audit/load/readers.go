@@ -28,7 +28,7 @@ func (l *Load) startReaders(reading context.Context) {
 	})
 	l.readers.Go(func() {
 		// Short reads of young jobs start on whichever node and cache there is at the time.
-		for random := l.random("reader", 0); Sleep(reading, probeEvery); {
+		for random := l.random("reader", 0); Sleep(reading, l.pace()); {
 			if job := l.slots[random.IntN(len(l.slots))].Load(); job != nil {
 				ctx, cancel := context.WithTimeout(reading, glance)
 				l.follow(ctx, l.owner(), "a passing reader", job.ID, first, new(atomic.Uint64))
@@ -52,6 +52,9 @@ func (l *Load) startReaders(reading context.Context) {
 		for range stuckReadersPerNode {
 			// These never read. Whether they open is no concern of a promise.
 			_, _ = direct.API().Logs(reading, connect.NewRequest(&reprisev1.LogsRequest{FromEpoch: first, Follow: true}))
+			if l.Sparing {
+				return
+			}
 		}
 	}
 }

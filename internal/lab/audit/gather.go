@@ -22,7 +22,7 @@ const (
 	// lastCrossings is how long the answers to ended jobs get to be stamped.
 	lastCrossings = time.Second
 	replayedJobs  = 20
-	// gatherLimit ends a reading that waits for something that will never be saved.
+	// gatherLimit ends a reading that waits for something that will never be saved. A longer run gets as long as it took.
 	gatherLimit = 10 * time.Minute
 )
 
@@ -31,7 +31,7 @@ var replayWorkers = []int{3, 1, 7, 400}
 
 // gather reads back what the cluster has kept, as an operator can.
 func (r *run) gather(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, gatherLimit)
+	ctx, cancel := context.WithTimeout(ctx, max(gatherLimit, r.recorder.Now()))
 	defer cancel()
 	load.Sleep(ctx, lastCrossings)
 	last, err := r.checkpoint(ctx)

@@ -18,7 +18,7 @@ We chose three. Workers run half as many cells again. `TestOneSlowOrDeadWorkerOf
 ## What follows from it
 
 - **A slow worker of three keeps its copies.** Taking them away would leave two for at least 30 s, in which a second slow worker would delay everything.
-  It stops storing checkpoints. Nothing waits for it, so a copy that is two checkpoints behind, and does not gain, starts again from the latest.
+  It stops storing checkpoints. Nothing waits for it, so it [goes on from a later checkpoint](catching-up.md) whenever that is sooner.
 - **An outvoted worker gets the shard back at once if there is no other.** It can do no harm. If it keeps losing, it rests for 30 s and four times as long each time, since each loss is a fault in the journal.
 - **Two copies that differ with no third start again in turn**, the oldest first. A flipped bit does not survive a start from an agreed checkpoint.
   The replaced run's digests still count, so the journal names the worker that was wrong. Two runs on one node never agree with each other.

@@ -24,7 +24,7 @@ const (
 func shapeFlags(shape *local.Shape) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("shape", pflag.ContinueOnError)
 	flags.IntVar(&shape.Replicas, "replicas", 0, "replicas of each lane (default 3; 5 is recommended in production)")
-	flags.IntVar(&shape.Lanes, "lanes", 0, "data lanes (default: one for every 48 workers, three journal machines, or 24 cores of a single machine)")
+	flags.IntVar(&shape.Lanes, "lanes", 0, "data lanes (default: one for every 48 workers or three journal machines, or on a single machine, every 24 cores)")
 	flags.Uint16Var(&shape.Zones, "zones", 0, "deal the nodes of each kind to zone-1 to zone-`N` in turn")
 	flags.IntVar(&shape.Workers, "workers", 0, "workers (default 3)")
 	flags.StringSliceVar(&shape.Providers, "providers", local.DefaultProviders, "providers of simulated devices")

@@ -203,6 +203,7 @@ func (p *peer) adopt(l *link) bool {
 		old.stop(errReplaced)
 	}
 	p.link = l
+	p.trouble.end()
 	p.kick()
 	return true
 }
@@ -256,12 +257,38 @@ func (n *Node) accept() {
 }
 
 // warning is a log line that a retrying peer could otherwise repeat without end.
-type warning struct{ last atomic.Int64 }
+// While the trouble lasts, its pauses double from half a minute to about an hour.
+type warning struct {
+	mu              sync.Mutex
+	loggedAt, pause time.Duration
+}
+
+const firstWarningPause, longestWarningPause = 30 * time.Second, 64 * time.Minute
 
 func (w *warning) log(n *Node, text string, args ...any) {
-	const interval = 30 * time.Second
-	last, now := w.last.Load(), int64(time.Since(n.began)+interval)
-	if now-last >= int64(interval) && n.ctx.Err() == nil && w.last.CompareAndSwap(last, now) {
+	if n.ctx.Err() == nil && w.due(time.Since(n.began)) {
 		n.log.Warn(text, args...)
 	}
+}
+
+func (w *warning) due(now time.Duration) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch since := now - w.loggedAt; {
+	case since < w.pause:
+		return false
+	case w.pause > 0 && since < w.pause+firstWarningPause:
+		w.pause = min(2*w.pause, longestWarningPause)
+	default:
+		w.pause = firstWarningPause
+	}
+	w.loggedAt = now
+	return true
+}
+
+// end has the next trouble count as a new one.
+func (w *warning) end() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.pause = min(w.pause, firstWarningPause)
 }

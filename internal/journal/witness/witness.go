@@ -18,6 +18,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/internal/journal/zones"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
@@ -30,8 +31,10 @@ const (
 	roomBytes = 64 << 10
 
 	// workers is how many are witnesses. Each keeps a connection to every journal node.
-	workers   = 5
-	tickEvery = 500 * time.Millisecond
+	workers = 5
+	// outsideAZone of them should be left when any zone is lost. More are taken for that.
+	outsideAZone = 3
+	tickEvery    = 500 * time.Millisecond
 	// callsPerTick is how many journal nodes a worker calls on, in turn, after its first round of all.
 	callsPerTick = 7
 	// saveEvery is how long mere progress may stay in memory. All else is saved at once.
@@ -50,9 +53,24 @@ func Of(topology *journalpb.Topology, configured []model.NodeID) []model.NodeID 
 	}
 	slices.Sort(nodes)
 	nodes = slices.DeleteFunc(slices.Compact(nodes), gone)
+	inZone := zones.Tally{}
 	for number, found := 1, 0; found < workers; number++ {
 		if node := model.NodeOf(model.Worker, number); !gone(node) {
 			nodes, found = append(nodes, node), found+1
+			inZone[zones.Of(topology, uint32(node))]++
+		}
+	}
+	// Workers are often numbered rack by rack, and an absence needs its witnesses just when a rack is down.
+	all := workers
+	for turn := 1; turn <= outsideAZone; turn++ {
+		for _, zone := range topology.Zones {
+			at := slices.IndexFunc(zone.Nodes, func(id uint32) bool {
+				return model.NodeID(id).Role() == model.Worker && !gone(model.NodeID(id)) && !slices.Contains(nodes, model.NodeID(id))
+			})
+			if at >= 0 && inZone[zone.Name] < turn && all-inZone.With("") < outsideAZone {
+				nodes, all = append(nodes, model.NodeID(zone.Nodes[at])), all+1
+				inZone[zone.Name]++
+			}
 		}
 	}
 	return nodes

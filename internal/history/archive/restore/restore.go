@@ -143,6 +143,7 @@ func (o Options) plan(ctx context.Context, from *source, begun *historypb.Recove
 	err := from.plan(ctx, plan, o.Topology)
 	if err == nil && o.AuthoritySince.Before(endTime) {
 		err = inheritRefusals(plan.Topology, from.Topology)
+		inheritZones(plan.Topology, from.Topology)
 	}
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -30,24 +31,22 @@ func largest(amounts []int64, lanes int) []int64 {
 }
 
 // Room returns how much the cells of that many lanes may hold, counting one copy of each, so that they still fit when the
-// largest worker is lost, or the largest of three zones or more. There is no limit unless every worker has one.
+// largest worker is lost, or the third largest zone. There is no limit unless every worker has one.
 func (u Usable) Room(lanes int) int64 {
 	if len(u) == 0 || slices.ContainsFunc(u, func(w *Enlisted) bool { return w.Share <= 0 || w.Share > math.MaxInt64>>16 }) {
 		return math.MaxInt64
 	}
-	inZone, largestZone := map[string]int64{}, ""
+	inZone := map[string]int64{}
 	for _, w := range u {
-		if w.Zone == "" {
-			continue
-		}
-		if inZone[w.Zone] += w.Share; inZone[w.Zone] > inZone[largestZone] {
-			largestZone = w.Zone
-		}
+		inZone[w.Zone] += w.Share
 	}
+	delete(inZone, "")
 	largestWorker := slices.MaxFunc(u, func(a, b *Enlisted) int { return cmp.Compare(a.Share, b.Share) })
 	room := u.roomWithout(lanes, func(w *Enlisted) bool { return w == largestWorker && len(u) > 1 })
 	if len(inZone) >= Copies {
-		room = min(room, u.roomWithout(lanes, func(w *Enlisted) bool { return w.Zone == largestZone }))
+		// To spare a larger one, a cluster would lose room by gaining the first worker of a third zone, and gain room by losing the last.
+		third := slices.SortedFunc(maps.Keys(inZone), func(a, b string) int { return cmp.Or(cmp.Compare(inZone[b], inZone[a]), cmp.Compare(a, b)) })[Copies-1]
+		room = min(room, u.roomWithout(lanes, func(w *Enlisted) bool { return w.Zone == third }))
 	}
 	return room
 }

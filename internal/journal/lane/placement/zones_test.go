@@ -129,3 +129,20 @@ func TestOnlyWorkersThatCanBeUsedCount(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherWorkerNeverLowersTheRoom(t *testing.T) {
+	for _, sizes := range [][]int{{10, 10, 10}, {100, 1, 1}, {1, 5, 20, 3}} {
+		var workers Usable
+		var before int64
+		for zone, size := range sizes {
+			for range size {
+				workers = append(workers, &Enlisted{Zone: fmt.Sprint(zone), Share: 300})
+				room := workers.Room(3)
+				if room < before {
+					t.Errorf("zones of %v: worker %d lowers the room from %d to %d", sizes, len(workers), before, room)
+				}
+				before = room
+			}
+		}
+	}
+}

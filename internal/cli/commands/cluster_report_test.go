@@ -54,6 +54,8 @@ func TestALargeClustersReportFitsAScreen(t *testing.T) {
 			}
 		}
 	}
+	disputed := largeCluster(3, down())
+	disputed.Lanes[1].Shards[0].Quarantined = true
 	for name, c := range map[string]struct {
 		status *reprisev1.GetClusterResponse
 		causes int
@@ -72,6 +74,12 @@ func TestALargeClustersReportFitsAScreen(t *testing.T) {
 				n.Replicas = []*reprisev1.LocalReplica{{Epoch: 5000}}
 			}
 		}), 0, []string{"Losing zone rack-2 would stop lane 0."}},
+		"a rack is being drained": {largeCluster(3, func(n *reprisev1.NodeStatus) {
+			if n.Node == "journal-4" || n.Node == "journal-5" {
+				n.Zone, n.Drained = "old", true
+			}
+		}), 0, []string{"Losing zone old would stop lane 1."}},
+		"copies disagree": {disputed, 0, []string{"some jobs already wait"}},
 		"every disk is full": {largeCluster(3, func(n *reprisev1.NodeStatus) { n.Problems = []string{n.Node + ": its disk is full"} }), 2,
 			[]string{"journal-1: its disk is full (and 38 more like it: journal-2 to 39)", "worker-2 to 363"}},
 	} {

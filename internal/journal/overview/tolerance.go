@@ -17,6 +17,20 @@ func (s survey) zoneNames() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.zoned)), func(zone string) bool { return zone == "" })
 }
 
+// zonesInUse also has those whose nodes are all drained, but have yet to give up their replicas or copies.
+func (s survey) zonesInUse() []string {
+	names := s.zoneNames()
+	for _, lane := range s.Lanes {
+		nodes, _ := s.voters(lane)
+		for _, shard := range lane.Shards {
+			nodes = append(nodes, s.copies(shard)...)
+		}
+		names = slices.AppendSeq(names, maps.Keys(s.tally(nodes)))
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(zone string) bool { return zone == "" })
+}
+
 // voters returns those of a lane that work, and how many make its majority.
 func (s survey) voters(lane *reprisev1.LaneStatus) (working []string, majority int) {
 	all := 0
@@ -31,14 +45,18 @@ func (s survey) voters(lane *reprisev1.LaneStatus) (working []string, majority i
 	return working, all/2 + 1
 }
 
-// copies returns the workers whose copies of a shard could carry it.
+// copies returns the workers whose copies of a shard could carry it. Copies that disagree are as good as one.
 func (s survey) copies(shard *reprisev1.ShardStatus) []string {
-	return slices.DeleteFunc(slices.Clone(shard.Workers), func(w string) bool { return !s.nodes[w].GetUp() || slices.Contains(shard.CatchingUp, w) })
+	copies := slices.DeleteFunc(slices.Clone(shard.Workers), func(w string) bool { return !s.nodes[w].GetUp() || slices.Contains(shard.CatchingUp, w) })
+	if shard.Quarantined {
+		return copies[:min(1, len(copies))]
+	}
+	return copies
 }
 
 func (s survey) tolerance() *reprisev1.Tolerance {
 	t := &reprisev1.Tolerance{Journals: math.MaxInt32, Workers: placement.Copies - placement.Quorum}
-	for _, zone := range s.zoneNames() {
+	for _, zone := range s.zonesInUse() {
 		t.Zones = append(t.Zones, &reprisev1.ZoneStatus{Zone: zone})
 	}
 	for _, lane := range s.Lanes {

@@ -111,7 +111,7 @@ func (c *cluster) start(ctx context.Context, o *Options) (err error) {
 	if forGood || slices.ContainsFunc(o.Faults, faults.NeedsZones) {
 		shape.Zones = 3
 	}
-	if forGood || o.Name == "zones" { // Placement must have a choice.
+	if forGood || o.Name == "zones" || slices.Contains(o.Faults, "drain-and-kill-zone") { // Placement must have a choice.
 		shape.Journals, shape.Workers = max(6, shape.Replicas), cmp.Or(shape.Workers, 6)
 	}
 	if c.Cluster, err = local.Create(o.Dir, shape); err != nil {

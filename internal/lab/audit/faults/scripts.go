@@ -88,6 +88,7 @@ var ofSeveral = map[string]script{
 	"during-replace":        reshaping((*Stage).replace),
 	"kill-zone":             ofZone(workload.Kill),
 	"pause-zone":            ofZone(workload.Pause),
+	"drain-and-kill-zone":   (*Stage).drainAndKillZone,
 	"isolate-zone":          ofZone(workload.Isolate),
 	Repair:                  reshaping((*Stage).repair),
 	sparesJoin:              (*Stage).addSpares,

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -25,9 +26,8 @@ func ofZone(kind string) script {
 		if err != nil {
 			return err
 		}
-		zone := s.zoneOf(id)
-		nodes := slices.DeleteFunc(s.Cluster.Nodes(), func(id model.NodeID) bool { return id.Role() == model.Agent || s.zoneOf(id) != zone })
-		s.fault.Node, s.fault.Single = zone, true // It has no more right to stall a route.
+		nodes := s.zoneMates(id)
+		s.fault.Node, s.fault.Single = s.zoneOf(id), true // It has no more right to stall a route.
 		err = s.duringAll(ctx, kind, nodes, func() error {
 			if kind == workload.Isolate {
 				s.silent(ctx, true, nodes...)
@@ -47,6 +47,39 @@ func ofZone(kind string) script {
 		}
 		return err
 	}
+}
+
+// zoneMates leaves out agents, which run at their providers.
+func (s *Stage) zoneMates(id model.NodeID) []model.NodeID {
+	zone := s.zoneOf(id)
+	return slices.DeleteFunc(s.Cluster.Nodes(), func(other model.NodeID) bool { return other.Role() == model.Agent || s.zoneOf(other) != zone })
+}
+
+// drainAndKillZone kills some zone while a leader's replicas move, by the steps that a balance and a repair take too.
+func (s *Stage) drainAndKillZone(ctx context.Context) error {
+	s.awaitZones(ctx, "having each lane and shard spread over the zones", CheckSpread)
+	leaver, err := s.pick(ctx, []string{leader, dataLeader}[s.Random.IntN(2)])
+	if err != nil {
+		return err
+	}
+	draining, cancel := context.WithTimeout(ctx, s.Hold+load.Patience)
+	defer cancel()
+	drained := make(chan error, 1)
+	go func() { drained <- s.operator().Drain(draining, leaver, 0) }()
+	load.Sleep(ctx, time.Duration(s.Random.Int64N(int64(time.Second))))
+	journals := s.nodes(model.Journal)
+	victim := journals[s.Random.IntN(len(journals))]
+	// The leaver and its successor both vote for a moment, so a lane may rightly need their zone.
+	s.fault.Node, s.fault.Single = s.zoneOf(victim), s.zoneOf(victim) != s.zoneOf(leaver)
+	err = s.duringAll(ctx, workload.Kill, s.zoneMates(victim), func() error {
+		if s.hold(ctx); !s.fault.Single {
+			return nil
+		}
+		return s.verifiesOn(ctx)
+	})
+	resume := s.changing(&reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Resume{Resume: leaver.String()}})
+	balance := s.changing(&reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Balance{}})
+	return errors.Join(err, <-drained, s.Settle(ctx), resume(draining), balance(draining))
 }
 
 func (s *Stage) awaitZones(ctx context.Context, what string, check func(*reprisev1.GetClusterResponse) error) {

@@ -337,7 +337,9 @@ type LeasedNode struct {
 	// When the node had last started, by its own clock, in nanoseconds.
 	StartedAt int64 `protobuf:"varint,2,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
 	// It was down already, so a zone's lease does not wait for it.
-	Down          bool `protobuf:"varint,3,opt,name=down,proto3" json:"down,omitempty"`
+	Down bool `protobuf:"varint,3,opt,name=down,proto3" json:"down,omitempty"`
+	// If it did not say when it had started: the logical time of the lease, in nanoseconds. It may only have been paused.
+	UnheardAt     int64 `protobuf:"varint,4,opt,name=unheard_at,json=unheardAt,proto3" json:"unheard_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +393,13 @@ func (x *LeasedNode) GetDown() bool {
 		return x.Down
 	}
 	return false
+}
+
+func (x *LeasedNode) GetUnheardAt() int64 {
+	if x != nil {
+		return x.UnheardAt
+	}
+	return 0
 }
 
 // A lineage's notices of refusals, through some version.
@@ -1962,13 +1971,15 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\tStopLease\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1e.reprise.journal.v1.LeasedNodeR\x05nodes\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"O\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"n\n" +
 	"\n" +
 	"LeasedNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
 	"started_at\x18\x02 \x01(\x03R\tstartedAt\x12\x12\n" +
-	"\x04down\x18\x03 \x01(\bR\x04down\"<\n" +
+	"\x04down\x18\x03 \x01(\bR\x04down\x12\x1d\n" +
+	"\n" +
+	"unheard_at\x18\x04 \x01(\x03R\tunheardAt\"<\n" +
 	"\x06Heeded\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\tR\alineage\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"7\n" +

@@ -50,7 +50,7 @@ func endOf(lasts *durationpb.Duration, now model.Time) (int64, error) {
 }
 
 func (p *plan) leaseStop(request *reprisev1.LeaseStop, now model.Time) error {
-	lease, err := p.leaseOn(request)
+	lease, err := p.leaseOn(request, now)
 	if err != nil {
 		return err
 	}
@@ -90,7 +90,7 @@ func Stopping(status *reprisev1.GetClusterResponse, request *reprisev1.LeaseStop
 	return nodes
 }
 
-func (p *plan) leaseOn(request *reprisev1.LeaseStop) (*journalpb.StopLease, error) {
+func (p *plan) leaseOn(request *reprisev1.LeaseStop, now model.Time) (*journalpb.StopLease, error) {
 	if (request.Node == "") == (request.Zone == "") {
 		return nil, errors.New("name one node, or one zone")
 	}
@@ -102,9 +102,15 @@ func (p *plan) leaseOn(request *reprisev1.LeaseStop) (*journalpb.StopLease, erro
 		}
 		lease.Name = id.String()
 	}
-	for _, id := range Stopping(p.status, request) {
+	stopping := Stopping(p.status, request)
+	someAreUp := slices.ContainsFunc(stopping, func(id model.NodeID) bool { return p.node(uint32(id)).Up })
+	for _, id := range stopping {
 		node := p.node(uint32(id))
-		lease.Nodes = append(lease.Nodes, &journalpb.LeasedNode{Id: uint32(id), StartedAt: startOf(node), Down: !node.Up && request.Zone != ""})
+		leased := &journalpb.LeasedNode{Id: uint32(id), StartedAt: startOf(node), Down: !node.Up && someAreUp}
+		if node.StartedAt == nil {
+			leased.UnheardAt = int64(now)
+		}
+		lease.Nodes = append(lease.Nodes, leased)
 	}
 	if len(lease.Nodes) == 0 && request.Zone != "" {
 		return nil, fmt.Errorf("no journal node or worker is in the zone %.80q; `reprise cluster` lists the zones", request.Zone)
@@ -155,7 +161,8 @@ func (p *plan) awaited(leased *journalpb.LeasedNode) bool {
 		return false
 	}
 	node := p.node(leased.Id)
-	return !node.GetReady() || startOf(node) == leased.StartedAt || len(packProblems(node)) > 0 ||
+	restarted := startOf(node) != leased.StartedAt && startOf(node) >= leased.UnheardAt
+	return !node.GetReady() || !restarted || len(packProblems(node)) > 0 ||
 		slices.ContainsFunc(p.status.Lanes, func(lane *reprisev1.LaneStatus) bool {
 			r := findReplica(lane, node.Node)
 			return r != nil && (!r.Healthy || r.Lag > lagEntries)

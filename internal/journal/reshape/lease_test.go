@@ -82,3 +82,20 @@ func TestALeaseIsRefusedIfWaitingWouldNotHelp(t *testing.T) {
 		c.grant(pauseFor(d), "refused: say how long")
 	}
 }
+
+func TestALeaseOutlastsAPauseOfItsNodes(t *testing.T) {
+	for _, name := range []string{"journal-1", "a"} {
+		c := newTended(t, 3).inZones()
+		c.pass(time.Minute)
+		c.distort = func(s *reprisev1.GetClusterResponse) {
+			findNode(s, "journal-1").Up, findNode(s, "journal-1").StartedAt = false, nil
+			findNode(s, "worker-1").Up = false
+		}
+		c.mayStop(name, "")
+		c.distort = func(*reprisev1.GetClusterResponse) {}
+		c.pass(time.Minute)
+		c.mayStop("journal-2", name+" has a lease")
+		c.starts["journal-1"], c.starts["worker-1"] = 120, 120
+		c.mayStop("journal-2", "")
+	}
+}

@@ -10,13 +10,18 @@ import (
 // usualCopies sizes the lists that have a place for each worker.
 const usualCopies = 3
 
+// spareBallots is the most that a stream keeps for its next outputs.
+const spareBallots = 256
+
 type stream struct {
 	StreamID
 	passed, stamped uint64
 	// ballots are for numbers after passed, in order.
 	ballots []*ballot
-	spare   *ballot
-	floors  []floor
+	// spare begins a list of about so many that are free.
+	spare  *ballot
+	spares int
+	floors []floor
 	// epoch is the latest of any output.
 	epoch model.Epoch
 	// idle says that no copy has named it since the last sweep.
@@ -64,10 +69,12 @@ func (s *stream) skipTo(number uint64) (freed int) {
 
 func (s *stream) drop(n int) (freed int) {
 	for _, b := range s.ballots[:n] {
-		freed += b.dropBodies()
+		if freed += b.dropBodies(); s.spares < spareBallots {
+			b.nextSpare, s.spare, s.spares = s.spare, b, s.spares+1
+		}
 	}
 	if n == 1 && len(s.ballots) == 1 { // Most streams have one output at a time.
-		s.ballots, s.spare = s.ballots[:0], s.ballots[0]
+		s.ballots = s.ballots[:0]
 	} else {
 		s.ballots = s.ballots[n:]
 	}
@@ -75,6 +82,13 @@ func (s *stream) drop(n int) (freed int) {
 }
 
 func (s *stream) find(number uint64) (int, bool) {
+	if len(s.ballots) == 0 || number < s.ballots[0].number {
+		return 0, false
+	}
+	// They are consecutive, unless a vouch was lost.
+	if first, count := s.ballots[0].number, uint64(len(s.ballots)); s.ballots[count-1].number-first == count-1 {
+		return int(min(number-first, count)), number-first < count
+	}
 	return slices.BinarySearchFunc(s.ballots, number, func(b *ballot, n uint64) int { return cmp.Compare(b.number, n) })
 }
 
@@ -82,11 +96,13 @@ func (s *stream) ballot(number uint64) *ballot {
 	at, found := s.find(number)
 	if !found {
 		b := s.spare
-		if b == nil {
+		if b != nil {
+			s.spare, s.spares = b.nextSpare, s.spares-1
+		} else {
 			b = new(ballot)
 		}
 		b.number, b.votes = number, b.room[:0]
-		s.ballots, s.spare = slices.Insert(s.ballots, at, b), nil
+		s.ballots = slices.Insert(s.ballots, at, b)
 	}
 	return s.ballots[at]
 }
@@ -111,9 +127,10 @@ func (s *stream) describe() Progress {
 
 // ballot has each worker's latest word on one output.
 type ballot struct {
-	number uint64
-	votes  votes
-	room   [2]vote
+	number    uint64
+	votes     votes
+	nextSpare *ballot
+	room      [2]vote
 }
 
 type votes []vote

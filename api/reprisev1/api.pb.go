@@ -301,8 +301,13 @@ type ListJobsRequest struct {
 	// no journal entry covers it.
 	LiveOnly bool `protobuf:"varint,2,opt,name=live_only,json=liveOnly,proto3" json:"live_only,omitempty"`
 	// Newest first, from the job below this id. 0 starts at the newest.
-	Before        uint64 `protobuf:"varint,3,opt,name=before,proto3" json:"before,omitempty"`
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Before uint64 `protobuf:"varint,3,opt,name=before,proto3" json:"before,omitempty"`
+	Limit  uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Conditions that must all hold, such as "tags.molecule = LiH and args.distance > 1.5".
+	Where []string `protobuf:"bytes,5,rep,name=where,proto3" json:"where,omitempty"`
+	// Adds arguments and results of up to 512 KiB, settings and script_args, which spares a call for each job.
+	// It is off, so that a page holds more jobs: set it to compare runs. Gain not measured (journal/search.md).
+	Details       bool `protobuf:"varint,6,opt,name=details,proto3" json:"details,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,11 +370,29 @@ func (x *ListJobsRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListJobsRequest) GetWhere() []string {
+	if x != nil {
+		return x.Where
+	}
+	return nil
+}
+
+func (x *ListJobsRequest) GetDetails() bool {
+	if x != nil {
+		return x.Details
+	}
+	return false
+}
+
 type ListJobsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Jobs  []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	// The before of the next page, or 0 after the last. A page of 2 MiB ends short of its limit.
-	NextBefore    uint64 `protobuf:"varint,2,opt,name=next_before,json=nextBefore,proto3" json:"next_before,omitempty"`
+	// The before of the next page, or 0 after the last. A page ends short of its limit at 2 MiB, or after a second of searching.
+	NextBefore uint64 `protobuf:"varint,2,opt,name=next_before,json=nextBefore,proto3" json:"next_before,omitempty"`
+	// With details: the JSON of each settings_id in the jobs' devices.
+	Settings map[uint64]string `protobuf:"bytes,3,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// With details, by job: a Python script's command line as a JSON object, which is what conditions on args go by.
+	ScriptArgs    map[uint64]string `protobuf:"bytes,4,rep,name=script_args,json=scriptArgs,proto3" json:"script_args,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,6 +439,20 @@ func (x *ListJobsResponse) GetNextBefore() uint64 {
 		return x.NextBefore
 	}
 	return 0
+}
+
+func (x *ListJobsResponse) GetSettings() map[uint64]string {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *ListJobsResponse) GetScriptArgs() map[uint64]string {
+	if x != nil {
+		return x.ScriptArgs
+	}
+	return nil
 }
 
 type WatchJobsRequest struct {
@@ -4557,7 +4594,7 @@ type ReadRepliesRequest_Job struct {
 
 func (x *ReadRepliesRequest_Job) Reset() {
 	*x = ReadRepliesRequest_Job{}
-	mi := &file_reprise_v1_api_proto_msgTypes[70]
+	mi := &file_reprise_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4569,7 +4606,7 @@ func (x *ReadRepliesRequest_Job) String() string {
 func (*ReadRepliesRequest_Job) ProtoMessage() {}
 
 func (x *ReadRepliesRequest_Job) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[70]
+	mi := &file_reprise_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4604,7 +4641,7 @@ var File_reprise_v1_api_proto protoreflect.FileDescriptor
 const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14reprise/v1/api.proto\x12\n" +
-	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18reprise/v1/cluster.proto\x1a\x16reprise/v1/debug.proto\x1a\x17reprise/v1/device.proto\x1a\x16reprise/v1/files.proto\x1a\x17reprise/v1/record.proto\x1a\x16reprise/v1/rerun.proto\x1a\x17reprise/v1/script.proto\x1a\x17reprise/v1/shares.proto\x1a\x16reprise/v1/types.proto\"\x8b\x01\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18reprise/v1/cluster.proto\x1a\x16reprise/v1/debug.proto\x1a\x17reprise/v1/device.proto\x1a\x16reprise/v1/files.proto\x1a\x17reprise/v1/record.proto\x1a\x16reprise/v1/rerun.proto\x1a\x15reprise/v1/runs.proto\x1a\x17reprise/v1/script.proto\x1a\x17reprise/v1/shares.proto\x1a\x16reprise/v1/types.proto\"\x8b\x01\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
@@ -4619,16 +4656,27 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"check_pace\x18\x03 \x01(\bR\tcheckPace\"3\n" +
 	"\x0eGetJobResponse\x12!\n" +
-	"\x03job\x18\x01 \x01(\v2\x0f.reprise.v1.JobR\x03job\"r\n" +
+	"\x03job\x18\x01 \x01(\v2\x0f.reprise.v1.JobR\x03job\"\xa2\x01\n" +
 	"\x0fListJobsRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1b\n" +
 	"\tlive_only\x18\x02 \x01(\bR\bliveOnly\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\x04R\x06before\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"X\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x14\n" +
+	"\x05where\x18\x05 \x03(\tR\x05where\x12\x18\n" +
+	"\adetails\x18\x06 \x01(\bR\adetails\"\xeb\x02\n" +
 	"\x10ListJobsResponse\x12#\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x0f.reprise.v1.JobR\x04jobs\x12\x1f\n" +
 	"\vnext_before\x18\x02 \x01(\x04R\n" +
-	"nextBefore\"3\n" +
+	"nextBefore\x12F\n" +
+	"\bsettings\x18\x03 \x03(\v2*.reprise.v1.ListJobsResponse.SettingsEntryR\bsettings\x12M\n" +
+	"\vscript_args\x18\x04 \x03(\v2,.reprise.v1.ListJobsResponse.ScriptArgsEntryR\n" +
+	"scriptArgs\x1a;\n" +
+	"\rSettingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a=\n" +
+	"\x0fScriptArgsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"3\n" +
 	"\x10WatchJobsRequest\x12\x1f\n" +
 	"\vafter_epoch\x18\x01 \x01(\x04R\n" +
 	"afterEpoch\"N\n" +
@@ -4938,19 +4986,23 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05share\x18\x04 \x01(\v2\x1b.reprise.v1.SetShareRequestH\x00R\x05shareB\b\n" +
 	"\x06change\".\n" +
 	"\x12GetVersionResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\tR\aversion2\xb4\x1a\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion2\x94\x1c\n" +
 	"\x0eRepriseService\x12?\n" +
 	"\x06Submit\x12\x19.reprise.v1.SubmitRequest\x1a\x1a.reprise.v1.SubmitResponse\x12?\n" +
 	"\x06GetJob\x12\x19.reprise.v1.GetJobRequest\x1a\x1a.reprise.v1.GetJobResponse\x12E\n" +
 	"\bListJobs\x12\x1b.reprise.v1.ListJobsRequest\x1a\x1c.reprise.v1.ListJobsResponse\x12J\n" +
 	"\tWatchJobs\x12\x1c.reprise.v1.WatchJobsRequest\x1a\x1d.reprise.v1.WatchJobsResponse0\x01\x12?\n" +
 	"\x06Cancel\x12\x19.reprise.v1.CancelRequest\x1a\x1a.reprise.v1.CancelResponse\x12?\n" +
-	"\x06Finish\x12\x19.reprise.v1.FinishRequest\x1a\x1a.reprise.v1.FinishResponse\x12<\n" +
+	"\x06Finish\x12\x19.reprise.v1.FinishRequest\x1a\x1a.reprise.v1.FinishResponse\x12E\n" +
+	"\bAmendJob\x12\x1b.reprise.v1.AmendJobRequest\x1a\x1c.reprise.v1.AmendJobResponse\x12<\n" +
 	"\x05Share\x12\x18.reprise.v1.ShareRequest\x1a\x19.reprise.v1.ShareResponse\x129\n" +
 	"\x04Send\x12\x17.reprise.v1.SendRequest\x1a\x18.reprise.v1.SendResponse\x12D\n" +
 	"\aReplies\x12\x1a.reprise.v1.RepliesRequest\x1a\x1b.reprise.v1.RepliesResponse0\x01\x12L\n" +
 	"\vReadReplies\x12\x1e.reprise.v1.ReadRepliesRequest\x1a\x1b.reprise.v1.RepliesResponse0\x01\x12;\n" +
-	"\x04Logs\x12\x17.reprise.v1.LogsRequest\x1a\x18.reprise.v1.LogsResponse0\x01\x12N\n" +
+	"\x04Logs\x12\x17.reprise.v1.LogsRequest\x1a\x18.reprise.v1.LogsResponse0\x01\x12M\n" +
+	"\n" +
+	"ReadMetric\x12\x1d.reprise.v1.ReadMetricRequest\x1a\x1e.reprise.v1.ReadMetricResponse0\x01\x12H\n" +
+	"\tGetSource\x12\x1c.reprise.v1.GetSourceRequest\x1a\x1d.reprise.v1.GetSourceResponse\x12N\n" +
 	"\vListDevices\x12\x1e.reprise.v1.ListDevicesRequest\x1a\x1f.reprise.v1.ListDevicesResponse\x12W\n" +
 	"\x0eDescribeDevice\x12!.reprise.v1.DescribeDeviceRequest\x1a\".reprise.v1.DescribeDeviceResponse\x12T\n" +
 	"\rControlDevice\x12 .reprise.v1.ControlDeviceRequest\x1a!.reprise.v1.ControlDeviceResponse\x12]\n" +
@@ -5005,7 +5057,7 @@ func file_reprise_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
+var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_reprise_v1_api_proto_goTypes = []any{
 	(SendRequest_Partly)(0),          // 0: reprise.v1.SendRequest.Partly
 	(*SubmitRequest)(nil),            // 1: reprise.v1.SubmitRequest
@@ -5078,205 +5130,221 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*SetMaintenanceResponse)(nil),   // 68: reprise.v1.SetMaintenanceResponse
 	(*GetVersionRequest)(nil),        // 69: reprise.v1.GetVersionRequest
 	(*GetVersionResponse)(nil),       // 70: reprise.v1.GetVersionResponse
-	(*ReadRepliesRequest_Job)(nil),   // 71: reprise.v1.ReadRepliesRequest.Job
-	nil,                              // 72: reprise.v1.ControlDeviceRequest.SettingsEntry
-	(*JobSpec)(nil),                  // 73: reprise.v1.JobSpec
-	(*Job)(nil),                      // 74: reprise.v1.Job
-	(*Payload)(nil),                  // 75: reprise.v1.Payload
-	(*timestamppb.Timestamp)(nil),    // 76: google.protobuf.Timestamp
-	(*Record)(nil),                   // 77: reprise.v1.Record
-	(*Device)(nil),                   // 78: reprise.v1.Device
-	(*Reservation)(nil),              // 79: reprise.v1.Reservation
-	(*Fault)(nil),                    // 80: reprise.v1.Fault
-	(*Basis)(nil),                    // 81: reprise.v1.Basis
-	(*NodeStatus)(nil),               // 82: reprise.v1.NodeStatus
-	(*NodeNames)(nil),                // 83: reprise.v1.NodeNames
-	(*ProblemGroup)(nil),             // 84: reprise.v1.ProblemGroup
-	(*Tolerance)(nil),                // 85: reprise.v1.Tolerance
-	(*durationpb.Duration)(nil),      // 86: google.protobuf.Duration
-	(*SetShareRequest)(nil),          // 87: reprise.v1.SetShareRequest
-	(*DescribeDeviceRequest)(nil),    // 88: reprise.v1.DescribeDeviceRequest
-	(*InspectRequest)(nil),           // 89: reprise.v1.InspectRequest
-	(*WhyRequest)(nil),               // 90: reprise.v1.WhyRequest
-	(*DiffRequest)(nil),              // 91: reprise.v1.DiffRequest
-	(*GetScriptRequest)(nil),         // 92: reprise.v1.GetScriptRequest
-	(*KeepFilesRequest)(nil),         // 93: reprise.v1.KeepFilesRequest
-	(*StartHelperRequest)(nil),       // 94: reprise.v1.StartHelperRequest
-	(*WhatIfRequest)(nil),            // 95: reprise.v1.WhatIfRequest
-	(*ListCommandsRequest)(nil),      // 96: reprise.v1.ListCommandsRequest
-	(*RerunRequest)(nil),             // 97: reprise.v1.RerunRequest
-	(*ContinueRequest)(nil),          // 98: reprise.v1.ContinueRequest
-	(*ChangeTopologyRequest)(nil),    // 99: reprise.v1.ChangeTopologyRequest
-	(*DeclareLostRequest)(nil),       // 100: reprise.v1.DeclareLostRequest
-	(*ListSharesRequest)(nil),        // 101: reprise.v1.ListSharesRequest
-	(*TrySharesRequest)(nil),         // 102: reprise.v1.TrySharesRequest
-	(*DescribeDeviceResponse)(nil),   // 103: reprise.v1.DescribeDeviceResponse
-	(*InspectResponse)(nil),          // 104: reprise.v1.InspectResponse
-	(*WhyResponse)(nil),              // 105: reprise.v1.WhyResponse
-	(*DiffResponse)(nil),             // 106: reprise.v1.DiffResponse
-	(*GetScriptResponse)(nil),        // 107: reprise.v1.GetScriptResponse
-	(*KeepFilesResponse)(nil),        // 108: reprise.v1.KeepFilesResponse
-	(*StartHelperResponse)(nil),      // 109: reprise.v1.StartHelperResponse
-	(*WhatIfResponse)(nil),           // 110: reprise.v1.WhatIfResponse
-	(*ListCommandsResponse)(nil),     // 111: reprise.v1.ListCommandsResponse
-	(*RerunResponse)(nil),            // 112: reprise.v1.RerunResponse
-	(*ContinueResponse)(nil),         // 113: reprise.v1.ContinueResponse
-	(*ChangeTopologyResponse)(nil),   // 114: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostResponse)(nil),      // 115: reprise.v1.DeclareLostResponse
-	(*SetShareResponse)(nil),         // 116: reprise.v1.SetShareResponse
-	(*ListSharesResponse)(nil),       // 117: reprise.v1.ListSharesResponse
-	(*TrySharesResponse)(nil),        // 118: reprise.v1.TrySharesResponse
+	nil,                              // 71: reprise.v1.ListJobsResponse.SettingsEntry
+	nil,                              // 72: reprise.v1.ListJobsResponse.ScriptArgsEntry
+	(*ReadRepliesRequest_Job)(nil),   // 73: reprise.v1.ReadRepliesRequest.Job
+	nil,                              // 74: reprise.v1.ControlDeviceRequest.SettingsEntry
+	(*JobSpec)(nil),                  // 75: reprise.v1.JobSpec
+	(*Job)(nil),                      // 76: reprise.v1.Job
+	(*Payload)(nil),                  // 77: reprise.v1.Payload
+	(*timestamppb.Timestamp)(nil),    // 78: google.protobuf.Timestamp
+	(*Record)(nil),                   // 79: reprise.v1.Record
+	(*Device)(nil),                   // 80: reprise.v1.Device
+	(*Reservation)(nil),              // 81: reprise.v1.Reservation
+	(*Fault)(nil),                    // 82: reprise.v1.Fault
+	(*Basis)(nil),                    // 83: reprise.v1.Basis
+	(*NodeStatus)(nil),               // 84: reprise.v1.NodeStatus
+	(*NodeNames)(nil),                // 85: reprise.v1.NodeNames
+	(*ProblemGroup)(nil),             // 86: reprise.v1.ProblemGroup
+	(*Tolerance)(nil),                // 87: reprise.v1.Tolerance
+	(*durationpb.Duration)(nil),      // 88: google.protobuf.Duration
+	(*SetShareRequest)(nil),          // 89: reprise.v1.SetShareRequest
+	(*AmendJobRequest)(nil),          // 90: reprise.v1.AmendJobRequest
+	(*ReadMetricRequest)(nil),        // 91: reprise.v1.ReadMetricRequest
+	(*GetSourceRequest)(nil),         // 92: reprise.v1.GetSourceRequest
+	(*DescribeDeviceRequest)(nil),    // 93: reprise.v1.DescribeDeviceRequest
+	(*InspectRequest)(nil),           // 94: reprise.v1.InspectRequest
+	(*WhyRequest)(nil),               // 95: reprise.v1.WhyRequest
+	(*DiffRequest)(nil),              // 96: reprise.v1.DiffRequest
+	(*GetScriptRequest)(nil),         // 97: reprise.v1.GetScriptRequest
+	(*KeepFilesRequest)(nil),         // 98: reprise.v1.KeepFilesRequest
+	(*StartHelperRequest)(nil),       // 99: reprise.v1.StartHelperRequest
+	(*WhatIfRequest)(nil),            // 100: reprise.v1.WhatIfRequest
+	(*ListCommandsRequest)(nil),      // 101: reprise.v1.ListCommandsRequest
+	(*RerunRequest)(nil),             // 102: reprise.v1.RerunRequest
+	(*ContinueRequest)(nil),          // 103: reprise.v1.ContinueRequest
+	(*ChangeTopologyRequest)(nil),    // 104: reprise.v1.ChangeTopologyRequest
+	(*DeclareLostRequest)(nil),       // 105: reprise.v1.DeclareLostRequest
+	(*ListSharesRequest)(nil),        // 106: reprise.v1.ListSharesRequest
+	(*TrySharesRequest)(nil),         // 107: reprise.v1.TrySharesRequest
+	(*AmendJobResponse)(nil),         // 108: reprise.v1.AmendJobResponse
+	(*ReadMetricResponse)(nil),       // 109: reprise.v1.ReadMetricResponse
+	(*GetSourceResponse)(nil),        // 110: reprise.v1.GetSourceResponse
+	(*DescribeDeviceResponse)(nil),   // 111: reprise.v1.DescribeDeviceResponse
+	(*InspectResponse)(nil),          // 112: reprise.v1.InspectResponse
+	(*WhyResponse)(nil),              // 113: reprise.v1.WhyResponse
+	(*DiffResponse)(nil),             // 114: reprise.v1.DiffResponse
+	(*GetScriptResponse)(nil),        // 115: reprise.v1.GetScriptResponse
+	(*KeepFilesResponse)(nil),        // 116: reprise.v1.KeepFilesResponse
+	(*StartHelperResponse)(nil),      // 117: reprise.v1.StartHelperResponse
+	(*WhatIfResponse)(nil),           // 118: reprise.v1.WhatIfResponse
+	(*ListCommandsResponse)(nil),     // 119: reprise.v1.ListCommandsResponse
+	(*RerunResponse)(nil),            // 120: reprise.v1.RerunResponse
+	(*ContinueResponse)(nil),         // 121: reprise.v1.ContinueResponse
+	(*ChangeTopologyResponse)(nil),   // 122: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostResponse)(nil),      // 123: reprise.v1.DeclareLostResponse
+	(*SetShareResponse)(nil),         // 124: reprise.v1.SetShareResponse
+	(*ListSharesResponse)(nil),       // 125: reprise.v1.ListSharesResponse
+	(*TrySharesResponse)(nil),        // 126: reprise.v1.TrySharesResponse
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
-	73,  // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
-	74,  // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
-	74,  // 2: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
-	74,  // 3: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
-	74,  // 4: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
-	74,  // 5: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
-	74,  // 6: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
-	74,  // 7: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
-	75,  // 8: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
-	15,  // 9: reprise.v1.SendRequest.messages:type_name -> reprise.v1.ClientMessage
-	0,   // 10: reprise.v1.SendRequest.partly:type_name -> reprise.v1.SendRequest.Partly
-	19,  // 11: reprise.v1.SendResponse.replies:type_name -> reprise.v1.Reply
-	17,  // 12: reprise.v1.SendResponse.unsaved:type_name -> reprise.v1.Unsaved
-	75,  // 13: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
-	21,  // 14: reprise.v1.RepliesRequest.received:type_name -> reprise.v1.ReceivedReply
-	71,  // 15: reprise.v1.ReadRepliesRequest.jobs:type_name -> reprise.v1.ReadRepliesRequest.Job
-	19,  // 16: reprise.v1.RepliesResponse.replies:type_name -> reprise.v1.Reply
-	76,  // 17: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
-	77,  // 18: reprise.v1.Block.records:type_name -> reprise.v1.Record
-	25,  // 19: reprise.v1.LogsResponse.blocks:type_name -> reprise.v1.Block
-	76,  // 20: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
-	78,  // 21: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
-	72,  // 22: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
-	76,  // 23: reprise.v1.ListReservationsRequest.from:type_name -> google.protobuf.Timestamp
-	76,  // 24: reprise.v1.ListReservationsRequest.until:type_name -> google.protobuf.Timestamp
-	79,  // 25: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
-	80,  // 26: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
-	36,  // 27: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
-	81,  // 28: reprise.v1.ReplayJobResponse.basis:type_name -> reprise.v1.Basis
-	46,  // 29: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
-	82,  // 30: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
-	83,  // 31: reprise.v1.GetClusterResponse.names:type_name -> reprise.v1.NodeNames
-	84,  // 32: reprise.v1.GetClusterResponse.causes:type_name -> reprise.v1.ProblemGroup
-	85,  // 33: reprise.v1.GetClusterResponse.tolerance:type_name -> reprise.v1.Tolerance
-	50,  // 34: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
-	51,  // 35: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
-	49,  // 36: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
-	76,  // 37: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
-	54,  // 38: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
-	54,  // 39: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
-	86,  // 40: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
-	86,  // 41: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
-	61,  // 42: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
-	61,  // 43: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
-	86,  // 44: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
-	76,  // 45: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
-	64,  // 46: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
-	76,  // 47: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
-	76,  // 48: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
-	79,  // 49: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
-	62,  // 50: reprise.v1.GetVersionRequest.quota:type_name -> reprise.v1.SetQuotaRequest
-	67,  // 51: reprise.v1.GetVersionRequest.maintenance:type_name -> reprise.v1.SetMaintenanceRequest
-	29,  // 52: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
-	87,  // 53: reprise.v1.GetVersionRequest.share:type_name -> reprise.v1.SetShareRequest
-	1,   // 54: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	3,   // 55: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
-	5,   // 56: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
-	7,   // 57: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
-	9,   // 58: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	11,  // 59: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
-	13,  // 60: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
-	16,  // 61: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
-	20,  // 62: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
-	22,  // 63: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
-	24,  // 64: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
-	27,  // 65: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
-	88,  // 66: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
-	29,  // 67: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
-	31,  // 68: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	33,  // 69: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
-	35,  // 70: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	38,  // 71: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
-	40,  // 72: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
-	89,  // 73: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
-	90,  // 74: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
-	91,  // 75: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
-	92,  // 76: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
-	93,  // 77: reprise.v1.RepriseService.KeepFiles:input_type -> reprise.v1.KeepFilesRequest
-	94,  // 78: reprise.v1.RepriseService.StartHelper:input_type -> reprise.v1.StartHelperRequest
-	95,  // 79: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
-	96,  // 80: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
-	97,  // 81: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
-	98,  // 82: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
-	42,  // 83: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	44,  // 84: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	99,  // 85: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	100, // 86: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
-	47,  // 87: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	52,  // 88: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	55,  // 89: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	57,  // 90: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	59,  // 91: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	62,  // 92: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	65,  // 93: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	87,  // 94: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
-	101, // 95: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
-	102, // 96: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
-	67,  // 97: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	69,  // 98: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
-	2,   // 99: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	4,   // 100: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	6,   // 101: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	8,   // 102: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	10,  // 103: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	12,  // 104: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	14,  // 105: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	18,  // 106: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	23,  // 107: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	23,  // 108: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
-	26,  // 109: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	28,  // 110: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	103, // 111: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
-	30,  // 112: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	32,  // 113: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	34,  // 114: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	37,  // 115: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	39,  // 116: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	41,  // 117: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
-	104, // 118: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	105, // 119: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	106, // 120: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	107, // 121: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
-	108, // 122: reprise.v1.RepriseService.KeepFiles:output_type -> reprise.v1.KeepFilesResponse
-	109, // 123: reprise.v1.RepriseService.StartHelper:output_type -> reprise.v1.StartHelperResponse
-	110, // 124: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	111, // 125: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
-	112, // 126: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
-	113, // 127: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
-	43,  // 128: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	45,  // 129: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	114, // 130: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	115, // 131: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
-	48,  // 132: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	53,  // 133: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	56,  // 134: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	58,  // 135: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	60,  // 136: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	63,  // 137: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	66,  // 138: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	116, // 139: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
-	117, // 140: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
-	118, // 141: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
-	68,  // 142: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	70,  // 143: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
-	99,  // [99:144] is the sub-list for method output_type
-	54,  // [54:99] is the sub-list for method input_type
-	54,  // [54:54] is the sub-list for extension type_name
-	54,  // [54:54] is the sub-list for extension extendee
-	0,   // [0:54] is the sub-list for field type_name
+	75,  // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
+	76,  // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
+	76,  // 2: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
+	76,  // 3: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
+	71,  // 4: reprise.v1.ListJobsResponse.settings:type_name -> reprise.v1.ListJobsResponse.SettingsEntry
+	72,  // 5: reprise.v1.ListJobsResponse.script_args:type_name -> reprise.v1.ListJobsResponse.ScriptArgsEntry
+	76,  // 6: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
+	76,  // 7: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
+	76,  // 8: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
+	76,  // 9: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
+	77,  // 10: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
+	15,  // 11: reprise.v1.SendRequest.messages:type_name -> reprise.v1.ClientMessage
+	0,   // 12: reprise.v1.SendRequest.partly:type_name -> reprise.v1.SendRequest.Partly
+	19,  // 13: reprise.v1.SendResponse.replies:type_name -> reprise.v1.Reply
+	17,  // 14: reprise.v1.SendResponse.unsaved:type_name -> reprise.v1.Unsaved
+	77,  // 15: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
+	21,  // 16: reprise.v1.RepliesRequest.received:type_name -> reprise.v1.ReceivedReply
+	73,  // 17: reprise.v1.ReadRepliesRequest.jobs:type_name -> reprise.v1.ReadRepliesRequest.Job
+	19,  // 18: reprise.v1.RepliesResponse.replies:type_name -> reprise.v1.Reply
+	78,  // 19: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
+	79,  // 20: reprise.v1.Block.records:type_name -> reprise.v1.Record
+	25,  // 21: reprise.v1.LogsResponse.blocks:type_name -> reprise.v1.Block
+	78,  // 22: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
+	80,  // 23: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
+	74,  // 24: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
+	78,  // 25: reprise.v1.ListReservationsRequest.from:type_name -> google.protobuf.Timestamp
+	78,  // 26: reprise.v1.ListReservationsRequest.until:type_name -> google.protobuf.Timestamp
+	81,  // 27: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
+	82,  // 28: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
+	36,  // 29: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
+	83,  // 30: reprise.v1.ReplayJobResponse.basis:type_name -> reprise.v1.Basis
+	46,  // 31: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
+	84,  // 32: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
+	85,  // 33: reprise.v1.GetClusterResponse.names:type_name -> reprise.v1.NodeNames
+	86,  // 34: reprise.v1.GetClusterResponse.causes:type_name -> reprise.v1.ProblemGroup
+	87,  // 35: reprise.v1.GetClusterResponse.tolerance:type_name -> reprise.v1.Tolerance
+	50,  // 36: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
+	51,  // 37: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
+	49,  // 38: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
+	78,  // 39: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
+	54,  // 40: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
+	54,  // 41: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
+	88,  // 42: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
+	88,  // 43: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
+	61,  // 44: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
+	61,  // 45: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
+	88,  // 46: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
+	78,  // 47: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
+	64,  // 48: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
+	78,  // 49: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
+	78,  // 50: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
+	81,  // 51: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
+	62,  // 52: reprise.v1.GetVersionRequest.quota:type_name -> reprise.v1.SetQuotaRequest
+	67,  // 53: reprise.v1.GetVersionRequest.maintenance:type_name -> reprise.v1.SetMaintenanceRequest
+	29,  // 54: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
+	89,  // 55: reprise.v1.GetVersionRequest.share:type_name -> reprise.v1.SetShareRequest
+	1,   // 56: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	3,   // 57: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
+	5,   // 58: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
+	7,   // 59: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
+	9,   // 60: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	11,  // 61: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
+	90,  // 62: reprise.v1.RepriseService.AmendJob:input_type -> reprise.v1.AmendJobRequest
+	13,  // 63: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
+	16,  // 64: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
+	20,  // 65: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
+	22,  // 66: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
+	24,  // 67: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
+	91,  // 68: reprise.v1.RepriseService.ReadMetric:input_type -> reprise.v1.ReadMetricRequest
+	92,  // 69: reprise.v1.RepriseService.GetSource:input_type -> reprise.v1.GetSourceRequest
+	27,  // 70: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
+	93,  // 71: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
+	29,  // 72: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
+	31,  // 73: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	33,  // 74: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
+	35,  // 75: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
+	38,  // 76: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
+	40,  // 77: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
+	94,  // 78: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
+	95,  // 79: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
+	96,  // 80: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
+	97,  // 81: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
+	98,  // 82: reprise.v1.RepriseService.KeepFiles:input_type -> reprise.v1.KeepFilesRequest
+	99,  // 83: reprise.v1.RepriseService.StartHelper:input_type -> reprise.v1.StartHelperRequest
+	100, // 84: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	101, // 85: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
+	102, // 86: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
+	103, // 87: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
+	42,  // 88: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	44,  // 89: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	104, // 90: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	105, // 91: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
+	47,  // 92: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	52,  // 93: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	55,  // 94: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	57,  // 95: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	59,  // 96: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	62,  // 97: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	65,  // 98: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	89,  // 99: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
+	106, // 100: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
+	107, // 101: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
+	67,  // 102: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	69,  // 103: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
+	2,   // 104: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	4,   // 105: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	6,   // 106: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	8,   // 107: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	10,  // 108: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	12,  // 109: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	108, // 110: reprise.v1.RepriseService.AmendJob:output_type -> reprise.v1.AmendJobResponse
+	14,  // 111: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	18,  // 112: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	23,  // 113: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	23,  // 114: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
+	26,  // 115: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	109, // 116: reprise.v1.RepriseService.ReadMetric:output_type -> reprise.v1.ReadMetricResponse
+	110, // 117: reprise.v1.RepriseService.GetSource:output_type -> reprise.v1.GetSourceResponse
+	28,  // 118: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	111, // 119: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
+	30,  // 120: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	32,  // 121: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	34,  // 122: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	37,  // 123: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	39,  // 124: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	41,  // 125: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	112, // 126: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	113, // 127: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	114, // 128: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	115, // 129: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
+	116, // 130: reprise.v1.RepriseService.KeepFiles:output_type -> reprise.v1.KeepFilesResponse
+	117, // 131: reprise.v1.RepriseService.StartHelper:output_type -> reprise.v1.StartHelperResponse
+	118, // 132: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	119, // 133: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
+	120, // 134: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
+	121, // 135: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
+	43,  // 136: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	45,  // 137: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	122, // 138: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	123, // 139: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
+	48,  // 140: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	53,  // 141: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	56,  // 142: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	58,  // 143: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	60,  // 144: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	63,  // 145: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	66,  // 146: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	124, // 147: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
+	125, // 148: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
+	126, // 149: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
+	68,  // 150: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	70,  // 151: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
+	104, // [104:152] is the sub-list for method output_type
+	56,  // [56:104] is the sub-list for method input_type
+	56,  // [56:56] is the sub-list for extension type_name
+	56,  // [56:56] is the sub-list for extension extendee
+	0,   // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }
@@ -5290,6 +5358,7 @@ func file_reprise_v1_api_proto_init() {
 	file_reprise_v1_files_proto_init()
 	file_reprise_v1_record_proto_init()
 	file_reprise_v1_rerun_proto_init()
+	file_reprise_v1_runs_proto_init()
 	file_reprise_v1_script_proto_init()
 	file_reprise_v1_shares_proto_init()
 	file_reprise_v1_types_proto_init()
@@ -5305,7 +5374,7 @@ func file_reprise_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_api_proto_rawDesc), len(file_reprise_v1_api_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   72,
+			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

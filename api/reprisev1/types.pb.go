@@ -491,7 +491,7 @@ type JobSpec struct {
 	SpareTime bool `protobuf:"varint,11,opt,name=spare_time,json=spareTime,proto3" json:"spare_time,omitempty"`
 	// Seeds the processes' random streams. 0 means the job's id.
 	Seed uint64 `protobuf:"varint,12,opt,name=seed,proto3" json:"seed,omitempty"`
-	// Researchers who may read, message, cancel and replay the job.
+	// Who may read, message, cancel and tag the job: researchers, or "project:NAME" for the members of a project.
 	SharedWith []string `protobuf:"bytes,13,rep,name=shared_with,json=sharedWith,proto3" json:"shared_with,omitempty"`
 	// Fuel per part and logical second, in thousandths of a core. 0 means the default.
 	Millicores uint32 `protobuf:"varint,14,opt,name=millicores,proto3" json:"millicores,omitempty"`
@@ -506,7 +506,10 @@ type JobSpec struct {
 	// If that job was still running, the last epoch that was read of it. Only Continue sets it.
 	ContinuesThrough uint64 `protobuf:"varint,31,opt,name=continues_through,json=continuesThrough,proto3" json:"continues_through,omitempty"`
 	// Set for a Python script that a runner is to run.
-	Hosting       *Hosting `protobuf:"bytes,110,opt,name=hosting,proto3" json:"hosting,omitempty"`
+	Hosting *Hosting `protobuf:"bytes,110,opt,name=hosting,proto3" json:"hosting,omitempty"`
+	// Like shared_with, for those who may only read and replay it. Since semantics 4, like the next.
+	ReadableBy    []string          `protobuf:"bytes,120,rep,name=readable_by,json=readableBy,proto3" json:"readable_by,omitempty"`
+	Tags          map[string]string `protobuf:"bytes,121,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -674,6 +677,20 @@ func (x *JobSpec) GetHosting() *Hosting {
 	return nil
 }
 
+func (x *JobSpec) GetReadableBy() []string {
+	if x != nil {
+		return x.ReadableBy
+	}
+	return nil
+}
+
+func (x *JobSpec) GetTags() map[string]string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 // What a submitted script needs of a runner.
 type Hosting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -797,9 +814,15 @@ type Job struct {
 	// It is "starting" if a part has not begun, since its lane is down, and "interrupted" if a Python script has died.
 	ShownState string `protobuf:"bytes,80,opt,name=shown_state,json=shownState,proto3" json:"shown_state,omitempty"`
 	// Set while a request of the job waits in the queue, wherever waiting_for is.
-	Queue         *QueuePlace `protobuf:"bytes,95,opt,name=queue,proto3" json:"queue,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Queue *QueuePlace `protobuf:"bytes,95,opt,name=queue,proto3" json:"queue,omitempty"`
+	// How often its tags or its sharing have been changed. Since semantics 4, like the rest.
+	Revision uint64 `protobuf:"varint,120,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The devices from which it has had results, once for each of their settings, in the order of their first results.
+	Devices []*DeviceUse `protobuf:"bytes,121,rep,name=devices,proto3" json:"devices,omitempty"`
+	// That list leaves something out: entries after the first 64, or settings of over 64 KiB.
+	DevicesOmitted bool `protobuf:"varint,122,opt,name=devices_omitted,json=devicesOmitted,proto3" json:"devices_omitted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -1021,6 +1044,80 @@ func (x *Job) GetQueue() *QueuePlace {
 	return nil
 }
 
+func (x *Job) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Job) GetDevices() []*DeviceUse {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
+func (x *Job) GetDevicesOmitted() bool {
+	if x != nil {
+		return x.DevicesOmitted
+	}
+	return false
+}
+
+type DeviceUse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Device string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
+	// A hash of the settings that it reported, or 0 if there were none. ListJobs has their text.
+	SettingsId    uint64 `protobuf:"fixed64,2,opt,name=settings_id,json=settingsId,proto3" json:"settings_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeviceUse) Reset() {
+	*x = DeviceUse{}
+	mi := &file_reprise_v1_types_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeviceUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeviceUse) ProtoMessage() {}
+
+func (x *DeviceUse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_types_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeviceUse.ProtoReflect.Descriptor instead.
+func (*DeviceUse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DeviceUse) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
+func (x *DeviceUse) GetSettingsId() uint64 {
+	if x != nil {
+		return x.SettingsId
+	}
+	return 0
+}
+
 // Where a job's first waiting request stands.
 type QueuePlace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1040,7 +1137,7 @@ type QueuePlace struct {
 
 func (x *QueuePlace) Reset() {
 	*x = QueuePlace{}
-	mi := &file_reprise_v1_types_proto_msgTypes[4]
+	mi := &file_reprise_v1_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1149,7 @@ func (x *QueuePlace) String() string {
 func (*QueuePlace) ProtoMessage() {}
 
 func (x *QueuePlace) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[4]
+	mi := &file_reprise_v1_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1162,7 @@ func (x *QueuePlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuePlace.ProtoReflect.Descriptor instead.
 func (*QueuePlace) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *QueuePlace) GetPlace() uint32 {
@@ -1125,7 +1222,7 @@ type QueueAhead struct {
 
 func (x *QueueAhead) Reset() {
 	*x = QueueAhead{}
-	mi := &file_reprise_v1_types_proto_msgTypes[5]
+	mi := &file_reprise_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1234,7 @@ func (x *QueueAhead) String() string {
 func (*QueueAhead) ProtoMessage() {}
 
 func (x *QueueAhead) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[5]
+	mi := &file_reprise_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1247,7 @@ func (x *QueueAhead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueAhead.ProtoReflect.Descriptor instead.
 func (*QueueAhead) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *QueueAhead) GetOtherProjects() uint32 {
@@ -1188,7 +1285,7 @@ type Needs struct {
 
 func (x *Needs) Reset() {
 	*x = Needs{}
-	mi := &file_reprise_v1_types_proto_msgTypes[6]
+	mi := &file_reprise_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1297,7 @@ func (x *Needs) String() string {
 func (*Needs) ProtoMessage() {}
 
 func (x *Needs) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[6]
+	mi := &file_reprise_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1310,7 @@ func (x *Needs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Needs.ProtoReflect.Descriptor instead.
 func (*Needs) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Needs) GetQubits() uint32 {
@@ -1254,7 +1351,7 @@ type ShareUse struct {
 
 func (x *ShareUse) Reset() {
 	*x = ShareUse{}
-	mi := &file_reprise_v1_types_proto_msgTypes[7]
+	mi := &file_reprise_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1363,7 @@ func (x *ShareUse) String() string {
 func (*ShareUse) ProtoMessage() {}
 
 func (x *ShareUse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[7]
+	mi := &file_reprise_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1376,7 @@ func (x *ShareUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareUse.ProtoReflect.Descriptor instead.
 func (*ShareUse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShareUse) GetProject() string {
@@ -1334,7 +1431,7 @@ type Author struct {
 
 func (x *Author) Reset() {
 	*x = Author{}
-	mi := &file_reprise_v1_types_proto_msgTypes[8]
+	mi := &file_reprise_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1443,7 @@ func (x *Author) String() string {
 func (*Author) ProtoMessage() {}
 
 func (x *Author) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[8]
+	mi := &file_reprise_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1456,7 @@ func (x *Author) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Author.ProtoReflect.Descriptor instead.
 func (*Author) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Author) GetUser() string {
@@ -1409,7 +1506,7 @@ type Mismatch struct {
 
 func (x *Mismatch) Reset() {
 	*x = Mismatch{}
-	mi := &file_reprise_v1_types_proto_msgTypes[9]
+	mi := &file_reprise_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1518,7 @@ func (x *Mismatch) String() string {
 func (*Mismatch) ProtoMessage() {}
 
 func (x *Mismatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[9]
+	mi := &file_reprise_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1531,7 @@ func (x *Mismatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mismatch.ProtoReflect.Descriptor instead.
 func (*Mismatch) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Mismatch) GetFault() uint64 {
@@ -1474,7 +1571,7 @@ type Device struct {
 
 func (x *Device) Reset() {
 	*x = Device{}
-	mi := &file_reprise_v1_types_proto_msgTypes[10]
+	mi := &file_reprise_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1583,7 @@ func (x *Device) String() string {
 func (*Device) ProtoMessage() {}
 
 func (x *Device) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[10]
+	mi := &file_reprise_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1596,7 @@ func (x *Device) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Device.ProtoReflect.Descriptor instead.
 func (*Device) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{10}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Device) GetName() string {
@@ -1592,7 +1689,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_reprise_v1_types_proto_msgTypes[11]
+	mi := &file_reprise_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1701,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[11]
+	mi := &file_reprise_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1714,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{11}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reservation) GetJob() uint64 {
@@ -1707,7 +1804,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_reprise_v1_types_proto_msgTypes[12]
+	mi := &file_reprise_v1_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1816,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[12]
+	mi := &file_reprise_v1_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1829,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{12}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fault) GetId() uint64 {
@@ -1860,7 +1957,7 @@ type Affected struct {
 
 func (x *Affected) Reset() {
 	*x = Affected{}
-	mi := &file_reprise_v1_types_proto_msgTypes[13]
+	mi := &file_reprise_v1_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1969,7 @@ func (x *Affected) String() string {
 func (*Affected) ProtoMessage() {}
 
 func (x *Affected) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[13]
+	mi := &file_reprise_v1_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1982,7 @@ func (x *Affected) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Affected.ProtoReflect.Descriptor instead.
 func (*Affected) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{13}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Affected) GetJob() uint64 {
@@ -1925,7 +2022,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x03raw\x18\x01 \x01(\fH\x00R\x03raw\x12\x14\n" +
 	"\x04json\x18\x02 \x01(\tH\x00R\x04jsonB\a\n" +
-	"\x05value\"\xc1\x04\n" +
+	"\x05value\"\xce\x05\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\targs_json\x18\x02 \x01(\tR\bargsJson\x12\x14\n" +
@@ -1951,14 +2048,20 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\rno_freed_time\x18\x10 \x01(\bR\vnoFreedTime\x12\x1c\n" +
 	"\tcontinues\x18\x14 \x01(\x04R\tcontinues\x12+\n" +
 	"\x11continues_through\x18\x1f \x01(\x04R\x10continuesThrough\x12-\n" +
-	"\ahosting\x18n \x01(\v2\x13.reprise.v1.HostingR\ahosting\"\x90\x01\n" +
+	"\ahosting\x18n \x01(\v2\x13.reprise.v1.HostingR\ahosting\x12\x1f\n" +
+	"\vreadable_by\x18x \x03(\tR\n" +
+	"readableBy\x121\n" +
+	"\x04tags\x18y \x03(\v2\x1d.reprise.v1.JobSpec.TagsEntryR\x04tags\x1a7\n" +
+	"\tTagsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x90\x01\n" +
 	"\aHosting\x12 \n" +
 	"\venvironment\x18\x01 \x01(\tR\venvironment\x12\x14\n" +
 	"\x05cores\x18\x02 \x01(\rR\x05cores\x12\x1d\n" +
 	"\n" +
 	"memory_mib\x18\x03 \x01(\rR\tmemoryMib\x12\x18\n" +
 	"\aseconds\x18\x04 \x01(\rR\aseconds\x12\x14\n" +
-	"\x05helps\x18\x05 \x01(\x04R\x05helps\"\xef\a\n" +
+	"\x05helps\x18\x05 \x01(\x04R\x05helps\"\xe5\b\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12'\n" +
@@ -1991,7 +2094,14 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\fcancelled_by\x18H \x01(\v2\x12.reprise.v1.AuthorR\vcancelledBy\x12\x1f\n" +
 	"\vshown_state\x18P \x01(\tR\n" +
 	"shownState\x12,\n" +
-	"\x05queue\x18_ \x01(\v2\x16.reprise.v1.QueuePlaceR\x05queue\"\xff\x01\n" +
+	"\x05queue\x18_ \x01(\v2\x16.reprise.v1.QueuePlaceR\x05queue\x12\x1a\n" +
+	"\brevision\x18x \x01(\x04R\brevision\x12/\n" +
+	"\adevices\x18y \x03(\v2\x15.reprise.v1.DeviceUseR\adevices\x12'\n" +
+	"\x0fdevices_omitted\x18z \x01(\bR\x0edevicesOmitted\"D\n" +
+	"\tDeviceUse\x12\x16\n" +
+	"\x06device\x18\x01 \x01(\tR\x06device\x12\x1f\n" +
+	"\vsettings_id\x18\x02 \x01(\x06R\n" +
+	"settingsId\"\xff\x01\n" +
 	"\n" +
 	"QueuePlace\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\rR\x05place\x12=\n" +
@@ -2146,7 +2256,7 @@ func file_reprise_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_reprise_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_reprise_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_reprise_v1_types_proto_goTypes = []any{
 	(Domain)(0),                   // 0: reprise.v1.Domain
 	(OnFault)(0),                  // 1: reprise.v1.OnFault
@@ -2157,52 +2267,56 @@ var file_reprise_v1_types_proto_goTypes = []any{
 	(*JobSpec)(nil),               // 6: reprise.v1.JobSpec
 	(*Hosting)(nil),               // 7: reprise.v1.Hosting
 	(*Job)(nil),                   // 8: reprise.v1.Job
-	(*QueuePlace)(nil),            // 9: reprise.v1.QueuePlace
-	(*QueueAhead)(nil),            // 10: reprise.v1.QueueAhead
-	(*Needs)(nil),                 // 11: reprise.v1.Needs
-	(*ShareUse)(nil),              // 12: reprise.v1.ShareUse
-	(*Author)(nil),                // 13: reprise.v1.Author
-	(*Mismatch)(nil),              // 14: reprise.v1.Mismatch
-	(*Device)(nil),                // 15: reprise.v1.Device
-	(*Reservation)(nil),           // 16: reprise.v1.Reservation
-	(*Fault)(nil),                 // 17: reprise.v1.Fault
-	(*Affected)(nil),              // 18: reprise.v1.Affected
-	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 20: google.protobuf.Duration
+	(*DeviceUse)(nil),             // 9: reprise.v1.DeviceUse
+	(*QueuePlace)(nil),            // 10: reprise.v1.QueuePlace
+	(*QueueAhead)(nil),            // 11: reprise.v1.QueueAhead
+	(*Needs)(nil),                 // 12: reprise.v1.Needs
+	(*ShareUse)(nil),              // 13: reprise.v1.ShareUse
+	(*Author)(nil),                // 14: reprise.v1.Author
+	(*Mismatch)(nil),              // 15: reprise.v1.Mismatch
+	(*Device)(nil),                // 16: reprise.v1.Device
+	(*Reservation)(nil),           // 17: reprise.v1.Reservation
+	(*Fault)(nil),                 // 18: reprise.v1.Fault
+	(*Affected)(nil),              // 19: reprise.v1.Affected
+	nil,                           // 20: reprise.v1.JobSpec.TagsEntry
+	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 22: google.protobuf.Duration
 }
 var file_reprise_v1_types_proto_depIdxs = []int32{
 	1,  // 0: reprise.v1.JobSpec.on_fault:type_name -> reprise.v1.OnFault
 	7,  // 1: reprise.v1.JobSpec.hosting:type_name -> reprise.v1.Hosting
-	6,  // 2: reprise.v1.Job.spec:type_name -> reprise.v1.JobSpec
-	2,  // 3: reprise.v1.Job.state:type_name -> reprise.v1.JobState
-	5,  // 4: reprise.v1.Job.result:type_name -> reprise.v1.Payload
-	3,  // 5: reprise.v1.Job.reason:type_name -> reprise.v1.Reason
-	19, // 6: reprise.v1.Job.submitted_at:type_name -> google.protobuf.Timestamp
-	19, // 7: reprise.v1.Job.ended_at:type_name -> google.protobuf.Timestamp
-	14, // 8: reprise.v1.Job.mismatch:type_name -> reprise.v1.Mismatch
-	13, // 9: reprise.v1.Job.submitted_by:type_name -> reprise.v1.Author
-	13, // 10: reprise.v1.Job.cancelled_by:type_name -> reprise.v1.Author
-	9,  // 11: reprise.v1.Job.queue:type_name -> reprise.v1.QueuePlace
-	19, // 12: reprise.v1.QueuePlace.likely_start:type_name -> google.protobuf.Timestamp
-	19, // 13: reprise.v1.QueuePlace.since:type_name -> google.protobuf.Timestamp
-	10, // 14: reprise.v1.QueuePlace.ahead:type_name -> reprise.v1.QueueAhead
-	20, // 15: reprise.v1.ShareUse.recent_use:type_name -> google.protobuf.Duration
-	0,  // 16: reprise.v1.Device.domain:type_name -> reprise.v1.Domain
-	19, // 17: reprise.v1.Device.booked_until:type_name -> google.protobuf.Timestamp
-	19, // 18: reprise.v1.Device.down_until:type_name -> google.protobuf.Timestamp
-	19, // 19: reprise.v1.Reservation.start:type_name -> google.protobuf.Timestamp
-	19, // 20: reprise.v1.Reservation.end:type_name -> google.protobuf.Timestamp
-	19, // 21: reprise.v1.Fault.at:type_name -> google.protobuf.Timestamp
-	3,  // 22: reprise.v1.Fault.reason:type_name -> reprise.v1.Reason
-	18, // 23: reprise.v1.Fault.affected:type_name -> reprise.v1.Affected
-	19, // 24: reprise.v1.Fault.expected_end:type_name -> google.protobuf.Timestamp
-	19, // 25: reprise.v1.Fault.ended_at:type_name -> google.protobuf.Timestamp
-	4,  // 26: reprise.v1.Affected.action:type_name -> reprise.v1.Action
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	20, // 2: reprise.v1.JobSpec.tags:type_name -> reprise.v1.JobSpec.TagsEntry
+	6,  // 3: reprise.v1.Job.spec:type_name -> reprise.v1.JobSpec
+	2,  // 4: reprise.v1.Job.state:type_name -> reprise.v1.JobState
+	5,  // 5: reprise.v1.Job.result:type_name -> reprise.v1.Payload
+	3,  // 6: reprise.v1.Job.reason:type_name -> reprise.v1.Reason
+	21, // 7: reprise.v1.Job.submitted_at:type_name -> google.protobuf.Timestamp
+	21, // 8: reprise.v1.Job.ended_at:type_name -> google.protobuf.Timestamp
+	15, // 9: reprise.v1.Job.mismatch:type_name -> reprise.v1.Mismatch
+	14, // 10: reprise.v1.Job.submitted_by:type_name -> reprise.v1.Author
+	14, // 11: reprise.v1.Job.cancelled_by:type_name -> reprise.v1.Author
+	10, // 12: reprise.v1.Job.queue:type_name -> reprise.v1.QueuePlace
+	9,  // 13: reprise.v1.Job.devices:type_name -> reprise.v1.DeviceUse
+	21, // 14: reprise.v1.QueuePlace.likely_start:type_name -> google.protobuf.Timestamp
+	21, // 15: reprise.v1.QueuePlace.since:type_name -> google.protobuf.Timestamp
+	11, // 16: reprise.v1.QueuePlace.ahead:type_name -> reprise.v1.QueueAhead
+	22, // 17: reprise.v1.ShareUse.recent_use:type_name -> google.protobuf.Duration
+	0,  // 18: reprise.v1.Device.domain:type_name -> reprise.v1.Domain
+	21, // 19: reprise.v1.Device.booked_until:type_name -> google.protobuf.Timestamp
+	21, // 20: reprise.v1.Device.down_until:type_name -> google.protobuf.Timestamp
+	21, // 21: reprise.v1.Reservation.start:type_name -> google.protobuf.Timestamp
+	21, // 22: reprise.v1.Reservation.end:type_name -> google.protobuf.Timestamp
+	21, // 23: reprise.v1.Fault.at:type_name -> google.protobuf.Timestamp
+	3,  // 24: reprise.v1.Fault.reason:type_name -> reprise.v1.Reason
+	19, // 25: reprise.v1.Fault.affected:type_name -> reprise.v1.Affected
+	21, // 26: reprise.v1.Fault.expected_end:type_name -> google.protobuf.Timestamp
+	21, // 27: reprise.v1.Fault.ended_at:type_name -> google.protobuf.Timestamp
+	4,  // 28: reprise.v1.Affected.action:type_name -> reprise.v1.Action
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_types_proto_init() }
@@ -2220,7 +2334,7 @@ func file_reprise_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_types_proto_rawDesc), len(file_reprise_v1_types_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,7 +24,7 @@ const (
 
 type SearchJobsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A job's id, or part of its name, owner or group, in any case.
+	// A job's id, or part of its name, owner or group, in any case. With any of =, <, > and ~, it is a condition as in ListJobs.
 	Text string `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
 	// Empty means all.
 	States []JobState `protobuf:"varint,2,rep,packed,name=states,proto3,enum=reprise.v1.JobState" json:"states,omitempty"`
@@ -97,7 +97,7 @@ type SearchJobsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without their arguments, results and errors.
 	Jobs []*Job `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	// The next page's "before", or 0. One call looks at 20,000 jobs, so a short page may not be the last.
+	// The next page's "before", or 0. One call searches for a second, so a short page may not be the last.
 	Next          uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -6,6 +6,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
 // maxChanges and maxBulk bound what waits for a catalog that is not keeping up. It then derives them itself.
@@ -18,7 +19,7 @@ type Changes struct {
 	// held has every change after since.
 	since model.Epoch
 	held  Batch
-	// bulk is the size of the arguments and results in it.
+	// bulk is the size of the arguments, results and settings in it.
 	bulk int
 	// grown exists while somebody waits, and is closed at the next seal.
 	grown chan struct{}
@@ -29,6 +30,14 @@ type Batch struct {
 	Seal   model.Seal
 	Jobs   []*reprisev1.Job
 	Faults []*reprisev1.Fault
+	// No change of a job follows one of its Amendments, as the grid has forgotten it.
+	Amendments []*journalpb.Amendment
+	Settings   []grid.Settings
+}
+
+// BatchOf returns the changes of one epoch.
+func BatchOf(seal model.Seal, outcome *grid.Outcome) Batch {
+	return Batch{seal, outcome.Jobs, outcome.Faults, outcome.Amendments, outcome.Settings}
 }
 
 // Restart says that the grid goes on from a checkpoint.
@@ -42,13 +51,19 @@ func (c *Changes) Restart(epoch model.Epoch) {
 func (c *Changes) Add(b Batch) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.held.Jobs)+len(c.held.Faults) > maxChanges || c.bulk > maxBulk {
+	if len(c.held.Jobs)+len(c.held.Faults)+len(c.held.Amendments) > maxChanges || c.bulk > maxBulk {
 		c.since, c.held, c.bulk = c.held.Seal.Epoch, Batch{}, 0
 	}
 	for _, job := range b.Jobs {
 		c.bulk += grid.Bulk(job)
 	}
-	c.held = Batch{b.Seal, append(c.held.Jobs, b.Jobs...), append(c.held.Faults, b.Faults...)}
+	for _, settings := range b.Settings {
+		c.bulk += len(settings.JSON)
+	}
+	c.held = Batch{
+		b.Seal, append(c.held.Jobs, b.Jobs...), append(c.held.Faults, b.Faults...),
+		append(c.held.Amendments, b.Amendments...), append(c.held.Settings, b.Settings...),
+	}
 	if c.grown != nil {
 		close(c.grown)
 		c.grown = nil

@@ -21,7 +21,7 @@ func Continue(ctx context.Context, api *client.Client, r *record.Record, o Rerun
 		return nil, nil, err
 	}
 	b.Manifest.Continues = r.Job.Id
-	job, err := Submit(ctx, api, b, &reprisev1.JobSpec{Project: cmp.Or(r.Job.AskedProject, r.Job.Spec.Project), Seed: record.SeedOf(r.Job)})
+	job, err := Submit(ctx, api, b, &reprisev1.JobSpec{Project: cmp.Or(r.Job.AskedProject, r.Job.Spec.Project), Seed: record.SeedOf(r.Job), Tags: r.Job.Spec.Tags})
 	return job, b, err
 }
 

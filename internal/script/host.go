@@ -168,6 +168,7 @@ func (h *host) run(ctx context.Context, python *process.Python, manifest *record
 func settingOf(job *reprisev1.Job) any {
 	spec := proto.CloneOf(job.Spec)
 	spec.ArgsJson, spec.SharedWith, spec.Project = "", nil, cmp.Or(job.AskedProject, spec.Project)
+	spec.ReadableBy, spec.Tags = nil, nil
 	begun := &reprisev1.Job{
 		Id: job.Id, Owner: job.Owner, Spec: spec, State: reprisev1.JobState_JOB_STATE_RUNNING,
 		ProgramHash: job.ProgramHash, StartEpoch: job.StartEpoch, SubmittedAt: job.SubmittedAt,

@@ -46,6 +46,8 @@ const (
 	RepriseServiceCancelProcedure = "/reprise.v1.RepriseService/Cancel"
 	// RepriseServiceFinishProcedure is the fully-qualified name of the RepriseService's Finish RPC.
 	RepriseServiceFinishProcedure = "/reprise.v1.RepriseService/Finish"
+	// RepriseServiceAmendJobProcedure is the fully-qualified name of the RepriseService's AmendJob RPC.
+	RepriseServiceAmendJobProcedure = "/reprise.v1.RepriseService/AmendJob"
 	// RepriseServiceShareProcedure is the fully-qualified name of the RepriseService's Share RPC.
 	RepriseServiceShareProcedure = "/reprise.v1.RepriseService/Share"
 	// RepriseServiceSendProcedure is the fully-qualified name of the RepriseService's Send RPC.
@@ -57,6 +59,12 @@ const (
 	RepriseServiceReadRepliesProcedure = "/reprise.v1.RepriseService/ReadReplies"
 	// RepriseServiceLogsProcedure is the fully-qualified name of the RepriseService's Logs RPC.
 	RepriseServiceLogsProcedure = "/reprise.v1.RepriseService/Logs"
+	// RepriseServiceReadMetricProcedure is the fully-qualified name of the RepriseService's ReadMetric
+	// RPC.
+	RepriseServiceReadMetricProcedure = "/reprise.v1.RepriseService/ReadMetric"
+	// RepriseServiceGetSourceProcedure is the fully-qualified name of the RepriseService's GetSource
+	// RPC.
+	RepriseServiceGetSourceProcedure = "/reprise.v1.RepriseService/GetSource"
 	// RepriseServiceListDevicesProcedure is the fully-qualified name of the RepriseService's
 	// ListDevices RPC.
 	RepriseServiceListDevicesProcedure = "/reprise.v1.RepriseService/ListDevices"
@@ -163,7 +171,9 @@ type RepriseServiceClient interface {
 	Cancel(context.Context, *connect.Request[reprisev1.CancelRequest]) (*connect.Response[reprisev1.CancelResponse], error)
 	// Makes a job refuse new inputs, drain, and receive "finish".
 	Finish(context.Context, *connect.Request[reprisev1.FinishRequest]) (*connect.Response[reprisev1.FinishResponse], error)
-	// Lets more researchers read, message, cancel and replay a job. Its owner or an operator only.
+	// Changes a job's tags, or whom it is shared with, however long ago it ended.
+	AmendJob(context.Context, *connect.Request[reprisev1.AmendJobRequest]) (*connect.Response[reprisev1.AmendJobResponse], error)
+	// AmendJob with only shared_with.
 	Share(context.Context, *connect.Request[reprisev1.ShareRequest]) (*connect.Response[reprisev1.ShareResponse], error)
 	// Returns once every message is saved.
 	Send(context.Context, *connect.Request[reprisev1.SendRequest]) (*connect.Response[reprisev1.SendResponse], error)
@@ -173,6 +183,9 @@ type RepriseServiceClient interface {
 	ReadReplies(context.Context, *connect.Request[reprisev1.ReadRepliesRequest]) (*connect.ServerStreamForClient[reprisev1.RepliesResponse], error)
 	// Lists verified records in their original order.
 	Logs(context.Context, *connect.Request[reprisev1.LogsRequest]) (*connect.ServerStreamForClient[reprisev1.LogsResponse], error)
+	// Streams the numbers that many jobs have emitted under one name.
+	ReadMetric(context.Context, *connect.Request[reprisev1.ReadMetricRequest]) (*connect.ServerStreamForClient[reprisev1.ReadMetricResponse], error)
+	GetSource(context.Context, *connect.Request[reprisev1.GetSourceRequest]) (*connect.Response[reprisev1.GetSourceResponse], error)
 	ListDevices(context.Context, *connect.Request[reprisev1.ListDevicesRequest]) (*connect.Response[reprisev1.ListDevicesResponse], error)
 	// Asks a device's agent for its native gates, coupling map and durations.
 	DescribeDevice(context.Context, *connect.Request[reprisev1.DescribeDeviceRequest]) (*connect.Response[reprisev1.DescribeDeviceResponse], error)
@@ -285,6 +298,12 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(repriseServiceMethods.ByName("Finish")),
 			connect.WithClientOptions(opts...),
 		),
+		amendJob: connect.NewClient[reprisev1.AmendJobRequest, reprisev1.AmendJobResponse](
+			httpClient,
+			baseURL+RepriseServiceAmendJobProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("AmendJob")),
+			connect.WithClientOptions(opts...),
+		),
 		share: connect.NewClient[reprisev1.ShareRequest, reprisev1.ShareResponse](
 			httpClient,
 			baseURL+RepriseServiceShareProcedure,
@@ -313,6 +332,18 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+RepriseServiceLogsProcedure,
 			connect.WithSchema(repriseServiceMethods.ByName("Logs")),
+			connect.WithClientOptions(opts...),
+		),
+		readMetric: connect.NewClient[reprisev1.ReadMetricRequest, reprisev1.ReadMetricResponse](
+			httpClient,
+			baseURL+RepriseServiceReadMetricProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("ReadMetric")),
+			connect.WithClientOptions(opts...),
+		),
+		getSource: connect.NewClient[reprisev1.GetSourceRequest, reprisev1.GetSourceResponse](
+			httpClient,
+			baseURL+RepriseServiceGetSourceProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("GetSource")),
 			connect.WithClientOptions(opts...),
 		),
 		listDevices: connect.NewClient[reprisev1.ListDevicesRequest, reprisev1.ListDevicesResponse](
@@ -530,11 +561,14 @@ type repriseServiceClient struct {
 	watchJobs        *connect.Client[reprisev1.WatchJobsRequest, reprisev1.WatchJobsResponse]
 	cancel           *connect.Client[reprisev1.CancelRequest, reprisev1.CancelResponse]
 	finish           *connect.Client[reprisev1.FinishRequest, reprisev1.FinishResponse]
+	amendJob         *connect.Client[reprisev1.AmendJobRequest, reprisev1.AmendJobResponse]
 	share            *connect.Client[reprisev1.ShareRequest, reprisev1.ShareResponse]
 	send             *connect.Client[reprisev1.SendRequest, reprisev1.SendResponse]
 	replies          *connect.Client[reprisev1.RepliesRequest, reprisev1.RepliesResponse]
 	readReplies      *connect.Client[reprisev1.ReadRepliesRequest, reprisev1.RepliesResponse]
 	logs             *connect.Client[reprisev1.LogsRequest, reprisev1.LogsResponse]
+	readMetric       *connect.Client[reprisev1.ReadMetricRequest, reprisev1.ReadMetricResponse]
+	getSource        *connect.Client[reprisev1.GetSourceRequest, reprisev1.GetSourceResponse]
 	listDevices      *connect.Client[reprisev1.ListDevicesRequest, reprisev1.ListDevicesResponse]
 	describeDevice   *connect.Client[reprisev1.DescribeDeviceRequest, reprisev1.DescribeDeviceResponse]
 	controlDevice    *connect.Client[reprisev1.ControlDeviceRequest, reprisev1.ControlDeviceResponse]
@@ -601,6 +635,11 @@ func (c *repriseServiceClient) Finish(ctx context.Context, req *connect.Request[
 	return c.finish.CallUnary(ctx, req)
 }
 
+// AmendJob calls reprise.v1.RepriseService.AmendJob.
+func (c *repriseServiceClient) AmendJob(ctx context.Context, req *connect.Request[reprisev1.AmendJobRequest]) (*connect.Response[reprisev1.AmendJobResponse], error) {
+	return c.amendJob.CallUnary(ctx, req)
+}
+
 // Share calls reprise.v1.RepriseService.Share.
 func (c *repriseServiceClient) Share(ctx context.Context, req *connect.Request[reprisev1.ShareRequest]) (*connect.Response[reprisev1.ShareResponse], error) {
 	return c.share.CallUnary(ctx, req)
@@ -624,6 +663,16 @@ func (c *repriseServiceClient) ReadReplies(ctx context.Context, req *connect.Req
 // Logs calls reprise.v1.RepriseService.Logs.
 func (c *repriseServiceClient) Logs(ctx context.Context, req *connect.Request[reprisev1.LogsRequest]) (*connect.ServerStreamForClient[reprisev1.LogsResponse], error) {
 	return c.logs.CallServerStream(ctx, req)
+}
+
+// ReadMetric calls reprise.v1.RepriseService.ReadMetric.
+func (c *repriseServiceClient) ReadMetric(ctx context.Context, req *connect.Request[reprisev1.ReadMetricRequest]) (*connect.ServerStreamForClient[reprisev1.ReadMetricResponse], error) {
+	return c.readMetric.CallServerStream(ctx, req)
+}
+
+// GetSource calls reprise.v1.RepriseService.GetSource.
+func (c *repriseServiceClient) GetSource(ctx context.Context, req *connect.Request[reprisev1.GetSourceRequest]) (*connect.Response[reprisev1.GetSourceResponse], error) {
+	return c.getSource.CallUnary(ctx, req)
 }
 
 // ListDevices calls reprise.v1.RepriseService.ListDevices.
@@ -807,7 +856,9 @@ type RepriseServiceHandler interface {
 	Cancel(context.Context, *connect.Request[reprisev1.CancelRequest]) (*connect.Response[reprisev1.CancelResponse], error)
 	// Makes a job refuse new inputs, drain, and receive "finish".
 	Finish(context.Context, *connect.Request[reprisev1.FinishRequest]) (*connect.Response[reprisev1.FinishResponse], error)
-	// Lets more researchers read, message, cancel and replay a job. Its owner or an operator only.
+	// Changes a job's tags, or whom it is shared with, however long ago it ended.
+	AmendJob(context.Context, *connect.Request[reprisev1.AmendJobRequest]) (*connect.Response[reprisev1.AmendJobResponse], error)
+	// AmendJob with only shared_with.
 	Share(context.Context, *connect.Request[reprisev1.ShareRequest]) (*connect.Response[reprisev1.ShareResponse], error)
 	// Returns once every message is saved.
 	Send(context.Context, *connect.Request[reprisev1.SendRequest]) (*connect.Response[reprisev1.SendResponse], error)
@@ -817,6 +868,9 @@ type RepriseServiceHandler interface {
 	ReadReplies(context.Context, *connect.Request[reprisev1.ReadRepliesRequest], *connect.ServerStream[reprisev1.RepliesResponse]) error
 	// Lists verified records in their original order.
 	Logs(context.Context, *connect.Request[reprisev1.LogsRequest], *connect.ServerStream[reprisev1.LogsResponse]) error
+	// Streams the numbers that many jobs have emitted under one name.
+	ReadMetric(context.Context, *connect.Request[reprisev1.ReadMetricRequest], *connect.ServerStream[reprisev1.ReadMetricResponse]) error
+	GetSource(context.Context, *connect.Request[reprisev1.GetSourceRequest]) (*connect.Response[reprisev1.GetSourceResponse], error)
 	ListDevices(context.Context, *connect.Request[reprisev1.ListDevicesRequest]) (*connect.Response[reprisev1.ListDevicesResponse], error)
 	// Asks a device's agent for its native gates, coupling map and durations.
 	DescribeDevice(context.Context, *connect.Request[reprisev1.DescribeDeviceRequest]) (*connect.Response[reprisev1.DescribeDeviceResponse], error)
@@ -925,6 +979,12 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		connect.WithSchema(repriseServiceMethods.ByName("Finish")),
 		connect.WithHandlerOptions(opts...),
 	)
+	repriseServiceAmendJobHandler := connect.NewUnaryHandler(
+		RepriseServiceAmendJobProcedure,
+		svc.AmendJob,
+		connect.WithSchema(repriseServiceMethods.ByName("AmendJob")),
+		connect.WithHandlerOptions(opts...),
+	)
 	repriseServiceShareHandler := connect.NewUnaryHandler(
 		RepriseServiceShareProcedure,
 		svc.Share,
@@ -953,6 +1013,18 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		RepriseServiceLogsProcedure,
 		svc.Logs,
 		connect.WithSchema(repriseServiceMethods.ByName("Logs")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceReadMetricHandler := connect.NewServerStreamHandler(
+		RepriseServiceReadMetricProcedure,
+		svc.ReadMetric,
+		connect.WithSchema(repriseServiceMethods.ByName("ReadMetric")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceGetSourceHandler := connect.NewUnaryHandler(
+		RepriseServiceGetSourceProcedure,
+		svc.GetSource,
+		connect.WithSchema(repriseServiceMethods.ByName("GetSource")),
 		connect.WithHandlerOptions(opts...),
 	)
 	repriseServiceListDevicesHandler := connect.NewUnaryHandler(
@@ -1173,6 +1245,8 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 			repriseServiceCancelHandler.ServeHTTP(w, r)
 		case RepriseServiceFinishProcedure:
 			repriseServiceFinishHandler.ServeHTTP(w, r)
+		case RepriseServiceAmendJobProcedure:
+			repriseServiceAmendJobHandler.ServeHTTP(w, r)
 		case RepriseServiceShareProcedure:
 			repriseServiceShareHandler.ServeHTTP(w, r)
 		case RepriseServiceSendProcedure:
@@ -1183,6 +1257,10 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 			repriseServiceReadRepliesHandler.ServeHTTP(w, r)
 		case RepriseServiceLogsProcedure:
 			repriseServiceLogsHandler.ServeHTTP(w, r)
+		case RepriseServiceReadMetricProcedure:
+			repriseServiceReadMetricHandler.ServeHTTP(w, r)
+		case RepriseServiceGetSourceProcedure:
+			repriseServiceGetSourceHandler.ServeHTTP(w, r)
 		case RepriseServiceListDevicesProcedure:
 			repriseServiceListDevicesHandler.ServeHTTP(w, r)
 		case RepriseServiceDescribeDeviceProcedure:
@@ -1284,6 +1362,10 @@ func (UnimplementedRepriseServiceHandler) Finish(context.Context, *connect.Reque
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.Finish is not implemented"))
 }
 
+func (UnimplementedRepriseServiceHandler) AmendJob(context.Context, *connect.Request[reprisev1.AmendJobRequest]) (*connect.Response[reprisev1.AmendJobResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.AmendJob is not implemented"))
+}
+
 func (UnimplementedRepriseServiceHandler) Share(context.Context, *connect.Request[reprisev1.ShareRequest]) (*connect.Response[reprisev1.ShareResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.Share is not implemented"))
 }
@@ -1302,6 +1384,14 @@ func (UnimplementedRepriseServiceHandler) ReadReplies(context.Context, *connect.
 
 func (UnimplementedRepriseServiceHandler) Logs(context.Context, *connect.Request[reprisev1.LogsRequest], *connect.ServerStream[reprisev1.LogsResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.Logs is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) ReadMetric(context.Context, *connect.Request[reprisev1.ReadMetricRequest], *connect.ServerStream[reprisev1.ReadMetricResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.ReadMetric is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) GetSource(context.Context, *connect.Request[reprisev1.GetSourceRequest]) (*connect.Response[reprisev1.GetSourceResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.GetSource is not implemented"))
 }
 
 func (UnimplementedRepriseServiceHandler) ListDevices(context.Context, *connect.Request[reprisev1.ListDevicesRequest]) (*connect.Response[reprisev1.ListDevicesResponse], error) {

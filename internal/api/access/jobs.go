@@ -22,7 +22,7 @@ import (
 
 // jobMethods are all that a job's token may call. Those that name a job check Caller.WorksWith, and batches take only messages.
 var jobMethods = []string{
-	"GetJob", "Logs", "Send", "Replies", "ReadReplies", "ChangeJobs", "reprise.v1.Pipe", "KeepFiles", "reprise.v1.Files", "StartHelper", "Cancel",
+	"GetJob", "Logs", "Send", "Replies", "ReadReplies", "ChangeJobs", "reprise.v1.Pipe", "KeepFiles", "reprise.v1.Files", "StartHelper", "Cancel", "AmendJob",
 	"WhoAmI", "GetCluster", "ListDevices", "DescribeDevice", "ListReservations", "ListFaults", "ListUsage", "ListShares",
 }
 

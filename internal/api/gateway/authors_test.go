@@ -71,12 +71,13 @@ func TestEveryControlInputNamesWhoSentItAndForWhom(t *testing.T) {
 		})
 	}
 	want := map[protoreflect.Name]*reprisev1.Author{
-		"submit": forAda, "cancel": byOlga, "finish": byAda, "share": byAda, "grant_token": byOlga, "revoke_token": byOlga, "quota": byOlga, "maintenance": byOlga,
+		"submit": forAda, "cancel": byOlga, "finish": byAda, "amendment": byAda, "grant_token": byOlga, "revoke_token": byOlga, "quota": byOlga, "maintenance": byOlga,
 		"change_topology": byOlga, "control_device": byOlga, "allotment": byOlga,
 	}
 	kinds := new(journalpb.Control).ProtoReflect().Descriptor().Oneofs().ByName("kind").Fields()
 	for i := range kinds.Len() {
-		if kind := kinds.Get(i).Name(); !slices.Contains(nodesOwn, kind) && !logged(kind, want[kind]) {
+		// Only earlier releases saved a share.
+		if kind := kinds.Get(i).Name(); kind != "share" && !slices.Contains(nodesOwn, kind) && !logged(kind, want[kind]) {
 			t.Errorf("no %s is logged with its author; if the kind is new, cause one in this test", kind)
 		}
 	}

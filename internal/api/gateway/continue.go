@@ -129,7 +129,7 @@ func continuation(job *reprisev1.Job, program rerun.Program, owner string) *repr
 		Links: old.GetLinks(), Millicores: old.GetMillicores(), MemoryMib: old.GetMemoryMib(), NoFreedTime: old.GetNoFreedTime(),
 	}
 	if owner == job.Owner {
-		spec.Project, spec.Group = old.GetProject(), old.GetGroup()
+		spec.Project, spec.Group, spec.Tags = old.GetProject(), old.GetGroup(), old.GetTags()
 	}
 	return spec
 }

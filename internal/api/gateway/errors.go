@@ -79,6 +79,8 @@ func public(ctx context.Context, err error) error {
 		return connect.NewError(connect.CodeUnauthenticated, access.ErrRevoked)
 	case errors.Is(context.Cause(ctx), access.ErrUnconfirmed):
 		return connect.NewError(connect.CodeUnavailable, access.ErrUnconfirmed)
+	case errors.Is(context.Cause(ctx), errUnshared):
+		return connect.NewError(connect.CodeNotFound, errUnshared)
 	case errors.Is(context.Cause(ctx), errEvicted):
 		return overloaded(busyHint, errEvicted)
 	case ctx.Err() != nil:

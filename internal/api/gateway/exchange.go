@@ -36,6 +36,7 @@ type exchange struct {
 	writingSince atomic.Pointer[time.Time]
 	// admitted and answering belong to the handler.
 	admitted, answering bool
+	reliance            reliance
 
 	// These need the door's lock. Until it is admitted it has a place among the strangers, or counts for its likely caller. bytes of answers are held for the caller.
 	place  *list.Element

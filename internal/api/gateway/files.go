@@ -123,6 +123,9 @@ func (g *Gateway) getFile(w http.ResponseWriter, r *http.Request, id uint64) err
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Length", strconv.FormatInt(file.Size()-offset, 10))
 	out := &pieceWriter{send: func(_ uint64, data []byte) error {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
 		_, err := w.Write(data)
 		return err
 	}}

@@ -86,7 +86,8 @@ type Gateway struct {
 	// unfit, if set, reports whether new requests are refused or held, as this node's history may not be the cluster's.
 	unfit func() bool
 	// growth, if set, returns the value of GrowthHeader.
-	growth func() string
+	growth      func() string
+	memberships *memberships
 	// begun is the latest epoch that a lane or the grid is known to have begun.
 	begun highest
 
@@ -107,6 +108,7 @@ func Start(config Config) *Gateway {
 		door: newDoor(), programs: newPrograms(), known: newKnownJobs(), scripts: newScriptStates(), effects: newEffects(), heard: newHeardJobs(),
 		largestPartMiB: uint32(min(cmp.Or(config.LargestPart>>20, cell.MaxMemoryMiB), cell.MaxMemoryMiB)),
 		records:        newRecordReaders(config.History, config.ReplayRoom), mux: http.NewServeMux(), stop: stop, foundingWorkers: config.Workers,
+		memberships: newMemberships(),
 	}
 	g.lookUps, g.door.room = g.newLookUps(), roomOf(config.Memory)
 	g.tokens = access.NewTokens(config.Bootstrap, config.withLostRevocations(g.tokenLoader()))
@@ -201,7 +203,12 @@ func (g *Gateway) Close() error {
 
 func (g *Gateway) query(ctx context.Context, query *journalpb.Query) (*journalpb.Answer, error) {
 	query.Viewer = access.CallerOf(ctx).Viewer()
-	return g.fetch(ctx, query, func() (*journalpb.Answer, error) { return g.uplink.Query(ctx, query) })
+	asked := time.Now()
+	answer, err := g.fetch(ctx, query, func() (*journalpb.Answer, error) { return g.uplink.Query(ctx, query) })
+	if err == nil {
+		g.memberships.Add(query.Viewer, membership{answer.Projects, asked})
+	}
+	return answer, err
 }
 
 // respond wraps an answer, unless there is an error.

@@ -148,6 +148,8 @@ type search struct {
 type trail struct {
 	id  uint64
 	job *outline
+	// visible says that the caller may see the job.
+	visible bool
 	// The epochs after one and through another have been read.
 	after, through model.Epoch
 
@@ -199,7 +201,7 @@ func (s *search) walk(ctx context.Context, after, through model.Epoch) (more boo
 
 // meet returns the trails of those jobs that the session could have written to or that could have been called. It tries the quick proofs first.
 func (s *search) meet(ctx context.Context, jobs []uint64, epoch model.Epoch) (trails []*trail, _ error) {
-	g, caller := s.hearing.g, access.CallerOf(ctx)
+	g := s.hearing.g
 	var strangers []uint64
 	for _, id := range jobs {
 		if s.hearing.knows(s.session, id, epoch) {
@@ -217,8 +219,12 @@ func (s *search) meet(ctx context.Context, jobs []uint64, epoch model.Epoch) (tr
 	probes, patience := errgroup.WithContext(patience)
 	probes.SetLimit(parallelLookups)
 	for id, job := range met {
-		s.trails[id] = &trail{id: id, job: job, after: epoch, through: epoch, callers: map[uint64]model.Epoch{}}
-		for part := 0; part < job.parts && job.visibleTo(caller) && patience.Err() == nil; part++ {
+		right, err := g.rightTo(ctx, job)
+		if err != nil {
+			return nil, err
+		}
+		s.trails[id] = &trail{id: id, job: job, visible: right > noRight, after: epoch, through: epoch, callers: map[uint64]model.Epoch{}}
+		for part := 0; part < job.parts && right > noRight && patience.Err() == nil; part++ {
 			probes.Go(func() error {
 				if g.probe(patience, s.session, model.CellOf(model.JobID(id), part, job.lanes)) == nil {
 					return s.wroteTo(id)
@@ -228,7 +234,7 @@ func (s *search) meet(ctx context.Context, jobs []uint64, epoch model.Epoch) (tr
 		}
 	}
 	for _, id := range jobs {
-		if t := s.trails[id]; t.job.serves || t.job.visibleTo(caller) {
+		if t := s.trails[id]; t.job.serves || t.visible {
 			trails = append(trails, t)
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
-	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -28,11 +27,16 @@ func final(job *reprisev1.Job) bool { return job.State >= reprisev1.JobState_JOB
 
 // catalog asks the history what the grid, which gave that answer, has forgotten.
 func (g *Gateway) catalog(ctx context.Context, query *journalpb.Query, present *journalpb.Answer) (*journalpb.Answer, error) {
+	query = proto.CloneOf(query) // A grid that was asked too may still be reading it.
+	query.Viewer, query.Projects = access.CallerOf(ctx).Viewer(), present.Projects
+	return g.catalogFor(ctx, query, present.Epoch)
+}
+
+// catalogFor asks for the query's own viewer.
+func (g *Gateway) catalogFor(ctx context.Context, query *journalpb.Query, atLeast uint64) (*journalpb.Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogWait)
 	defer cancel()
-	query = proto.CloneOf(query) // A grid that was asked too may still be reading it.
-	query.Viewer = access.CallerOf(ctx).Viewer()
-	return g.fetch(ctx, query, func() (*journalpb.Answer, error) { return g.history.Catalog(ctx, query, model.Epoch(present.Epoch)) })
+	return g.fetch(ctx, query, func() (*journalpb.Answer, error) { return g.history.Catalog(ctx, query, model.Epoch(atLeast)) })
 }
 
 // job returns a job's present state. Another's job is not found, just like one that does not exist.
@@ -53,6 +57,7 @@ func (g *Gateway) job(ctx context.Context, id uint64) (*reprisev1.Job, error) {
 	} else if len(answer.Jobs) == 0 {
 		return nil, refuse(connect.CodeNotFound, "there is no job %d that %s may see; check `reprise jobs`, or ask its owner to share it", id, access.CallerOf(ctx).User)
 	}
+	g.relyOn(ctx, id, answer.Jobs[0].Owner)
 	return answer.Jobs[0], nil
 }
 
@@ -66,7 +71,11 @@ func (g *Gateway) GetJob(ctx context.Context, r *connect.Request[reprisev1.GetJo
 		endTurn(ctx)
 		select {
 		case state := <-pushed:
-			job = state.Job
+			if state.Job.Revision == job.Revision {
+				job = state.Job
+			} else { // It may no longer be shared.
+				job, err = g.job(ctx, r.Msg.Job)
+			}
 		case <-time.After(min(time.Until(deadline), recheckEvery)):
 			job, err = g.job(ctx, r.Msg.Job)
 		case <-ctx.Done():
@@ -81,9 +90,11 @@ func (g *Gateway) GetJob(ctx context.Context, r *connect.Request[reprisev1.GetJo
 	return respond(&reprisev1.GetJobResponse{Job: g.showState(ctx, job)}, err)
 }
 
-// change applies a control input to a job that the caller may use, and returns the job afterwards.
+// change applies a control input to a job that the caller controls, and returns the job afterwards.
 func (g *Gateway) change(ctx context.Context, id uint64, control *journalpb.Control) (*reprisev1.Job, error) {
-	if _, err := g.outline(ctx, id); err != nil {
+	if o, err := g.outline(ctx, id); err != nil {
+		return nil, err
+	} else if err := g.mustControl(ctx, id, o); err != nil {
 		return nil, err
 	}
 	pushed, stop := g.uplink.Jobs.Await(uplink.JobKey{ID: id})
@@ -113,32 +124,4 @@ func (g *Gateway) Finish(ctx context.Context, r *connect.Request[reprisev1.Finis
 	}
 	job, err := g.change(ctx, r.Msg.Job, &journalpb.Control{Kind: &journalpb.Control_Finish{Finish: r.Msg.Job}})
 	return respond(&reprisev1.FinishResponse{Job: job}, err)
-}
-
-// Share gives more researchers access to a job.
-func (g *Gateway) Share(ctx context.Context, r *connect.Request[reprisev1.ShareRequest]) (*connect.Response[reprisev1.ShareResponse], error) {
-	req, caller := r.Msg, access.CallerOf(ctx)
-	if len(req.With) == 0 {
-		return nil, invalid("with is empty; name the researchers to share the job with")
-	}
-	if err := firstInvalid(checkNames("with", req.With, access.CheckUser)); err != nil {
-		return nil, err
-	}
-	if err := g.door.spend(access.CallerOf(ctx), controls, len(req.With), 0); err != nil {
-		return nil, err
-	}
-	job, err := g.job(ctx, req.Job)
-	if err != nil {
-		return nil, err
-	}
-	if !caller.Operator && job.Owner != caller.User {
-		return nil, refuse(connect.CodePermissionDenied, "only its owner may share job %d; ask %s", job.Id, job.Owner)
-	}
-	job, err = g.change(ctx, req.Job, &journalpb.Control{Kind: &journalpb.Control_Share{Share: &journalpb.Share{Job: req.Job, With: req.With}}})
-	for _, name := range req.With {
-		if err == nil && !grid.Visible(job, name) {
-			err = refuse(connect.CodeFailedPrecondition, "job %d could not be shared with %s: it ended too long ago, or is shared with too many; send a file from `reprise export`", job.Id, name)
-		}
-	}
-	return respond(&reprisev1.ShareResponse{Job: job}, err)
 }

@@ -3,12 +3,12 @@ package gateway
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
-	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
@@ -16,17 +16,21 @@ import (
 const liveJobs = 1 << 16
 
 // knownJobs remembers what is needed to route to a job and to allow access. Only whether
-// it has ended can go stale: a job's lanes never change, and sharing only grows.
+// it has ended and whom it is shared with can go stale.
 type knownJobs struct {
 	mu sync.Mutex
 	// Few ended jobs are kept, or they would go on filling the node's memory for hours.
 	live, ended *uplink.Recent[uint64, *outline]
+	// stalled says that the feed has brought nothing for seconds.
+	stalled atomic.Bool
 }
 
 // outline is a job without its arguments and result, which can be large.
 type outline struct {
 	owner          string
 	sharedWith     []string
+	readableBy     []string
+	revision       uint64
 	parts, lanes   int
 	start          model.Epoch
 	end            uint64
@@ -38,15 +42,11 @@ type outline struct {
 	mayBeScript bool
 }
 
-func (o *outline) visibleTo(caller access.Caller) bool {
-	return grid.Visible(&reprisev1.Job{Owner: o.owner, Spec: &reprisev1.JobSpec{SharedWith: o.sharedWith}}, caller.Viewer())
-}
-
-// takesFrom reports whether a job is known to take the messages of a caller who may see it.
+// takesFrom reports whether a job is known to take a caller's messages.
 // Messages write a script's record, and its owner's resume unpickles what that holds. Not even an operator may
 // resume it in their own name: their sessions have other addresses, so its last message to another job could be delivered twice.
 func (o *outline) takesFrom(caller access.Caller) bool {
-	return o != nil && (!o.mayBeScript || caller.User == o.owner)
+	return o != nil && (caller.User == o.owner || !o.mayBeScript && o.rightOf(caller, nil) == mayControl)
 }
 
 func newKnownJobs() *knownJobs {
@@ -58,7 +58,7 @@ func (k *knownJobs) note(job *reprisev1.Job) *outline {
 		owner: job.Owner, sharedWith: job.Spec.GetSharedWith(), parts: max(1, int(job.Spec.GetParts())), lanes: int(job.Lanes),
 		start: model.Epoch(job.StartEpoch), end: job.EndEpoch, refused: job.State == reprisev1.JobState_JOB_STATE_REFUSED,
 		submitted: job.SubmittedAt.AsTime(), ended: final(job), serves: job.Spec.GetServes() != "", links: len(job.Spec.GetLinks()) > 0, services: job.Services,
-		mayBeScript: job.ArgsOmitted || record.ManifestOf(job.Spec) != nil,
+		mayBeScript: job.ArgsOmitted || record.ManifestOf(job.Spec) != nil, readableBy: job.Spec.GetReadableBy(), revision: job.Revision,
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -67,28 +67,44 @@ func (k *knownJobs) note(job *reprisev1.Job) *outline {
 		k.ended.Put(job.Id, o)
 	} else if later, ended := k.ended.Get(job.Id); ended {
 		o.ended = later.ended
-	} else {
+	} else if later, live := k.live.Get(job.Id); !live || later.revision <= o.revision {
 		k.live.Put(job.Id, o)
 	}
 	return o
 }
 
-// get returns a job that is known to be the caller's to use, or nil.
-func (k *knownJobs) get(caller access.Caller, id uint64) *outline {
+// peek returns a job as it was last heard of, or nil.
+func (k *knownJobs) peek(id uint64) *outline {
 	k.mu.Lock()
+	defer k.mu.Unlock()
 	o, ok := k.live.Get(id)
 	if !ok {
-		o, ok = k.ended.Get(id)
+		o, _ = k.ended.Get(id)
 	}
-	k.mu.Unlock()
-	if !ok || !o.visibleTo(caller) || caller.Job != 0 && caller.Job != id {
+	return o
+}
+
+// current returns a job if the caller's right can be judged by it, or nil. The feed does not tell how an ended job's sharing changes.
+func (k *knownJobs) current(caller access.Caller, id uint64) *outline {
+	o := k.peek(id)
+	if o == nil || caller.Job != 0 && caller.Job != id || !caller.Operator && caller.User != o.owner && (o.ended || k.stalled.Load()) {
 		return nil
 	}
 	return o
 }
 
+// get returns a job that the caller is known to see without being in any project, or nil.
+func (k *knownJobs) get(caller access.Caller, id uint64) *outline {
+	if o := k.current(caller, id); o != nil && o.rightOf(caller, nil) > noRight {
+		return o
+	}
+	return nil
+}
+
 // follow learns of jobs submitted at other nodes, so that a client that fails over finds them known.
 func (k *knownJobs) follow(ctx context.Context, feed *uplink.Feed) {
+	ticker := time.NewTicker(sharingLease)
+	defer ticker.Stop()
 	for epoch := uint64(0); ; {
 		updates, whole, more := feed.After(epoch)
 		if !whole { // Any of them may have ended.
@@ -102,18 +118,23 @@ func (k *knownJobs) follow(ctx context.Context, feed *uplink.Feed) {
 				k.note(job)
 			}
 		}
+		k.stalled.Store(feed.Stalled() != nil)
 		select {
 		case <-more:
+		case <-ticker.C:
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// outline returns a job that the caller may use.
+// outline returns a job that the caller may see.
 func (g *Gateway) outline(ctx context.Context, id uint64) (*outline, error) {
-	if o := g.known.get(access.CallerOf(ctx), id); o != nil {
-		return o, nil
+	if o := g.known.current(access.CallerOf(ctx), id); o != nil {
+		if right, err := g.rightTo(ctx, o); err == nil && right > noRight {
+			g.relyOn(ctx, id, o.owner)
+			return o, nil
+		}
 	}
 	job, err := g.job(ctx, id)
 	if err != nil {

@@ -65,7 +65,7 @@ func checkSubmission(req *reprisev1.SubmitRequest) error {
 		optionalName("name", spec.Name), optionalName("group", spec.Group),
 		optionalName("project", spec.Project), optionalName("serves", spec.Serves),
 		checkNames("allow", spec.Allow, access.CheckName), checkNames("links", spec.Links, access.CheckName),
-		checkNames("shared_with", spec.SharedWith, access.CheckUser),
+		checkReaders("shared_with", spec.SharedWith), checkReaders("readable_by", spec.ReadableBy), checkTags(spec.Tags),
 		atMost("parts", spec.Parts, model.MaxParts),
 		atMost("millicores", spec.Millicores, cell.MaxMillicores), atMost("memory_mib", spec.MemoryMib, cell.MaxMemoryMiB),
 		checkArgs(spec.ArgsJson),

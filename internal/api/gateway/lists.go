@@ -3,7 +3,9 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -11,19 +13,14 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	conditions "github.com/reprise-grid/reprise/internal/history/search"
 )
 
 // waitingAtOnce jobs are as many as the grid is asked about in one question.
 const waitingAtOnce = 1000
 
-// listed answers from the catalog. The grid says only how current that must be.
-func (g *Gateway) listed(ctx context.Context, query *journalpb.Query) (*journalpb.Answer, error) {
-	present, err := g.query(ctx, &journalpb.Query{})
-	if err != nil {
-		return nil, err
-	}
-	return g.catalog(ctx, query, present)
-}
+// searchTime is how long one call searches for more jobs.
+const searchTime = time.Second
 
 // paged returns a page, and if it is full, where the next begins.
 func paged[T interface {
@@ -39,19 +36,38 @@ func paged[T interface {
 	return page.Items, 0
 }
 
-// ListJobs returns a page of the caller's jobs, newest first.
+// ListJobs returns a page of those of the caller's jobs that meet some conditions, newest first.
 func (g *Gateway) ListJobs(ctx context.Context, r *connect.Request[reprisev1.ListJobsRequest]) (*connect.Response[reprisev1.ListJobsResponse], error) {
-	r.Msg.Limit = page(r.Msg.Limit)
-	answer, err := g.listed(ctx, &journalpb.Query{Kind: &journalpb.Query_Jobs{Jobs: r.Msg}})
+	if _, err := conditions.Parse(r.Msg.Where, time.Now()); err != nil {
+		return nil, firstInvalid(err)
+	}
+	// Lists come from the catalog. The grid says only how current that must be, and which the caller's projects are.
+	present, err := g.query(ctx, &journalpb.Query{})
 	if err != nil {
 		return nil, err
 	}
-	for i, job := range answer.Jobs {
-		answer.Jobs[i] = grid.Abridge(job)
+	limit, response := page(r.Msg.Limit), &reprisev1.ListJobsResponse{NextBefore: r.Msg.Before, Settings: map[uint64]string{}, ScriptArgs: map[uint64]string{}}
+	// The catalog searches in short turns.
+	for began, more := time.Now(), true; more; {
+		turn := proto.CloneOf(r.Msg)
+		turn.Before, turn.Limit = response.NextBefore, limit-uint32(len(response.Jobs))
+		answer, err := g.catalog(ctx, &journalpb.Query{Kind: &journalpb.Query_Jobs{Jobs: turn}}, present)
+		if err != nil {
+			return nil, err
+		}
+		var full uint64
+		response.Jobs, full = paged(append(response.Jobs, answer.Jobs...), limit)
+		response.NextBefore = cmp.Or(full, answer.NextBefore)
+		maps.Copy(response.Settings, answer.Settings)
+		more = full == 0 && answer.NextBefore != 0 && time.Since(began) < searchTime && proto.Size(response) < responseBytes
 	}
-	g.showStates(ctx, answer.Jobs)
-	jobs, next := paged(answer.Jobs, r.Msg.Limit)
-	return respond(&reprisev1.ListJobsResponse{Jobs: jobs, NextBefore: next}, g.addWaits(ctx, jobs))
+	for i := 0; i < len(response.Jobs) && r.Msg.Details; i++ {
+		if args := conditions.ScriptArgs(response.Jobs[i]); args != "" {
+			response.ScriptArgs[response.Jobs[i].Id] = args
+		}
+	}
+	g.showStates(ctx, response.Jobs)
+	return respond(response, g.addWaits(ctx, response.Jobs))
 }
 
 // addWaits fills in what running jobs wait for, which only the calendar knows.
@@ -83,7 +99,11 @@ func (g *Gateway) ListFaults(ctx context.Context, r *connect.Request[reprisev1.L
 			return nil, err
 		}
 	}
-	answer, err := g.listed(ctx, &journalpb.Query{Kind: &journalpb.Query_Faults{Faults: r.Msg}})
+	present, err := g.query(ctx, &journalpb.Query{})
+	if err != nil {
+		return nil, err
+	}
+	answer, err := g.catalog(ctx, &journalpb.Query{Kind: &journalpb.Query_Faults{Faults: r.Msg}}, present)
 	faults, next := paged(answer.GetFaults(), r.Msg.Limit)
 	if r.Msg.Fault != 0 {
 		next = 0
@@ -102,7 +122,8 @@ func (g *Gateway) withArgs(ctx context.Context, job *reprisev1.Job, err error) (
 	if err != nil || !job.ArgsOmitted {
 		return job, err
 	}
-	past, err := g.catalog(ctx, &journalpb.Query{Kind: &journalpb.Query_Job{Job: job.Id}}, &journalpb.Answer{Epoch: max(job.StartEpoch, g.uplink.Jobs.Epoch())})
+	// The caller may see the job, although a catalog that has come only this far may not know that.
+	past, err := g.catalogFor(ctx, &journalpb.Query{Viewer: job.Owner, Kind: &journalpb.Query_Job{Job: job.Id}}, max(job.StartEpoch, g.uplink.Jobs.Epoch()))
 	if err != nil || len(past.Jobs) == 0 {
 		return nil, cmp.Or(err, refuse(connect.CodeUnavailable, "the catalog does not show job %d yet", job.Id))
 	}

@@ -153,12 +153,16 @@ func (g *Gateway) lookUp(ctx context.Context, unknown []uint64, jobs map[uint64]
 	for i, id := range unknown {
 		if jobs[id] = found[i]; jobs[id].takesFrom(caller) {
 			continue
+		} else if err := g.mustControl(ctx, id, jobs[id]); err != nil {
+			return err
+		} else if !jobs[id].mayBeScript {
+			continue
 		}
 		whole, err := g.wholeJob(ctx, id)
 		if err != nil {
 			return err
 		}
-		if !g.known.note(whole).takesFrom(caller) {
+		if g.known.note(whole).mayBeScript {
 			return refuse(connect.CodePermissionDenied, "job %d is a script's, so only its owner can resume it or send to it", id)
 		}
 	}

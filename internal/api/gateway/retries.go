@@ -148,7 +148,9 @@ func differingField(submit *journalpb.Submit, job *reprisev1.Job, compiledUnder 
 	if asked.Project == "" || asked.Project == submit.Owner || asked.Project == job.AskedProject || asked.Continues != 0 {
 		asked.Project = has.Project
 	}
-	if !slices.ContainsFunc(asked.SharedWith, func(name string) bool { return !slices.Contains(has.SharedWith, name) }) {
+	if job.Revision > 0 || asked.Continues != 0 { // A continuation asks for the tags that the first job has by now.
+		asked.Tags, asked.SharedWith, asked.ReadableBy = has.Tags, has.SharedWith, has.ReadableBy
+	} else if !slices.ContainsFunc(asked.SharedWith, func(name string) bool { return !slices.Contains(has.SharedWith, name) }) {
 		asked.SharedWith = has.SharedWith
 	}
 	fields := asked.ProtoReflect().Descriptor().Fields()

@@ -52,8 +52,8 @@ const (
 
 var costs = map[string]cost{
 	"ListJobs": heavy, "ListFaults": heavy, "ListReservations": heavy, "ListDevices": heavy, "DescribeDevice": heavy, "Logs": heavy, "ExportTelemetry": heavy,
-	"ListShares": heavy, "SearchJobs": heavy, "GetCalendar": heavy, "ListEvents": heavy, "ReadReplies": heavy,
-	"Submit": control, "Cancel": control, "Finish": control, "Share": control,
+	"ListShares": heavy, "SearchJobs": heavy, "GetCalendar": heavy, "ListEvents": heavy, "ReadReplies": heavy, "ReadMetric": heavy, "GetSource": heavy,
+	"Submit": control, "Cancel": control, "Finish": control, "Share": control, "AmendJob": control,
 	"Send": free, "ChangeJobs": free,
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,10 +20,8 @@ import (
 )
 
 const (
-	// A search looks at searchedJobs, in steps.
-	searchedJobs, searchStep = 20_000, 1000
-	calendarDevices          = 100
-	devicesAtOnce            = 16
+	calendarDevices = 100
+	devicesAtOnce   = 16
 )
 
 // views implements reprisev1connect.ViewServiceHandler, through the gateway's own access checks.
@@ -40,32 +39,34 @@ func containsFold(text, lowerPart string) bool {
 
 // SearchJobs returns a page of the caller's jobs that match.
 func (v views) SearchJobs(ctx context.Context, r *connect.Request[reprisev1.SearchJobsRequest]) (*connect.Response[reprisev1.SearchJobsResponse], error) {
-	text, states := strings.ToLower(strings.TrimSpace(r.Msg.Text)), slices.Compact(slices.Sorted(slices.Values(r.Msg.States)))
-	matches := func(job *reprisev1.Job) bool {
-		return (len(states) == 0 || slices.Contains(states, job.State)) && (text == strconv.FormatUint(job.Id, 10) ||
-			containsFold(job.Spec.GetName(), text) || containsFold(job.Owner, text) || containsFold(job.Spec.GetGroup(), text))
+	request := &reprisev1.ListJobsRequest{Before: r.Msg.Before, Limit: min(page(r.Msg.Limit), MaxPage-1) + 1, LiveOnly: len(r.Msg.States) > 0}
+	if text := strings.TrimSpace(r.Msg.Text); strings.ContainsAny(text, "=<>~") {
+		request.Where = []string{text}
+	} else if text != "" {
+		request.Where = []string{fmt.Sprintf("name ~ %[1]q or owner ~ %[1]q or group ~ %[1]q", text)}
+		if id, err := strconv.ParseUint(text, 10, 64); err == nil {
+			request.Where[0] += fmt.Sprint(" or id = ", id)
+		}
 	}
-	liveOnly := len(states) > 0 && states[len(states)-1] < reprisev1.JobState_JOB_STATE_SUCCEEDED
-	limit := page(r.Msg.Limit)
-	response := &reprisev1.SearchJobsResponse{Next: r.Msg.Before}
-	for seen, step := uint32(0), min(limit+1, searchStep); seen < searchedJobs; seen, step = seen+step, searchStep {
-		listed, err := v.g.ListJobs(ctx, connect.NewRequest(&reprisev1.ListJobsRequest{Before: response.Next, Limit: step, LiveOnly: liveOnly}))
-		if err != nil {
-			return nil, err
-		}
-		for _, job := range listed.Msg.Jobs {
-			if matches(job) {
-				if len(response.Jobs) == int(limit) {
-					return respond(response, nil)
-				}
-				response.Jobs = append(response.Jobs, brief(job))
-			}
-			response.Next = job.Id
-		}
-		if listed.Msg.NextBefore == 0 {
-			response.Next = 0
-			break
-		}
+	var states []string
+	for _, state := range slices.Compact(slices.Sorted(slices.Values(r.Msg.States))) {
+		states = append(states, "state = "+strings.ToLower(strings.TrimPrefix(state.String(), "JOB_STATE_")))
+		request.LiveOnly = request.LiveOnly && state < reprisev1.JobState_JOB_STATE_SUCCEEDED
+	}
+	if states != nil {
+		request.Where = append(request.Where, strings.Join(states, " or "))
+	}
+	listed, err := v.g.ListJobs(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	jobs, response := listed.Msg.Jobs, &reprisev1.SearchJobsResponse{Next: listed.Msg.NextBefore}
+	if len(jobs) == int(request.Limit) { // The last only shows that there is another page.
+		jobs = jobs[:len(jobs)-1]
+		response.Next = jobs[len(jobs)-1].Id
+	}
+	for _, job := range jobs {
+		response.Jobs = append(response.Jobs, brief(job))
 	}
 	return respond(response, nil)
 }
@@ -75,7 +76,7 @@ func brief(job *reprisev1.Job) *reprisev1.Job {
 	return &reprisev1.Job{
 		Id: job.Id, Owner: job.Owner, State: job.State, Reason: job.Reason, ShownState: job.ShownState, WaitingFor: job.WaitingFor, Queue: job.Queue, Faults: job.Faults,
 		SubmittedAt: job.SubmittedAt, EndedAt: job.EndedAt, Mismatch: job.Mismatch,
-		Spec: &reprisev1.JobSpec{Name: job.Spec.GetName(), Group: job.Spec.GetGroup(), Parts: job.Spec.GetParts()},
+		Spec: &reprisev1.JobSpec{Name: job.Spec.GetName(), Group: job.Spec.GetGroup(), Parts: job.Spec.GetParts(), Tags: job.Spec.GetTags()},
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
-	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
@@ -34,7 +33,7 @@ func (g *Gateway) WatchJobs(ctx context.Context, r *connect.Request[reprisev1.Wa
 	if r.Msg.AfterEpoch > now.Epoch {
 		return futureEpoch(r.Msg.AfterEpoch, now.Epoch)
 	}
-	epoch, viewer := cmp.Or(r.Msg.AfterEpoch, now.Epoch), caller.Viewer()
+	epoch := cmp.Or(r.Msg.AfterEpoch, now.Epoch)
 	if err := stream.Send(&reprisev1.WatchJobsResponse{Epoch: epoch}); err != nil {
 		return err
 	}
@@ -46,7 +45,9 @@ func (g *Gateway) WatchJobs(ctx context.Context, r *connect.Request[reprisev1.Wa
 			}
 			continue
 		}
-		if epoch, err = sendUpdates(ctx, stream, visibleIn(updates, viewer), epoch); err != nil {
+		if updates, err = g.visibleIn(ctx, updates); err != nil {
+			return err
+		} else if epoch, err = sendUpdates(ctx, stream, updates, epoch); err != nil {
 			return err
 		}
 		if err := g.await(ctx, more); err != nil {
@@ -55,18 +56,21 @@ func (g *Gateway) WatchJobs(ctx context.Context, r *connect.Request[reprisev1.Wa
 	}
 }
 
-// visibleIn returns a viewer's part of each update, so that a watcher which stops reading keeps no more than that.
-func visibleIn(updates []*meshpb.GridUpdate, viewer string) (parts []*meshpb.GridUpdate) {
+// visibleIn returns the caller's part of each update, so that a watcher which stops reading keeps no more than that.
+func (g *Gateway) visibleIn(ctx context.Context, updates []*meshpb.GridUpdate) (parts []*meshpb.GridUpdate, _ error) {
 	for _, update := range updates {
 		part := &meshpb.GridUpdate{Epoch: update.Epoch}
 		for _, job := range update.Jobs {
-			if grid.Visible(job, viewer) {
+			right, err := g.rightTo(ctx, &outline{owner: job.Owner, sharedWith: job.Spec.GetSharedWith(), readableBy: job.Spec.GetReadableBy()})
+			if err != nil {
+				return nil, err
+			} else if right > noRight {
 				part.Jobs = append(part.Jobs, job)
 			}
 		}
 		parts = append(parts, part)
 	}
-	return parts
+	return parts, nil
 }
 
 // sendUpdates returns the epoch through which the watcher is then current.

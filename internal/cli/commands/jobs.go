@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/cli/format"
+	"github.com/reprise-grid/reprise/internal/history/search"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
@@ -49,41 +50,6 @@ func gather[T any](before uint64, limit uint32, read func(before uint64, limit u
 			return all, next, err
 		}
 	}
-}
-
-func newJobsCommand() *cobra.Command {
-	var request reprisev1.ListJobsRequest
-	command := connected(&cobra.Command{
-		Use:     "jobs",
-		Short:   "List jobs, newest first",
-		Example: "  reprise jobs --live\n  reprise jobs --owner ada --before 1200",
-		Args:    cobra.NoArgs,
-	}, func(ctx context.Context, r remote, _ []string) error {
-		jobs, next, err := gather(request.Before, request.Limit, func(before uint64, limit uint32) ([]*reprisev1.Job, uint64, error) {
-			page := &reprisev1.ListJobsRequest{Owner: request.Owner, LiveOnly: request.LiveOnly, Before: before, Limit: limit}
-			response, err := client.Call(ctx, r.api, client.API.ListJobs, page)
-			return response.GetJobs(), response.GetNextBefore(), err
-		})
-		if err != nil {
-			return err
-		}
-		rows := newTable("JOB", "NAME", "OWNER", "STATE", "SUBMITTED", "TOOK", "NOTE")
-		for _, job := range jobs {
-			rows.add(job.Id, job.Spec.GetName(), job.Owner, format.State(job), job.SubmittedAt, took(job), noteOn(job))
-		}
-		if next != 0 {
-			defer r.note("For older jobs, add --before %d", next)
-		}
-		return r.result(object("jobs", format.List(jobs)), rows.String())
-	})
-	flags := command.Flags()
-	flags.StringVar(&request.Owner, "owner", "", "only this researcher's jobs")
-	// Leaves out the jobs that have ended. Off, so that no result is hidden: set it to see what still runs. Gain not measured, and no
-	// journal entry covers it.
-	flags.BoolVar(&request.LiveOnly, "live", false, "only jobs that have not ended")
-	flags.Uint64Var(&request.Before, "before", 0, "start below this `job`")
-	flags.Uint32Var(&request.Limit, "limit", 100, "the most jobs to list")
-	return command
 }
 
 func noteOn(job *reprisev1.Job) string {
@@ -135,18 +101,21 @@ func endingCommand(command *cobra.Command, ask func(*client.Client, context.Cont
 	}))
 }
 
-func newShareCommand() *cobra.Command {
+func newSourceCommand() *cobra.Command {
 	return connected(&cobra.Command{
-		Use:     "share JOB RESEARCHER...",
-		Short:   "Let others read, message, cancel and replay a job",
-		Example: "  reprise share 7 ada grace",
-		Args:    cobra.MinimumNArgs(2),
-	}, forJob(func(ctx context.Context, r remote, id uint64, names []string) error {
-		response, err := client.Call(ctx, r.api, client.API.Share, &reprisev1.ShareRequest{Job: id, With: names})
+		Use:     "source JOB",
+		Short:   "Print a job's Starlark program or Python script",
+		Example: "  reprise source 7 > vqe.star",
+		Args:    cobra.ExactArgs(1),
+	}, forJob(func(ctx context.Context, r remote, id uint64, _ []string) error {
+		file, err := r.api.Source(ctx, id)
 		if err != nil {
 			return err
+		} else if r.json() {
+			return r.result(object("filename", file.Filename, "source", string(file.Source)), "")
 		}
-		return r.showJob(response.Job)
+		_, err = tame(r.command.OutOrStdout(), r.command.OutOrStdout()).Write(file.Source)
+		return err
 	}))
 }
 
@@ -209,7 +178,9 @@ func describeJob(job *reprisev1.Job) *table {
 	}
 	t.detail("continues job", nonZero(job.Spec.GetContinues()))
 	t.detail("unused outcomes", nonZero(uint64(job.UnusedOutcomes)))
+	t.detail("tags", listTags(job.Spec.GetTags()))
 	t.detail("shared with", job.Spec.GetSharedWith())
+	t.detail("readable by", job.Spec.GetReadableBy())
 	t.detail("state", format.State(job))
 	t.detail("waiting for", job.WaitingFor)
 	describePlace(t, job.Queue)
@@ -218,6 +189,8 @@ func describeJob(job *reprisev1.Job) *table {
 	t.detail("submitted by", format.Author(job.SubmittedBy))
 	t.detail("cancelled by", format.Author(job.CancelledBy))
 	t.detail("took", took(job))
+	devices, _ := search.Show(job, "device", nil) // That is a field.
+	t.detail("devices", devices)
 	t.detail("faults", job.Faults)
 	t.detail("untrusted", untrusted(job))
 	t.detail("reason", format.Name(job.Reason))

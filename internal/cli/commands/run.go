@@ -77,7 +77,8 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&o.spec.Name, "name", "", "a name to show in lists (default: the script's)")
 	flags.StringVar(&o.spec.Project, "project", "", "the project that pays for the script's sessions")
 	flags.Uint64Var(&o.spec.Seed, "seed", 0, "seed the generators that the script leaves unseeded (default: the job's number)")
-	for _, recorded := range []string{"retry-unknown", "input", "threads", "name", "project", "seed"} {
+	addAmendableFlags(command, &o.spec)
+	for _, recorded := range []string{"retry-unknown", "input", "threads", "name", "project", "seed", "tag", "share", "readable-by"} {
 		command.MarkFlagsMutuallyExclusive("resume", recorded)
 	}
 	return command

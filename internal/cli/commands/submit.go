@@ -70,7 +70,7 @@ func newSubmitCommand() *cobra.Command {
 	// cluster, since later rules give that time to all. Gain not measured (journal/lending.md).
 	flags.BoolVar(&o.spec.SpareTime, "spare-time", false, "take time that faults free, in a cluster that is still on semantics 1")
 	flags.Uint64Var(&o.spec.Seed, "seed", 0, "seed the random streams (default: the job's number)")
-	flags.StringSliceVar(&o.spec.SharedWith, "share", nil, "the `researchers` who may read, message, cancel and replay the job")
+	addAmendableFlags(command, &o.spec)
 	flags.Uint32Var(&o.spec.Millicores, "millicores", 0, "the fuel of each part, in thousandths of a core (default: the cluster's)")
 	flags.Uint32Var(&o.spec.MemoryMib, "memory-mib", 0, "the memory of each part (default: the cluster's)")
 	return command

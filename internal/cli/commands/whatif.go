@@ -75,7 +75,7 @@ func (r remote) whatIf(ctx context.Context, request *reprisev1.WhatIfRequest, pr
 	}
 	through := cmp.Or(model.Epoch(request.ThroughEpoch), head.Chained)
 	verdicts, err := operator.Containment(ctx, src, faults[0], through, progress)
-	return debugger.Counterfactual(request.Fault, through, verdicts, ""), err
+	return debugger.Counterfactual(request.Fault, through, verdicts, func(*reprisev1.Job) bool { return true }), err
 }
 
 func describeCounterfactual(result *reprisev1.Counterfactual) string {

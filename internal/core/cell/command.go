@@ -180,6 +180,7 @@ func (c *Cell) takeResult(agent model.NodeID, item *model.Item) {
 			refusal = reprisev1.Reason_REASON_LATE
 			break
 		}
+		c.noteResultFrom(r)
 		cmd := r.commands[i]
 		if m.command, m.settings = cmd.id, r.settings; c.rules.BooksTogether() && c.processes.get(r.holder) == nil {
 			holder = cmd.process // one process may book for several others, and end
@@ -193,6 +194,7 @@ func (c *Cell) takeResult(agent model.NodeID, item *model.Item) {
 		}
 		return
 	default:
+		c.noteResultFrom(r)
 		c.noteBusy(r)
 	}
 	receiver := c.mainPID()

@@ -307,6 +307,7 @@ func (c *Cell) lend(r *reservation, device string, cmd *command, index int) {
 		borrowed.Settings = jsonPayload(c.loan.settings[o.settings-1])
 	}
 	c.log(&reprisev1.Record{Kind: &reprisev1.Record_Borrowed{Borrowed: borrowed}})
+	c.tellUse(borrowed.Device, borrowed.Settings.GetJson())
 	at := sort.Search(len(c.loan.due), func(i int) bool { return c.loan.due[i].rank > o.rank })
 	c.loan.due = slices.Insert(c.loan.due, at, dueResults{r, cmd, o.items, borrowed.Settings.GetJson(), o.lentRole, c.cause})
 }

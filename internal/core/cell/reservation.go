@@ -41,6 +41,8 @@ type reservation struct {
 	dispatched uint64
 	// settings are the latest that its device has reported, or the zero value.
 	settings vm.Value
+	// noted is its device, once that is among the cell's uses with those settings. It only spares each result a look, and is not saved.
+	noted string
 	// busySince is the time since when it has always had a command at its agent, or has had results without one, or 0.
 	busySince model.Time
 	// paused says that the grid has been told of a pause, and not yet of its end.

@@ -124,6 +124,9 @@ func (c *Cell) load(program *Program, state []byte) error {
 func (c *Cell) walkShared(k *codec) {
 	k.hasSettings = c.showsSettings()
 	k.settings(&c.latestSettings)
+	if c.m.Rules().ListsDevices() {
+		list(k, &c.uses, func(use *uint64) { numbers(k, use) })
+	}
 	c.walkPartsAndAgents(k)
 	bounded(k, &c.lanes, 1, model.MaxLanes)
 	c.walkPace(k)

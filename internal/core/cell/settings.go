@@ -16,7 +16,7 @@ func (c *Cell) takeSettings(agent model.NodeID, id uint64, json []byte) {
 	if r := c.current(id); r != nil && r.state >= granted && r.window.agent == agent && c.rules.LogsSettings() {
 		text := jsonPayload(string(json))
 		c.log(&reprisev1.Record{Kind: &reprisev1.Record_Settings{Settings: &reprisev1.DeviceSettings{Reservation: id, Device: r.window.device, Value: text}}})
-		r.settings = c.settingsValue(text.GetJson())
+		r.settings, r.noted = c.settingsValue(text.GetJson()), ""
 	}
 }
 

@@ -3,6 +3,7 @@ package grid
 import (
 	"crypto/sha256"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -11,9 +12,39 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-// Visible reports whether a researcher may see a job. An empty viewer is an operator.
-func Visible(job *reprisev1.Job, viewer string) bool {
-	return viewer == "" || job.GetOwner() == viewer || slices.Contains(job.GetSpec().GetSharedWith(), viewer)
+// ProjectPrefix and a project's name stand for its members, among those that a job is shared with.
+const ProjectPrefix = "project:"
+
+// Readers returns a job's owner, and then the names that it is shared with.
+func Readers(job *reprisev1.Job) []string {
+	return slices.Concat([]string{job.GetOwner()}, job.GetSpec().GetSharedWith(), job.GetSpec().GetReadableBy())
+}
+
+// NamesOf returns those under which a job may be shared with a member of some projects.
+func NamesOf(researcher string, projects []string) []string {
+	names := []string{researcher}
+	for _, project := range projects {
+		names = append(names, ProjectPrefix+project)
+	}
+	return names
+}
+
+// Named reports whether one of some names stands for a researcher who is a member of those projects.
+func Named(names []string, researcher string, projects []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		project, isProject := strings.CutPrefix(name, ProjectPrefix)
+		return isProject && slices.Contains(projects, project) || !isProject && name == researcher
+	})
+}
+
+// Visible reports whether a researcher, who is a member of those projects, may see a job. An empty viewer is an operator.
+func Visible(job *reprisev1.Job, viewer string, projects ...string) bool {
+	spec := job.GetSpec()
+	return viewer == "" || job.GetOwner() == viewer || Named(spec.GetSharedWith(), viewer, projects) || Named(spec.GetReadableBy(), viewer, projects)
+}
+
+func (g *Grid) visible(j *job, viewer string) bool {
+	return Visible(j.info, viewer, g.projectsOf(viewer)...)
 }
 
 // RedactFault returns a fault with only the jobs that a viewer may see, or nil
@@ -55,24 +86,13 @@ func (g *Grid) share(s *journalpb.Share) reprisev1.Reason {
 		return reprisev1.Reason_REASON_JOB_ENDED
 	}
 	names := slices.Compact(slices.Sorted(slices.Values(slices.Concat(j.info.Spec.SharedWith, s.With))))
-	charge := priceOfNames(names) - priceOfNames(j.info.Spec.SharedWith)
-	if !namesFit(names) || charge > 0 && j.live() && !g.findRoom(j.id, j.account, charge) {
-		return reprisev1.Reason_REASON_LIMIT
+	if slices.Equal(names, j.info.Spec.SharedWith) {
+		return accepted
 	}
-	if !slices.Equal(names, j.info.Spec.SharedWith) {
-		g.preserveJob(j)
-		if j.live() {
-			j.account.add(charge)
-			g.drawFreed(j)
-		} else if g.Rules().CountsBytes() {
-			j.weight, g.endedBytes = j.weight+charge, g.endedBytes+charge
-		}
-		// Earlier outcomes and answers share the old message.
-		j.info.Spec = proto.CloneOf(j.info.Spec)
-		j.info.Spec.SharedWith = names
-		g.touchJob(j)
-	}
-	return accepted
+	// Earlier outcomes and answers share the old message.
+	spec := proto.CloneOf(j.info.Spec)
+	spec.SharedWith = names
+	return g.respecify(j, spec, j.info.Revision)
 }
 
 // grantToken never reuses an id, so a grant that is repeated cannot undo a revocation.

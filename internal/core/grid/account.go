@@ -91,7 +91,8 @@ func (g *Grid) setRoom(bytes int64) reprisev1.Reason {
 }
 
 func priceOf(spec *reprisev1.JobSpec) int64 {
-	return int64(jobBytes+partBytes*partCount(spec)) + priceOfNames(spec.Allow) + priceOfNames(spec.Links) + priceOfNames(spec.SharedWith)
+	return int64(jobBytes+partBytes*partCount(spec)) + priceOfNames(spec.Allow) + priceOfNames(spec.Links) +
+		priceOfNames(spec.SharedWith) + priceOfNames(spec.ReadableBy) + priceOfTags(spec.Tags)
 }
 
 func priceOfNames(names []string) (bytes int64) {

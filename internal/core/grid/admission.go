@@ -185,7 +185,7 @@ func checkSpec(s *journalpb.Submit) *refusal {
 	spec := s.Spec
 	switch {
 	case !namesFit([]string{s.Owner, s.RequestId, spec.Name, spec.Group, spec.Project, spec.Serves}) ||
-		!namesFit(spec.Allow) || !namesFit(spec.Links) || !namesFit(spec.SharedWith):
+		!namesFit(spec.Allow) || !namesFit(spec.Links) || !namesFit(spec.SharedWith) || !namesFit(spec.ReadableBy):
 		return refuse(reprisev1.Reason_REASON_LIMIT, "a name may have %d bytes, and a list %d names; shorten them", maxName, maxNames)
 	case spec.Parts > model.MaxParts:
 		return refuse(reprisev1.Reason_REASON_LIMIT, "a job may have %d parts, not %d", model.MaxParts, spec.Parts)

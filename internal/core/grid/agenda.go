@@ -157,7 +157,7 @@ func (g *Grid) listReservations(viewer string, q *reprisev1.ListReservationsRequ
 	}
 	limit, asked := ListLimit(q.GetLimit()), spans.Span{Start: timeOf(q.GetFrom(), 0), End: timeOf(q.GetUntil(), never)}
 	ofJob := map[*device][]*reservation{}
-	if j := g.job(model.JobID(q.GetJob())); j != nil && Visible(j.info, viewer) {
+	if j := g.job(model.JobID(q.GetJob())); j != nil && g.visible(j, viewer) {
 		for _, r := range j.reservations() {
 			if r.Overlaps(asked) {
 				ofJob[r.device] = append(ofJob[r.device], r)
@@ -173,7 +173,7 @@ func (g *Grid) listReservations(viewer string, q *reprisev1.ListReservationsRequ
 		slices.SortStableFunc(reservations, func(a, b *reservation) int { return cmp.Compare(a.Start, b.Start) })
 		for _, r := range reservations[:min(len(reservations), room)] {
 			entry := d.entry(r.Span, statusNames[r.status])
-			if entry.Borrowed = r.borrowed; Visible(r.part.job.info, viewer) {
+			if entry.Borrowed = r.borrowed; g.visible(r.part.job, viewer) {
 				entry.Job, entry.Part, entry.Id = r.part.job.info.Id, uint32(r.part.cell.Part()), r.id
 			}
 			list = append(list, entry)

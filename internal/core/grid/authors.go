@@ -28,6 +28,10 @@ func describeAct(control *journalpb.Control) (name, subject string) {
 		return "finish", fmt.Sprint("job ", kind.Finish)
 	case *journalpb.Control_Share:
 		return "share", fmt.Sprintf("job %d with %s", kind.Share.Job, strings.Join(kind.Share.With, ", "))
+	case *journalpb.Control_Amendment:
+		a := kind.Amendment
+		return "amendment", fmt.Sprintf("job %d, revision %d: shared with %q, readable by %q, tags %s",
+			a.Job, a.Revision, a.SharedWith, a.ReadableBy, strings.TrimPrefix(fmt.Sprintf("%q", a.Tags), "map")) // fmt sorts them.
 	case *journalpb.Control_GrantToken:
 		role := "researcher"
 		if kind.GrantToken.Operator {

@@ -42,9 +42,9 @@ type Grid struct {
 	// announced is the time before which agents know of every window.
 	announced model.Time
 	projects  btree.Map[string, *journalpb.GridProject]
-	// firstProjects names the first project of each member. It is nil until it is needed.
-	firstProjects map[string]string
-	versions      versions.Table
+	// memberships names the projects of each member, in order. It is nil until it is needed.
+	memberships map[string][]string
+	versions    versions.Table
 	// changes serves only the rules that had no versions.
 	changes btree.Map[string, *journalpb.GridChange]
 	// closures are the maintenance of whole providers, in the order in which it was set.
@@ -238,6 +238,8 @@ func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 		return g.finish(model.JobID(kind.Finish), in.control.Author)
 	case *journalpb.Control_Share:
 		return g.share(kind.Share)
+	case *journalpb.Control_Amendment:
+		return g.amend(kind.Amendment)
 	case *journalpb.Control_DevicesDown:
 		return g.silenced(in.ordinal, kind.DevicesDown)
 	case *journalpb.Control_Divergence:
@@ -303,6 +305,8 @@ func (g *Grid) executeRequests(in *input) {
 			g.escalate(in.ordinal, p, kind.Escalate)
 		case *journalpb.Request_Idle:
 			g.idle(p, kind.Idle)
+		case *journalpb.Request_Used:
+			g.listDevice(p.job, kind.Used)
 		case *journalpb.Request_Ended:
 			g.endPart(p, kind.Ended)
 		default:

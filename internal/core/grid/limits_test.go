@@ -160,6 +160,7 @@ func TestOutcomeDescribesAllOfAJob(t *testing.T) {
 	d.apply(agentStart(agent, "p", 1), byAda(submit("ada", "r", program, &reprisev1.JobSpec{OnFault: reprisev1.OnFault_ON_FAULT_ABORT, Project: "x", Links: []string{"s"}})),
 		parseInput(t, `journal quota{project:"x" members:"bob"}`),
 		requests(cell, book(1, "p/0", ms)), byAda(parseInput(t, "journal cancel:1")),
+		parseInput(t, "journal amendment{job:2 revision:1}"), parseInput(t, `cell 2 used{device:"p/0" omitted:true}`),
 		devicesDown(agent, "p/0"), parseInput(t, "cell 2 ended{state:JOB_STATE_TERMINATED result{} unused_outcomes:1}"),
 		control(journalSource, &journalpb.Control{Kind: &journalpb.Control_Divergence{Divergence: &journalpb.Divergence{
 			Sends: []*journalpb.WrongSend{{Cell: uint64(cell), Epoch: 1}},

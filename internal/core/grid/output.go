@@ -24,6 +24,9 @@ type Outcome struct {
 	Jobs          []*reprisev1.Job
 	Faults        []*reprisev1.Fault
 	TokensChanged bool
+	// Amendments are those of jobs that the grid has forgotten, and Settings those that a job has begun to name.
+	Amendments []*journalpb.Amendment
+	Settings   []Settings
 	// Crowded are the jobs that were refused something for want of room.
 	Crowded []model.JobID
 	// Records is the grid's block. If it is empty, the epoch has no digest for the grid.
@@ -41,6 +44,8 @@ type output struct {
 	agents         []*agent
 	jobs           []*job
 	faults         []*fault
+	amendments     []*journalpb.Amendment
+	settings       []Settings
 	draining       []*job
 	suspects       []suspect
 	crowded        []model.JobID
@@ -208,6 +213,7 @@ func (g *Grid) collectDecisions() []model.Input {
 func (g *Grid) Report() *Outcome {
 	out := &g.out
 	outcome := &Outcome{Decisions: out.decisions, Records: out.block(), TokensChanged: out.tokensChanged, Crowded: out.crowded}
+	outcome.Amendments, outcome.Settings, out.amendments, out.settings = out.amendments, out.settings, nil, nil
 	for _, a := range out.agents {
 		outcome.Schedules = append(outcome.Schedules, a.takeChanges())
 	}

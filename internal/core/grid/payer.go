@@ -1,7 +1,6 @@
 package grid
 
 import (
-	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -123,14 +122,22 @@ func (g *Grid) usualProject(researcher string) string {
 	if _, known := g.projects.Get(researcher); known {
 		return researcher
 	}
-	if g.firstProjects == nil {
-		g.firstProjects = map[string]string{}
-		g.projects.Reverse(func(name string, project *journalpb.GridProject) bool {
+	if projects := g.projectsOf(researcher); len(projects) > 0 {
+		return projects[0]
+	}
+	return researcher
+}
+
+// projectsOf returns those of which a researcher is a member. The caller must not change them.
+func (g *Grid) projectsOf(researcher string) []string {
+	if g.memberships == nil {
+		g.memberships = map[string][]string{}
+		g.projects.Scan(func(name string, project *journalpb.GridProject) bool {
 			for _, member := range project.Quota.Members {
-				g.firstProjects[member] = name
+				g.memberships[member] = append(g.memberships[member], name)
 			}
 			return true
 		})
 	}
-	return cmp.Or(g.firstProjects[researcher], researcher)
+	return g.memberships[researcher]
 }

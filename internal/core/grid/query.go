@@ -26,9 +26,10 @@ func newestBefore(id uint64) uint64 { return id - 1 }
 func (g *Grid) Query(q *journalpb.Query) *journalpb.Answer {
 	answer := &journalpb.Answer{Epoch: uint64(g.Epoch()), LastJob: uint64(g.lastJob)}
 	viewer := q.GetViewer()
+	answer.Projects = g.projectsOf(viewer)
 	switch kind := q.GetKind().(type) {
 	case *journalpb.Query_Job:
-		if j := g.job(model.JobID(kind.Job)); j != nil && Visible(j.info, viewer) {
+		if j := g.job(model.JobID(kind.Job)); j != nil && g.visible(j, viewer) {
 			answer.Jobs = append(answer.Jobs, g.describe(j))
 		}
 	case *journalpb.Query_RequestId:
@@ -66,7 +67,7 @@ func (g *Grid) Query(q *journalpb.Query) *journalpb.Answer {
 		answer.Placements = g.pool.Placements(kind.PlacementsOf)
 	case *journalpb.Query_WaitingAmong:
 		for _, id := range kind.WaitingAmong.GetJobs() {
-			if j := g.job(model.JobID(id)); j != nil && j.info.State == reprisev1.JobState_JOB_STATE_RUNNING && Visible(j.info, viewer) {
+			if j := g.job(model.JobID(id)); j != nil && j.info.State == reprisev1.JobState_JOB_STATE_RUNNING && g.visible(j, viewer) {
 				info := &reprisev1.Job{Id: id}
 				if g.describeWait(j, info); info.WaitingFor != "" {
 					answer.Jobs = append(answer.Jobs, info)
@@ -75,13 +76,13 @@ func (g *Grid) Query(q *journalpb.Query) *journalpb.Answer {
 		}
 	case *journalpb.Query_OwnersOf:
 		for _, id := range kind.OwnersOf.GetJobs() {
-			if j := g.job(model.JobID(id)); j != nil && Visible(j.info, viewer) {
+			if j := g.job(model.JobID(id)); j != nil && g.visible(j, viewer) {
 				answer.Jobs = append(answer.Jobs, &reprisev1.Job{Id: id, Owner: j.info.Owner})
 			}
 		}
 	case *journalpb.Query_Cancelling:
 		g.jobs.Descend(g.lastJob, func(_ model.JobID, j *job) bool {
-			answer.Cancelling = j.info.State == reprisev1.JobState_JOB_STATE_CANCELLING && Visible(j.info, viewer)
+			answer.Cancelling = j.info.State == reprisev1.JobState_JOB_STATE_CANCELLING && g.visible(j, viewer)
 			return !answer.Cancelling
 		})
 	case *journalpb.Query_EndedAmong:
@@ -109,7 +110,7 @@ func (g *Grid) findRequest(owner, requestID string) []*reprisev1.Job {
 func (g *Grid) listJobs(viewer string, q *reprisev1.ListJobsRequest) []*reprisev1.Job {
 	var page Page[*reprisev1.Job]
 	g.jobs.Descend(model.JobID(newestBefore(q.GetBefore())), func(_ model.JobID, j *job) bool {
-		wanted := Visible(j.info, viewer) && (q.GetOwner() == "" || q.GetOwner() == j.info.Owner) && (j.live() || !q.GetLiveOnly())
+		wanted := g.visible(j, viewer) && (q.GetOwner() == "" || q.GetOwner() == j.info.Owner) && (j.live() || !q.GetLiveOnly())
 		return !wanted || page.Add(g.describe(j), q.GetLimit())
 	})
 	return page.Items
@@ -126,7 +127,7 @@ func (g *Grid) describe(j *job) *reprisev1.Job {
 func (g *Grid) listFaults(viewer string, q *reprisev1.ListFaultsRequest) (faults []*reprisev1.Fault) {
 	visible := func(id uint64) bool {
 		j := g.job(model.JobID(id))
-		return viewer == "" || j != nil && Visible(j.info, viewer)
+		return viewer == "" || j != nil && g.visible(j, viewer)
 	}
 	if q.GetJob() != 0 && !visible(q.GetJob()) {
 		return nil

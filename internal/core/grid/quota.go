@@ -18,7 +18,7 @@ func (g *Grid) setQuota(q *journalpb.Quota, seen uint64) reprisev1.Reason {
 		return reprisev1.Reason_REASON_LATE
 	}
 	g.noteChange(change)
-	g.firstProjects = nil
+	g.memberships = nil
 	project, known := g.projects.Get(q.Project)
 	g.out.membersChanged = g.out.membersChanged || !known || q.Allowance < 0 || !slices.Equal(project.Quota.Members, q.Members)
 	switch {

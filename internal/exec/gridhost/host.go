@@ -201,7 +201,7 @@ func (h *Host) Advance(seal model.Seal, _ *model.Input) error {
 	}
 	outcome := h.grid.Report()
 	h.pushSchedules(outcome.Schedules)
-	h.changes.Add(history.Batch{Seal: seal, Jobs: outcome.Jobs, Faults: outcome.Faults})
+	h.changes.Add(history.BatchOf(seal, outcome))
 	h.jobs.add(h.env, seal, outcome)
 	h.live.note(h.grid, outcome.Jobs)
 	if len(outcome.Records) > 0 {

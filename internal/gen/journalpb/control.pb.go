@@ -68,7 +68,7 @@ func (x WrongSend_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WrongSend_Kind.Descriptor instead.
 func (WrongSend_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{14, 0}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // The body of a control input: something the outside world tells the grid.
@@ -100,6 +100,7 @@ type Control struct {
 	//	*Control_ControlDevice
 	//	*Control_Allotment
 	//	*Control_Runner
+	//	*Control_Amendment
 	Kind isControl_Kind `protobuf_oneof:"kind"`
 	// Set by an agent that keeps the rule of leases, in each of its inputs. Since semantics 3.
 	Leased bool `protobuf:"varint,50,opt,name=leased,proto3" json:"leased,omitempty"`
@@ -357,6 +358,15 @@ func (x *Control) GetRunner() *RunnerReport {
 	return nil
 }
 
+func (x *Control) GetAmendment() *Amendment {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Amendment); ok {
+			return x.Amendment
+		}
+	}
+	return nil
+}
+
 func (x *Control) GetLeased() bool {
 	if x != nil {
 		return x.Leased
@@ -487,6 +497,10 @@ type Control_Runner struct {
 	Runner *RunnerReport `protobuf:"bytes,110,opt,name=runner,proto3,oneof"`
 }
 
+type Control_Amendment struct {
+	Amendment *Amendment `protobuf:"bytes,120,opt,name=amendment,proto3,oneof"`
+}
+
 func (*Control_Submit) isControl_Kind() {}
 
 func (*Control_Cancel) isControl_Kind() {}
@@ -532,6 +546,8 @@ func (*Control_ControlDevice) isControl_Kind() {}
 func (*Control_Allotment) isControl_Kind() {}
 
 func (*Control_Runner) isControl_Kind() {}
+
+func (*Control_Amendment) isControl_Kind() {}
 
 // The cores cannot keep up with these cells, which should spend their fuel more slowly. Workers say so to the cells' leader,
 // which journals the pace that two copies can keep. Before semantics 4, each worker journaled its own.
@@ -1017,6 +1033,84 @@ func (x *Loan) GetPrint() int64 {
 	return 0
 }
 
+// Replaces these fields of a job's spec, unless the job has reached this revision already.
+type Amendment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Tags          map[string]string      `protobuf:"bytes,3,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	SharedWith    []string               `protobuf:"bytes,4,rep,name=shared_with,json=sharedWith,proto3" json:"shared_with,omitempty"`
+	ReadableBy    []string               `protobuf:"bytes,5,rep,name=readable_by,json=readableBy,proto3" json:"readable_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Amendment) Reset() {
+	*x = Amendment{}
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Amendment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Amendment) ProtoMessage() {}
+
+func (x *Amendment) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
+func (*Amendment) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Amendment) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Amendment) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Amendment) GetTags() map[string]string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *Amendment) GetSharedWith() []string {
+	if x != nil {
+		return x.SharedWith
+	}
+	return nil
+}
+
+func (x *Amendment) GetReadableBy() []string {
+	if x != nil {
+		return x.ReadableBy
+	}
+	return nil
+}
+
+// Gateways saved it before there were amendments.
 type Share struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -1027,7 +1121,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1133,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1146,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Share) GetJob() uint64 {
@@ -1080,7 +1174,7 @@ type AgentStart struct {
 
 func (x *AgentStart) Reset() {
 	*x = AgentStart{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1186,7 @@ func (x *AgentStart) String() string {
 func (*AgentStart) ProtoMessage() {}
 
 func (x *AgentStart) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1199,7 @@ func (x *AgentStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStart.ProtoReflect.Descriptor instead.
 func (*AgentStart) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AgentStart) GetProvider() string {
@@ -1132,7 +1226,7 @@ type RemovedAgents struct {
 
 func (x *RemovedAgents) Reset() {
 	*x = RemovedAgents{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1238,7 @@ func (x *RemovedAgents) String() string {
 func (*RemovedAgents) ProtoMessage() {}
 
 func (x *RemovedAgents) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1251,7 @@ func (x *RemovedAgents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemovedAgents.ProtoReflect.Descriptor instead.
 func (*RemovedAgents) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RemovedAgents) GetNodes() []uint32 {
@@ -1184,7 +1278,7 @@ type DevicesDown struct {
 
 func (x *DevicesDown) Reset() {
 	*x = DevicesDown{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1290,7 @@ func (x *DevicesDown) String() string {
 func (*DevicesDown) ProtoMessage() {}
 
 func (x *DevicesDown) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1303,7 @@ func (x *DevicesDown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DevicesDown.ProtoReflect.Descriptor instead.
 func (*DevicesDown) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DevicesDown) GetDevices() []string {
@@ -1263,7 +1357,7 @@ type DevicesUp struct {
 
 func (x *DevicesUp) Reset() {
 	*x = DevicesUp{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1369,7 @@ func (x *DevicesUp) String() string {
 func (*DevicesUp) ProtoMessage() {}
 
 func (x *DevicesUp) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1382,7 @@ func (x *DevicesUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DevicesUp.ProtoReflect.Descriptor instead.
 func (*DevicesUp) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DevicesUp) GetDevices() []string {
@@ -1320,7 +1414,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1426,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1439,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Divergence) GetLane() uint32 {
@@ -1420,7 +1514,7 @@ type WrongSend struct {
 
 func (x *WrongSend) Reset() {
 	*x = WrongSend{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1526,7 @@ func (x *WrongSend) String() string {
 func (*WrongSend) ProtoMessage() {}
 
 func (x *WrongSend) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1539,7 @@ func (x *WrongSend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongSend.ProtoReflect.Descriptor instead.
 func (*WrongSend) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WrongSend) GetKind() WrongSend_Kind {
@@ -1498,7 +1592,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1604,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1617,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Token) GetId() string {
@@ -1574,7 +1668,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1680,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1693,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Quota) GetProject() string {
@@ -1644,7 +1738,7 @@ type Allotment struct {
 
 func (x *Allotment) Reset() {
 	*x = Allotment{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1750,7 @@ func (x *Allotment) String() string {
 func (*Allotment) ProtoMessage() {}
 
 func (x *Allotment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1763,7 @@ func (x *Allotment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allotment.ProtoReflect.Descriptor instead.
 func (*Allotment) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Allotment) GetName() string {
@@ -1705,7 +1799,7 @@ type Maintenance struct {
 
 func (x *Maintenance) Reset() {
 	*x = Maintenance{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1811,7 @@ func (x *Maintenance) String() string {
 func (*Maintenance) ProtoMessage() {}
 
 func (x *Maintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1824,7 @@ func (x *Maintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
 func (*Maintenance) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Maintenance) GetRequestId() string {
@@ -1772,7 +1866,7 @@ type Overload_Ceiling struct {
 
 func (x *Overload_Ceiling) Reset() {
 	*x = Overload_Ceiling{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1878,7 @@ func (x *Overload_Ceiling) String() string {
 func (*Overload_Ceiling) ProtoMessage() {}
 
 func (x *Overload_Ceiling) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1938,7 @@ type Loan_Outcome struct {
 
 func (x *Loan_Outcome) Reset() {
 	*x = Loan_Outcome{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1950,7 @@ func (x *Loan_Outcome) String() string {
 func (*Loan_Outcome) ProtoMessage() {}
 
 func (x *Loan_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,8 +2061,7 @@ var File_reprise_journal_v1_control_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a reprise/journal/v1/hosting.proto\x1a\x16reprise/v1/types.proto\"\xc6\n" +
-	"\n" +
+	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a reprise/journal/v1/hosting.proto\x1a\x16reprise/v1/types.proto\"\x85\v\n" +
 	"\aControl\x124\n" +
 	"\x06submit\x18\x01 \x01(\v2\x1a.reprise.journal.v1.SubmitH\x00R\x06submit\x12\x18\n" +
 	"\x06cancel\x18\x02 \x01(\x04H\x00R\x06cancel\x12\x18\n" +
@@ -1998,7 +2091,8 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x0fchange_topology\x18H \x01(\tH\x00R\x0echangeTopology\x12'\n" +
 	"\x0econtrol_device\x18I \x01(\tH\x00R\rcontrolDevice\x12=\n" +
 	"\tallotment\x18_ \x01(\v2\x1d.reprise.journal.v1.AllotmentH\x00R\tallotment\x12:\n" +
-	"\x06runner\x18n \x01(\v2 .reprise.journal.v1.RunnerReportH\x00R\x06runner\x12\x16\n" +
+	"\x06runner\x18n \x01(\v2 .reprise.journal.v1.RunnerReportH\x00R\x06runner\x12=\n" +
+	"\tamendment\x18x \x01(\v2\x1d.reprise.journal.v1.AmendmentH\x00R\tamendment\x12\x16\n" +
 	"\x06leased\x182 \x01(\bR\x06leased\x12\x1d\n" +
 	"\n" +
 	"seen_epoch\x183 \x01(\x04R\tseenEpoch\x12\x1a\n" +
@@ -2060,7 +2154,18 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	" \x01(\x04R\x04rank\x12,\n" +
 	"\afailure\x18\v \x01(\x0e2\x12.reprise.v1.ReasonR\afailure\x12\x18\n" +
 	"\abooking\x18\f \x01(\bR\abooking\x12\x16\n" +
-	"\x06stream\x18\r \x01(\x04R\x06stream\"-\n" +
+	"\x06stream\x18\r \x01(\x04R\x06stream\"\xf1\x01\n" +
+	"\tAmendment\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12;\n" +
+	"\x04tags\x18\x03 \x03(\v2'.reprise.journal.v1.Amendment.TagsEntryR\x04tags\x12\x1f\n" +
+	"\vshared_with\x18\x04 \x03(\tR\n" +
+	"sharedWith\x12\x1f\n" +
+	"\vreadable_by\x18\x05 \x03(\tR\n" +
+	"readableBy\x1a7\n" +
+	"\tTagsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"-\n" +
 	"\x05Share\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04with\x18\x02 \x03(\tR\x04with\"V\n" +
@@ -2138,7 +2243,7 @@ func file_reprise_journal_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_journal_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_reprise_journal_v1_control_proto_goTypes = []any{
 	(WrongSend_Kind)(0),       // 0: reprise.journal.v1.WrongSend.Kind
 	(*Control)(nil),           // 1: reprise.journal.v1.Control
@@ -2149,63 +2254,67 @@ var file_reprise_journal_v1_control_proto_goTypes = []any{
 	(*Program)(nil),           // 6: reprise.journal.v1.Program
 	(*Submit)(nil),            // 7: reprise.journal.v1.Submit
 	(*Loan)(nil),              // 8: reprise.journal.v1.Loan
-	(*Share)(nil),             // 9: reprise.journal.v1.Share
-	(*AgentStart)(nil),        // 10: reprise.journal.v1.AgentStart
-	(*RemovedAgents)(nil),     // 11: reprise.journal.v1.RemovedAgents
-	(*DevicesDown)(nil),       // 12: reprise.journal.v1.DevicesDown
-	(*DevicesUp)(nil),         // 13: reprise.journal.v1.DevicesUp
-	(*Divergence)(nil),        // 14: reprise.journal.v1.Divergence
-	(*WrongSend)(nil),         // 15: reprise.journal.v1.WrongSend
-	(*Token)(nil),             // 16: reprise.journal.v1.Token
-	(*Quota)(nil),             // 17: reprise.journal.v1.Quota
-	(*Allotment)(nil),         // 18: reprise.journal.v1.Allotment
-	(*Maintenance)(nil),       // 19: reprise.journal.v1.Maintenance
-	(*Overload_Ceiling)(nil),  // 20: reprise.journal.v1.Overload.Ceiling
-	(*Loan_Outcome)(nil),      // 21: reprise.journal.v1.Loan.Outcome
-	(*Heard)(nil),             // 22: reprise.journal.v1.Heard
-	(*RunnerReport)(nil),      // 23: reprise.journal.v1.RunnerReport
-	(*reprisev1.Author)(nil),  // 24: reprise.v1.Author
-	(*reprisev1.JobSpec)(nil), // 25: reprise.v1.JobSpec
-	(*reprisev1.Device)(nil),  // 26: reprise.v1.Device
-	(reprisev1.Reason)(0),     // 27: reprise.v1.Reason
-	(reprisev1.Domain)(0),     // 28: reprise.v1.Domain
+	(*Amendment)(nil),         // 9: reprise.journal.v1.Amendment
+	(*Share)(nil),             // 10: reprise.journal.v1.Share
+	(*AgentStart)(nil),        // 11: reprise.journal.v1.AgentStart
+	(*RemovedAgents)(nil),     // 12: reprise.journal.v1.RemovedAgents
+	(*DevicesDown)(nil),       // 13: reprise.journal.v1.DevicesDown
+	(*DevicesUp)(nil),         // 14: reprise.journal.v1.DevicesUp
+	(*Divergence)(nil),        // 15: reprise.journal.v1.Divergence
+	(*WrongSend)(nil),         // 16: reprise.journal.v1.WrongSend
+	(*Token)(nil),             // 17: reprise.journal.v1.Token
+	(*Quota)(nil),             // 18: reprise.journal.v1.Quota
+	(*Allotment)(nil),         // 19: reprise.journal.v1.Allotment
+	(*Maintenance)(nil),       // 20: reprise.journal.v1.Maintenance
+	(*Overload_Ceiling)(nil),  // 21: reprise.journal.v1.Overload.Ceiling
+	(*Loan_Outcome)(nil),      // 22: reprise.journal.v1.Loan.Outcome
+	nil,                       // 23: reprise.journal.v1.Amendment.TagsEntry
+	(*Heard)(nil),             // 24: reprise.journal.v1.Heard
+	(*RunnerReport)(nil),      // 25: reprise.journal.v1.RunnerReport
+	(*reprisev1.Author)(nil),  // 26: reprise.v1.Author
+	(*reprisev1.JobSpec)(nil), // 27: reprise.v1.JobSpec
+	(*reprisev1.Device)(nil),  // 28: reprise.v1.Device
+	(reprisev1.Reason)(0),     // 29: reprise.v1.Reason
+	(reprisev1.Domain)(0),     // 30: reprise.v1.Domain
 }
 var file_reprise_journal_v1_control_proto_depIdxs = []int32{
 	7,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
-	9,  // 1: reprise.journal.v1.Control.share:type_name -> reprise.journal.v1.Share
-	10, // 2: reprise.journal.v1.Control.agent_start:type_name -> reprise.journal.v1.AgentStart
-	12, // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
-	13, // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
-	14, // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
-	16, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
-	17, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
-	19, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
+	10, // 1: reprise.journal.v1.Control.share:type_name -> reprise.journal.v1.Share
+	11, // 2: reprise.journal.v1.Control.agent_start:type_name -> reprise.journal.v1.AgentStart
+	13, // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
+	14, // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
+	15, // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
+	17, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
+	18, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
+	20, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
 	5,  // 9: reprise.journal.v1.Control.shed:type_name -> reprise.journal.v1.Shed
-	11, // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
-	22, // 11: reprise.journal.v1.Control.heard:type_name -> reprise.journal.v1.Heard
+	12, // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
+	24, // 11: reprise.journal.v1.Control.heard:type_name -> reprise.journal.v1.Heard
 	2,  // 12: reprise.journal.v1.Control.overload:type_name -> reprise.journal.v1.Overload
 	4,  // 13: reprise.journal.v1.Control.steer:type_name -> reprise.journal.v1.Steer
 	3,  // 14: reprise.journal.v1.Control.loss:type_name -> reprise.journal.v1.Loss
-	18, // 15: reprise.journal.v1.Control.allotment:type_name -> reprise.journal.v1.Allotment
-	23, // 16: reprise.journal.v1.Control.runner:type_name -> reprise.journal.v1.RunnerReport
-	24, // 17: reprise.journal.v1.Control.author:type_name -> reprise.v1.Author
-	20, // 18: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
-	25, // 19: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
-	6,  // 20: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
-	8,  // 21: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
-	24, // 22: reprise.journal.v1.Submit.author:type_name -> reprise.v1.Author
-	21, // 23: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
-	26, // 24: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
-	27, // 25: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
-	15, // 26: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
-	0,  // 27: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
-	28, // 28: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
-	27, // 29: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	19, // 15: reprise.journal.v1.Control.allotment:type_name -> reprise.journal.v1.Allotment
+	25, // 16: reprise.journal.v1.Control.runner:type_name -> reprise.journal.v1.RunnerReport
+	9,  // 17: reprise.journal.v1.Control.amendment:type_name -> reprise.journal.v1.Amendment
+	26, // 18: reprise.journal.v1.Control.author:type_name -> reprise.v1.Author
+	21, // 19: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
+	27, // 20: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
+	6,  // 21: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
+	8,  // 22: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
+	26, // 23: reprise.journal.v1.Submit.author:type_name -> reprise.v1.Author
+	22, // 24: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
+	23, // 25: reprise.journal.v1.Amendment.tags:type_name -> reprise.journal.v1.Amendment.TagsEntry
+	28, // 26: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
+	29, // 27: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
+	16, // 28: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
+	0,  // 29: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
+	30, // 30: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
+	29, // 31: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_control_proto_init() }
@@ -2239,6 +2348,7 @@ func file_reprise_journal_v1_control_proto_init() {
 		(*Control_ControlDevice)(nil),
 		(*Control_Allotment)(nil),
 		(*Control_Runner)(nil),
+		(*Control_Amendment)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2246,7 +2356,7 @@ func file_reprise_journal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_control_proto_rawDesc), len(file_reprise_journal_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -91,6 +91,7 @@ type Request struct {
 	//	*Request_PauseEnded
 	//	*Request_Dodge
 	//	*Request_Reopen
+	//	*Request_Used
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -313,6 +314,15 @@ func (x *Request) GetReopen() string {
 	return ""
 }
 
+func (x *Request) GetUsed() *Used {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Used); ok {
+			return x.Used
+		}
+	}
+	return nil
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -413,6 +423,11 @@ type Request_Reopen struct {
 	Reopen string `protobuf:"bytes,43,opt,name=reopen,proto3,oneof"`
 }
 
+type Request_Used struct {
+	// Since semantics 4.
+	Used *Used `protobuf:"bytes,44,opt,name=used,proto3,oneof"`
+}
+
 func (*Request_Book) isRequest_Kind() {}
 
 func (*Request_Claim) isRequest_Kind() {}
@@ -453,6 +468,71 @@ func (*Request_Dodge) isRequest_Kind() {}
 
 func (*Request_Reopen) isRequest_Kind() {}
 
+func (*Request_Used) isRequest_Kind() {}
+
+// The cell has had its first result from a device under these settings.
+type Used struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Device string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
+	// JSON, if the device has reported any.
+	Settings string `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The settings are too long to tell, or the cell tells of no more devices.
+	Omitted       bool `protobuf:"varint,3,opt,name=omitted,proto3" json:"omitted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Used) Reset() {
+	*x = Used{}
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Used) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Used) ProtoMessage() {}
+
+func (x *Used) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Used.ProtoReflect.Descriptor instead.
+func (*Used) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Used) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
+func (x *Used) GetSettings() string {
+	if x != nil {
+		return x.Settings
+	}
+	return ""
+}
+
+func (x *Used) GetOmitted() bool {
+	if x != nil {
+		return x.Omitted
+	}
+	return false
+}
+
 // Gives back, free of charge, a turn that landed on a device that is down.
 type Dodge struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -465,7 +545,7 @@ type Dodge struct {
 
 func (x *Dodge) Reset() {
 	*x = Dodge{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +557,7 @@ func (x *Dodge) String() string {
 func (*Dodge) ProtoMessage() {}
 
 func (x *Dodge) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +570,7 @@ func (x *Dodge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dodge.ProtoReflect.Descriptor instead.
 func (*Dodge) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Dodge) GetIds() []uint64 {
@@ -522,7 +602,7 @@ type Lost struct {
 
 func (x *Lost) Reset() {
 	*x = Lost{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +614,7 @@ func (x *Lost) String() string {
 func (*Lost) ProtoMessage() {}
 
 func (x *Lost) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +627,7 @@ func (x *Lost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lost.ProtoReflect.Descriptor instead.
 func (*Lost) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Lost) GetFault() uint64 {
@@ -589,7 +669,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +681,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +694,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Receipt) GetId() uint64 {
@@ -645,7 +725,7 @@ type Starved struct {
 
 func (x *Starved) Reset() {
 	*x = Starved{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +737,7 @@ func (x *Starved) String() string {
 func (*Starved) ProtoMessage() {}
 
 func (x *Starved) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +750,7 @@ func (x *Starved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Starved.ProtoReflect.Descriptor instead.
 func (*Starved) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Starved) GetDevice() string {
@@ -708,7 +788,7 @@ type Paused struct {
 
 func (x *Paused) Reset() {
 	*x = Paused{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +800,7 @@ func (x *Paused) String() string {
 func (*Paused) ProtoMessage() {}
 
 func (x *Paused) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +813,7 @@ func (x *Paused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paused.ProtoReflect.Descriptor instead.
 func (*Paused) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Paused) GetDevice() string {
@@ -776,7 +856,7 @@ type PauseEnded struct {
 
 func (x *PauseEnded) Reset() {
 	*x = PauseEnded{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +868,7 @@ func (x *PauseEnded) String() string {
 func (*PauseEnded) ProtoMessage() {}
 
 func (x *PauseEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +881,7 @@ func (x *PauseEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseEnded.ProtoReflect.Descriptor instead.
 func (*PauseEnded) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PauseEnded) GetId() uint64 {
@@ -828,7 +908,7 @@ type Together struct {
 
 func (x *Together) Reset() {
 	*x = Together{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +920,7 @@ func (x *Together) String() string {
 func (*Together) ProtoMessage() {}
 
 func (x *Together) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +933,7 @@ func (x *Together) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Together.ProtoReflect.Descriptor instead.
 func (*Together) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Together) GetBooks() []*Book {
@@ -899,7 +979,7 @@ type Book struct {
 
 func (x *Book) Reset() {
 	*x = Book{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +991,7 @@ func (x *Book) String() string {
 func (*Book) ProtoMessage() {}
 
 func (x *Book) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1004,7 @@ func (x *Book) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Book.ProtoReflect.Descriptor instead.
 func (*Book) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Book) GetId() uint64 {
@@ -1053,7 +1133,7 @@ type Queued struct {
 
 func (x *Queued) Reset() {
 	*x = Queued{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1145,7 @@ func (x *Queued) String() string {
 func (*Queued) ProtoMessage() {}
 
 func (x *Queued) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1158,7 @@ func (x *Queued) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Queued.ProtoReflect.Descriptor instead.
 func (*Queued) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Queued) GetPriority() int32 {
@@ -1123,7 +1203,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1215,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1228,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Resume) GetId() uint64 {
@@ -1185,7 +1265,7 @@ type ReservationSet struct {
 
 func (x *ReservationSet) Reset() {
 	*x = ReservationSet{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1277,7 @@ func (x *ReservationSet) String() string {
 func (*ReservationSet) ProtoMessage() {}
 
 func (x *ReservationSet) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1290,7 @@ func (x *ReservationSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationSet.ProtoReflect.Descriptor instead.
 func (*ReservationSet) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReservationSet) GetIds() []uint64 {
@@ -1246,7 +1326,7 @@ type Escalate struct {
 
 func (x *Escalate) Reset() {
 	*x = Escalate{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1338,7 @@ func (x *Escalate) String() string {
 func (*Escalate) ProtoMessage() {}
 
 func (x *Escalate) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1351,7 @@ func (x *Escalate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escalate.ProtoReflect.Descriptor instead.
 func (*Escalate) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Escalate) GetProcess() uint64 {
@@ -1306,7 +1386,7 @@ type Idle struct {
 
 func (x *Idle) Reset() {
 	*x = Idle{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1398,7 @@ func (x *Idle) String() string {
 func (*Idle) ProtoMessage() {}
 
 func (x *Idle) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1411,7 @@ func (x *Idle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Idle.ProtoReflect.Descriptor instead.
 func (*Idle) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Idle) GetSent() []uint64 {
@@ -1361,7 +1441,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1453,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1466,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Ended) GetState() reprisev1.JobState {
@@ -1420,7 +1500,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1512,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1525,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Decisions) GetDecisions() []*Decision {
@@ -1489,7 +1569,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1581,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1594,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Decision) GetKind() isDecision_Kind {
@@ -1874,7 +1954,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1966,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1979,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Succession) GetProvider() string {
@@ -1928,7 +2008,7 @@ type Slow struct {
 
 func (x *Slow) Reset() {
 	*x = Slow{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2020,7 @@ func (x *Slow) String() string {
 func (*Slow) ProtoMessage() {}
 
 func (x *Slow) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2033,7 @@ func (x *Slow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slow.ProtoReflect.Descriptor instead.
 func (*Slow) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Slow) GetWorker() uint32 {
@@ -1995,7 +2075,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2087,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2100,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{20}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Start) GetOwner() string {
@@ -2117,7 +2197,7 @@ type StartRef struct {
 
 func (x *StartRef) Reset() {
 	*x = StartRef{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2209,7 @@ func (x *StartRef) String() string {
 func (*StartRef) ProtoMessage() {}
 
 func (x *StartRef) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2222,7 @@ func (x *StartRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRef.ProtoReflect.Descriptor instead.
 func (*StartRef) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{21}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StartRef) GetCell() uint64 {
@@ -2171,7 +2251,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2263,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2276,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{22}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Link) GetName() string {
@@ -2243,7 +2323,7 @@ type Granted struct {
 
 func (x *Granted) Reset() {
 	*x = Granted{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2335,7 @@ func (x *Granted) String() string {
 func (*Granted) ProtoMessage() {}
 
 func (x *Granted) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2348,7 @@ func (x *Granted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Granted.ProtoReflect.Descriptor instead.
 func (*Granted) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{23}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Granted) GetId() uint64 {
@@ -2332,7 +2412,7 @@ type Moved struct {
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2424,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2437,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{24}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Moved) GetId() uint64 {
@@ -2397,7 +2477,7 @@ type Shared struct {
 
 func (x *Shared) Reset() {
 	*x = Shared{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2489,7 @@ func (x *Shared) String() string {
 func (*Shared) ProtoMessage() {}
 
 func (x *Shared) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2502,7 @@ func (x *Shared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shared.ProtoReflect.Descriptor instead.
 func (*Shared) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{25}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Shared) GetId() uint64 {
@@ -2463,7 +2543,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2555,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2568,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{26}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Refused) GetId() uint64 {
@@ -2523,7 +2603,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[27]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2615,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[27]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2628,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{27}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Waiting) GetId() uint64 {
@@ -2613,7 +2693,7 @@ type FaultNotice struct {
 
 func (x *FaultNotice) Reset() {
 	*x = FaultNotice{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[28]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2705,7 @@ func (x *FaultNotice) String() string {
 func (*FaultNotice) ProtoMessage() {}
 
 func (x *FaultNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[28]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2718,7 @@ func (x *FaultNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultNotice.ProtoReflect.Descriptor instead.
 func (*FaultNotice) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{28}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FaultNotice) GetFault() uint64 {
@@ -2718,7 +2798,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[29]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2810,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[29]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2823,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{29}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Window) GetCell() uint64 {
@@ -2833,7 +2913,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[30]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2845,7 +2925,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[30]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2858,7 +2938,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{30}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Schedule) GetAgent() uint32 {
@@ -2923,7 +3003,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"!reprise/journal/v1/decision.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x16reprise/v1/types.proto\"C\n" +
 	"\bRequests\x127\n" +
-	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xc3\a\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xf3\a\n" +
 	"\aRequest\x12.\n" +
 	"\x04book\x18\x01 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x04book\x120\n" +
 	"\x05claim\x18\x02 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x05claim\x12>\n" +
@@ -2948,8 +3028,13 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\vpause_ended\x18) \x01(\v2\x1e.reprise.journal.v1.PauseEndedH\x00R\n" +
 	"pauseEnded\x121\n" +
 	"\x05dodge\x18* \x01(\v2\x19.reprise.journal.v1.DodgeH\x00R\x05dodge\x12\x18\n" +
-	"\x06reopen\x18+ \x01(\tH\x00R\x06reopenB\x06\n" +
-	"\x04kind\"3\n" +
+	"\x06reopen\x18+ \x01(\tH\x00R\x06reopen\x12.\n" +
+	"\x04used\x18, \x01(\v2\x18.reprise.journal.v1.UsedH\x00R\x04usedB\x06\n" +
+	"\x04kind\"T\n" +
+	"\x04Used\x12\x16\n" +
+	"\x06device\x18\x01 \x01(\tR\x06device\x12\x1a\n" +
+	"\bsettings\x18\x02 \x01(\tR\bsettings\x12\x18\n" +
+	"\aomitted\x18\x03 \x01(\bR\aomitted\"3\n" +
 	"\x05Dodge\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x18\n" +
 	"\adevices\x18\x02 \x03(\tR\adevices\"\x84\x01\n" +
@@ -3149,105 +3234,107 @@ func file_reprise_journal_v1_decision_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_decision_proto_rawDescData
 }
 
-var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*Requests)(nil),          // 0: reprise.journal.v1.Requests
 	(*Request)(nil),           // 1: reprise.journal.v1.Request
-	(*Dodge)(nil),             // 2: reprise.journal.v1.Dodge
-	(*Lost)(nil),              // 3: reprise.journal.v1.Lost
-	(*Receipt)(nil),           // 4: reprise.journal.v1.Receipt
-	(*Starved)(nil),           // 5: reprise.journal.v1.Starved
-	(*Paused)(nil),            // 6: reprise.journal.v1.Paused
-	(*PauseEnded)(nil),        // 7: reprise.journal.v1.PauseEnded
-	(*Together)(nil),          // 8: reprise.journal.v1.Together
-	(*Book)(nil),              // 9: reprise.journal.v1.Book
-	(*Queued)(nil),            // 10: reprise.journal.v1.Queued
-	(*Resume)(nil),            // 11: reprise.journal.v1.Resume
-	(*ReservationSet)(nil),    // 12: reprise.journal.v1.ReservationSet
-	(*Escalate)(nil),          // 13: reprise.journal.v1.Escalate
-	(*Idle)(nil),              // 14: reprise.journal.v1.Idle
-	(*Ended)(nil),             // 15: reprise.journal.v1.Ended
-	(*Decisions)(nil),         // 16: reprise.journal.v1.Decisions
-	(*Decision)(nil),          // 17: reprise.journal.v1.Decision
-	(*Succession)(nil),        // 18: reprise.journal.v1.Succession
-	(*Slow)(nil),              // 19: reprise.journal.v1.Slow
-	(*Start)(nil),             // 20: reprise.journal.v1.Start
-	(*StartRef)(nil),          // 21: reprise.journal.v1.StartRef
-	(*Link)(nil),              // 22: reprise.journal.v1.Link
-	(*Granted)(nil),           // 23: reprise.journal.v1.Granted
-	(*Moved)(nil),             // 24: reprise.journal.v1.Moved
-	(*Shared)(nil),            // 25: reprise.journal.v1.Shared
-	(*Refused)(nil),           // 26: reprise.journal.v1.Refused
-	(*Waiting)(nil),           // 27: reprise.journal.v1.Waiting
-	(*FaultNotice)(nil),       // 28: reprise.journal.v1.FaultNotice
-	(*Window)(nil),            // 29: reprise.journal.v1.Window
-	(*Schedule)(nil),          // 30: reprise.journal.v1.Schedule
-	(reprisev1.Domain)(0),     // 31: reprise.v1.Domain
-	(*reprisev1.Needs)(nil),   // 32: reprise.v1.Needs
-	(reprisev1.Reason)(0),     // 33: reprise.v1.Reason
-	(reprisev1.JobState)(0),   // 34: reprise.v1.JobState
-	(*reprisev1.Payload)(nil), // 35: reprise.v1.Payload
-	(*reprisev1.Author)(nil),  // 36: reprise.v1.Author
-	(*reprisev1.JobSpec)(nil), // 37: reprise.v1.JobSpec
-	(*Program)(nil),           // 38: reprise.journal.v1.Program
-	(*Loan)(nil),              // 39: reprise.journal.v1.Loan
-	(reprisev1.Action)(0),     // 40: reprise.v1.Action
+	(*Used)(nil),              // 2: reprise.journal.v1.Used
+	(*Dodge)(nil),             // 3: reprise.journal.v1.Dodge
+	(*Lost)(nil),              // 4: reprise.journal.v1.Lost
+	(*Receipt)(nil),           // 5: reprise.journal.v1.Receipt
+	(*Starved)(nil),           // 6: reprise.journal.v1.Starved
+	(*Paused)(nil),            // 7: reprise.journal.v1.Paused
+	(*PauseEnded)(nil),        // 8: reprise.journal.v1.PauseEnded
+	(*Together)(nil),          // 9: reprise.journal.v1.Together
+	(*Book)(nil),              // 10: reprise.journal.v1.Book
+	(*Queued)(nil),            // 11: reprise.journal.v1.Queued
+	(*Resume)(nil),            // 12: reprise.journal.v1.Resume
+	(*ReservationSet)(nil),    // 13: reprise.journal.v1.ReservationSet
+	(*Escalate)(nil),          // 14: reprise.journal.v1.Escalate
+	(*Idle)(nil),              // 15: reprise.journal.v1.Idle
+	(*Ended)(nil),             // 16: reprise.journal.v1.Ended
+	(*Decisions)(nil),         // 17: reprise.journal.v1.Decisions
+	(*Decision)(nil),          // 18: reprise.journal.v1.Decision
+	(*Succession)(nil),        // 19: reprise.journal.v1.Succession
+	(*Slow)(nil),              // 20: reprise.journal.v1.Slow
+	(*Start)(nil),             // 21: reprise.journal.v1.Start
+	(*StartRef)(nil),          // 22: reprise.journal.v1.StartRef
+	(*Link)(nil),              // 23: reprise.journal.v1.Link
+	(*Granted)(nil),           // 24: reprise.journal.v1.Granted
+	(*Moved)(nil),             // 25: reprise.journal.v1.Moved
+	(*Shared)(nil),            // 26: reprise.journal.v1.Shared
+	(*Refused)(nil),           // 27: reprise.journal.v1.Refused
+	(*Waiting)(nil),           // 28: reprise.journal.v1.Waiting
+	(*FaultNotice)(nil),       // 29: reprise.journal.v1.FaultNotice
+	(*Window)(nil),            // 30: reprise.journal.v1.Window
+	(*Schedule)(nil),          // 31: reprise.journal.v1.Schedule
+	(reprisev1.Domain)(0),     // 32: reprise.v1.Domain
+	(*reprisev1.Needs)(nil),   // 33: reprise.v1.Needs
+	(reprisev1.Reason)(0),     // 34: reprise.v1.Reason
+	(reprisev1.JobState)(0),   // 35: reprise.v1.JobState
+	(*reprisev1.Payload)(nil), // 36: reprise.v1.Payload
+	(*reprisev1.Author)(nil),  // 37: reprise.v1.Author
+	(*reprisev1.JobSpec)(nil), // 38: reprise.v1.JobSpec
+	(*Program)(nil),           // 39: reprise.journal.v1.Program
+	(*Loan)(nil),              // 40: reprise.journal.v1.Loan
+	(reprisev1.Action)(0),     // 41: reprise.v1.Action
 }
 var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Requests.requests:type_name -> reprise.journal.v1.Request
-	9,  // 1: reprise.journal.v1.Request.book:type_name -> reprise.journal.v1.Book
-	9,  // 2: reprise.journal.v1.Request.claim:type_name -> reprise.journal.v1.Book
-	12, // 3: reprise.journal.v1.Request.release:type_name -> reprise.journal.v1.ReservationSet
-	12, // 4: reprise.journal.v1.Request.forfeit:type_name -> reprise.journal.v1.ReservationSet
-	13, // 5: reprise.journal.v1.Request.escalate:type_name -> reprise.journal.v1.Escalate
-	14, // 6: reprise.journal.v1.Request.idle:type_name -> reprise.journal.v1.Idle
-	15, // 7: reprise.journal.v1.Request.ended:type_name -> reprise.journal.v1.Ended
-	12, // 8: reprise.journal.v1.Request.keep:type_name -> reprise.journal.v1.ReservationSet
-	8,  // 9: reprise.journal.v1.Request.together:type_name -> reprise.journal.v1.Together
-	5,  // 10: reprise.journal.v1.Request.starved:type_name -> reprise.journal.v1.Starved
-	3,  // 11: reprise.journal.v1.Request.lost:type_name -> reprise.journal.v1.Lost
-	6,  // 12: reprise.journal.v1.Request.paused:type_name -> reprise.journal.v1.Paused
-	7,  // 13: reprise.journal.v1.Request.pause_ended:type_name -> reprise.journal.v1.PauseEnded
-	2,  // 14: reprise.journal.v1.Request.dodge:type_name -> reprise.journal.v1.Dodge
-	4,  // 15: reprise.journal.v1.Lost.receipts:type_name -> reprise.journal.v1.Receipt
-	9,  // 16: reprise.journal.v1.Together.books:type_name -> reprise.journal.v1.Book
-	31, // 17: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
-	11, // 18: reprise.journal.v1.Book.resume:type_name -> reprise.journal.v1.Resume
-	10, // 19: reprise.journal.v1.Book.queued:type_name -> reprise.journal.v1.Queued
-	32, // 20: reprise.journal.v1.Book.needs:type_name -> reprise.v1.Needs
-	33, // 21: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
-	34, // 22: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
-	35, // 23: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
-	17, // 24: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
-	20, // 25: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
-	23, // 26: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
-	26, // 27: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
-	27, // 28: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
-	28, // 29: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
-	34, // 30: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
-	24, // 31: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
-	25, // 32: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
-	18, // 33: reprise.journal.v1.Decision.succession:type_name -> reprise.journal.v1.Succession
-	19, // 34: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
-	36, // 35: reprise.journal.v1.Decision.author:type_name -> reprise.v1.Author
-	37, // 36: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
-	38, // 37: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
-	22, // 38: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
-	21, // 39: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
-	39, // 40: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
-	36, // 41: reprise.journal.v1.Start.author:type_name -> reprise.v1.Author
-	31, // 42: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
-	33, // 43: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
-	33, // 44: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
-	40, // 45: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
-	3,  // 46: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
-	29, // 47: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
-	29, // 48: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	10, // 1: reprise.journal.v1.Request.book:type_name -> reprise.journal.v1.Book
+	10, // 2: reprise.journal.v1.Request.claim:type_name -> reprise.journal.v1.Book
+	13, // 3: reprise.journal.v1.Request.release:type_name -> reprise.journal.v1.ReservationSet
+	13, // 4: reprise.journal.v1.Request.forfeit:type_name -> reprise.journal.v1.ReservationSet
+	14, // 5: reprise.journal.v1.Request.escalate:type_name -> reprise.journal.v1.Escalate
+	15, // 6: reprise.journal.v1.Request.idle:type_name -> reprise.journal.v1.Idle
+	16, // 7: reprise.journal.v1.Request.ended:type_name -> reprise.journal.v1.Ended
+	13, // 8: reprise.journal.v1.Request.keep:type_name -> reprise.journal.v1.ReservationSet
+	9,  // 9: reprise.journal.v1.Request.together:type_name -> reprise.journal.v1.Together
+	6,  // 10: reprise.journal.v1.Request.starved:type_name -> reprise.journal.v1.Starved
+	4,  // 11: reprise.journal.v1.Request.lost:type_name -> reprise.journal.v1.Lost
+	7,  // 12: reprise.journal.v1.Request.paused:type_name -> reprise.journal.v1.Paused
+	8,  // 13: reprise.journal.v1.Request.pause_ended:type_name -> reprise.journal.v1.PauseEnded
+	3,  // 14: reprise.journal.v1.Request.dodge:type_name -> reprise.journal.v1.Dodge
+	2,  // 15: reprise.journal.v1.Request.used:type_name -> reprise.journal.v1.Used
+	5,  // 16: reprise.journal.v1.Lost.receipts:type_name -> reprise.journal.v1.Receipt
+	10, // 17: reprise.journal.v1.Together.books:type_name -> reprise.journal.v1.Book
+	32, // 18: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
+	12, // 19: reprise.journal.v1.Book.resume:type_name -> reprise.journal.v1.Resume
+	11, // 20: reprise.journal.v1.Book.queued:type_name -> reprise.journal.v1.Queued
+	33, // 21: reprise.journal.v1.Book.needs:type_name -> reprise.v1.Needs
+	34, // 22: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
+	35, // 23: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
+	36, // 24: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
+	18, // 25: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
+	21, // 26: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
+	24, // 27: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
+	27, // 28: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
+	28, // 29: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
+	29, // 30: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
+	35, // 31: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
+	25, // 32: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
+	26, // 33: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
+	19, // 34: reprise.journal.v1.Decision.succession:type_name -> reprise.journal.v1.Succession
+	20, // 35: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
+	37, // 36: reprise.journal.v1.Decision.author:type_name -> reprise.v1.Author
+	38, // 37: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
+	39, // 38: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
+	23, // 39: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
+	22, // 40: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
+	40, // 41: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
+	37, // 42: reprise.journal.v1.Start.author:type_name -> reprise.v1.Author
+	32, // 43: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
+	34, // 44: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
+	34, // 45: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
+	41, // 46: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
+	4,  // 47: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
+	30, // 48: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
+	30, // 49: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_decision_proto_init() }
@@ -3277,8 +3364,9 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Request_PauseEnded)(nil),
 		(*Request_Dodge)(nil),
 		(*Request_Reopen)(nil),
+		(*Request_Used)(nil),
 	}
-	file_reprise_journal_v1_decision_proto_msgTypes[17].OneofWrappers = []any{
+	file_reprise_journal_v1_decision_proto_msgTypes[18].OneofWrappers = []any{
 		(*Decision_Start)(nil),
 		(*Decision_Granted)(nil),
 		(*Decision_Refused)(nil),
@@ -3307,7 +3395,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_decision_proto_rawDesc), len(file_reprise_journal_v1_decision_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

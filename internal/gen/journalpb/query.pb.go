@@ -51,7 +51,9 @@ type Query struct {
 	// With tokens: an earlier answer's tokens_mark, for only those that have changed since. A host may give all the same.
 	TokensSince uint64 `protobuf:"fixed64,20,opt,name=tokens_since,json=tokensSince,proto3" json:"tokens_since,omitempty"`
 	// With tokens: only the one with this id. A host may give all the same.
-	TokenId       string `protobuf:"bytes,21,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	TokenId string `protobuf:"bytes,21,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	// For the catalog: those of the viewer, as the grid has answered.
+	Projects      []string `protobuf:"bytes,120,rep,name=projects,proto3" json:"projects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +276,13 @@ func (x *Query) GetTokenId() string {
 		return x.TokenId
 	}
 	return ""
+}
+
+func (x *Query) GetProjects() []string {
+	if x != nil {
+		return x.Projects
+	}
+	return nil
 }
 
 type isQuery_Kind interface {
@@ -565,9 +574,14 @@ type Answer struct {
 	Agents   map[uint32]string `protobuf:"bytes,60,rep,name=agents,proto3" json:"agents,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Standing *Standing         `protobuf:"bytes,70,opt,name=standing,proto3" json:"standing,omitempty"`
 	// By project, each followed by its researchers.
-	Shares        []*reprisev1.ShareUse `protobuf:"bytes,95,rep,name=shares,proto3" json:"shares,omitempty"`
-	Allotments    []*Allotment          `protobuf:"bytes,96,rep,name=allotments,proto3" json:"allotments,omitempty"`
-	Placements    *Placements           `protobuf:"bytes,110,opt,name=placements,proto3" json:"placements,omitempty"`
+	Shares     []*reprisev1.ShareUse `protobuf:"bytes,95,rep,name=shares,proto3" json:"shares,omitempty"`
+	Allotments []*Allotment          `protobuf:"bytes,96,rep,name=allotments,proto3" json:"allotments,omitempty"`
+	Placements *Placements           `protobuf:"bytes,110,opt,name=placements,proto3" json:"placements,omitempty"`
+	// Those of which the viewer is a member.
+	Projects []string `protobuf:"bytes,120,rep,name=projects,proto3" json:"projects,omitempty"`
+	// From the catalog, as in a ListJobsResponse. next_before is set only if a search has run out of time.
+	NextBefore    uint64            `protobuf:"varint,121,opt,name=next_before,json=nextBefore,proto3" json:"next_before,omitempty"`
+	Settings      map[uint64]string `protobuf:"bytes,122,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -735,6 +749,27 @@ func (x *Answer) GetPlacements() *Placements {
 	return nil
 }
 
+func (x *Answer) GetProjects() []string {
+	if x != nil {
+		return x.Projects
+	}
+	return nil
+}
+
+func (x *Answer) GetNextBefore() uint64 {
+	if x != nil {
+		return x.NextBefore
+	}
+	return 0
+}
+
+func (x *Answer) GetSettings() map[uint64]string {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 type Usage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Quota         *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
@@ -799,7 +834,7 @@ var File_reprise_journal_v1_query_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a reprise/journal/v1/hosting.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\x9a\a\n" +
+	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a reprise/journal/v1/hosting.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\xb6\a\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06viewer\x18\x01 \x01(\tR\x06viewer\x12\x12\n" +
 	"\x03job\x18\x02 \x01(\x04H\x00R\x03job\x12\x1f\n" +
@@ -827,7 +862,8 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\x06shares\x18_ \x01(\bH\x00R\x06shares\x12%\n" +
 	"\rplacements_of\x18n \x01(\rH\x00R\fplacementsOf\x12!\n" +
 	"\ftokens_since\x18\x14 \x01(\x06R\vtokensSince\x12\x19\n" +
-	"\btoken_id\x18\x15 \x01(\tR\atokenIdB\x06\n" +
+	"\btoken_id\x18\x15 \x01(\tR\atokenId\x12\x1a\n" +
+	"\bprojects\x18x \x03(\tR\bprojectsB\x06\n" +
 	"\x04kind\"E\n" +
 	"\fRequestNames\x125\n" +
 	"\x05names\x18\x01 \x03(\v2\x1f.reprise.journal.v1.RequestNameR\x05names\"B\n" +
@@ -836,7 +872,7 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\"\x1d\n" +
 	"\aJobList\x12\x12\n" +
-	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\xff\x06\n" +
+	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\xbf\b\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\blast_job\x18\x02 \x01(\x04R\alastJob\x12#\n" +
@@ -864,9 +900,16 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"allotments\x12>\n" +
 	"\n" +
 	"placements\x18n \x01(\v2\x1e.reprise.journal.v1.PlacementsR\n" +
-	"placements\x1a9\n" +
+	"placements\x12\x1a\n" +
+	"\bprojects\x18x \x03(\tR\bprojects\x12\x1f\n" +
+	"\vnext_before\x18y \x01(\x04R\n" +
+	"nextBefore\x12D\n" +
+	"\bsettings\x18z \x03(\v2(.reprise.journal.v1.Answer.SettingsEntryR\bsettings\x1a9\n" +
 	"\vAgentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
+	"\rSettingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"k\n" +
 	"\x05Usage\x12/\n" +
 	"\x05quota\x18\x01 \x01(\v2\x19.reprise.journal.v1.QuotaR\x05quota\x12\x12\n" +
@@ -886,7 +929,7 @@ func file_reprise_journal_v1_query_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_query_proto_rawDescData
 }
 
-var file_reprise_journal_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_reprise_journal_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_reprise_journal_v1_query_proto_goTypes = []any{
 	(*Query)(nil),                        // 0: reprise.journal.v1.Query
 	(*RequestNames)(nil),                 // 1: reprise.journal.v1.RequestNames
@@ -895,51 +938,53 @@ var file_reprise_journal_v1_query_proto_goTypes = []any{
 	(*Answer)(nil),                       // 4: reprise.journal.v1.Answer
 	(*Usage)(nil),                        // 5: reprise.journal.v1.Usage
 	nil,                                  // 6: reprise.journal.v1.Answer.AgentsEntry
-	(*reprisev1.ListJobsRequest)(nil),    // 7: reprise.v1.ListJobsRequest
-	(*reprisev1.ListDevicesRequest)(nil), // 8: reprise.v1.ListDevicesRequest
-	(*reprisev1.ListReservationsRequest)(nil), // 9: reprise.v1.ListReservationsRequest
-	(*reprisev1.ListFaultsRequest)(nil),       // 10: reprise.v1.ListFaultsRequest
-	(*Versions)(nil),                          // 11: reprise.journal.v1.Versions
-	(*reprisev1.Job)(nil),                     // 12: reprise.v1.Job
-	(*reprisev1.Device)(nil),                  // 13: reprise.v1.Device
-	(*reprisev1.Reservation)(nil),             // 14: reprise.v1.Reservation
-	(*reprisev1.Fault)(nil),                   // 15: reprise.v1.Fault
-	(*Token)(nil),                             // 16: reprise.journal.v1.Token
-	(*Standing)(nil),                          // 17: reprise.journal.v1.Standing
-	(*reprisev1.ShareUse)(nil),                // 18: reprise.v1.ShareUse
-	(*Allotment)(nil),                         // 19: reprise.journal.v1.Allotment
-	(*Placements)(nil),                        // 20: reprise.journal.v1.Placements
-	(*Quota)(nil),                             // 21: reprise.journal.v1.Quota
+	nil,                                  // 7: reprise.journal.v1.Answer.SettingsEntry
+	(*reprisev1.ListJobsRequest)(nil),    // 8: reprise.v1.ListJobsRequest
+	(*reprisev1.ListDevicesRequest)(nil), // 9: reprise.v1.ListDevicesRequest
+	(*reprisev1.ListReservationsRequest)(nil), // 10: reprise.v1.ListReservationsRequest
+	(*reprisev1.ListFaultsRequest)(nil),       // 11: reprise.v1.ListFaultsRequest
+	(*Versions)(nil),                          // 12: reprise.journal.v1.Versions
+	(*reprisev1.Job)(nil),                     // 13: reprise.v1.Job
+	(*reprisev1.Device)(nil),                  // 14: reprise.v1.Device
+	(*reprisev1.Reservation)(nil),             // 15: reprise.v1.Reservation
+	(*reprisev1.Fault)(nil),                   // 16: reprise.v1.Fault
+	(*Token)(nil),                             // 17: reprise.journal.v1.Token
+	(*Standing)(nil),                          // 18: reprise.journal.v1.Standing
+	(*reprisev1.ShareUse)(nil),                // 19: reprise.v1.ShareUse
+	(*Allotment)(nil),                         // 20: reprise.journal.v1.Allotment
+	(*Placements)(nil),                        // 21: reprise.journal.v1.Placements
+	(*Quota)(nil),                             // 22: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_query_proto_depIdxs = []int32{
-	7,  // 0: reprise.journal.v1.Query.jobs:type_name -> reprise.v1.ListJobsRequest
-	8,  // 1: reprise.journal.v1.Query.devices:type_name -> reprise.v1.ListDevicesRequest
-	9,  // 2: reprise.journal.v1.Query.reservations:type_name -> reprise.v1.ListReservationsRequest
-	10, // 3: reprise.journal.v1.Query.faults:type_name -> reprise.v1.ListFaultsRequest
+	8,  // 0: reprise.journal.v1.Query.jobs:type_name -> reprise.v1.ListJobsRequest
+	9,  // 1: reprise.journal.v1.Query.devices:type_name -> reprise.v1.ListDevicesRequest
+	10, // 2: reprise.journal.v1.Query.reservations:type_name -> reprise.v1.ListReservationsRequest
+	11, // 3: reprise.journal.v1.Query.faults:type_name -> reprise.v1.ListFaultsRequest
 	3,  // 4: reprise.journal.v1.Query.ended_among:type_name -> reprise.journal.v1.JobList
 	3,  // 5: reprise.journal.v1.Query.waiting_among:type_name -> reprise.journal.v1.JobList
 	3,  // 6: reprise.journal.v1.Query.owners_of:type_name -> reprise.journal.v1.JobList
 	1,  // 7: reprise.journal.v1.Query.request_ids:type_name -> reprise.journal.v1.RequestNames
-	11, // 8: reprise.journal.v1.Query.standing:type_name -> reprise.journal.v1.Versions
+	12, // 8: reprise.journal.v1.Query.standing:type_name -> reprise.journal.v1.Versions
 	2,  // 9: reprise.journal.v1.RequestNames.names:type_name -> reprise.journal.v1.RequestName
-	12, // 10: reprise.journal.v1.Answer.jobs:type_name -> reprise.v1.Job
-	13, // 11: reprise.journal.v1.Answer.devices:type_name -> reprise.v1.Device
-	14, // 12: reprise.journal.v1.Answer.reservations:type_name -> reprise.v1.Reservation
-	15, // 13: reprise.journal.v1.Answer.faults:type_name -> reprise.v1.Fault
-	16, // 14: reprise.journal.v1.Answer.tokens:type_name -> reprise.journal.v1.Token
+	13, // 10: reprise.journal.v1.Answer.jobs:type_name -> reprise.v1.Job
+	14, // 11: reprise.journal.v1.Answer.devices:type_name -> reprise.v1.Device
+	15, // 12: reprise.journal.v1.Answer.reservations:type_name -> reprise.v1.Reservation
+	16, // 13: reprise.journal.v1.Answer.faults:type_name -> reprise.v1.Fault
+	17, // 14: reprise.journal.v1.Answer.tokens:type_name -> reprise.journal.v1.Token
 	5,  // 15: reprise.journal.v1.Answer.usage:type_name -> reprise.journal.v1.Usage
 	3,  // 16: reprise.journal.v1.Answer.ended:type_name -> reprise.journal.v1.JobList
 	6,  // 17: reprise.journal.v1.Answer.agents:type_name -> reprise.journal.v1.Answer.AgentsEntry
-	17, // 18: reprise.journal.v1.Answer.standing:type_name -> reprise.journal.v1.Standing
-	18, // 19: reprise.journal.v1.Answer.shares:type_name -> reprise.v1.ShareUse
-	19, // 20: reprise.journal.v1.Answer.allotments:type_name -> reprise.journal.v1.Allotment
-	20, // 21: reprise.journal.v1.Answer.placements:type_name -> reprise.journal.v1.Placements
-	21, // 22: reprise.journal.v1.Usage.quota:type_name -> reprise.journal.v1.Quota
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	18, // 18: reprise.journal.v1.Answer.standing:type_name -> reprise.journal.v1.Standing
+	19, // 19: reprise.journal.v1.Answer.shares:type_name -> reprise.v1.ShareUse
+	20, // 20: reprise.journal.v1.Answer.allotments:type_name -> reprise.journal.v1.Allotment
+	21, // 21: reprise.journal.v1.Answer.placements:type_name -> reprise.journal.v1.Placements
+	7,  // 22: reprise.journal.v1.Answer.settings:type_name -> reprise.journal.v1.Answer.SettingsEntry
+	22, // 23: reprise.journal.v1.Usage.quota:type_name -> reprise.journal.v1.Quota
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_query_proto_init() }
@@ -976,7 +1021,7 @@ func file_reprise_journal_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_query_proto_rawDesc), len(file_reprise_journal_v1_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

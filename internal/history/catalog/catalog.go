@@ -192,7 +192,7 @@ func (c *Catalog) derived(seal model.Seal, outcome *grid.Outcome) error {
 	if opened := c.store.opened; seal.Epoch == opened.Epoch && seal.Time != opened.Time {
 		return fmt.Errorf("%w: it describes another history", runs.ErrDamaged)
 	}
-	c.note(history.Batch{Seal: seal, Jobs: outcome.Jobs, Faults: outcome.Faults})
+	c.note(history.BatchOf(seal, outcome))
 	return c.saveIfDue()
 }
 
@@ -227,6 +227,12 @@ func (c *Catalog) note(batch history.Batch) {
 	}
 	for _, fault := range batch.Faults {
 		c.store.faults[fault.Id] = fault
+	}
+	for _, settings := range batch.Settings {
+		c.store.noteSettings(settings)
+	}
+	for _, amendment := range batch.Amendments {
+		c.store.amend(amendment)
 	}
 	c.seal = batch.Seal
 	c.progress.reach(c.seal.Epoch)
@@ -296,7 +302,7 @@ func (c *Catalog) Query(ctx context.Context, query *journalpb.Query, atLeast mod
 // answer has the catalog built again if it meets damage.
 func (c *Catalog) answer(query *journalpb.Query) (_ *journalpb.Answer, sound bool) {
 	answer := &journalpb.Answer{Epoch: uint64(c.seal.Epoch), Time: int64(c.seal.Time)}
-	v := &view{store: c.store}
+	v := &view{store: c.store, err: c.store.unsound}
 	if v.answer(query, answer); v.err != nil {
 		c.abandon(v.err)
 	}

@@ -75,7 +75,7 @@ func (s *store) noteGap(g *grid.Grid, began model.Time, cause string) error {
 			break
 		}
 		for _, job := range answer.Jobs {
-			if earlier := v.job(job.Id); !job.ResultOmitted && (earlier == nil || !ended(earlier)) {
+			if earlier := v.job(job.Id); !job.ResultOmitted && (earlier == nil || !ended(earlier) || job.Revision > earlier.Revision) {
 				job.WaitingFor, known[job.Id] = "", true
 				s.noteJob(job)
 			}

@@ -59,7 +59,8 @@ func TestAJobThatEndedInAGapIsNeitherRunningNorUnknown(t *testing.T) {
 			t.Errorf("job %d is answered with %v", id, answer)
 		}
 	}
-	if listed := v.listJobs("", new(reprisev1.ListJobsRequest)); len(listed) > 0 {
+	listed := new(journalpb.Answer)
+	if v.listJobs("", new(reprisev1.ListJobsRequest), listed); len(listed.Jobs) > 0 {
 		t.Errorf("listed: %v", listed)
 	}
 }

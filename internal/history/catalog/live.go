@@ -7,6 +7,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 )
 
 // liveJobs keeps the live jobs in memory, as rows are never deleted and they would be lost among the ended.
@@ -22,7 +23,7 @@ func (l *liveJobs) note(job *reprisev1.Job) {
 	if l.of == nil {
 		l.of = map[string]*btree.Set[uint64]{}
 	}
-	if earlier, was := l.all.Get(job.Id); was && !ended(job) && slices.Equal(earlier.Spec.GetSharedWith(), job.Spec.GetSharedWith()) {
+	if earlier, was := l.all.Get(job.Id); was && !ended(job) && earlier.Revision == job.Revision && slices.Equal(earlier.Spec.GetSharedWith(), job.Spec.GetSharedWith()) {
 		l.all.Set(job.Id, job)
 		return
 	} else if was {
@@ -32,7 +33,7 @@ func (l *liveJobs) note(job *reprisev1.Job) {
 		return
 	}
 	l.all.Set(job.Id, job)
-	for _, reader := range readers(job) {
+	for _, reader := range grid.Readers(job) {
 		if l.of[reader] == nil {
 			l.of[reader] = new(btree.Set[uint64])
 		}
@@ -42,7 +43,7 @@ func (l *liveJobs) note(job *reprisev1.Job) {
 
 func (l *liveJobs) drop(job *reprisev1.Job) {
 	l.all.Delete(job.Id)
-	for _, reader := range readers(job) {
+	for _, reader := range grid.Readers(job) {
 		if ids := l.of[reader]; ids != nil {
 			if ids.Delete(job.Id); ids.Len() == 0 {
 				delete(l.of, reader)
@@ -51,15 +52,26 @@ func (l *liveJobs) drop(job *reprisev1.Job) {
 	}
 }
 
-// descend yields a reader's jobs, or with no name all, from an id down.
-func (l *liveJobs) descend(reader string, from uint64, yield func(*reprisev1.Job) bool) {
+// descend yields the jobs of a reader and of their projects, or with no name all, from an id down.
+func (l *liveJobs) descend(reader string, projects []string, from uint64, yield func(*reprisev1.Job) bool) {
 	if reader == "" {
 		l.all.Descend(from, func(_ uint64, job *reprisev1.Job) bool { return yield(job) })
-	} else if ids := l.of[reader]; ids != nil {
-		ids.Descend(from, func(id uint64) bool {
-			job, _ := l.all.Get(id)
-			return yield(job)
-		})
+		return
+	}
+	for names := grid.NamesOf(reader, projects); ; {
+		var next uint64
+		for _, name := range names {
+			if ids := l.of[name]; ids != nil {
+				ids.Descend(from, func(id uint64) bool {
+					next = max(next, id)
+					return false
+				})
+			}
+		}
+		if job, live := l.all.Get(next); !live || !yield(job) {
+			return
+		}
+		from = next - 1
 	}
 }
 

@@ -47,10 +47,10 @@ func (s *store) noteRequests(g *grid.Grid, after uint64) (later uint64) {
 // byRequest returns the id and the reason of the latest job with a request id, or nil.
 func (v *view) byRequest(viewer string, name *journalpb.RequestName) *reprisev1.Job {
 	found := &reprisev1.Job{Owner: name.Owner, RequestId: name.RequestId}
-	if job := v.submittedAs(name.Owner, name.RequestId); job != nil && grid.Visible(job, viewer) {
+	if job := v.submittedAs(name.Owner, name.RequestId); job != nil && grid.Visible(job, viewer, v.projects...) {
 		found.Id, found.Reason = job.Id, job.Reason
 	}
-	if v.gap != nil && grid.Visible(found, viewer) {
+	if v.gap != nil && grid.Visible(found, viewer, v.projects...) {
 		if id, _ := binary.Uvarint(v.value(spentKey(grid.RequestKey(name.Owner, name.RequestId)))); id > found.Id {
 			found.Id, found.Reason = id, 0
 		}

@@ -4,18 +4,24 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/search"
 )
+
+// detailedBytes is the most that a list with details has of one job's arguments and result, and about the most of all settings.
+const detailedBytes = 512 << 10
 
 func (v *view) answer(query *journalpb.Query, answer *journalpb.Answer) {
 	viewer := query.GetViewer()
+	v.projects = query.GetProjects()
 	switch kind := query.GetKind().(type) {
 	case *journalpb.Query_Job:
-		if job := v.job(kind.Job); job != nil && grid.Visible(job, viewer) {
-			answer.Jobs = append(answer.Jobs, v.whole(job))
+		if job := v.job(kind.Job); job != nil && grid.Visible(job, viewer, v.projects...) {
+			answer.Jobs = append(answer.Jobs, v.Whole(job))
 		}
 	case *journalpb.Query_RequestIds:
 		for _, name := range kind.RequestIds.GetNames() {
@@ -24,7 +30,7 @@ func (v *view) answer(query *journalpb.Query, answer *journalpb.Answer) {
 			}
 		}
 	case *journalpb.Query_Jobs:
-		answer.Jobs = v.listJobs(viewer, kind.Jobs)
+		v.listJobs(viewer, kind.Jobs, answer)
 	case *journalpb.Query_Faults:
 		answer.Faults = v.listFaults(viewer, kind.Faults)
 	}
@@ -49,51 +55,92 @@ func (v *view) unsavedJobs(wanted func(*reprisev1.Job) bool) (ids []uint64) {
 	return ids
 }
 
-func (v *view) listJobs(viewer string, request *reprisev1.ListJobsRequest) []*reprisev1.Job {
+// tablesOf returns an index of a reader, and the same of each of their projects.
+func (v *view) tablesOf(reader string, index func(string) uint64) (tables []uint64) {
+	for _, name := range grid.NamesOf(reader, v.projects) {
+		tables = append(tables, index(name))
+	}
+	return tables
+}
+
+func (v *view) listJobs(viewer string, request *reprisev1.ListJobsRequest, answer *journalpb.Answer) {
 	var page grid.Page[*reprisev1.Job]
-	owner := request.GetOwner()
-	wanted := func(job *reprisev1.Job) bool { return grid.Visible(job, viewer) && (owner == "" || owner == job.Owner) }
+	owner, settingsBytes := request.GetOwner(), 0
+	wanted := func(job *reprisev1.Job) bool {
+		return grid.Visible(job, viewer, v.projects...) && (owner == "" || owner == job.Owner) && (!request.GetLiveOnly() || !ended(job))
+	}
 	add := func(job *reprisev1.Job) bool {
-		return !wanted(job) || v.isStale(job) || page.Add(job, request.GetLimit())
+		if !wanted(job) || v.isStale(job) {
+			return true
+		} else if request.GetDetails() {
+			if whole := v.Whole(job); grid.Bulk(whole) <= detailedBytes {
+				job = whole
+			}
+			settingsBytes += v.addSettings(job, answer)
+		}
+		return page.Add(job, request.GetLimit()) && settingsBytes < detailedBytes
 	}
-	reader, table := cmp.Or(viewer, owner), uint64(jobsTable)
-	if request.GetLiveOnly() {
-		v.live.descend(reader, request.GetBefore()-1, add)
-		return page.Items
-	}
-	if reader != "" {
-		table = jobsOf(reader)
-	}
-	for id, value := range v.descending(table, v.unsavedJobs(wanted), request.GetBefore()) {
-		if job := v.listedJob(id, value); job == nil || !add(job) { // It is nil if the view has failed.
-			break
+	switch reader := cmp.Or(viewer, owner); {
+	case len(request.GetWhere()) > 0 || request.GetDetails():
+		query, _ := search.Parse(request.Where, time.Unix(0, answer.Time)) // The gateway has checked it. A bad one finds nothing.
+		if reader != "" {
+			query = query.ReadBy(grid.NamesOf(reader, v.projects))
+		}
+		answer.NextBefore = v.search(query, request.Before, request.LiveOnly, add)
+	case request.GetLiveOnly():
+		v.live.descend(reader, v.projects, request.GetBefore()-1, add)
+	default:
+		tables := []uint64{jobsTable}
+		if reader != "" {
+			tables = v.tablesOf(reader, jobsOf)
+		}
+		for id, value := range v.descendingAll(tables, v.unsavedJobs(wanted), request.GetBefore()) {
+			if job := v.listedJob(id, value); job == nil || !add(job) { // It is nil if the view has failed.
+				break
+			}
 		}
 	}
-	return page.Items
+	if answer.Jobs = page.Items; settingsBytes >= detailedBytes {
+		answer.NextBefore = page.Items[len(page.Items)-1].Id
+	}
+}
+
+// addSettings gives an answer those that a job names, and returns how many bytes that has added.
+func (v *view) addSettings(job *reprisev1.Job, answer *journalpb.Answer) (bytes int) {
+	for _, use := range job.Devices {
+		if id := use.SettingsId; id != 0 && answer.Settings[id] == "" {
+			if answer.Settings == nil {
+				answer.Settings = map[uint64]string{}
+			}
+			answer.Settings[id] = v.Settings(id)
+			bytes += len(answer.Settings[id])
+		}
+	}
+	return bytes
 }
 
 func (v *view) listFaults(viewer string, request *reprisev1.ListFaultsRequest) []*reprisev1.Fault {
 	visible := func(id uint64) bool {
 		job := v.job(id)
-		return job != nil && grid.Visible(job, viewer)
+		return job != nil && grid.Visible(job, viewer, v.projects...)
 	}
 	job := request.GetJob()
 	if job != 0 && !visible(job) {
 		return nil
 	}
-	table, unsaved := uint64(faultsTable), slices.Collect(maps.Keys(v.faults))
+	tables, unsaved := []uint64{faultsTable}, slices.Collect(maps.Keys(v.faults))
 	if job != 0 {
-		table = faultsOfJob(job)
+		tables[0] = faultsOfJob(job)
 	} else if viewer != "" {
-		table, unsaved = faultsOf(viewer), append(unsaved, v.newlyShared(viewer)...)
+		tables, unsaved = v.tablesOf(viewer, faultsOf), append(unsaved, v.newlyShared(viewer)...)
 	}
-	ids := v.descending(table, unsaved, request.GetBefore())
+	ids := v.descendingAll(tables, unsaved, request.GetBefore())
 	if request.GetFault() != 0 {
 		ids = maps.All(map[uint64][]byte{request.GetFault(): nil})
 	}
 	var page grid.Page[*reprisev1.Fault]
 	for id := range ids {
-		fault := v.fault(id)
+		fault := v.Fault(id)
 		if fault == nil || job != 0 && !slices.Contains(scope(fault), job) {
 			continue
 		}
@@ -110,7 +157,7 @@ func (v *view) listFaults(viewer string, request *reprisev1.ListFaultsRequest) [
 // newlyShared returns the saved faults of jobs that may have been shared with a reader since the last save.
 func (v *view) newlyShared(reader string) (faults []uint64) {
 	for job := range v.reshared {
-		if slices.Contains(v.jobs[job].Spec.GetSharedWith(), reader) {
+		if grid.Visible(v.jobs[job], reader, v.projects...) {
 			for id := range v.descending(faultsOfJob(job), nil, 0) {
 				faults = append(faults, id)
 			}

@@ -6,17 +6,20 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
 const folder = "catalog"
 
-// The tables. All others are indexes, named by a hash. Two that share one only cost a look at each other's entries.
+// The tables. All others are columns or indexes, named by a hash. Two indexes that share one only cost a look at each other's entries.
 const (
 	// jobsTable has each job abridged, and argsTable and resultsTable what that leaves out.
 	jobsTable = iota
@@ -27,6 +30,10 @@ const (
 	liveTable
 	// gapTable has one row, if the history has a gap.
 	gapTable
+	// settingsTable has the settings of devices, by the ids that jobs name.
+	settingsTable
+	// searchableTable has one row, unless the catalog is from a release without columns.
+	searchableTable
 )
 
 // listedBytes is the largest job that its owner's index repeats, so that a listing reads it in passing.
@@ -44,10 +51,6 @@ func submittedAs(owner, requestID string) uint64 { return index("request", owner
 // faultsOfJob indexes the faults whose scope names a job.
 func faultsOfJob(job uint64) uint64 { return job | 1<<62 }
 
-func readers(job *reprisev1.Job) []string {
-	return append([]string{job.GetOwner()}, job.GetSpec().GetSharedWith()...)
-}
-
 // Delete removes a catalog's files. It must not be running.
 func Delete(fs disk.FS) error { return runs.Delete(fs, folder) }
 
@@ -59,10 +62,12 @@ type store struct {
 	live   liveJobs
 	// gap is nil unless damaged epochs were passed over.
 	gap *historypb.Gap
+	// unsound is the damage that kept a change from being taken, if any has. Nothing is then answered or saved.
+	unsound error
 
 	jobs   map[uint64]*reprisev1.Job
 	faults map[uint64]*reprisev1.Fault
-	// bulk holds rows of argsTable and resultsTable, and bulkBytes is their size.
+	// bulk holds rows of argsTable, resultsTable and settingsTable, and bulkBytes is their size.
 	bulk      map[runs.Key][]byte
 	bulkBytes int
 	// requests holds the rows of submittedAs that jobs will add.
@@ -100,6 +105,9 @@ func openStore(fs disk.FS) (*store, error) {
 			s.live.note(job)
 		}
 	}
+	if v.err == nil {
+		v.err = s.makeSearchable()
+	}
 	if v.err != nil {
 		return nil, errors.Join(v.err, table.Close())
 	}
@@ -122,9 +130,9 @@ func (s *store) noteJob(job *reprisev1.Job) {
 		table := submittedAs(job.Owner, job.RequestId)
 		s.requests[table] = append(s.requests[table], job.Id)
 	}
-	if readers := len(job.Spec.GetSharedWith()); len(job.Faults) > 0 && readers > 0 {
-		// Sharing only grows. A job that is live and was not is new, and so are its faults' entries for it.
-		if earlier, wasLive := s.live.all.Get(job.Id); wasLive && readers != len(earlier.Spec.GetSharedWith()) || !wasLive && ended(job) {
+	if len(job.Faults) > 0 && len(grid.Readers(job)) > 1 {
+		// A job that is live and was not is new, and so are its faults' entries for it.
+		if earlier, wasLive := s.live.all.Get(job.Id); wasLive && !slices.Equal(grid.Readers(job), grid.Readers(earlier)) || !wasLive && ended(job) {
 			s.reshared[job.Id] = true
 		}
 	}
@@ -132,9 +140,30 @@ func (s *store) noteJob(job *reprisev1.Job) {
 	s.live.note(short)
 }
 
+func (s *store) noteSettings(settings grid.Settings) {
+	if key := (runs.Key{Table: settingsTable, ID: settings.ID}); s.bulk[key] == nil {
+		s.bulk[key], s.bulkBytes = []byte(settings.JSON), s.bulkBytes+len(settings.JSON)
+	}
+}
+
+// amend changes a job that the grid has forgotten.
+func (s *store) amend(a *journalpb.Amendment) {
+	v := &view{store: s, err: s.unsound}
+	job := v.job(a.Job)
+	if s.unsound = v.err; job == nil || v.err != nil {
+		return
+	}
+	if spec := grid.Amended(job, a); spec != nil && !s.isStale(job) {
+		job = proto.CloneOf(job)
+		job.Spec, job.Revision = spec, a.Revision
+		s.noteJob(job)
+	}
+}
+
 // save stores the changes, which reach through that seal. Views may read meanwhile, until forgetSaved.
 func (s *store) save(seal model.Seal) error {
-	v, rows := &view{store: s}, maps.Clone(s.bulk)
+	v, rows := &view{store: s, err: s.unsound}, maps.Clone(s.bulk)
+	v.addColumns(rows, maps.Values(s.jobs))
 	for id, job := range s.jobs {
 		encoded := model.Marshal(job)
 		rows[runs.Key{Table: jobsTable, ID: id}] = encoded
@@ -143,7 +172,7 @@ func (s *store) save(seal model.Seal) error {
 		if s.reshared[id] {
 			faults = slices.Collect(maps.Keys(maps.Collect(v.descending(faultsOfJob(id), nil, 0))))
 		}
-		for _, reader := range readers(job) {
+		for _, reader := range grid.Readers(job) {
 			rows[runs.Key{Table: jobsOf(reader), ID: id}] = nil
 			for _, fault := range faults {
 				rows[runs.Key{Table: faultsOf(reader), ID: fault}] = nil
@@ -157,7 +186,7 @@ func (s *store) save(seal model.Seal) error {
 		rows[runs.Key{Table: faultsTable, ID: id}] = model.Marshal(fault)
 		for _, job := range scopeBeyond(fault, s.indexed[id]) {
 			rows[runs.Key{Table: faultsOfJob(job), ID: id}] = nil
-			for _, reader := range readers(v.job(job)) {
+			for _, reader := range grid.Readers(v.job(job)) {
 				rows[runs.Key{Table: faultsOf(reader), ID: id}] = nil
 			}
 		}
@@ -168,6 +197,10 @@ func (s *store) save(seal model.Seal) error {
 	if v.err != nil {
 		return v.err
 	}
+	return s.write(rows, seal)
+}
+
+func (s *store) write(rows map[runs.Key][]byte, seal model.Seal) error {
 	list := make([]runs.Row, 0, len(rows))
 	for key, value := range rows {
 		list = append(list, runs.Row{Key: key, Value: value})

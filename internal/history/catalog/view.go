@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -17,6 +18,8 @@ const idsAtOnce = 256
 type view struct {
 	*store
 	err error
+	// projects are those of the researcher who asks.
+	projects []string
 }
 
 func (v *view) value(key runs.Key) (value []byte) {
@@ -54,8 +57,11 @@ func (v *view) listedJob(id uint64, value []byte) *reprisev1.Job {
 	return load[reprisev1.Job](v, runs.Key{Table: jobsTable, ID: id}, value)
 }
 
-// whole puts back what an abridged job leaves out.
-func (v *view) whole(job *reprisev1.Job) *reprisev1.Job {
+// Whole puts back what an abridged job leaves out.
+func (v *view) Whole(job *reprisev1.Job) *reprisev1.Job {
+	if !job.ArgsOmitted && !job.ResultOmitted {
+		return job
+	}
 	job = proto.CloneOf(job)
 	if job.ArgsOmitted {
 		args := v.value(runs.Key{Table: argsTable, ID: job.Id})
@@ -67,7 +73,13 @@ func (v *view) whole(job *reprisev1.Job) *reprisev1.Job {
 	return job
 }
 
-func (v *view) fault(id uint64) *reprisev1.Fault {
+// Settings implements search.Source.
+func (v *view) Settings(id uint64) string {
+	return string(v.value(runs.Key{Table: settingsTable, ID: id}))
+}
+
+// Fault implements search.Source.
+func (v *view) Fault(id uint64) *reprisev1.Fault {
 	if fault := v.faults[id]; fault != nil {
 		return fault
 	}
@@ -77,21 +89,29 @@ func (v *view) fault(id uint64) *reprisev1.Fault {
 // descending yields the rows of a table, and some unsaved ids without a value, from
 // the id below before, or if that is 0, from the highest.
 func (v *view) descending(table uint64, unsaved []uint64, before uint64) iter.Seq2[uint64, []byte] {
+	return v.descendingAll([]uint64{table}, unsaved, before)
+}
+
+// descendingAll is descending for several tables. Of an id that is in more than one, it yields any value.
+func (v *view) descendingAll(tables, unsaved []uint64, before uint64) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
 		// Ids count from 1.
 		for high := before - 1; high > 0 && v.err == nil; {
 			var rows []runs.Row
-			rows, v.err = v.Rows(runs.Key{Table: table, ID: high}, idsAtOnce)
 			low := uint64(1)
-			if len(rows) == idsAtOnce {
-				low = rows[idsAtOnce-1].ID
-			}
-			for _, id := range unsaved {
-				if low <= id && id <= high {
-					rows = append(rows, runs.Row{Key: runs.Key{Table: table, ID: id}})
+			for _, table := range tables {
+				some, err := v.Rows(runs.Key{Table: table, ID: high}, idsAtOnce)
+				if rows, v.err = append(rows, some...), cmp.Or(v.err, err); len(some) == idsAtOnce {
+					low = max(low, some[idsAtOnce-1].ID)
 				}
 			}
-			slices.SortFunc(rows, func(a, b runs.Row) int { return a.Compare(b.Key) })
+			rows = slices.DeleteFunc(rows, func(row runs.Row) bool { return row.ID < low })
+			for _, id := range unsaved {
+				if low <= id && id <= high {
+					rows = append(rows, runs.Row{Key: runs.Key{ID: id}})
+				}
+			}
+			slices.SortFunc(rows, func(a, b runs.Row) int { return cmp.Compare(b.ID, a.ID) })
 			for _, row := range slices.CompactFunc(rows, func(a, b runs.Row) bool { return a.ID == b.ID }) {
 				if v.err != nil || !yield(row.ID, row.Value) {
 					return

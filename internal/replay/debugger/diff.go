@@ -350,6 +350,7 @@ func settings(jobs [2]*reprisev1.Job, dialogues [2]*dialogue) (differing []*repr
 	fields := func(job *reprisev1.Job) format.Object {
 		spec := proto.CloneOf(job.Spec)
 		spec.Name, spec.SharedWith, spec.Parts, spec.Seed = "", nil, partsOf(job), cmp.Or(spec.Seed, job.Id)
+		spec.ReadableBy, spec.Tags = nil, nil
 		if scripts {
 			spec.ArgsJson = ""
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/core/starts"
 	"github.com/reprise-grid/reprise/internal/core/vm"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/replay"
 )
@@ -189,13 +190,18 @@ type listing struct {
 	lines    []string
 }
 
-// programOf reads a job's source from the decision that started it.
-func (s *Session) programOf(ctx context.Context, job *reprisev1.Job) (program listing, err error) {
+func (s *Session) programOf(ctx context.Context, job *reprisev1.Job) (listing, error) {
+	p, err := s.Program(ctx, job)
+	return listing{p.GetFilename(), strings.Split(strings.TrimPrefix(p.GetSource(), "\ufeff"), "\n")}, err
+}
+
+// Program reads a job's program from the decision that started it.
+func (s *Session) Program(ctx context.Context, job *reprisev1.Job) (program *journalpb.Program, err error) {
 	start := model.Epoch(job.StartEpoch)
 	err = history.OwnTape(ctx, s.src, cellOf(job, 0), start, start, func(inputs []byte) error {
 		for in := range model.Inputs(inputs) {
 			if p := starts.Of(in).GetProgram(); p != nil {
-				program = listing{p.GetFilename(), strings.Split(strings.TrimPrefix(p.GetSource(), "\ufeff"), "\n")}
+				program = p
 			}
 		}
 		return nil

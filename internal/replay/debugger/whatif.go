@@ -5,7 +5,6 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/cli/operator"
-	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/replay"
 )
@@ -33,16 +32,23 @@ func (s *Session) WhatIf(ctx context.Context, fault *reprisev1.Fault, through mo
 	if err != nil {
 		return nil, err
 	}
-	return Counterfactual(fault.Id, through, verdicts, viewer), nil
+	result := Counterfactual(fault.Id, through, verdicts, func(job *reprisev1.Job) bool {
+		// The replay knows only whom the job was shared with at the time.
+		if viewer != "" && job != nil && job.Owner != viewer && err == nil {
+			job, err = s.visibleJob(ctx, model.JobID(job.Id))
+		}
+		return viewer == "" || job != nil && err == nil
+	})
+	return result, err
 }
 
-// Counterfactual reports the verdicts of both tests. It names only jobs that the viewer may see.
-func Counterfactual(fault uint64, through model.Epoch, verdicts []*replay.Containment, viewer string) *reprisev1.Counterfactual {
+// Counterfactual reports the verdicts of both tests. It names only jobs that are visible.
+func Counterfactual(fault uint64, through model.Epoch, verdicts []*replay.Containment, visible func(*reprisev1.Job) bool) *reprisev1.Counterfactual {
 	result := &reprisev1.Counterfactual{Fault: fault, ThroughEpoch: uint64(through), Contained: true}
 	for i, verdict := range verdicts {
 		test := &reprisev1.ContainmentTest{Test: uint32(i + 1), Compared: uint64(verdict.Compared), Breaches: uint64(len(verdict.Breaches()))}
 		for _, change := range verdict.Changed {
-			if job := verdict.Actual[change.Job]; grid.Visible(job, viewer) {
+			if job := verdict.Actual[change.Job]; visible(job) {
 				test.Changed = append(test.Changed, &reprisev1.ChangedJob{
 					Job: uint64(change.Job), Name: job.GetSpec().GetName(), Epoch: uint64(change.Epoch), Excuse: change.Excuse,
 					State: job.GetState(), StateWithout: verdict.Imagined[change.Job].GetState(),

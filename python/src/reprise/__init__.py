@@ -14,7 +14,8 @@ from .packed import PackedShots
 from .past import Comparison, Counterfactual, Explanation, Inspection, RecordedCommand, Rerun
 from .queueing import Needs, QueuePlace, Share, Trial
 from .records import Record
-from .script import emit, map, now, save, set_result, sleep, step
+from .runs import DeviceUse, Run, Runs
+from .script import emit, map, now, save, set_result, sleep, step, tag
 from .session import Batch, Command, Session, Together, Window
 from .target import DeviceTarget, NativeInstruction, Qubit
 from .views import Author, Device, Divergence, Fault, Replay, Reservation, State, Status, Usage
@@ -34,6 +35,7 @@ __all__ = [
     "Device",
     "DeviceError",
     "DeviceTarget",
+    "DeviceUse",
     "Divergence",
     "Evidence",
     "Explanation",
@@ -57,6 +59,8 @@ __all__ = [
     "RepriseError",
     "Rerun",
     "Reservation",
+    "Run",
+    "Runs",
     "SavedFile",
     "Session",
     "Share",
@@ -75,4 +79,5 @@ __all__ = [
     "set_result",
     "sleep",
     "step",
+    "tag",
 ]

@@ -32,12 +32,13 @@ class JobLine:
 
     def update(self, method: str, request: Json, takes_s: float = 0, deadline: Deadline | None = None) -> Status:
         """Makes a call that answers with the job."""
+        return self._take(self.call(method, request, takes_s, deadline))
+
+    def call(self, method: str, request: Json, takes_s: float = 0, deadline: Deadline | None = None) -> Json:
         request = {"job": self.status.id} | request
         while True:
             with suppress(Recovered):
-                return self._take(
-                    self._transport.call(method, request, takes_s, None, deadline, self.confirm(deadline))
-                )
+                return self._transport.call(method, request, takes_s, None, deadline, self.confirm(deadline))
 
     def stream(
         self,

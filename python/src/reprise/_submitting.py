@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import TypedDict
 
+from ._amending import Tags, texts_of
 from ._script import host
 from ._transport import Transport
 from ._wire import Seconds, seconds_of
@@ -30,18 +31,21 @@ class ScriptOptions(TypedDict, total=False):
     project: str
     seed: int
     request_id: str
+    tags: Tags
 
 
 def _flags(options: ScriptOptions) -> list[str]:
     if unknown := options.keys() - ScriptOptions.__optional_keys__:
         raise TypeError(f"submit_script() got an unexpected keyword argument {min(unknown)!r}")
     inputs: Sequence[object] = options.get("inputs", ())
-    named = {name: value for name, value in options.items() if name != "inputs"}
+    named = {name: value for name, value in options.items() if name not in ("inputs", "tags")}
     if "time" in options:
         named["time"] = f"{seconds_of(options['time']):f}s"
     paths = [inputs] if isinstance(inputs, str | os.PathLike) else inputs
-    return [f"--input={path}" for path in paths] + [
-        f"--{name.replace('_', '-')}={value}" for name, value in named.items()
+    return [
+        *(f"--input={path}" for path in paths),
+        *(f"--tag={name}={text}" for name, text in texts_of(options.get("tags") or ()).items()),
+        *(f"--{name.replace('_', '-')}={value}" for name, value in named.items()),
     ]
 
 

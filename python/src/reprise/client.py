@@ -12,6 +12,7 @@ from itertools import count
 from pathlib import Path
 from typing import Literal, Self, TypedDict, Unpack
 
+from ._amending import Tags, texts_of
 from ._bookings import OwnBookings, booking_rules
 from ._pickling import Portable, Recipe
 from ._replays import result_of
@@ -27,6 +28,7 @@ from .errors import DeviceError, JobFailed, NotFound
 from .job import Job
 from .past import Counterfactual
 from .queueing import QueueOptions, Share, split_options
+from .runs import Filters, Runs, find_runs
 from .session import Batch, Session, Together
 from .target import DeviceTarget
 from .views import Device, Fault, Reservation, State, Status, Usage
@@ -59,6 +61,8 @@ class JobOptions(TypedDict, total=False):
     no_freed_time: bool
     seed: int
     shared_with: Sequence[str]
+    readable_by: Sequence[str]
+    tags: Tags
     millicores: int
     memory_mib: int
 
@@ -142,6 +146,8 @@ class Client(Portable):
             raise TypeError(f"{min(unknown)} is not an option; use {', '.join(JobOptions.__annotations__)}")
         spec: Json = {"name": Path(filename).stem, **options, "args_json": encode_json(dict(args))}
         spec["on_fault"] = "ON_FAULT_" + options.get("on_fault", "retry").upper()
+        if "tags" in options:
+            spec["tags"] = texts_of(options["tags"] or ())
         if options.get("seed") == 0:
             spec["seed"] = _ZERO_SEED
         headers = {} if request_id else {"Reprise-New-Since": self._transport.recently()[1]}
@@ -162,6 +168,10 @@ class Client(Portable):
         for job in self._pages("ListJobs", "jobs", {"owner": owner, "liveOnly": live_only}):
             whole = self._transport.call("GetJob", {"job": job["id"]})["job"] if job.get("resultOmitted") else job
             yield Status._parse(whole)
+
+    def runs(self, where: str = "", *, limit: int | None = None, **filters: Unpack[Filters]) -> Runs:
+        """Finds the jobs that meet the filters, and a condition such as ``"args.r > 1.5 and result.energy < 0"``."""
+        return find_runs(self._transport, where, filters, limit)
 
     def session(
         self,

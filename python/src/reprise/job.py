@@ -4,15 +4,19 @@ import base64
 import os
 import tempfile
 from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
+from functools import partial
+from importlib.util import decode_source
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any
 
+from ._amending import Tags, amend, tagging
 from ._line import JobLine
 from ._pickling import Portable, Recipe
 from ._replays import REPLAY_QUEUE_S, Replays, result_of
 from ._sender import Sender
 from ._transport import Transport
-from ._wire import Deadline, Seconds
+from ._wire import Deadline, Json, Seconds
 from .errors import JobFailed, RepriseError
 from .evidence import Evidence
 from .messages import Connection
@@ -42,6 +46,12 @@ class Job(Replays, Portable):
 
     def __repr__(self) -> str:
         return f"<Job {self.id} {self._line.status.name!r}>"
+
+    def _repr_html_(self) -> str:
+        """Shows the last state that was read, if the cluster is slow to give a newer one."""
+        with suppress(RepriseError, TimeoutError):
+            self._status_by(Deadline(_POLL_S))
+        return self._line.status._repr_html_()
 
     def status(self) -> Status:
         """Reads the job's present state."""
@@ -83,9 +93,28 @@ class Job(Replays, Portable):
         """Lets the job drain, and then sends its processes ``finish``."""
         return self._line.update("Finish", {})
 
-    def share(self, *researchers: str) -> Status:
-        """Lets others read, message, cancel and replay the job."""
-        return self._line.update("Share", {"with": researchers})
+    def tag(self, tags: Tags = (), /, **more: object) -> Status:
+        """Sets tags, however long ago the job ended. Their values are kept as text, and None removes one."""
+        return self._amend(tagging(tags, more))
+
+    # read_only keeps them from changing the job. Off, as sharing has always given control: set it for anyone who needs
+    # only the results. It has no gain to measure (journal/amendments.md).
+    def share(self, *names: str, read_only: bool = False) -> Status:
+        """Lets researchers, or the members of a ``"project:NAME"``, read, message, cancel and tag the job."""
+        return self._amend({"readableBy" if read_only else "sharedWith": names})
+
+    def unshare(self, *names: str) -> Status:
+        """Undoes ``share``. What they still have open ends within seconds."""
+        return self._amend({"unshare": names})
+
+    def _amend(self, change: Json) -> Status:
+        return self._line._take(amend(partial(self._line.call, "AmendJob"), change, self._line.status.revision))
+
+    def source(self) -> str:
+        """Returns the job's Starlark program, or its Python script."""
+        file = self._line.call("GetSource", {}, DERIVING_S)
+        source = base64.b64decode(file.get("source", ""))
+        return decode_source(source) if file.get("filename", "").endswith(".py") else source.decode()
 
     def send(self, value: object, *, part: int = 0, key: int = 0, tag: int = 0) -> None:
         """Sends a message that wants no reply, and returns once it is saved."""

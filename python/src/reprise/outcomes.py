@@ -6,10 +6,12 @@ import os
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import chain
 from typing import Any
 
+from . import _display
 from ._channel import Posted
 from ._wire import Json
 from .errors import DeviceError
@@ -38,6 +40,13 @@ class Outcome:
     settings: Any = field(default=None, repr=False)
     later_settings: list[Any] = field(default_factory=list, repr=False)
     rows: list["Outcome"] = field(default_factory=list, repr=False)
+
+    def _repr_html_(self) -> str:
+        caption = f"Outcome from {self.device or 'no device'}" + (", marked noisy" if self.noisy else "")
+        with suppress(DeviceError, TypeError, AttributeError):  # It has no counts, or they are not numbers.
+            return _display.bars(caption, self.counts)
+        fields = {"error": self.error, "value": self.value, "label": self.label, "rows": len(self.rows) or None}
+        return _display.details(caption, fields | {"shots": len(self.shots) or None})
 
     @property
     def ok(self) -> bool:

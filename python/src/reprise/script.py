@@ -9,6 +9,7 @@ from pathlib import Path
 from types import FunctionType
 from typing import Any, ParamSpec, TypeVar, cast
 
+from ._amending import Tags, tagging
 from ._script import host, mapping, steps
 from ._wire import MAX_PAYLOAD_BYTES, Seconds, decode_payload, encode_json, seconds_of
 from .outputs import drafted, write_value
@@ -47,6 +48,15 @@ def set_result(value: object) -> None:
     value = _plain(value)
     if host.SETTING:
         host.tell("result", body=value)
+
+
+def tag(tags: Tags = (), /, **more: object) -> None:
+    """Tags the script's own job, as ``Job.tag`` does."""
+    change = tagging(tags, more)
+    if host.SETTING:
+        from ._script.jobs import amend_own_job
+
+        amend_own_job(change)
 
 
 def save(name: str | os.PathLike[str], value: object = ...) -> None:

@@ -2,14 +2,17 @@
 
 import base64
 import json
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from enum import StrEnum
 from typing import Any, Self
 
+from . import _display
 from ._shapes import fill
 from ._wire import Json, decode_payload, enum_name, parse_duration, parse_time
 from .queueing import Needs, QueuePlace
+
+_SHOWN_KEYS = 20
 
 
 class State(StrEnum):
@@ -80,6 +83,32 @@ class Status:
     """Its place and likely start, while it waits in the queue."""
     script: str | None = None
     """The file name of its Python script, if it has one. ``Client.jobs`` leaves it out for one with many files."""
+    tags: dict[str, str] = field(default_factory=dict, hash=False)
+    project: str | None = None
+    devices: tuple[str, ...] = ()
+    """Those from which it has had results. With ``devices_omitted``, some devices or settings were not listed."""
+    devices_omitted: bool = False
+    shared_with: tuple[str, ...] = ()
+    readable_by: tuple[str, ...] = ()
+    revision: int = 0
+    """How often its tags or its sharing have been changed."""
+
+    def _repr_html_(self) -> str:
+        fields: dict[str, object] = {
+            "state": self.state,
+            "untrusted": self.mismatch and f"since fault {self.mismatch}, its result may be wrong",
+            "waits for": self.waiting_for,
+            "owner": self.owner,
+            "submitted": self.submitted_at,
+            "ended": self.ended_at,
+            "devices": ", ".join(self.devices) or None,
+            "faults": ", ".join(map(str, self.faults)) or None,
+            "error": self.error or self.reason,
+        }
+        fields |= {f"tags.{name}": text for name, text in self.tags.items()}
+        spreads = isinstance(self.result, dict) and 0 < len(self.result) <= _SHOWN_KEYS
+        fields |= {f"result.{key}": each for key, each in self.result.items()} if spreads else {"result": self.result}
+        return _display.details(f"Job {self.id}: {self.name}", fields)
 
     @classmethod
     def _parse(cls, job: Json) -> Self:
@@ -105,6 +134,13 @@ class Status:
             links=tuple(job.get("spec", {}).get("links", ())),
             submitted_by=Author._parse(job.get("submittedBy")),
             cancelled_by=Author._parse(job.get("cancelledBy")),
+            tags=dict(sorted(job.get("spec", {}).get("tags", {}).items())),
+            project=job.get("spec", {}).get("project"),
+            devices=tuple(dict.fromkeys(use["device"] for use in job.get("devices", ()))),
+            devices_omitted=job.get("devicesOmitted", False),
+            shared_with=tuple(job.get("spec", {}).get("sharedWith", ())),
+            readable_by=tuple(job.get("spec", {}).get("readableBy", ())),
+            revision=int(job.get("revision", 0)),
             script=_script_of(job.get("spec", {}).get("argsJson", "")),
         )
 

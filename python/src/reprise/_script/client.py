@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from datetime import UTC, datetime
+from typing import Any
 
 from .._bookings import _MARK, OwnBookings, is_in_the_way
 from .._pickling import Recipe
@@ -9,13 +10,14 @@ from .._wire import Json, Seconds
 from ..client import Client
 from ..errors import DeviceError
 from ..job import Job
+from ..script import tag as tag_job
 from ..session import Session
 from . import host
 from .jobs import ScriptJob, ScriptTransport
 from .sessions import ScriptSession, SessionJob
 
 # These change nothing in what a session does or who pays for it.
-_HARMLESS_OPTIONS = ("name", "seed", "millicores", "memory_mib")
+_HARMLESS_OPTIONS = ("name", "tags", "seed", "millicores", "memory_mib")
 
 _bookings: list[ScriptSession] = []
 """Those that any of this process's clients has made."""
@@ -47,9 +49,11 @@ class ScriptClient(Client):
     def _recipe(self) -> Recipe:
         return ScriptClient, ()
 
-    def _start_sessions(self, args: Json, options: Mapping[str, object]) -> list[Session]:
+    def _start_sessions(self, args: Json, options: Mapping[str, Any]) -> list[Session]:
         for name, value in options.items():
             _check_option(name, value)
+        if tags := options.get("tags"):
+            tag_job(tags)
         targets = args.get("together", [args])
         host.check_fits(args)
         tag = host.ask("open", _identity(args), body=args).tag

@@ -5,8 +5,10 @@ import operator
 import shutil
 import weakref
 from collections.abc import Callable, Iterable, Iterator
+from dataclasses import replace
 from typing import IO, Any
 
+from .._amending import amend
 from .._line import JobLine
 from .._pickling import Recipe
 from .._sender import _request_sized
@@ -66,6 +68,12 @@ class ScriptTransport(Transport):
             yield from self._responses(method, asked | {"follow": False})
             host.ask("sleep", timeout=_FOLLOW_PAUSE_S)
         yield from self._responses(method, asked)
+
+
+def amend_own_job(change: Json) -> Status:
+    """In a continuation, the answer may be the one that the first job got."""
+    amended = amend(lambda request: ScriptTransport().call("AmendJob", request | {"job": host.JOB}), change)
+    return replace(Status._parse(amended["job"]), id=host.JOB)
 
 
 class ScriptJob(Job):

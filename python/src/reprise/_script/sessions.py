@@ -15,7 +15,7 @@ from ..outcomes import _Answers
 from ..session import Batch, Session, tags_in
 from ..views import State, Status
 from . import host
-from .jobs import ScriptJob, timeout_of
+from .jobs import ScriptJob, amend_own_job, timeout_of
 
 # Nothing else of a command reaches the device.
 _ASKED = ("inputs", "shots", "packed", "program")
@@ -175,6 +175,9 @@ class SessionJob(ScriptJob):
         if self._is_closed and (ended := self._drained(0)):
             return ended
         return replace(Status._parse(self._transport.call("GetJob", {"job": self.id})["job"]), id=self.id)
+
+    def _amend(self, change: Json) -> Status:
+        return amend_own_job(change)
 
     def wait(self, timeout: Seconds | None = None) -> Status:
         if status := self._drained(timeout_of(Deadline(timeout))):

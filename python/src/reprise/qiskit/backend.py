@@ -13,6 +13,7 @@ from qiskit.providers import BackendV2, Options
 from qiskit.transpiler import CouplingMap, Target
 from qiskit.transpiler.preset_passmanagers.plugin import list_stage_plugins
 
+from .._amending import Tags, named_tags, texts_of
 from .._bookings import takes_commands
 from .._script import strands
 from .._wire import Json, Seconds, seconds_of
@@ -169,8 +170,10 @@ class RepriseBackend(BackendV2):
             bound.held.__exit__(None)
 
     @as_qiskit()
-    def run(self, run_input: QuantumCircuit | Iterable[QuantumCircuit], **options: Any) -> RepriseJob:
-        """Submits circuits, with the options ``shots`` and ``memory``."""
+    def run(
+        self, run_input: QuantumCircuit | Iterable[QuantumCircuit], *, tags: Tags = (), **options: Any
+    ) -> RepriseJob:
+        """Submits circuits, with the options ``shots`` and ``memory``. ``tags`` go to the job that runs them."""
         if unknown := options.keys() - set(self.options):
             raise TypeError(f"{min(unknown)} is not an option of this backend; use shots or memory")
         chosen = dict(self.options) | {name: value for name, value in options.items() if value is not None}
@@ -181,7 +184,18 @@ class RepriseBackend(BackendV2):
         for circuit in [run_input] if isinstance(run_input, QuantumCircuit) else run_input:
             commands.append(replace(command_of(circuit), shots=chosen["shots"]))
             metadata.append(metadata_of(circuit))
-        return self.start(commands, bool(chosen["memory"]), metadata)
+        return self._tagged(tags).start(commands, bool(chosen["memory"]), metadata)
+
+    def _tagged(self, tags: Tags) -> Self:
+        if not (added := named_tags(tags)):
+            return self
+        twin = copy.copy(self)
+        twin._session_options = self._session_options | {"tags": self._tags | added}
+        return twin
+
+    @property
+    def _tags(self) -> dict[str, str]:
+        return texts_of(self._session_options.get("tags") or ())
 
     @as_qiskit()
     def start(self, commands: Sequence[Command], stream: bool, metadata: Sequence[Json] = ()) -> RepriseJob:
@@ -194,6 +208,8 @@ class RepriseBackend(BackendV2):
         commands = [replace(each, label=each.label | {"wanted": {"memory": stream} | named}) for each in commands]
         rules |= placement([each.label.pop("needs") for each in commands], self._devices)
         if shared:
+            if not self._tags.items() <= shared.job._line.status.tags.items():
+                shared.job.tag(self._tags)
             if not self.held:
                 rules |= {"then": seconds_of(self._seconds), "queue": self._queue} | named
             return RepriseJob(self, shared._submit(commands, self.options.shots, rules), metadata)

@@ -26,6 +26,7 @@ from qiskit.primitives.containers.sampler_pub import SamplerPub
 from qiskit.providers import JobError, JobStatus
 from qiskit.quantum_info import Pauli, PauliList, SparseObservable, SparsePauliOp
 
+from .._amending import Tags
 from .._wire import Deadline, Json
 from ..outcomes import Outcome
 from ..session import Command
@@ -129,7 +130,7 @@ class _Primitive:
         """Finds a job again by its ``job_id()``, from any process."""
         return PrimitiveJob([self.backend.retrieve_job(each) for each in job_id.split(_ID_SEPARATOR)])
 
-    def _start(self, pubs: Iterable[_Planned], stream: bool) -> PrimitiveJob:
+    def _start(self, pubs: Iterable[_Planned], stream: bool, tags: Tags) -> PrimitiveJob:
         """Finishes with each pub before it takes the next, for which a generator may change its arrays."""
         plans, commands, metadata = [], [], []
         for pub, plan, of_pub in pubs:
@@ -151,7 +152,7 @@ class _Primitive:
                     hand[0].label["pubs"] = plans
                 if self.devices != 1:
                     hand[0].label["share"] = [n, len(hands)]
-                shares.append(backend.start(hand, stream))
+                shares.append(backend._tagged(tags).start(hand, stream))
         except BaseException:
             for share in shares:
                 with suppress(QiskitError):  # The first error is the one to show.
@@ -167,9 +168,9 @@ class Sampler(_Primitive, BaseSamplerV2):
         super().__init__(backend, devices)
         self.default_shots = default_shots
 
-    def run(self, pubs: Iterable[SamplerPubLike], *, shots: int | None = None) -> PrimitiveJob:
+    def run(self, pubs: Iterable[SamplerPubLike], *, shots: int | None = None, tags: Tags = ()) -> PrimitiveJob:
         coerced = (SamplerPub.coerce(pub, self.default_shots if shots is None else shots) for pub in pubs)
-        return self._start(starmap(_plan_sampling, enumerate(coerced)), stream=True)
+        return self._start(starmap(_plan_sampling, enumerate(coerced)), stream=True, tags=tags)
 
 
 def _plan_sampling(n: int, pub: SamplerPub) -> _Planned:
@@ -204,9 +205,9 @@ class Estimator(_Primitive, BaseEstimatorV2):
         super().__init__(backend, devices)
         self.default_precision = default_precision
 
-    def run(self, pubs: Iterable[EstimatorPubLike], *, precision: float | None = None) -> PrimitiveJob:
+    def run(self, pubs: Iterable[EstimatorPubLike], *, precision: float | None = None, tags: Tags = ()) -> PrimitiveJob:
         coerced = (EstimatorPub.coerce(pub, self.default_precision if precision is None else precision) for pub in pubs)
-        return self._start(starmap(_plan_estimation, enumerate(coerced)), stream=False)
+        return self._start(starmap(_plan_estimation, enumerate(coerced)), stream=False, tags=tags)
 
 
 def _plan_estimation(n: int, pub: EstimatorPub) -> _Planned:

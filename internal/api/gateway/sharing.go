@@ -1,0 +1,171 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
+)
+
+// Owning a job lasts, but sharing can be undone, and members leave projects. So what rests on either is checked again.
+
+// sharingLease is how soon.
+const sharingLease = time.Second
+
+var errUnshared = errors.New("the job is no longer shared with you; ask its owner")
+
+// right is what a caller may do with a job.
+type right int
+
+const (
+	noRight right = iota
+	mayRead
+	mayControl
+)
+
+func (o *outline) rightOf(caller access.Caller, projects []string) right {
+	switch {
+	case caller.Operator || caller.User == o.owner || grid.Named(o.sharedWith, caller.User, projects):
+		return mayControl
+	case grid.Named(o.readableBy, caller.User, projects):
+		return mayRead
+	}
+	return noRight
+}
+
+func isProject(name string) bool { return strings.HasPrefix(name, grid.ProjectPrefix) }
+
+// rightTo asks for the caller's projects only if they matter.
+func (g *Gateway) rightTo(ctx context.Context, o *outline) (right, error) {
+	caller := access.CallerOf(ctx)
+	if own := o.rightOf(caller, nil); own == mayControl || !slices.ContainsFunc(o.sharedWith, isProject) && !slices.ContainsFunc(o.readableBy, isProject) {
+		return own, nil
+	}
+	projects, err := g.projects(ctx)
+	return o.rightOf(caller, projects), err
+}
+
+// mustControl refuses a caller who may only read a job.
+func (g *Gateway) mustControl(ctx context.Context, id uint64, o *outline) error {
+	right, err := g.rightTo(ctx, o)
+	if err == nil && right < mayControl { // This node may not have heard of the latest amendment.
+		var job *reprisev1.Job
+		if job, err = g.job(ctx, id); err == nil {
+			right, err = g.rightTo(ctx, g.known.note(job))
+		}
+	}
+	if err == nil && right < mayControl {
+		return refuse(connect.CodePermissionDenied, "job %d is shared with %s only for reading; ask %s", id, access.CallerOf(ctx).User, o.owner)
+	}
+	return err
+}
+
+// membership is a researcher's projects, as the grid gave them to a question that was asked at some time.
+type membership struct {
+	projects []string
+	asked    time.Time
+}
+
+type memberships = lru.Cache[string, membership]
+
+func newMemberships() *memberships {
+	known, _ := lru.New[string, membership](1 << 14) // The size is positive.
+	return known
+}
+
+// projects returns those of the caller.
+func (g *Gateway) projects(ctx context.Context) ([]string, error) {
+	if known, _ := g.memberships.Get(access.CallerOf(ctx).Viewer()); time.Since(known.asked) < sharingLease {
+		return known.projects, nil
+	}
+	answer, err := g.query(ctx, &journalpb.Query{})
+	return answer.GetProjects(), err
+}
+
+// manyJobs are the calls that serve any number of jobs for as long as they are open, and so decide for each item.
+var manyJobs = []string{"Replies", "ReadReplies", "WatchJobs", "ChangeJobs", path.Base(PipePath)}
+
+// reliance has the jobs of others that a request has been let in to.
+type reliance struct {
+	mu   sync.Mutex
+	jobs map[uint64]bool
+}
+
+// relyOn has the request ended once its caller may no longer see a job.
+func (g *Gateway) relyOn(ctx context.Context, id uint64, owner string) {
+	caller, e := access.CallerOf(ctx), exchangeOf(ctx)
+	if caller.Operator || caller.User == owner || e == nil || slices.Contains(manyJobs, path.Base(e.request.URL.Path)) {
+		return
+	}
+	r := &e.reliance
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.jobs == nil {
+		r.jobs = map[uint64]bool{}
+		timer := time.AfterFunc(sharingLease, func() { g.recheck(context.WithoutCancel(ctx), e) })
+		context.AfterFunc(e.request.Context(), func() { timer.Stop() })
+	}
+	r.jobs[id] = true
+}
+
+// recheck passes over a failure to ask, since a node that cannot reach the grid ends all requests when their tokens lapse.
+func (g *Gateway) recheck(ctx context.Context, e *exchange) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	defer context.AfterFunc(e.request.Context(), stop)()
+	for r := &e.reliance; ctx.Err() == nil; history.Sleep(ctx, sharingLease) {
+		r.mu.Lock()
+		ids := slices.Collect(maps.Keys(r.jobs))
+		r.mu.Unlock()
+		if _, err := g.outlines(ctx, ids, func(err error) bool { return connect.CodeOf(err) != connect.CodeNotFound }); err != nil {
+			e.cancel(errUnshared)
+			return
+		}
+	}
+}
+
+// withoutUnshared has send leave out the replies of jobs that are no longer shared with the caller.
+func (g *Gateway) withoutUnshared(ctx context.Context, send func(*reprisev1.RepliesResponse) error) func(*reprisev1.RepliesResponse) error {
+	return func(response *reprisev1.RepliesResponse) error {
+		var gone []uint64
+		for i, r := range response.Replies {
+			if i > 0 && r.Job == response.Replies[i-1].Job || slices.Contains(gone, r.Job) {
+				continue
+			} else if err := g.mayStillHear(ctx, r.Job); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+				return err
+			} else if err != nil {
+				gone = append(gone, r.Job)
+			}
+		}
+		if gone != nil {
+			response.Replies = slices.DeleteFunc(slices.Clone(response.Replies), func(r *reprisev1.Reply) bool { return slices.Contains(gone, r.Job) })
+		}
+		return send(response)
+	}
+}
+
+// mayStillHear asks the grid only if what this node knows speaks against it. A service is heard without being shared.
+func (g *Gateway) mayStillHear(ctx context.Context, id uint64) error {
+	o := g.known.peek(id)
+	if o == nil || o.serves {
+		return nil
+	}
+	right, err := g.rightTo(ctx, o)
+	if err == nil && right == noRight {
+		_, err = g.outline(ctx, id)
+	}
+	return err
+}

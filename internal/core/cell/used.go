@@ -1,0 +1,39 @@
+package cell
+
+import (
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// maxToldSettings is the longest text of settings that the grid is told. It is part of the semantics.
+const maxToldSettings = 64 << 10
+
+// noteResultFrom comes before a window's result is taken.
+func (c *Cell) noteResultFrom(r *reservation) {
+	if r.noted != r.window.device {
+		settings, _ := r.settings.AsString()
+		c.tellUse(r.window.device, settings)
+		r.noted = r.window.device
+	}
+}
+
+// tellUse tells the grid of a device and its settings, unless it has already. In that case it spends no fuel.
+func (c *Cell) tellUse(device, settings string) {
+	if !c.m.Rules().ListsDevices() || len(c.uses) > model.MaxDeviceUses {
+		return
+	}
+	used := &journalpb.Used{Device: device, Settings: settings}
+	if len(settings) > maxToldSettings {
+		used.Settings, used.Omitted, settings = "", true, "omitted"
+	}
+	fingerprint := model.Checksum([]byte(device + "\n" + settings))
+	if slices.Contains(c.uses, fingerprint) {
+		return
+	}
+	if c.uses = append(c.uses, fingerprint); len(c.uses) > model.MaxDeviceUses {
+		used.Settings, used.Omitted = "", true
+	}
+	c.tell(&journalpb.Request{Kind: &journalpb.Request_Used{Used: used}})
+}

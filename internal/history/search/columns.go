@@ -1,0 +1,195 @@
+package search
+
+import (
+	"encoding/binary"
+	"iter"
+	"math/bits"
+
+	"github.com/tidwall/gjson"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+)
+
+const (
+	// ChunkJobs is how many ids in a row share their columns.
+	ChunkJobs = 1024
+	// EveryJob is a field in which each job has a value.
+	EveryJob = "state"
+
+	// Of a job's arguments, and of its result, the columns have maxLeaves values, the outermost first. They leave out texts,
+	// lists and objects that are longer than these. A search for what is left out reads the job.
+	maxLeaves, maxTextBytes, maxItems, maxMembers = 64, 256, 8, 32
+)
+
+// Column has the values of one field in one chunk: each value once, followed by the places of its jobs in the chunk.
+type Column []byte
+
+func (c Column) entries(yield func(value, []byte) bool) {
+	for len(c) > 0 {
+		v, n := protowire.ConsumeBytes(c)
+		places, m := protowire.ConsumeBytes(c[n:])
+		if c = c[n+m:]; !yield(v, places) {
+			return
+		}
+	}
+}
+
+// Places is a set of a chunk's jobs.
+type Places [ChunkJobs / 64]uint64
+
+// Add adds a job.
+func (p *Places) Add(id uint64) { p[id%ChunkJobs/64] |= 1 << (id % 64) }
+
+func (p *Places) has(place uint16) bool { return p[place/64]&(1<<(place%64)) != 0 }
+
+// Descending yields the places from the last to the first.
+func (p *Places) Descending(yield func(uint64) bool) {
+	for i := len(p) - 1; i >= 0; i-- {
+		for word := p[i]; word != 0; {
+			bit := bits.Len64(word) - 1
+			if word &^= 1 << bit; !yield(uint64(i*64 + bit)) {
+				return
+			}
+		}
+	}
+}
+
+func (p *Places) addPassing(c Column, holds func(value) bool) {
+	for v, places := range c.entries {
+		if holds(v) {
+			for ; len(places) > 0; places = places[2:] {
+				p.Add(uint64(binary.LittleEndian.Uint16(places)))
+			}
+		}
+	}
+}
+
+// Candidates adds all jobs in a chunk's columns that the query finds, and perhaps others.
+func (s *Search) Candidates(found *Places, column func(field string) Column) {
+	for _, tests := range s.alternatives {
+		if len(tests) == 0 {
+			tests = []test{{EveryJob, func(value) bool { return true }}}
+		}
+		var left Places
+		for i := 0; i < len(tests) && (i == 0 || left != Places{}); i++ {
+			t, passing := tests[i], Places{}
+			if passing.addPassing(column(t.field), t.holds); inJSON(t.field) {
+				passing.addPassing(column(skippedField), func(v value) bool { return within(t.field, string(v[1:])) })
+			}
+			for word := 0; word < len(left) && i > 0; word++ {
+				passing[word] &= left[word]
+			}
+			left = passing
+		}
+		for word := range found {
+			found[word] |= left[word]
+		}
+	}
+}
+
+// Chunk gathers the values of some of a chunk's jobs. The zero value is empty.
+type Chunk struct {
+	jobs   Places
+	fields map[string]*gathered
+}
+
+// gathered is a column that is being made.
+type gathered struct {
+	numbers map[string]int
+	values  []string
+	places  [][]byte
+}
+
+func (g *gathered) add(v value, place uint16) {
+	number, known := g.numbers[string(v)]
+	if !known {
+		number, g.values, g.places = len(g.values), append(g.values, string(v)), append(g.places, nil)
+		g.numbers[g.values[number]] = number
+	}
+	g.places[number] = binary.LittleEndian.AppendUint16(g.places[number], place)
+}
+
+// Add takes a job that is whole.
+func (c *Chunk) Add(job *reprisev1.Job) {
+	if c.jobs.Add(job.Id); c.fields == nil {
+		c.fields = map[string]*gathered{}
+	}
+	to := &sink{take: func(field string, v value) {
+		g := c.fields[field]
+		if g == nil {
+			g = &gathered{numbers: map[string]int{}}
+			c.fields[field] = g
+		}
+		g.add(v, uint16(job.Id%ChunkJobs))
+	}}
+	for field, fill := range plainFields {
+		to.field = field
+		fill(job, to)
+	}
+	for name, text := range job.Spec.GetTags() {
+		to.field = "tags." + name
+		to.put(to.buffer.text(text))
+	}
+	to.outermost("args", document(job, "args"))
+	to.outermost("result", document(job, "result"))
+}
+
+// outermost passes on the values of a document that the columns have room for, and names the fields under which others lie.
+func (s *sink) outermost(root string, document gjson.Result) {
+	type named struct {
+		field string
+		node  gjson.Result
+	}
+	queue := append(make([]named, 0, maxItems), named{root, document})
+	for i := 0; i < len(queue); i++ {
+		next, before := queue[i], len(queue)
+		fits := len(next.node.Str) <= maxTextBytes
+		if s.field = next.field; next.node.Type == gjson.JSON {
+			most := 1 + maxLeaves
+			if next.node.IsArray() {
+				most = min(most, before+maxItems)
+			} else if i > 0 {
+				most = min(most, before+maxMembers)
+			}
+			members(next.field, next.node, func(field string, member gjson.Result) bool {
+				if fits = len(queue) < most && len(field) <= maxTextBytes; fits {
+					queue = append(queue, named{field, member})
+				}
+				return fits
+			})
+			if !fits {
+				queue = queue[:before]
+			}
+		} else if fits {
+			s.leaf(next.node)
+		}
+		if !fits {
+			s.field = skippedField
+			s.names(next.field)
+		}
+	}
+}
+
+// Columns yields each field in which the jobs have values, with those laid over its stored column. In other fields, a
+// job's former values stay, and make it a candidate in vain.
+func (c *Chunk) Columns(stored func(field string) Column) iter.Seq2[string, Column] {
+	return func(yield func(string, Column) bool) {
+		for field, g := range c.fields {
+			for v, places := range stored(field).entries {
+				for ; len(places) > 0; places = places[2:] {
+					if place := binary.LittleEndian.Uint16(places); !c.jobs.has(place) {
+						g.add(v, place)
+					}
+				}
+			}
+			var column Column
+			for i, v := range g.values {
+				column = protowire.AppendBytes(protowire.AppendString(column, v), g.places[i])
+			}
+			if !yield(field, column) {
+				return
+			}
+		}
+	}
+}

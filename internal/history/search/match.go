@@ -1,0 +1,125 @@
+package search
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+)
+
+// Source has what an abridged job only refers to.
+type Source interface {
+	Whole(*reprisev1.Job) *reprisev1.Job
+	Settings(id uint64) string
+	// Fault returns nil for one that it lacks.
+	Fault(id uint64) *reprisev1.Fault
+}
+
+// Search is a query at work on one source. It is not safe for concurrent use.
+type Search struct {
+	src          Source
+	alternatives [][]test
+}
+
+// test is passed by a job if it holds for one of the job's values of a field.
+type test struct {
+	field string
+	holds func(value) bool
+}
+
+// In begins a search. An alternative's conditions on devices and settings must hold for one and the same use, and those on faults for one fault.
+func (q Query) In(src Source) *Search {
+	s := &Search{src: src}
+	for _, conditions := range q {
+		var tests []test
+		var ofDevice, ofFault []*condition
+		for _, c := range conditions {
+			switch rootOf(c.field) {
+			case deviceField, "settings":
+				ofDevice = append(ofDevice, c)
+			case faultField:
+				ofFault = append(ofFault, c)
+			default:
+				tests = append(tests, test{c.field, c.holds})
+			}
+		}
+		if ofDevice != nil {
+			tests = append(tests, test{deviceField, remembered(func(v value) bool { return s.useMeets(v, ofDevice) })})
+		}
+		if ofFault != nil {
+			tests = append(tests, test{faultField, remembered(func(v value) bool { return s.faultMeets(v, ofFault) })})
+		}
+		s.alternatives = append(s.alternatives, tests)
+	}
+	return s
+}
+
+func remembered(holds func(value) bool) func(value) bool {
+	verdicts := map[string]bool{}
+	return func(v value) bool {
+		verdict, known := verdicts[string(v)]
+		if !known {
+			verdict = holds(v)
+			verdicts[string(v)] = verdict
+		}
+		return verdict
+	}
+}
+
+// passedBy reports whether any of the values that fill gives passes.
+func (t test) passedBy(fill func(*sink)) (passed bool) {
+	fill(&sink{field: t.field, take: func(_ string, v value) { passed = passed || t.holds(v) }})
+	return passed
+}
+
+func allHold(conditions []*condition, fill func(*sink)) bool {
+	return !slices.ContainsFunc(conditions, func(c *condition) bool { return !test{c.field, c.holds}.passedBy(fill) })
+}
+
+// useMeets holds for the uses that a job's list leaves out, since whoever looks for spoilt results must miss none.
+func (s *Search) useMeets(use value, conditions []*condition) bool {
+	return len(use) == 0 || allHold(conditions, func(to *sink) {
+		if to.field == deviceField {
+			to.names(string(use[8:]))
+		} else {
+			find(to.field, "settings", gjson.Parse(s.src.Settings(binary.LittleEndian.Uint64(use))), to.leaf)
+		}
+	})
+}
+
+func (s *Search) faultMeets(id value, conditions []*condition) bool {
+	return allHold(conditions, func(to *sink) {
+		switch to.field {
+		case faultField:
+			to.take(to.field, id)
+		case "fault.reason":
+			to.names(wordFor(reasonWords, s.src.Fault(uint64(id.float())).GetReason()))
+		default:
+			to.names(s.src.Fault(uint64(id.float())).GetDevices()...)
+		}
+	})
+}
+
+// Matches reports whether the query finds a job, which may be abridged.
+func (s *Search) Matches(job *reprisev1.Job) bool {
+	fill := func(to *sink) {
+		if name, isTag := strings.CutPrefix(to.field, "tags."); isTag {
+			if text, has := job.Spec.GetTags()[name]; has {
+				to.put(to.buffer.text(text))
+			}
+		} else if root := rootOf(to.field); inJSON(root) {
+			if root == "args" && job.ArgsOmitted || root == "result" && job.ResultOmitted {
+				job = s.src.Whole(job)
+			}
+			find(to.field, root, document(job, root), to.leaf)
+		} else {
+			plainFields[to.field](job, to)
+		}
+	}
+	return slices.ContainsFunc(s.alternatives, func(tests []test) bool {
+		return !slices.ContainsFunc(tests, func(t test) bool { return !t.passedBy(fill) })
+	})
+}

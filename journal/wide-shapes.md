@@ -28,7 +28,7 @@ In brackets are the seconds for which the host kept the processors waiting. "Aft
 | Seen | Cause | Change |
 |---|---|---|
 | A third of what a worker allocated was for one cell's records | Past 256 KiB in an epoch, a cell got a new buffer of over 4 MiB. Below that, it grew whichever buffer a quiet cell had left. | Buffers of up to 1 MiB are used again, and the large ones go to cells that have just needed one. |
-| A wide job's first messages ran under a ceiling of 163 millicores | Spawning its processes looked like computing too much, and a ceiling stayed for a second. | A ceiling from a cell's first busy second is lifted as soon as messages drive the cell. |
+| A wide job kept a ceiling of 163 millicores for 1.3 s after its start | Spawning its processes looked like computing too much, and a ceiling stayed for a second. | A ceiling from a cell's first busy second is lifted as soon as messages drive the cell. |
 | A tenth of a split job's worker went on the book of outputs | Each crossing was packed twice and boxed, and each stream's array grew again and again. | A small crossing is packed once, and arrays stay. The book allocates about two fifths less. |
 | A fiftieth of a worker went on growing stacks | Each beat started new goroutines. | They wait for the next beat. |
 | The gate took 0.6 to 0.7 µs for a crossing in a run of 32 | It allocated and searched for a ballot. | Ballots are used again, and found by number: 0.45 to 0.5 µs. |
@@ -47,8 +47,8 @@ With three threads, 24 s of `corvane`'s wide job and a checkpoint every 6 s, its
 
 ## What limits them
 
-- **A lane's leader handles each crossing on one thread**, for about 6 µs in all, which no function dominates. So one lane carries about 150,000 crossings a second. A wide, linked route visits the leader five times, and waits each time for the slowest part.
-  More lanes share that work. Fewer crossings would take a change of the semantics, since a cell sends one to each destination for each input.
+- **A lane's leader handles each crossing on one thread**, and no function dominates that work. `split-job` makes about 190,000 a second by its layout, and a profile at a quarter of that puts them at 60 to 70% of the thread. A wide, linked route visits the leader five times, and waits each time for the slowest part.
+  More lanes would share that work, which was not timed. Fewer crossings would take a change of the semantics, since a cell sends one to each destination for each input.
 - **Replay of the grid is not twice as fast as at `09fbddb7`.** `corvane`'s wide cell takes 2.8 µs for a message by itself, of which `mix` is 1.05 and the interpreter's loop 0.35. Nothing else has over 5%. In a long run, cells take 71% of the replay's processor time.
 - **Without carried bytes, busy cells wait for each other through the grid.** A decision needs every earlier request. So jobs that hold the devices in turn replay in the sum of their busiest moments: `crowds` at 4.3 times real time, and at 1.9 with jobs four times as large.
 - **A service works off a provider's held second in one piece.** `hot-service --scale 4` has a p99 of 12 to 15 ms, and 130 in that second.

@@ -30,7 +30,21 @@ and in `heavy-work`, where two inputs looked like over a second.
 ## Numbers
 
 `BenchmarkOverload` in `internal/lab/bench/neighbours` finds a cluster's capacity in a closed loop, offers three times that, and checks every reply. Its source skips messages while a second's worth are unsaved.
-On four shared cores, goodput was 84 to 114% of the higher of two measures of capacity, a bystander's p99 47 to 80 ms, and recovery took 2 to 3 s.
+These are three runs each, in turn, on eight cores. Other benchmarks ran on the machine's other cores, so capacity differed by up to a third before and after a flood.
+
+| | Before, with a flood of 10 s | After, with one of 20 s |
+|---|---|---|
+| Goodput, as % of capacity before the flood | 98, 114, 103 | 112, 111, 102 |
+| As % of the higher capacity | 81, 114, 81 | 108, 84, 82 |
+| A bystander's p99, ms | 41, 22, 48 | 41, 60, 58 |
+| Median wait of the flood's saved messages, s | 10.3, 7.3, 9.7 | 0.23, 0.19, 0.24 |
+| Their longest wait, s | 18, 14, 21 | 4.5, 3.4, 3.9 |
+| Recovery, s | 25, 23, 31 | 2.6, 2.3, 3.4 |
+| Workers judged slow | 0, 1, 0 | 0, 0, 0 |
+
+With messages ten times as dear, on four shared cores, the bystander's p99 was 181 ms.
+
+Of 18 workloads with their node faults, on 8 to 24 cores, 15 were refused nothing. `backlog`, `fast-loops` and `split-job` were each rationed once, on 8 or 12 cores, and that run of `backlog` did not end within 75 s.
 
 ## Limits
 

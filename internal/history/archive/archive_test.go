@@ -196,12 +196,14 @@ func TestNothingIsLetGoWhileTheArchiveIsDown(t *testing.T) {
 	}
 	r := startReplica(t, filepath.Join(blocker, "archive"), historytest.NewScript(1, 1, 0, lastEpoch, 100), replicaOptions{})
 	r.awaitProblem(t, "not being archived")
-	r.checkAnswers(t)
+	if r.checkAnswers(t); r.CaughtUp() {
+		t.Error("a full disk would spend its reserve on checkpoints that free nothing")
+	}
 	if err := os.Remove(blocker); err != nil {
 		t.Fatal(err)
 	}
 	r.awaitCompacted(t)
-	historytest.Eventually(t, "the problem to clear", func() bool { return r.Problem() == nil })
+	historytest.Eventually(t, "the problem to clear", func() bool { return r.Problem() == nil && r.CaughtUp() })
 }
 
 func TestAnotherClustersArchiveIsRefused(t *testing.T) {

@@ -31,6 +31,9 @@ def main(args):
 `
 
 func TestFullDisksRecoverUnaidedOnceTheArchiveIsBack(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits on a real clock")
+	}
 	t.Parallel()
 	c := nodetest.New(t, local.Shape{Lanes: 1})
 	c.Archive = filepath.Join(t.TempDir(), "archive")

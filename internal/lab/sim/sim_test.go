@@ -16,7 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
-var seeds = flag.Int("seeds", 200, "how many seeds TestSeeds runs")
+var seeds = flag.Int("seeds", 204, "how many seeds TestSeeds runs")
 
 func TestSeeds(t *testing.T) {
 	t.Parallel()

@@ -33,12 +33,12 @@ It asks the product's own `tally` whether enough have been heard.
 | Voters | Absent | States | Result |
 |---|---|---|---|
 | 3, 4, 5 or 6 | | under 150,000 | holds |
-| 3 to 4, 4 to 5, and back | | under 170,000 | holds |
+| 3 to 4, 4 to 5, and back | | up to 2.2 million | holds |
 | 5 to 6, and back | | 4 to 5 million | holds |
 | 3 or 5 | 1 or 2 | under 2 million | holds |
-| 3 to 4, and back | 1 | under 2 million | holds |
+| 3 to 4, and back | 1 | about 2 million | holds |
 
-Each of 17 planted bugs breaks it. It takes Raft as given, and takes other decisions and censuses to be right, which is an induction on the first failure. It has one absence and one change, opens an absence in one step, and leaves out founding and damaged logs.
+Each of 22 planted bugs breaks it. It takes Raft as given, and takes other decisions and censuses to be right, which is an induction on the first failure. It has one absence and one change, opens an absence in one step, and leaves out founding and damaged logs.
 A second model has [disks from before several changes](repair.md#nodes-that-return-and-old-disks).
 
 ## What failed
@@ -46,6 +46,7 @@ A second model has [disks from before several changes](repair.md#nodes-that-retu
 - The first model followed every replica's census, for two restarts. Three voters with an absence took 4.3 million states, and five did not finish. An earlier one, for spin, had only three voters, and ran in no test.
 - We had reasoned that an absence needs only fresh witnesses. The model showed that reports from before it settled must go too.
 - At first a leaver's log counted in the floor. It can be the longest while the leaver can no longer stand, so no replica ever reached the floor: 4 of 10 seeds of `TestALaneOutlivesACrashOfItsLeaderAsALeaverIsRemoved`.
+  Leaving it out [lost commits](bugs/a-census-left-out-a-newcomers-log.md), so it counts again, and the others copy it.
 - The extra probes shifted the random stream, and `TestMovesThatDoNotHelpDieDown` saw 5 moves against its bound of 4. Over 40 seeds, the code before the change broke that bound in 11, with up to 7. The lead went back to the preferred replica and was taken again, too slowly
   to count as futile. It now counts so for 15 s after a return, and all 40 seeds keep the bound.
 - A witness that had forgotten an absence held up every census, though the specification allows one to be stale. The simulator met that once it drew clusters of two workers, where a journal node is the third witness: seed 22116. One may now have forgotten.
@@ -69,7 +70,7 @@ promoted or removed, the table applies to both the old voters and the new.
 | 1 replica | A worker running. In lane 0, also a wait of 1.5 s, in which the nodes of a cluster that has grown can dial it. |
 | 3 replicas; or 5, of which two or more restart | All running |
 | One of 5 restarts, or a new node joins | All voters running; or a current majority with the leader, and a wait of 2.5 s. That relies on monotonic clocks that keep running while a process is paused. |
-| One of 4 or 6 is silent, and the voters are not changing | All the others and a worker running, and a wait of 2.5 s. They [depose](even-lanes.md) a leader that none of them hears. |
+| One of 4 or 6 is silent, and no replica is moving | All other undrained journal nodes and a worker running, and a wait of 2.5 s. They [depose](even-lanes.md) a leader that none of them hears. |
 | The missing replicas are absent or lost | All the others running |
 
 A lane refuses to start if a majority is known to be stale: damaged, or empty while a peer holds committed entries. A new lane's replicas first sync a mark, which a wiped disk lacks. One

@@ -18,3 +18,13 @@ A connection outlives its handshake, so distrust also ends mesh links and refuse
 Certificates are valid from 1970, since a clock that was a day behind would otherwise refuse its peers.
 
 In one run of the end-to-end test, which replaces every credential under load, 3,318 messages all arrived once, and the longest waited 17 ms to be taken.
+
+## Not built: keys that end with their machine
+
+A removed journal machine [keeps two keys that clients trust](bugs/a-removed-machine-could-stop-the-cluster.md). This design would end both without a new file for each client.
+
+1. `signing.key` stays with the operator, as `ca.key` does. It certifies one signing key for each journal node, and evidence carries those certificates. `cluster_key` stays as it is.
+2. Evidence needs the signatures of two nodes, so one machine forges nothing. Revocation alone cannot do that: an offline reader has no list, and a forger can backdate.
+3. `remove` signs a list of removed nodes, which clients fetch and keep. An API certificate names its node, and clients refuse a listed one. Evidence whose signers are all listed must be confirmed by the cluster.
+
+It needs a new format of evidence, and a check of certificates in both clients, which browsers would lack. A cluster of an earlier release has already copied `signing.key` to every journal machine, so it must still replace that once.

@@ -27,3 +27,10 @@ Each figure is one run of `TestFullDisksRecoverUnaidedOnceTheArchiveIsBack`: thr
 ## Limit
 
 A checkpoint that adds over 192 MiB does not fit. The node first compacts behind the last one that it has, which is enough unless the disk filled within one period. Otherwise it needs room.
+
+## Second reading
+
+Two of the three marked tests became plain unchanged. The third now demands a refusal until the archive has caught up, and sets that state by hand. This is as strict, but only the test on small disks showed what sets it, and that skips without the right to mount.
+So `TestNothingIsLetGoWhileTheArchiveIsDown` now checks the archiver's side. The test on small disks had room after 13 s in one more run.
+
+An archive that is slow but never fails counts as caught up, so checkpoints may use the reserve before they free anything. By reading, the first lasting one still frees the log once the archive reaches it.

@@ -13,7 +13,7 @@ The lane's leader goes by the second fastest copy, as for [ceilings](busy-neighb
 A request may be saved in part. Its answer names the first unsaved message of each part, for a backlog and for a dead lane alike. The client rests those streams, and the rest go on.
 A dead lane's streams share one request until it answers.
 
-Results cannot be refused. So the leader journals the owner of a cell whose messages it refuses, or whose results have outrun it for 3 s more, and the grid postpones that owner's bookings.
+Results cannot be refused. So the leader journals the owner of a cell whose messages it refuses, or whose results have outrun it for 10 s more, and the grid postpones that owner's bookings.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
@@ -44,7 +44,7 @@ These are three runs each, in turn, on eight cores. Other benchmarks ran on the 
 
 With messages ten times as dear, on four shared cores, the bystander's p99 was 181 ms.
 
-Of 18 workloads with their node faults, on 8 to 24 cores, 15 were refused nothing. `backlog`, `fast-loops` and `split-job` were each rationed once, on 8 or 12 cores, and that run of `backlog` did not end within 75 s.
+Of 18 workloads with their node faults, on 8 to 24 cores, 15 were refused nothing. `backlog`, `fast-loops` and `split-job` were each rationed once, on 8 or 12 cores, and that run of `backlog` did not end within 75 s. Results then had to outrun a cell for only 3 s, which that workload's release can last.
 
 ## Limits
 

@@ -21,7 +21,7 @@ const (
 	regrowth, leastRegrown = 4, 16
 	wantedFor              = time.Second
 	// Results must outrun their cell for outrunFor before its owner waits for windows. What an agent has held back comes faster.
-	outrunFor = 3 * time.Second
+	outrunFor = 10 * time.Second
 )
 
 // Backlogs rations the client messages to cells that are given more than two of their copies get through. The zero value is ready.

@@ -60,17 +60,17 @@ func TestWorkersAreSwampedOnlyIfTheirCeilingIsGranted(t *testing.T) {
 }
 
 func TestOnlyResultsThatKeepOutrunningACellCostItsOwnerWindows(t *testing.T) {
-	for lasting, blamed := range map[time.Duration]bool{2 * time.Second: false, 5 * time.Second: true} {
+	for lasting, blamed := range map[time.Duration]bool{8 * time.Second: false, 12 * time.Second: true} {
 		var b Backlogs
 		id := model.CellOf(1, 0, 1)
-		for now := time.Duration(0); now <= 10*time.Second; now += 100 * time.Millisecond {
-			word := &meshpb.Backlogs{Cells: []*meshpb.Backlogs_Cell{{Cell: uint64(id), Owner: "ada", TakesPerS: 5, Behind: now < 9*time.Second}}}
+		for now := time.Duration(0); now <= 20*time.Second; now += 100 * time.Millisecond {
+			word := &meshpb.Backlogs{Cells: []*meshpb.Backlogs_Cell{{Cell: uint64(id), Owner: "ada", TakesPerS: 5, Behind: now < 19*time.Second}}}
 			b.Hear(1, word, now)
 			b.Hear(2, word, now)
 			if b.Decide(now, threeCopies); now < lasting {
 				b.Note(id)
 			}
-			if want := blamed && now >= outrunFor && now < 9*time.Second; (len(b.Owners) > 0) != want {
+			if want := blamed && now >= outrunFor && now < 19*time.Second; (len(b.Owners) > 0) != want {
 				t.Fatalf("%v into a burst of %v, the owners are %v", now, lasting, b.Owners)
 			}
 		}

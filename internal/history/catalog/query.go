@@ -83,10 +83,11 @@ func (v *view) listJobs(viewer string, request *reprisev1.ListJobsRequest, answe
 	switch reader := cmp.Or(viewer, owner); {
 	case len(request.GetWhere()) > 0 || request.GetDetails():
 		query, _ := search.Parse(request.Where, time.Unix(0, answer.Time)) // The gateway has checked it. A bad one finds nothing.
+		found := query.In(v)
 		if reader != "" {
-			query = query.ReadBy(grid.NamesOf(reader, v.projects))
+			found.ReadBy(grid.NamesOf(reader, v.projects))
 		}
-		answer.NextBefore = v.search(query, request.Before, request.LiveOnly, add)
+		answer.NextBefore = v.search(found, request.Before, request.LiveOnly, add)
 	case request.GetLiveOnly():
 		v.live.descend(reader, v.projects, request.GetBefore()-1, add)
 	default:

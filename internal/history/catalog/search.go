@@ -80,9 +80,9 @@ func (s *scanner) nextChunk(high uint64, liveOnly bool) (number uint64, recent s
 	return number, recent
 }
 
-// search yields the jobs below an id that a query finds, newest first. If its turn ends first, it returns the id below which to go on.
-func (v *view) search(query search.Query, before uint64, liveOnly bool, yield func(*reprisev1.Job) bool) (next uint64) {
-	found, deadline := query.In(v), time.Now().Add(searchTurn)
+// search yields the jobs below an id that are found, newest first. If its turn ends first, it returns the id below which to go on.
+func (v *view) search(found *search.Search, before uint64, liveOnly bool, yield func(*reprisev1.Job) bool) (next uint64) {
+	deadline := time.Now().Add(searchTurn)
 	s := &scanner{v, map[uint64][]runs.Row{}, map[uint64]bool{}, map[string]uint64{}, slices.Sorted(maps.Keys(v.jobs))}
 	for high := before - 1; high > 0 && v.err == nil; {
 		number, candidates := s.nextChunk(high, liveOnly)

@@ -26,13 +26,20 @@ const (
 type Column []byte
 
 func (c Column) entries(yield func(value, []byte) bool) {
-	for len(c) > 0 {
-		v, n := protowire.ConsumeBytes(c)
-		places, m := protowire.ConsumeBytes(c[n:])
-		if c = c[n+m:]; !yield(v, places) {
-			return
-		}
+	for more := true; more && len(c) > 0; {
+		v, rest := c.cut()
+		places, rest := rest.cut()
+		c, more = rest, yield(v, places)
 	}
+}
+
+// cut returns the first bytes, which follow their length, and the rest.
+func (c Column) cut() ([]byte, Column) {
+	length, n := uint64(c[0]), 1
+	for ; c[n-1] >= 0x80; n++ { // binary.Uvarint is not inlined, and a search makes millions of these calls.
+		length += (uint64(c[n]) - 1) << (7 * n)
+	}
+	return c[n:][:length], c[n:][length:]
 }
 
 // Places is a set of a chunk's jobs.
@@ -55,11 +62,15 @@ func (p *Places) Descending(yield func(uint64) bool) {
 	}
 }
 
-func (p *Places) addPassing(c Column, holds func(value) bool) {
+// addPassing adds those of some jobs that have a value in the column which passes.
+func (p *Places) addPassing(c Column, among *Places, holds func(value) bool) {
 	for v, places := range c.entries {
-		if holds(v) {
-			for ; len(places) > 0; places = places[2:] {
-				p.Add(uint64(binary.LittleEndian.Uint16(places)))
+		if len(places) == 2 && !among.has(binary.LittleEndian.Uint16(places)) || !holds(v) {
+			continue
+		}
+		for ; len(places) > 0; places = places[2:] {
+			if place := binary.LittleEndian.Uint16(places); among.has(place) {
+				p.Add(uint64(place))
 			}
 		}
 	}
@@ -72,13 +83,13 @@ func (s *Search) Candidates(found *Places, column func(field string) Column) {
 			tests = []test{{EveryJob, func(value) bool { return true }}}
 		}
 		var left Places
-		for i := 0; i < len(tests) && (i == 0 || left != Places{}); i++ {
+		for word := range left {
+			left[word] = ^found[word]
+		}
+		for i := 0; i < len(tests) && left != (Places{}); i++ {
 			t, passing := tests[i], Places{}
-			if passing.addPassing(column(t.field), t.holds); inJSON(t.field) {
-				passing.addPassing(column(skippedField), func(v value) bool { return within(t.field, string(v[1:])) })
-			}
-			for word := 0; word < len(left) && i > 0; word++ {
-				passing[word] &= left[word]
+			if passing.addPassing(column(t.field), &left, t.holds); inJSON(t.field) {
+				passing.addPassing(column(skippedField), &left, func(v value) bool { return within(t.field, string(v[1:])) })
 			}
 			left = passing
 		}

@@ -57,6 +57,16 @@ func (q Query) In(src Source) *Search {
 	return s
 }
 
+// ReadBy narrows the search to the jobs that any of these names owns, or that are shared with one.
+func (s *Search) ReadBy(names []string) {
+	reader := test{readerField, func(v value) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return name == string(v[1:]) })
+	}}
+	for i, tests := range s.alternatives {
+		s.alternatives[i] = append([]test{reader}, tests...)
+	}
+}
+
 func remembered(holds func(value) bool) func(value) bool {
 	verdicts := map[string]bool{}
 	return func(v value) bool {

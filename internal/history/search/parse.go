@@ -28,7 +28,6 @@ const inQuotes = `"(?:[^"\\]|\\.)*"|'[^']*'`
 var (
 	tokenPattern = regexp.MustCompile(`^\s*(?:[()]|[=!<>]=|[=<>~]|(?:` + inQuotes + `|[^\s()=!<>~"'])+)`)
 	quotePattern = regexp.MustCompile(inQuotes)
-	operators    = []string{"=", "==", "!=", "<", "<=", ">", ">=", "~"}
 )
 
 // Equals returns the condition that a field has some text.
@@ -53,17 +52,6 @@ func Parse(where []string, now time.Time) (Query, error) {
 		}
 	}
 	return all, nil
-}
-
-// ReadBy narrows a query to the jobs that any of these names owns, or that are shared with one.
-func (q Query) ReadBy(names []string) (narrowed Query) {
-	for _, name := range names {
-		reader := &condition{field: readerField, operator: "=", text: []byte(name)}
-		for _, conditions := range q {
-			narrowed = append(narrowed, append([]*condition{reader}, conditions...))
-		}
-	}
-	return narrowed
 }
 
 type parser struct {
@@ -94,7 +82,7 @@ func (p *parser) skip(word string) bool {
 
 // word returns the next one without its quotes.
 func (p *parser) word(what string) (text string, quoted bool) {
-	token := p.take(func(token string) bool { return token != "(" && token != ")" && !slices.Contains(operators, token) })
+	token := p.take(func(token string) bool { return token != "(" && token != ")" && operators[token] == 0 })
 	if token == "" {
 		p.fail("%s is missing; write a field, an operator and a value, as in args.shots >= 100", what)
 	}
@@ -149,8 +137,7 @@ func (p *parser) one() Query {
 	if c.field, _ = p.word("a field"); !isField(c.field) {
 		p.fail("there is no field %q; use %s", c.field, FieldNames())
 	}
-	c.operator = strings.Replace(p.take(func(token string) bool { return slices.Contains(operators, token) }), "==", "=", 1)
-	if c.operator != "" {
+	if c.operator = operators[p.take(func(token string) bool { return operators[token] != 0 })]; c.operator != 0 {
 		text, quoted := p.word("a value")
 		if err := c.setValue(text, quoted, p.now); err != nil {
 			p.fail("%w", err)
@@ -165,7 +152,7 @@ var constants = map[string]string{"True": "true", "False": "false", "None": "nul
 func (c *condition) setValue(text string, quoted bool, now time.Time) error {
 	x, notNumber := strconv.ParseFloat(text, 64)
 	switch c.text = []byte(text); {
-	case c.operator == "~":
+	case c.operator == contains:
 		c.text = []byte(strings.ToLower(text))
 	case c.field == "submitted" || c.field == "ended":
 		at, err := ParseTime(text, now, time.UTC)

@@ -6,8 +6,10 @@ import (
 	"encoding/binary"
 	"math"
 	"math/big"
+	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 )
 
 // value is a kind, and then a text, or a number's 8 bytes. An integer that those may have rounded also has its digits.
@@ -27,49 +29,70 @@ func (v value) number(x float64, written string) value {
 
 func (v value) float() float64 { return math.Float64frombits(binary.LittleEndian.Uint64(v[1:])) }
 
+func (v value) integer() *big.Int {
+	n := new(big.Int)
+	n.SetString(string(v[numberBytes:]), 10)
+	return n
+}
+
+// operator has a bit for each order in which a job's value may stand to a condition's. Without any, all values will do.
+type operator uint8
+
+const (
+	less operator = 1 << iota
+	equal
+	greater
+	contains
+	unequal = less | greater
+)
+
+var operators = map[string]operator{"=": equal, "==": equal, "!=": unequal, "<": less, "<=": less | equal, ">": greater, ">=": greater | equal, "~": contains}
+
+func (o operator) allows(order int) bool { return o&(1<<(order+1)) != 0 }
+func (o operator) ranks() bool           { return o != equal && o != unequal }
+
 // condition holds for a job if it does for any of the job's values of its field.
 type condition struct {
-	// Without an operator, any value will do.
-	field, operator string
-	text            []byte
+	field    string
+	operator operator
+	text     []byte
 	// number is set if the text is one, and was not in quotes.
 	number value
 }
 
 func (c *condition) holds(v value) bool {
-	switch isText := v[0] == textKind; {
-	case c.operator == "":
+	switch {
+	case c.operator == 0:
 		return true
-	case c.operator == "~":
-		return isText && bytes.Contains(bytes.ToLower(v[1:]), c.text)
-	case isText && (c.number == nil || c.operator == "=" || c.operator == "!="):
-		return c.allows(bytes.Compare(v[1:], c.text))
-	case isText: // Tags are texts, and "9" is less than 10.
-		x, err := strconv.ParseFloat(string(v[1:]), 64)
-		return err == nil && c.holds(value(nil).number(x, string(v[1:])))
+	case v[0] == textKind:
+		return c.holdsForText(v[1:])
 	case c.number == nil:
-		return c.operator == "!="
-	case c.operator != "=" && c.operator != "!=" && (math.IsNaN(v.float()) || math.IsNaN(c.number.float())):
-		return false
+		return c.operator == unequal
 	}
-	order := cmp.Compare(v.float(), c.number.float())
-	if order == 0 && len(v) > numberBytes && len(c.number) > numberBytes {
-		var ours, theirs big.Int
-		ours.SetString(string(v[numberBytes:]), 10)
-		theirs.SetString(string(c.number[numberBytes:]), 10)
-		order = ours.Cmp(&theirs)
+	switch x, wanted := v.float(), c.number.float(); {
+	case x < wanted:
+		return c.operator&less != 0
+	case x > wanted:
+		return c.operator&greater != 0
+	case x != wanted: // One is NaN.
+		return !c.operator.ranks() && c.operator.allows(cmp.Compare(x, wanted))
+	case len(v) > numberBytes && len(c.number) > numberBytes:
+		return c.operator.allows(v.integer().Cmp(c.number.integer()))
 	}
-	return c.allows(order)
+	return c.operator&equal != 0
 }
 
-func (c *condition) allows(order int) bool {
+func (c *condition) holdsForText(text []byte) bool {
 	switch {
-	case c.operator == "!=":
-		return order != 0
-	case order == 0:
-		return c.operator[len(c.operator)-1] == '='
-	case order < 0:
-		return c.operator[0] == '<'
+	case c.operator == contains:
+		if slices.ContainsFunc(text, func(b byte) bool { return b >= utf8.RuneSelf || 'A' <= b && b <= 'Z' }) {
+			text = bytes.ToLower(text)
+		}
+		return bytes.Contains(text, c.text)
+	case c.number == nil || !c.operator.ranks():
+		return c.operator.allows(bytes.Compare(text, c.text))
 	}
-	return c.operator[0] == '>'
+	// Tags are texts, and "9" is less than 10.
+	x, err := strconv.ParseFloat(string(text), 64)
+	return err == nil && c.holds(value(nil).number(x, string(text)))
 }

@@ -15,7 +15,10 @@ private, and stay usable when one job writes 400,000 records a second.
 The command does not launch a browser, because the secret would then be in a process's arguments, which other users can read.
 
 The proxy passes on 14 reading methods. With all of them, a stolen session could have made a token that outlived it. The
-price is that the page has no cancel button.
+price is that the page has no cancel button, and shows the command instead.
+
+Signing out once only forgot the key in one tab. It now has the proxy draw a new key and end the open calls. All browsers of one proxy
+share the key, since they are one user's, and a key for each link would have outlived the next link that the same browser opened.
 
 ## Summaries on the server
 

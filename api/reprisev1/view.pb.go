@@ -149,7 +149,7 @@ func (x *SearchJobsResponse) GetNext() uint64 {
 
 type GetCalendarRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Part of a device's name.
+	// Part of a device's name, or the id of a job that has booked it.
 	Text string `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
 	// How many devices to skip. A response holds 100.
 	Offset        uint32 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`

@@ -88,8 +88,19 @@ func (v views) GetCalendar(ctx context.Context, r *connect.Request[reprisev1.Get
 	}
 	now, text := v.g.uplink.Jobs.Now(), strings.ToLower(strings.TrimSpace(r.Msg.Text))
 	response := &reprisev1.GetCalendarResponse{Now: timestamppb.New(now)}
+	var held *journalpb.Answer
+	if job, _ := strconv.ParseUint(text, 10, 64); job != 0 {
+		request := &reprisev1.ListReservationsRequest{Job: job, Limit: MaxPage}
+		if held, err = v.g.query(ctx, &journalpb.Query{Kind: &journalpb.Query_Reservations{Reservations: request}}); err != nil {
+			return nil, err
+		}
+	}
+	booked := map[string]bool{}
+	for _, window := range held.GetReservations() {
+		booked[window.Device] = true
+	}
 	for _, device := range listed.Msg.Devices {
-		if !containsFold(device.Name, text) {
+		if !containsFold(device.Name, text) && !booked[device.Name] {
 			continue
 		}
 		if response.Total++; response.Total > r.Msg.Offset && len(response.Devices) < calendarDevices {

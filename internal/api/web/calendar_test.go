@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -37,4 +38,12 @@ func TestTheCalendarSaysWhatEachSpanIs(t *testing.T) {
 	b.sees("main", "2 windows on")
 	b.until(`!` + find("dialog td", "another's"))
 	b.shoot("spans")
+
+	far := submit(t, c.Client, "far", "def hold():\n    book('alpha/q0', 5, at = now() + 86400)\n    recv()\ndef main(args):\n    spawn(hold, domain = 'quantum')\n    recv()\n")
+	b.visit("calendar?text=alpha")
+	b.sees("main", "1 later, out of view")
+	b.press(`[title="Zoom out"]`)
+	b.until(`/from=\d+&to=\d+/.test(location.hash)`)
+	b.visit(fmt.Sprint("calendar?text=", far.Id))
+	b.sees("main", "on 1 device")
 }

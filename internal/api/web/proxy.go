@@ -56,19 +56,31 @@ var forwarded = []string{
 // secret in a Link for the session key, which it then sends as a bearer token. A cookie
 // would not do, since a browser sends it to every port of the host.
 type Proxy struct {
-	port    string
-	session string
-	used    func()
-	routes  *http.ServeMux
+	port   string
+	used   func()
+	routes *http.ServeMux
 
-	mu     sync.Mutex
-	secret string
+	mu      sync.Mutex
+	secret  string
+	session session
+}
+
+// session is what all browsers that are signed in share, until one signs out.
+type session struct {
+	key   string
+	lasts context.Context
+	end   context.CancelFunc
+}
+
+func newSession() session {
+	lasts, end := context.WithCancel(context.Background())
+	return session{rand.Text(), lasts, end}
 }
 
 // NewProxy returns the handler for a listener on that port of 127.0.0.1.
 // It calls used each time that a link has been used up.
 func NewProxy(api *client.Client, port int, used func()) *Proxy {
-	p := &Proxy{port: fmt.Sprint(port), session: rand.Text(), secret: rand.Text(), used: used, routes: http.NewServeMux()}
+	p := &Proxy{port: fmt.Sprint(port), session: newSession(), secret: rand.Text(), used: used, routes: http.NewServeMux()}
 	forward := &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.Out.Host, r.Out.Header = "", http.Header{"Content-Type": r.In.Header["Content-Type"]}
@@ -88,6 +100,7 @@ func NewProxy(api *client.Client, port int, used func()) *Proxy {
 	const status = reprisev1connect.RepriseServiceGetClusterProcedure // which may take the answers of several nodes
 	p.routes.Handle("POST "+status, p.inSession(connect.NewUnaryHandlerSimple(status, surveyor(api), connect.WithReadMaxBytes(maxRequestBytes))))
 	p.routes.HandleFunc("POST /session", p.openSession)
+	p.routes.Handle("POST /session/end", p.inSession(http.HandlerFunc(p.endSession)))
 	p.routes.Handle("/", Page())
 	return p
 }
@@ -127,7 +140,7 @@ func carries(r *http.Request, secret string) bool {
 
 func (p *Proxy) openSession(w http.ResponseWriter, r *http.Request) {
 	p.mu.Lock()
-	valid := carries(r, p.secret)
+	valid, key := carries(r, p.secret), p.session.key
 	if valid {
 		p.secret = rand.Text()
 	}
@@ -138,16 +151,29 @@ func (p *Proxy) openSession(w http.ResponseWriter, r *http.Request) {
 	}
 	p.used()
 	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(map[string]string{"session": p.session}) // It fails only if the browser has gone.
+	_ = json.NewEncoder(w).Encode(map[string]string{"session": key}) // It fails only if the browser has gone.
+}
+
+func (p *Proxy) endSession(http.ResponseWriter, *http.Request) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.session.end()
+	p.session = newSession()
 }
 
 func (p *Proxy) inSession(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !carries(r, p.session) {
+		p.mu.Lock()
+		current := p.session
+		p.mu.Unlock()
+		if !carries(r, current.key) {
 			refuse(w, r, connect.CodeUnauthenticated, "this browser is not signed in; open the latest link that `reprise web` printed")
 			return
 		}
-		next.ServeHTTP(w, r)
+		ctx, cancel := context.WithCancel(r.Context())
+		defer cancel()
+		defer context.AfterFunc(current.lasts, cancel)()
+		next.ServeHTTP(w, r.WithContext(ctx))
 	})
 }
 

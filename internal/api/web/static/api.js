@@ -34,6 +34,12 @@ export async function redeem(/** @type {string} */ secret) {
   signIn((await response.json()).session);
 }
 
+/** Has the proxy refuse its key from now on. A token can only be revoked by an operator. */
+export async function endSession() {
+  // If this fails, the key is refused already, or has died with the proxy.
+  if (proxied) await post("session/end", {}, null).catch(() => {});
+}
+
 /**
  * @param {string} path
  * @param {Record<string, string>} headers

@@ -1,8 +1,9 @@
 // Signs in, and shows the view that the address names.
 
-import { ApiError, call, passing, proxied, redeem, signedIn, signIn, signOut } from "./api.js";
+import { ApiError, call, endSession, passing, proxied, redeem, signedIn, signIn, signOut } from "./api.js";
 import { showCalendar } from "./calendar.js";
 import { showCluster } from "./cluster.js";
+import { showComparison } from "./compare.js";
 import { button, drawer, empty, fill, h, link, pill, table, worker } from "./dom.js";
 import { showFault, showFaults } from "./faults.js";
 import { sentence } from "./format.js";
@@ -16,6 +17,7 @@ const brand = () => link("jobs", h("img", { src: "icon.svg", alt: "", width: 22,
 /** Each section's list, and its view of one item. */
 const sections = new Map([
   ["jobs", [showJobs, showJob]],
+  ["compare", [showComparison]],
   ["calendar", [showCalendar]],
   ["faults", [showFaults, showFault]],
   ["cluster", [showCluster]],
@@ -95,6 +97,16 @@ function showSignIn(problem = "") {
   token.focus();
 }
 
+const otherTabs = new BroadcastChannel("reprise-sign-out");
+otherTabs.onmessage = () => showSignIn();
+
+async function signOutEverywhere() {
+  leave();
+  await endSession();
+  otherTabs.postMessage(null);
+  showSignIn();
+}
+
 /** Names the user in the header, trying until the cluster answers. @param {HTMLElement} label */
 async function identify(label) {
   try {
@@ -138,7 +150,7 @@ async function enter() {
     ),
     user,
     button("Keys", showKeys, "quiet"),
-    button("Sign out", () => showSignIn(), "quiet"),
+    button("Sign out", signOutEverywhere, "quiet"),
   );
   await route();
 }

@@ -19,12 +19,14 @@ import {
   worker,
 } from "./dom.js";
 import { clock, count, duration, millis, number, plural, word } from "./format.js";
-import { lanes } from "./lanes.js";
+import { lanes, spanIn } from "./lanes.js";
 
 const PAGE = 100;
 const LISTED = 500;
 const REFRESH = 3000;
 const LEAST_SPAN = 10_000;
+// A window is far if it starts this many times as late as all before it end.
+const FAR = 20;
 const names = ["granted", "borrowed", "waiting", "revoked", "maintenance", "down", "freed", "earmarked"];
 const states = new Map(names.map((name) => [name[0], name]));
 const tones = new Map(
@@ -135,6 +137,14 @@ function deviceRow(calendar, now) {
   };
 }
 
+/** Returns how far ahead the calendar opens. Far bookings should not squeeze the others out of sight. */
+function nearSpan(/** @type {api.DeviceCalendar[]} */ devices) {
+  const windows = devices.flatMap((device) => windowsOf(device, 0)).sort((a, b) => a.to - b.to);
+  const most = windows.slice(0, 1 + Math.floor(0.98 * windows.length));
+  const last = most.find(({ to }, i) => most[i + 1]?.from > FAR * Math.max(LEAST_SPAN, to)) ?? most.at(-1);
+  return Math.max(LEAST_SPAN, 1.15 * number(last?.to));
+}
+
 const ms = (text = "0s") => 1000 * parseFloat(text);
 // The longest allowance, of 292 years, stands for no limit.
 const UNLIMITED_MS = 9.2e12;
@@ -169,15 +179,21 @@ function quotas(/** @type {api.Usage[]} */ usage) {
 }
 
 export async function showCalendar(/** @type {import("./dom.js").Visit} */ { main, query, signal }) {
-  /** @type {import("./lanes.js").Span | undefined} */
-  let zoomed;
+  let zoomed = spanIn(query);
   let whole = { from: 0, to: 1 };
   let offset = 0;
   const chart = lanes({
     label: "Device calendar",
     rowHeight: 22,
     signal,
-    onZoom: (span) => chart.show((zoomed = span) ?? whole),
+    onZoom(span) {
+      for (const edge of /** @type {const} */ (["from", "to"])) {
+        if (span) query.set(edge, String(Math.round(span[edge])));
+        else query.delete(edge);
+      }
+      remember(query);
+      chart.show((zoomed = span) ?? whole);
+    },
   });
   const [problem, status, usage] = [h("div", "reading"), h("span", "tools"), h("div", "stack")];
   const start = worker(problem, signal);
@@ -188,9 +204,7 @@ export async function showCalendar(/** @type {import("./dom.js").Visit} */ { mai
       const calendar = await call("ViewService/GetCalendar", { text: query.get("text") ?? "", offset }, signal);
       const { devices = [], total = 0, cut } = calendar;
       const now = millis(calendar.now);
-      // One far booking should not squeeze all the others out of sight.
-      const ends = Float64Array.from(devices.flatMap(({ ends = [] }) => ends)).sort();
-      const length = Math.max(LEAST_SPAN, 1.15 * number(ends[Math.floor(0.98 * ends.length)]));
+      const length = nearSpan(devices);
       whole = { from: now - length / 25, to: now + length };
       chart.show(
         zoomed ?? whole,
@@ -198,6 +212,7 @@ export async function showCalendar(/** @type {import("./dom.js").Visit} */ { mai
         [{ time: now, tone: "text", label: "now" }],
       );
       const held = devices.flatMap((device) => windowsOf(device, now)).filter(({ state }) => !unheld.has(state));
+      const later = held.filter(({ from }) => from > (zoomed ?? whole).to).length;
       const shown =
         total > PAGE
           ? `devices ${count(offset + 1)} to ${count(offset + devices.length)} of ${count(total)}`
@@ -205,6 +220,7 @@ export async function showCalendar(/** @type {import("./dom.js").Visit} */ { mai
       fill(
         status,
         muted(`${plural(held.length, "window")}${cut ? ", and more," : ""} on ${shown}`),
+        later > 0 && muted(`${count(later)} later, out of view`),
         offset > 0 && button("Previous", () => turn(offset - PAGE)),
         offset + PAGE < total && button("Next", () => turn(offset + PAGE)),
       );
@@ -213,7 +229,7 @@ export async function showCalendar(/** @type {import("./dom.js").Visit} */ { mai
     });
   }
 
-  const search = searchBox("Provider or device", query.get("text") ?? "", (text) => {
+  const search = searchBox("Provider, device or job", query.get("text") ?? "", (text) => {
     query.set("text", text);
     remember(query);
     turn(0);

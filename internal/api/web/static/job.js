@@ -34,8 +34,8 @@ import {
   waiting,
   word,
 } from "./format.js";
-import { age, faultLinks, jobName, jobPills, lastList } from "./jobs.js";
-import { lanes } from "./lanes.js";
+import { age, faultLinks, jobName, jobPills, lastList, tagsOf } from "./jobs.js";
+import { lanes, spanIn } from "./lanes.js";
 import { plots } from "./plots.js";
 import { commandLine, scriptView } from "./script.js";
 import { endOfQueueing, faultMarkers, spanOf, timelineRows } from "./timeline.js";
@@ -83,7 +83,10 @@ function describe(/** @type {api.Job} */ job) {
       "On fault": word(spec.onFault) || "retry",
       Group: spec.group,
       Project: spec.project,
+      Tags: tagsOf(job),
+      Devices: [...new Set(job.devices?.map(({ device }) => device))].join(", "),
       "Shared with": spec.sharedWith?.join(", "),
+      "Readable by": spec.readableBy?.join(", "),
       "Submitted by": job.submittedBy?.actingFor && author(job.submittedBy),
       "Cancelled by": job.cancelledBy && author(job.cancelledBy),
       Faults: faultLinks(job.faults, 8),
@@ -91,6 +94,9 @@ function describe(/** @type {api.Job} */ job) {
       "Waits for": waiting(job.waitingFor),
       "Place in queue": job.queue && count(job.queue.place),
       "Likely start": clock(job.queue?.likelyStart, "full"),
+      "To stop it": isLive(job) && h("code", "", `reprise cancel ${job.id}`),
+      "To tag it": h("code", "", `reprise tag ${job.id} NAME=VALUE`),
+      "To share it": h("code", "", `reprise share ${job.id} NAME`),
       Script: excerpt(commandLine(job)),
       Arguments: !commandLine(job) && spec.argsJson !== "{}" && excerpt(spec.argsJson),
       Result: result.raw ? bytes(atob(result.raw).length) : result.json !== "null" && excerpt(result.json),
@@ -151,9 +157,7 @@ async function replay(job, target, signal) {
 
 /** Builds the timeline, the plots and the records. @param {import("./dom.js").Visit} visit @param {import("./lanes.js").Marker[]} markers */
 function pastOf({ id, query, signal }, markers) {
-  /** @type {Span | undefined} */
-  let span = query.has("from") ? { from: Number(query.get("from")), to: Number(query.get("to")) } : undefined;
-  if (span && !(span.from < span.to && span.from >= 0 && span.to < 1e14)) span = undefined;
+  let span = spanIn(query);
   /** @type {string | undefined} */
   let onlyProcess = query.get("process") || undefined;
   /** @type {{process?: string, span?: Span}} */

@@ -20,6 +20,7 @@ import {
 import { clock, duration, millis, waiting, word } from "./format.js";
 
 const PAGE = 50;
+export const MOST_COMPARED = 8;
 
 /** @type {Map<string, api.SearchJobsRequest["states"]>} */
 const states = new Map([
@@ -41,11 +42,16 @@ export async function briefJob(id, signal) {
 }
 
 export const jobName = (/** @type {api.Job} */ job) => job.spec?.name || `Job ${job.id}`;
+export const tagsOf = (/** @type {api.Job} */ job) =>
+  Object.entries(job.spec?.tags ?? {})
+    .map(([name, text]) => (text ? `${name}=${text}` : name))
+    .sort()
+    .join(", ");
 export const age = (/** @type {api.Job} */ job) =>
   duration((millis(job.endedAt) || Date.now()) - millis(job.submittedAt));
 
 const detail = (/** @type {api.Job} */ job) =>
-  job.waitingFor ? `waits for ${waiting(job.waitingFor)}` : word(job.reason);
+  job.waitingFor ? `waits for ${waiting(job.waitingFor)}` : word(job.reason) || tagsOf(job);
 
 export const jobPills = (/** @type {api.Job} */ job) =>
   h("span", "", statePill(job.shownState ?? job.state), job.mismatch && [" ", pill("untrusted", "bad")]);
@@ -115,9 +121,20 @@ export async function showJobs(/** @type {import("./dom.js").Visit} */ { main, q
       text || request.states?.length
         ? "No job here matches."
         : ["No jobs yet. Try ", h("code", "", "reprise submit examples/vqe_h2.star")];
+    const compared = shown.slice(0, MOST_COMPARED).map((job) => job.id);
     const headings = [">Id", "Name", "Owner", "State", "Detail", "Faults", "Submitted", ">Duration"];
     fill(
       list,
+      rows.length > 1 &&
+        h(
+          "div",
+          "bar",
+          muted(),
+          link(
+            `compare?jobs=${compared}`,
+            `Compare ${rows.length > compared.length ? "the first" : "these"} ${compared.length}`,
+          ),
+        ),
       rows.length ? table(headings, rows) : empty(none),
       pager("jobs", query, held && next ? shown.at(-1)?.id : next),
     );
@@ -130,7 +147,7 @@ export async function showJobs(/** @type {import("./dom.js").Visit} */ { main, q
     main,
     heading(
       "Jobs",
-      searchBox("Name, owner, group or id", query.get("text") ?? "", filter("text")),
+      searchBox("Name, id, or args.r > 1.5", query.get("text") ?? "", filter("text")),
       choice("State", [...states.keys()], query.get("state") ?? "", filter("state")),
     ),
     list,

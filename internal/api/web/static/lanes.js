@@ -193,3 +193,9 @@ export function lanes({ label, rowHeight, signal, onZoom }) {
     },
   };
 }
+
+/** Returns the span that an address names, if it is one. @returns {Span | undefined} */
+export function spanIn(/** @type {URLSearchParams} */ query) {
+  const span = { from: Number(query.get("from")), to: Number(query.get("to")) };
+  return query.has("from") && span.from < span.to && span.from >= 0 && span.to < 1e14 ? span : undefined;
+}

@@ -22,12 +22,21 @@ function ordinals(total, width) {
 }
 
 /** Pads a range, and widens one too narrow for floating point to put ticks in. @returns {[number, number]} */
-function padded(/** @type {number | null} */ min, /** @type {number | null} */ max) {
+export function padded(/** @type {number | null} */ min, /** @type {number | null} */ max) {
   const [low, high] = [min ?? 0, max ?? 0];
   const size = Math.max(Math.abs(low), Math.abs(high));
   const pad = high > low ? Math.max((high - low) * 0.1, size * 1e-5) : size * 0.1;
   return pad > 1 / LARGEST ? [low - pad, high + pad] : [-1, 1];
 }
+
+export const bounded = (/** @type {number} */ value) => Math.max(-LARGEST, Math.min(value, LARGEST));
+
+export const axisStyle = {
+  stroke: () => color("muted"),
+  font: "11px system-ui, sans-serif",
+  grid: { stroke: () => color("line"), width: 1 },
+  ticks: { show: false },
+};
 
 /** @param {string} name @param {(span: import("./lanes.js").Span) => void} onZoom */
 function newPlot(name, onZoom) {
@@ -43,8 +52,6 @@ function newPlot(name, onZoom) {
   let inOrder = false;
   let span = { from: 0, to: 1 };
   let summary = "";
-  const line = { stroke: () => color("line"), width: 1 };
-  const axis = { stroke: () => color("muted"), font: "11px system-ui, sans-serif", grid: line, ticks: { show: false } };
   const edge = { width: 0, points: { show: false } };
   const marks = (/** @type {uPlot} */ plot) =>
     inOrder ? ordinals(number(series.count), plot.width - 100) : ticks(span, plot.width - 60);
@@ -68,12 +75,12 @@ function newPlot(name, onZoom) {
       },
       axes: [
         {
-          ...axis,
+          ...axisStyle,
           size: 26,
           splits: (plot) => marks(plot).map(({ time }) => time),
           values: (plot) => marks(plot).map(({ label }) => label),
         },
-        { ...axis, size: 70, space: 28, values: (_, values) => values.map((value) => measure(value)) },
+        { ...axisStyle, size: 70, space: 28, values: (_, values) => values.map((value) => measure(value)) },
       ],
       series: [
         {},
@@ -142,7 +149,7 @@ function newPlot(name, onZoom) {
     const width = inOrder ? stride : (span.to - span.from) / (timeline.columns ?? 1);
     plot.setData([
       columns.map((i) => span.from + (i + 0.5) * width),
-      ...[max, min, mean].map((values) => values.map((value) => Math.max(-LARGEST, Math.min(value, LARGEST)))),
+      ...[max, min, mean].map((values) => values.map(bounded)),
     ]);
   }
 

@@ -49,6 +49,11 @@ def test_the_tutorials_commands_work(cluster):
     run(cluster, "bash", "-euc", "".join(commands))
 
 
+def test_the_commands_that_find_runs_work(cluster):
+    printed = run(cluster, "bash", "-euc", "".join(blocks("docs/runs.md", "sh")))
+    assert re.search(r"vqe_h2 .* -1\.8\d+ +\w+/q\d", printed) and "job,step,seconds,value\n" in printed
+
+
 @pytest.mark.skipif(not (shutil.which("curl") and shutil.which("jq")), reason="needs curl and jq")
 def test_the_api_pages_calls_work(cluster, tmp_path):
     (tmp_path / "examples").symlink_to(EXAMPLES)
@@ -57,7 +62,7 @@ def test_the_api_pages_calls_work(cluster, tmp_path):
     assert r"{\"total\":5}" in printed
 
 
-@pytest.mark.parametrize("page", ["docs/python.md", "docs/tutorial.md", "python/README.md"])
+@pytest.mark.parametrize("page", ["docs/python.md", "docs/runs.md", "docs/tutorial.md", "python/README.md"])
 def test_python_in_the_docs_runs(cluster, page):
     """A page's blocks form one script, from the first that imports the package."""
     found = blocks(page, "python")

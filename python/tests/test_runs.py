@@ -172,3 +172,13 @@ def test_a_reader_has_a_jobs_files_until_it_is_unshared(cluster, client, scripts
         with pytest.raises(reprise.NotFound):
             theirs._fetch(job.outputs.files["large"].sha256, disk := SlowDisk())
         assert 0 < disk.tell() < 48 << 20 and not reader.runs()
+
+
+def test_a_job_with_too_many_settings_to_list_is_never_ruled_out(client, admin, noiseless):
+    with client.session("alpha/q0") as session:
+        for n in range(66):
+            admin.tune("alpha/q0", readout_error=n / 1000)
+            session.run(BELL, shots=1)
+    session.job.wait(60)
+    (run,) = client.runs("settings.readout_error = 0.065")
+    assert run.devices_omitted and [use.settings["readout_error"] for use in run.uses] == [n / 1000 for n in range(64)]

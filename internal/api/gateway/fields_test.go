@@ -44,7 +44,7 @@ func TestUnknownFieldsAreRefusedInEveryMessageOfASpec(t *testing.T) {
 		}
 		m.SetUnknown(nil)
 		for i := range m.Descriptor().Fields().Len() {
-			if field := m.Descriptor().Fields().Get(i); field.Message() != nil {
+			if field := m.Descriptor().Fields().Get(i); field.Message() != nil && !field.IsMap() { // A map's entries keep no unknown field.
 				try(m.Mutable(field).Message())
 			}
 		}

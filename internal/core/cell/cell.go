@@ -87,8 +87,9 @@ type job struct {
 	settings
 	// latestSettings are the last that any device has reported.
 	latestSettings vm.Value
-	// uses are the fingerprints of the devices and settings that the grid has been told of.
-	uses []uint64
+	// uses are the fingerprints of the devices and settings that the grid has been told of, and it takes usesLeft more.
+	uses     []uint64
+	usesLeft uint32
 
 	overhead  int64      // fuel for the cell's own work outside the machine
 	allowance int64      // the value of spent up to which processes may run

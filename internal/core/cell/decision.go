@@ -91,6 +91,7 @@ func (c *Cell) start(s *journalpb.Start) {
 	}
 	c.allowance, c.refilled = c.earned(0, burst), c.now
 	c.refillPace()
+	c.usesLeft = s.MostUsed
 	c.takeLoan(s.Loan)
 	c.sent, c.received = make([]uint64, c.parts), make([]uint64, c.parts)
 	for _, l := range s.Links[:min(len(s.Links), noLink)] {

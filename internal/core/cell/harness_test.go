@@ -144,7 +144,7 @@ func startUnder(t testing.TB, semantics uint32, source string, spec *reprisev1.J
 	program, hash, err := cell.CompileUnder(set, "job.star", []byte(source))
 	must(t, err)
 	return &journalpb.Decision{Kind: &journalpb.Decision_Start{Start: &journalpb.Start{
-		Spec: spec, Program: program, ProgramHash: hash, Lanes: 1, Links: links, Semantics: semantics,
+		Spec: spec, Program: program, ProgramHash: hash, Lanes: 1, Links: links, Semantics: semantics, MostUsed: 3,
 	}}}
 }
 

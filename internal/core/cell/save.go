@@ -125,6 +125,7 @@ func (c *Cell) walkShared(k *codec) {
 	k.hasSettings = c.showsSettings()
 	k.settings(&c.latestSettings)
 	if c.m.Rules().ListsDevices() {
+		numbers(k, &c.usesLeft)
 		list(k, &c.uses, func(use *uint64) { numbers(k, use) })
 	}
 	c.walkPartsAndAgents(k)

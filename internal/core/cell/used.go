@@ -21,7 +21,7 @@ func (c *Cell) noteResultFrom(r *reservation) {
 
 // tellUse tells the grid of a device and its settings, unless it has already. In that case it spends no fuel.
 func (c *Cell) tellUse(device, settings string) {
-	if !c.m.Rules().ListsDevices() || len(c.uses) > model.MaxDeviceUses {
+	if !c.m.Rules().ListsDevices() || c.usesLeft == 0 {
 		return
 	}
 	used := &journalpb.Used{Device: device, Settings: settings}
@@ -32,7 +32,7 @@ func (c *Cell) tellUse(device, settings string) {
 	if slices.Contains(c.uses, fingerprint) {
 		return
 	}
-	if c.uses = append(c.uses, fingerprint); len(c.uses) > model.MaxDeviceUses {
+	if c.uses, c.usesLeft = append(c.uses, fingerprint), c.usesLeft-1; c.usesLeft == 0 {
 		used.Settings, used.Omitted = "", true
 	}
 	c.tell(&journalpb.Request{Kind: &journalpb.Request_Used{Used: used}})

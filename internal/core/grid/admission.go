@@ -80,6 +80,9 @@ func (g *Grid) submit(s *journalpb.Submit) {
 	start := &journalpb.Start{
 		Owner: s.Owner, Spec: s.Spec, ProgramHash: s.ProgramHash, Lanes: j.info.Lanes, Semantics: g.seal.Semantics, Author: s.Author,
 	}
+	if g.Rules().ListsDevices() {
+		start.MostUsed = maxDeviceUses + 1
+	}
 	if g.Rules().BorrowsOutcomes() {
 		start.Loan = s.Loan
 	}

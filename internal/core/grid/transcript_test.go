@@ -194,7 +194,7 @@ func describeOutcome(t *testing.T, outcome *grid.Outcome) (lines []string) {
 
 // hidden are the fields that would only add noise.
 var hidden = []string{
-	"Start.program", "Start.keep_program", "Start.program_from", "Start.program_hash", "Start.spec", "Start.lanes", "Start.semantics", "Start.owner",
+	"Start.program", "Start.keep_program", "Start.program_from", "Start.program_hash", "Start.spec", "Start.lanes", "Start.semantics", "Start.owner", "Start.most_used",
 	"Granted.agent", "Granted.domain", "Schedule.agent", "Schedule.incarnation", "Schedule.leased", "Window.epoch", "Window.start", "Window.end",
 	"Fault.at", "Fault.epoch", "Rejection.sender", "Job.program_hash", "Job.lanes", "Job.submitted_at", "Job.ended_at", "Token.hash",
 }

@@ -6,9 +6,11 @@ import (
 	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
+
+// maxDeviceUses is how many pairs of a device and its settings a job lists. It is part of the semantics.
+const maxDeviceUses = 64
 
 // Settings are a device's, under the id by which jobs name them. The grid keeps only the id.
 type Settings struct {
@@ -24,7 +26,7 @@ func (g *Grid) listDevice(j *job, used *journalpb.Used) {
 		use.SettingsId = binary.LittleEndian.Uint64(sum[:]) | 1
 	}
 	listed := slices.ContainsFunc(j.info.Devices, func(u *reprisev1.DeviceUse) bool { return u.SettingsId == use.SettingsId && u.Device == use.Device })
-	adds := !listed && len(j.info.Devices) < model.MaxDeviceUses
+	adds := !listed && len(j.info.Devices) < maxDeviceUses
 	omitted := j.info.DevicesOmitted || used.Omitted || !listed && !adds
 	if !adds && omitted == j.info.DevicesOmitted {
 		return

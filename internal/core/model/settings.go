@@ -8,9 +8,6 @@ func SettingsItem(reservation uint64, json []byte) *Item {
 	return &Item{Flags: settingsFlags, Key: reservation, Payload: json}
 }
 
-// MaxDeviceUses is how many pairs of a device and its settings a job lists. It is part of the semantics.
-const MaxDeviceUses = 64
-
 // Settings returns the reservation that a SettingsItem is about, and false for any other item.
 func (it *Item) Settings() (reservation uint64, ok bool) {
 	return it.Key, it.Flags == settingsFlags && it.Reservation == 0

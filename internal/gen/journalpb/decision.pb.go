@@ -2067,6 +2067,8 @@ type Start struct {
 	// The start that brought the shard this program.
 	ProgramFrom *StartRef `protobuf:"bytes,10,opt,name=program_from,json=programFrom,proto3" json:"program_from,omitempty"`
 	Loan        *Loan     `protobuf:"bytes,11,opt,name=loan,proto3" json:"loan,omitempty"`
+	// How many Used requests the grid takes from the cell. The last only says that the job's list is cut. Since semantics 4.
+	MostUsed uint32 `protobuf:"varint,12,opt,name=most_used,json=mostUsed,proto3" json:"most_used,omitempty"`
 	// Since semantics 4.
 	Author        *reprisev1.Author `protobuf:"bytes,70,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2178,6 +2180,13 @@ func (x *Start) GetLoan() *Loan {
 		return x.Loan
 	}
 	return nil
+}
+
+func (x *Start) GetMostUsed() uint32 {
+	if x != nil {
+		return x.MostUsed
+	}
+	return 0
 }
 
 func (x *Start) GetAuthor() *reprisev1.Author {
@@ -3142,7 +3151,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x1e\n" +
 	"\n" +
 	"millicores\x18\x02 \x01(\rR\n" +
-	"millicores\"\xd6\x03\n" +
+	"millicores\"\xf3\x03\n" +
 	"\x05Start\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.reprise.v1.JobSpecR\x04spec\x12!\n" +
@@ -3155,7 +3164,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\fkeep_program\x18\t \x01(\bR\vkeepProgram\x12?\n" +
 	"\fprogram_from\x18\n" +
 	" \x01(\v2\x1c.reprise.journal.v1.StartRefR\vprogramFrom\x12,\n" +
-	"\x04loan\x18\v \x01(\v2\x18.reprise.journal.v1.LoanR\x04loan\x12*\n" +
+	"\x04loan\x18\v \x01(\v2\x18.reprise.journal.v1.LoanR\x04loan\x12\x1b\n" +
+	"\tmost_used\x18\f \x01(\rR\bmostUsed\x12*\n" +
 	"\x06author\x18F \x01(\v2\x12.reprise.v1.AuthorR\x06author\"4\n" +
 	"\bStartRef\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x14\n" +

@@ -41,3 +41,32 @@ Forgetting an ended job's sessions sooner would be cheaper, but gateways would t
 A calm lane's beat is now 0.25 ms, and not 1. It still grows with the time for which commits queue, so a loaded lane's is much as it was. Distance lengthens it until 80 entries are on their way.
 
 Leaders and producers also save up to three turns in a lull. An idle Go process sleeps a whole millisecond for any timer, so an input that came just after another used to wait that long at each step. The most that may be sent in a second is the same.
+
+| On 32 idle cores, with five replicas | 1 ms, and no saved turns | Now |
+|---|---|---|
+| `bench-loops --jobs 90`, two runs: p99, ms | 5.05, 5.20 | 4.71, 4.81 |
+| Its cores | 6.4, 6.4 | 6.7, 6.9 |
+| `corvane` for 10 s, one unchecked run: median and p99, ms | 9.7, 20.1 | 8.9, 17.7 |
+| Its cores, and packets a second | 13.9, 29,000 | 14.2, 33,000 |
+
+So both still miss their targets, of 4 and 10 ms. With `--scale 0.1 --round-trip 40ms`, the median route takes 2.13 round trips, and a linked one 4.24, where they took 2.2 and 4.45.
+On three lanes the linked median is 4.28, and the p99 of devices' routes 5.5. We did not time the routes across lanes by themselves.
+
+## Measured
+
+One run each on those cores, with other changes too, so the gains of the packing and of the digests by themselves are unknown.
+Two runs of `many-clients` before the packing had p99s of 800 and 364 ms, but the host was then short of processors.
+
+| Workload | Route p99, ms: unlinked | Linked | Cores | In journal nodes | Checks |
+|---|---|---|---|---|---|
+| `many-clients --node-faults`, 30 s | 40 | 61 | 16.5 | 9.3 | Passed |
+| Without faults, 11 s | 24 | 41 | 16.7 | 9.3 | Not run |
+| The same, if journal nodes get a worker's room for garbage | 21 | 35 | 16.5 | 9.1 | Not run |
+| `short-jobs`, 8 s | 22 | | 13.4 | 9.4 | Passed |
+| `stream --scale 4`, 10 s | 80 | | 22.2 | 9.1 | Not run |
+
+The linked route misses 50 ms. Its worst seconds were a slow worker's, and those after a killed node came back; the kills themselves had 40 and 48 ms.
+The room for garbage took 2 GB more, and was not kept. The leader is now busy for 55% of the time, so one lane would carry less than twice this load.
+
+At `stream --scale 4`, workers take 13 cores and the generator 3, so `--scale 6` would need about 37. The five logs share one disk, and their writers are busy for 79 to 88% of the time.
+The lane's leader is busy for 57%, so more lanes would lift neither limit.

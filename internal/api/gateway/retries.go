@@ -17,6 +17,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -148,7 +149,8 @@ func differingField(submit *journalpb.Submit, job *reprisev1.Job, compiledUnder 
 	if asked.Project == "" || asked.Project == submit.Owner || asked.Project == job.AskedProject || asked.Continues != 0 {
 		asked.Project = has.Project
 	}
-	if job.Revision > 0 || asked.Continues != 0 { // A continuation asks for the tags that the first job has by now.
+	// A continuation asks for the tags that the first job has by now.
+	if asked.Continues != 0 || grid.AskedHash(job) == grid.AskedHash(&reprisev1.Job{Spec: asked}) {
 		asked.Tags, asked.SharedWith, asked.ReadableBy = has.Tags, has.SharedWith, has.ReadableBy
 	} else if !slices.ContainsFunc(asked.SharedWith, func(name string) bool { return !slices.Contains(has.SharedWith, name) }) {
 		asked.SharedWith = has.SharedWith

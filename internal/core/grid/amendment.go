@@ -18,6 +18,14 @@ func Amended(job *reprisev1.Job, a *journalpb.Amendment) *reprisev1.JobSpec {
 	return spec
 }
 
+// AskedHash stands for the tags and the sharing that a job had before its first amendment.
+func AskedHash(job *reprisev1.Job) uint64 {
+	if job.Revision > 0 {
+		return job.AskedHash
+	}
+	return model.Checksum(model.Marshal(&journalpb.Amendment{Tags: job.Spec.GetTags(), SharedWith: job.Spec.GetSharedWith(), ReadableBy: job.Spec.GetReadableBy()}))
+}
+
 // amend leaves a job that the grid has forgotten to the catalog.
 func (g *Grid) amend(a *journalpb.Amendment) reprisev1.Reason {
 	j := g.job(model.JobID(a.Job))
@@ -50,6 +58,9 @@ func (g *Grid) respecify(j *job, spec *reprisev1.JobSpec, revision uint64) repri
 			charge = max(charge, 0)
 		}
 		j.weight, g.endedBytes = j.weight+charge, g.endedBytes+charge
+	}
+	if revision > 0 {
+		j.info.AskedHash = AskedHash(j.info)
 	}
 	j.info.Spec, j.info.Revision = spec, revision
 	g.touchJob(j)

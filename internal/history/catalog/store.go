@@ -155,7 +155,7 @@ func (s *store) amend(a *journalpb.Amendment) {
 	}
 	if spec := grid.Amended(job, a); spec != nil && !s.isStale(job) {
 		job = proto.CloneOf(job)
-		job.Spec, job.Revision = spec, a.Revision
+		job.AskedHash, job.Spec, job.Revision = grid.AskedHash(job), spec, a.Revision
 		s.noteJob(job)
 	}
 }

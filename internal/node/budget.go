@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/exec/worker/spill"
+	"github.com/reprise-grid/reprise/internal/journal/lane/placement"
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
@@ -53,10 +54,15 @@ func defaultBudget(cluster *config.Cluster, role model.Role, total int64) int64 
 	if !cluster.Journals[0].OnLoopback() {
 		return budget
 	}
+	least := int64(leastLocalBudget)
 	if role == model.Worker {
 		weight = workerWeight
+		// The rest are spares, and each of these keeps its heap to three quarters of its budget.
+		if working := placement.MostWorkers * max(1, cluster.Lanes); cluster.Workers > working {
+			least = max(least, total/int64(working))
+		}
 	}
-	return min(budget, max(leastLocalBudget, budget/int64(len(cluster.Journals)+weight*cluster.Workers)*int64(weight)))
+	return min(budget, max(least, budget/int64(len(cluster.Journals)+weight*cluster.Workers)*int64(weight)))
 }
 
 // busyCores returns how many cores a worker's busy jobs may take, of the machine's and of those that

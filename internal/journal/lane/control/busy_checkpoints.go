@@ -15,7 +15,7 @@ const (
 )
 
 // A shard that waits for a copy to catch up cannot lose another. So one also comes early once it would spare
-// that copy a second of a core for each bytesPerSparedSecond, which is about twice what it costs.
+// that copy a second of a core for each bytesPerSparedSecond, which is about what it costs.
 const (
 	bytesPerSparedSecond = 16 << 20
 	shorthandedPeriod    = model.Time(2 * time.Second)

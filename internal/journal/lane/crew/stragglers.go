@@ -21,6 +21,8 @@ const (
 	// One comes too late for a copy that catches up within deliveryTime. None runs over 1/leastLoad times as fast as its lane.
 	deliveryTime = time.Second
 	leastLoad    = 0.15
+	// None is piled on one that is still being stored, unless that has taken storedWithin, as when its keeper has died.
+	storedWithin = model.Time(6 * time.Second)
 )
 
 func (c *Crew) noteStragglers(shards *[model.ShardsPerLane]placement.Shard) {
@@ -35,7 +37,9 @@ func (c *Crew) noteStragglers(shards *[model.ShardsPerLane]placement.Shard) {
 			awaited = awaited || slices.ContainsFunc(shards[i].Stragglers, func(node model.NodeID) bool { return c.awaits(node, i, shards[i].Millicores) })
 		}
 	}
-	if c.ShorthandedMillicores = 0; awaited {
+	books := c.log.Ledger
+	storing := books.Seal.Time < books.CheckpointTime+storedWithin && slices.ContainsFunc(shards[:], func(s placement.Shard) bool { return s.Uploading })
+	if c.ShorthandedMillicores = 0; awaited && !storing {
 		c.ShorthandedMillicores = millicores
 	}
 }

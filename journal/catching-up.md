@@ -9,13 +9,13 @@ If a second worker died meanwhile, every route waited for the first to catch up.
 
 ## The rule
 
-A shard that lacks its third copy has a checkpoint taken early, once that spares twice what it costs.
+A shard that lacks its third copy has a checkpoint taken early, once that spares about what it costs.
 
 | Step | Who decides | How |
 |---|---|---|
 | A copy is a straggler | The lane's leader | It is 80 epochs behind, and one or two others are not. Its worker is not known to be slow. |
 | A checkpoint would help | The same | The worker is silent, or the copy would need over a second at the shard's load. So a death has one stored before the worker returns, or another takes its place. |
-| It is worth taking | The control lane's leader | The stragglers would be spared a second of a core for each 16 MiB of all lanes' state. Checkpoints are at least 2 s apart. |
+| It is worth taking | The control lane's leader | The stragglers would be spared a second of a core for each 16 MiB of all lanes' state. Checkpoints are at least 2 s apart, and 6 while the last is being stored. |
 | It is stored | The keeper, which is never the straggler | At up to 4 MB/s for each shard, which is 16 times the usual pace |
 | The copy goes on from it | The copy | At its pace so far, it would take half a second longer to get there than twice its last load took. |
 
@@ -30,6 +30,25 @@ The last step replaces the rule that a copy two checkpoints behind starts again.
 | A fourth copy | Not built. It costs a third more cores, and covers only one more death. |
 | **A checkpoint on demand** | Chosen |
 
+## Numbers
+
+`--journals 5 --replicas 5 --node-faults` on an idle machine with 32 cores. Each figure is one run, which was stopped before its checks. Times are in ms.
+The later build had probes, and also has other work on the route, such as a shorter beat.
+
+| | `ba115415` | `73af4d91` |
+|---|---|---|
+| `fast-loops`: route p99; longest | 2,319; 2,814 | 7.0; 38 |
+| `corvane` for 15 s: route p99; longest | 24; 59 | 29; 77. On a contended host, 52; 118. |
+| The same without early checkpoints | | 22; 58 |
+| The same with them, and [a feed of at most 55 MB/s](experiments/paced-catch-up.patch) while catching up | | 22; 51 |
+
+So the checkpoint may cost `corvane` some milliseconds of its p99. In 15 s its worker returns just as the provider fails, and has only 7 s to run again. Only on the contended host did a copy use the new checkpoint.
+In two runs a second came while the first was being stored, which the rule has since ruled out.
+
+The paced feed was not kept. It would make the time in which a second death stalls every route about twice as long, and gains nothing on separate machines.
+
+With `fast-loops --scale 0.25 --duration 30` on 8 busy cores, each worker dies a second after the last one's restart. All six checks passed, and the longest route took 827 ms.
+
 ## Rolling restarts
 
 `reprise cluster wait` was content with two copies of each shard. So it called a restarted worker healthy before that had any, and stopping the next stalled replies for 3 s.
@@ -38,4 +57,6 @@ It now waits until it has seen each shard with all its copies. A new leader of t
 ## Limits
 
 - Every lane takes the checkpoint, so in a large cluster one worker's return is seldom worth it.
+- A worker needs a second or two from its start. If another dies sooner, routes wait for the rest of that.
+- On one machine, a worker or journal node that catches up takes cores from the others.
 - A checkpoint needs two copies to agree. If two fall behind together, both must run everything since the last.

@@ -37,7 +37,26 @@ Five replicas now exchange 8.8 frames for each entry, of which the entries and t
 | Paused | 57 | 47 |
 | The longest route of the run, which also had a slow disk | 410 | 127 |
 
-The price is that a leader which stalls for 42 ms after half a minute of punctuality is replaced, where that took 50 to 70. A quiet lane still has a heartbeat only every 200 ms.
+The price is that a leader which stalls for 42 ms after some seconds of punctuality is replaced, where that took 50 to 70. A quiet lane still has a heartbeat only every 200 ms.
+
+## On real processes
+
+`reprise bench workloads/other/failing-leaders.json --journals 5 --replicas 5 --node-faults --strike-lane 1` has `corvane`'s load. It ran on an idle machine with 32 cores, once for each column, and was stopped before its checks.
+Cells give the worst class's route p99 in the second of the fault, in ms. Calm seconds had 13 to 25. No run held a needless election.
+
+| The leader is | Control lane, `ba115415` | Data lane, `ba115415` | Data lane, `73af4d91` |
+|---|---|---|---|
+| Killed, twice | 17, 19 | 74, 65 | 40, 49 |
+| Paused | 17 | 126 | 70 |
+| 200 ms slow | 20 | 115 | 73 |
+| The longest route of the run | 46 | 137 | 81 |
+
+In the last column, a follower stood after 42 ms of silence. In traces on a busier machine, it led 3 to 14 ms after it stood. The rest is the backlog. The traces also showed:
+
+- **One stall kept the grace long for a minute.** A leader stated its longest delay of the last 30 to 60 s, so a follower once stood only after 124 ms. A single stall now counts for 3 to 6 s, and the second longest for 72.
+  Counting only that let a leader which stalls every 12 s lose the lead twice, so a stall that has cost the lead counts twice.
+- **A killed process closes its connections late,** after 38 and 78 ms on a busy machine. We suppose that the kernel frees its memory first. Silence may then be noticed sooner. The gain for kills above is not the grace's, and was not traced.
+- **Producers bounced during a handover.** Each of the two replicas named the other, and each turn sent all open offers again. A producer now stays with the successor. That gain was not timed by itself.
 
 ## What failed
 

@@ -64,6 +64,8 @@ type NodeStatus struct {
 	Offers  string `protobuf:"bytes,111,opt,name=offers,proto3" json:"offers,omitempty"`
 	// Of a journal node: how many files would be on less than a majority of their holders without it.
 	FilesOwed uint32 `protobuf:"varint,112,opt,name=files_owed,json=filesOwed,proto3" json:"files_owed,omitempty"`
+	// Of a journal node: the others that should have some of its files, and have not said that they do.
+	FilesAwaitedBy []string `protobuf:"bytes,113,rep,name=files_awaited_by,json=filesAwaitedBy,proto3" json:"files_awaited_by,omitempty"`
 	// Nodes of one zone may fail together. Empty if it has been given none.
 	Zone string `protobuf:"bytes,50,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The lanes of a worker's copies.
@@ -270,6 +272,13 @@ func (x *NodeStatus) GetFilesOwed() uint32 {
 		return x.FilesOwed
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetFilesAwaitedBy() []string {
+	if x != nil {
+		return x.FilesAwaitedBy
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetZone() string {
@@ -1620,7 +1629,7 @@ var File_reprise_v1_cluster_proto protoreflect.FileDescriptor
 const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18reprise/v1/cluster.proto\x12\n" +
-	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd2\a\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfc\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -1650,7 +1659,8 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\ascripts\x18n \x01(\rR\ascripts\x12\x16\n" +
 	"\x06offers\x18o \x01(\tR\x06offers\x12\x1d\n" +
 	"\n" +
-	"files_owed\x18p \x01(\rR\tfilesOwed\x12\x12\n" +
+	"files_owed\x18p \x01(\rR\tfilesOwed\x12(\n" +
+	"\x10files_awaited_by\x18q \x03(\tR\x0efilesAwaitedBy\x12\x12\n" +
 	"\x04zone\x182 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05lanes\x183 \x03(\rR\x05lanes\x12\x1a\n" +
 	"\bhandover\x184 \x01(\tR\bhandover\"\xfa\x02\n" +

@@ -91,6 +91,7 @@ func (g *Gateway) survey(ctx context.Context, withNodes bool) (*reprisev1.GetClu
 		for _, node := range status.Nodes {
 			g.judge(status, node)
 		}
+		status.Problems = append(status.Problems, reshape.FileProblems(status)...)
 		if advice := sealed.GetLaneAdvice(); advice != "" {
 			status.Warnings = append(status.Warnings, advice)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -20,18 +21,22 @@ import (
 const claimLag = 3 * piecePatience
 
 // Secure archives the files that were claimed during a segment, which is archived next. So a restore has every file that its history says was saved.
-// A holder that does not answer is passed over, as any majority has them all.
+// It needs the word of a majority of the holders, since fewer may all have missed a file.
 func (s *Store) Secure(ctx context.Context, segment *historypb.Summary) error {
 	span := &historypb.ClaimSpan{Lane: segment.Lane, From: segment.Start.GetTime() - int64(claimLag), Through: segment.End.GetTime()}
-	nodes := s.config.Topology().GetNodes() // One that has left the lane may not have handed over yet.
+	topology := s.config.Topology()
+	nodes, holders := topology.GetNodes(), holdersIn(topology, segment.Lane) // One that has left the lane may not have handed over yet.
 	lists := make([]*historypb.FileClaims, len(nodes))
 	var asking sync.WaitGroup
 	for i, node := range nodes {
 		asking.Go(func() { lists[i], _ = ask(ctx, s, model.NodeID(node.Id), questionPatience, "Span", s.span, span) })
 	}
 	asking.Wait()
-	done := map[string]bool{}
-	for _, list := range lists {
+	done, answers := map[string]bool{}, 0
+	for i, list := range lists {
+		if list != nil && slices.Contains(holders, nodes[i].Id) {
+			answers++
+		}
 		for _, c := range list.GetClaims() {
 			for _, file := range c.Files {
 				key := keyOf(c, file)
@@ -44,6 +49,10 @@ func (s *Store) Secure(ctx context.Context, segment *historypb.Summary) error {
 				done[key] = true
 			}
 		}
+	}
+	// Half of an even number are enough, as each majority has one of them.
+	if 2*answers < len(holders) {
+		return fmt.Errorf("only %d of lane %d's %d replicas say which files they were given", answers, segment.Lane, len(holders))
 	}
 	return nil
 }
@@ -64,14 +73,21 @@ func (s *Store) archiveFile(ctx context.Context, c *historypb.FileClaim, file *r
 	if err := kept.TakesFiles(ctx); err != nil {
 		return err
 	}
+	seen := map[piece]bool{} // A file of zeros takes no time to send, and must not hold up its lane's archive.
 	for p := range piecesOf(file) {
-		if err := s.reads.await(ctx, p); err != nil {
+		if seen[p] {
+			continue
+		}
+		seen[p] = true
+		if err := s.reads.await(ctx, c.Owner, p); err != nil {
 			return err
 		}
 		scratch, giveBack := borrow(p.size)
 		err := kept.ReadOwnPiece(ctx, p.name[:], scratch, p.is)
 		if errors.Is(err, archive.ErrMissing) {
-			write := func(data []byte) error { return cmp.Or(s.writes.await(ctx, p), kept.WritePiece(ctx, p.name[:], data)) }
+			write := func(data []byte) error {
+				return cmp.Or(s.writes.await(ctx, c.Owner, p), kept.WritePiece(ctx, p.name[:], data))
+			}
 			if err = s.usePiece(ctx, c, file, p, write); err == nil {
 				err = kept.ReadOwnPiece(ctx, p.name[:], scratch, p.is)
 			}

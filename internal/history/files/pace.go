@@ -2,6 +2,7 @@ package files
 
 import (
 	"context"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -21,18 +22,24 @@ type pace struct {
 	bytes *rate.Limiter
 	// Only the holder of the turn books time, so none is booked for callers who then give up.
 	turn *semaphore.Weighted
+	// lines has a *semaphore.Weighted for each researcher. Only the first in a line waits for the turn, so researchers take turns.
+	lines *sync.Map
 }
 
 func newPace(bytesPerSecond int64) pace {
-	return pace{rate.NewLimiter(rate.Limit(bytesPerSecond), client.PieceBytes), semaphore.NewWeighted(1)}
+	return pace{rate.NewLimiter(rate.Limit(bytesPerSecond), client.PieceBytes), semaphore.NewWeighted(1), new(sync.Map)}
 }
 
-func (p pace) await(ctx context.Context, next piece) error {
+func (p pace) await(ctx context.Context, researcher string, next piece) error {
 	if next.size <= smallPiece {
 		return nil
-	} else if err := p.turn.Acquire(ctx, 1); err != nil {
-		return err
 	}
-	defer p.turn.Release(1)
+	line, _ := p.lines.LoadOrStore(researcher, semaphore.NewWeighted(1))
+	for _, place := range []*semaphore.Weighted{line.(*semaphore.Weighted), p.turn} {
+		if err := place.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer place.Release(1)
+	}
 	return p.bytes.WaitN(context.WithoutCancel(ctx), next.size)
 }

@@ -132,7 +132,7 @@ func (f File) Copy(ctx context.Context, offset int64, to io.Writer) error {
 
 // usePiece lends use a sound copy of one of a file's pieces, from wherever there is one. The error's code is data_loss if there is none.
 func (s *Store) usePiece(ctx context.Context, c *historypb.FileClaim, file *reprisev1.FileLayout, p piece, use func([]byte) error) error {
-	if err := s.reads.await(ctx, p); err != nil {
+	if err := s.reads.await(ctx, c.Owner, p); err != nil {
 		return err
 	}
 	data, giveBack := borrow(p.size)

@@ -177,6 +177,22 @@ func (s *spreader) owes(topology *journalpb.Topology, c *claim) bool {
 	return needed > 0
 }
 
+func (s *spreader) awaitedBy() (names []string) {
+	topology, named := s.store.config.Topology(), map[model.NodeID]bool{s.store.config.Self: true}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range s.store.shelf.all() {
+		for _, id := range holdersIn(topology, c.Lane) {
+			node := model.NodeID(id)
+			if _, had := c.seenAt[node]; !named[node] && !s.has(node, c) && (had || time.Since(c.since) >= askedWithin) {
+				named[node], names = true, append(names, node.String())
+			}
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 func (s *spreader) problems() (problems []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -233,7 +249,7 @@ func (s *Store) fetch(ctx context.Context, c *historypb.FileClaim) error {
 			if s.shelf.has(o) {
 				continue
 			}
-			err := cmp.Or(s.writes.await(ctx, p), s.shelf.checkRoom(cost(p.size)))
+			err := cmp.Or(s.writes.await(ctx, c.Owner, p), s.shelf.checkRoom(cost(p.size)))
 			if err == nil {
 				err = s.usePiece(ctx, c, file, p, func(data []byte) error { return s.shelf.put(o, data, gentleStep) })
 			}

@@ -117,6 +117,9 @@ func (s *Store) Problems() []string {
 // Owed counts the node's files that would be on less than a majority of their holders without it.
 func (s *Store) Owed() int { return s.spread.owed() }
 
+// AwaitedBy names the holders that are not known to have all of this node's files that they should.
+func (s *Store) AwaitedBy() []string { return s.spread.awaitedBy() }
+
 func holdersIn(topology *journalpb.Topology, lane uint32) []uint32 {
 	if lanes := topology.GetLanes(); int(lane) < len(lanes) {
 		return lanes[lane].Replicas

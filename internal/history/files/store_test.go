@@ -2,9 +2,13 @@ package files
 
 import (
 	"bytes"
+	"context"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -221,4 +225,74 @@ func TestTheArchiveHasASegmentsFilesAndIsMendedBeforeNodesLetThemGo(t *testing.T
 	c.expect(c.nodes[0], alice, large)
 	_, err = c.nodes[0].read(bob, layoutOf(large).Sha256)
 	expectCode(t, err, connect.CodeNotFound, "has no file")
+}
+
+func TestAHolderIsAwaitedUntilItHasItsFilesBack(t *testing.T) {
+	c := newCluster(t, Config{})
+	giver, emptied := c.nodes[0], c.nodes[1]
+	c.must(giver.save(alice, large))
+	c.settle()
+	emptied.disk.Wipe()
+	emptied.disk.SetCapacity(2 * wal.DefaultReserveBytes)
+	emptied.start()
+	if c.settle(); !slices.Equal(giver.AwaitedBy(), []string{emptied.config.Self.String()}) {
+		t.Errorf("with an empty holder, its files are awaited by %q", giver.AwaitedBy())
+	}
+	emptied.disk.SetCapacity(1 << 40)
+	if c.settle(); giver.AwaitedBy() != nil {
+		t.Errorf("its files are still awaited by %q", giver.AwaitedBy())
+	}
+	c.expectAlone(emptied, alice, large)
+}
+
+func newArchivingCluster(t *testing.T) (*cluster, *historypb.Summary) {
+	objects, release := store.NewMemory()
+	t.Cleanup(release)
+	kept, err := archive.Open(objects.Location())
+	c := newCluster(t, Config{Archive: kept})
+	c.must(err)
+	return c, &historypb.Summary{Lane: 1, End: &historypb.Position{Time: time.Now().Add(time.Hour).UnixNano()}}
+}
+
+func TestAHolderThatMayHaveMissedAFileArchivesNoSegmentAlone(t *testing.T) {
+	c, segment := newArchivingCluster(t)
+	c.nodes[2].stop()
+	c.must(c.nodes[0].save(alice, small))
+	c.nodes[2].start()
+	c.nodes[0].stop()
+	c.nodes[1].stop()
+	if c.nodes[2].Secure(t.Context(), segment) == nil {
+		t.Fatal("the segment may be archived without its file")
+	}
+	c.nodes[1].start()
+	c.must(c.nodes[2].Secure(t.Context(), segment))
+	c.expectAlone(c.nodes[3], alice, small)
+}
+
+func TestARepeatedPieceIsArchivedOnce(t *testing.T) {
+	c, segment := newArchivingCluster(t)
+	c.must(c.nodes[0].save(alice, large))
+	huge := layoutOf(large[:client.PieceBytes])
+	huge.Size, huge.Pieces = client.MaxFileBytes, slices.Repeat(huge.Pieces, client.MaxFileBytes/client.PieceBytes)
+	_, err := c.nodes[0].keep(alice, huge)
+	c.must(err)
+	patience, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	c.must(c.nodes[0].Secure(patience, segment))
+}
+
+func TestResearchersTakeTurnsAtThePace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, whole := newPace(client.PieceBytes), piece{size: client.PieceBytes}
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		for range 100 {
+			flood.Go(func() { _ = p.await(t.Context(), "alice", whole) })
+		}
+		synctest.Wait()
+		began := time.Now()
+		if err := p.await(t.Context(), "bob", whole); err != nil || time.Since(began) > 2*time.Second {
+			t.Errorf("a piece waited for %v of another's; error %v", time.Since(began), err)
+		}
+	})
 }

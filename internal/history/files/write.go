@@ -105,7 +105,7 @@ func (s *Store) putHere(ctx context.Context, researcher string, p piece, data []
 	if s.shelf.has(o) {
 		return nil
 	} else if !alone {
-		step, err = gentleStep, s.writes.await(ctx, p)
+		step, err = gentleStep, s.writes.await(ctx, researcher, p)
 	}
 	if err := cmp.Or(err, s.shelf.admit(researcher, cost(p.size))); err != nil {
 		return err

@@ -128,6 +128,22 @@ func packProblems(node *reprisev1.NodeStatus) (problems []string) {
 	return problems
 }
 
+// FileProblems names the nodes that are up, but are not yet known to have all the jobs' files that they should.
+func FileProblems(status *reprisev1.GetClusterResponse) (problems []string) {
+	awaits := map[string]bool{}
+	for _, node := range status.Nodes {
+		for _, other := range node.FilesAwaitedBy {
+			awaits[other] = awaits[other] || node.Up && roleOf(node) == model.Journal
+		}
+	}
+	for _, node := range status.Nodes {
+		if node.Up && awaits[node.Node] {
+			problems = append(problems, node.Node+" has yet to fetch some jobs' files; keep the other disks until it has")
+		}
+	}
+	return problems
+}
+
 // GridLag returns by how many epochs a node's grid is behind if that makes it of no use, and otherwise 0.
 func GridLag(node *reprisev1.NodeStatus) uint64 {
 	for _, r := range node.Replicas {

@@ -18,9 +18,9 @@ const (
 // a script can undo that, and two runners on one machine would choose the same cores.
 type throttle struct {
 	cores time.Duration
-	// used is the processor time that had been used at the last look, and credit is how much more may be.
-	used, credit time.Duration
-	lookedAt     time.Time
+	// used is the processor time that had been used at usedAt, and credit is how much more may be.
+	used, credit     time.Duration
+	usedAt, lookedAt time.Time
 }
 
 func newThrottle(cores int) *throttle {
@@ -34,7 +34,10 @@ func (t *throttle) hold(now *look) (held bool) {
 	used := processorTime(now.stats)
 	held = t.holds()
 	t.credit = min(t.credit+t.cores*now.at.Sub(t.lookedAt)-max(used-t.used, 0), t.cores*burst)
-	t.used, t.lookedAt = used, now.at
+	// A look can miss a child, as when its parent collects it meanwhile. If that were believed, the next would charge its whole life again.
+	if t.lookedAt = now.at; used >= t.used || now.at.Sub(t.usedAt) > 2*burst {
+		t.used, t.usedAt = used, now.at
+	}
 	if t.holds() {
 		signal(now.family, syscall.SIGSTOP)
 	} else if held {

@@ -22,8 +22,6 @@ const bytecodeFolder = "__pycache__"
 func bundleOf(r *record.Record) (*Bundle, error) {
 	if share := r.Manifest.Helps; share != nil {
 		return nil, fmt.Errorf("job %d only computed steps for job %d, which has their results; use that job", r.Job.GetId(), share.Job)
-	} else if r.Manifest.Format == 1 {
-		return nil, fmt.Errorf("job %d has its files in its log, and only the unreleased build that ran it reads those", r.Job.GetId())
 	}
 	b := &Bundle{Manifest: *r.Manifest, fetch: r.Fetch}
 	if n := len(r.Environments); n > 0 {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,7 +18,7 @@ import (
 )
 
 // A script works through the shares of a map from the first, while helpers are started for them from the last. It waits only for a
-// helper that has a runner, and computes whatever a helper has not. So a map needs no free runner, and no helper's failure is the script's.
+// helper that has come to its share with the script's own values, and computes whatever a helper has not. So a map needs no free runner, and no helper's failure is the script's.
 
 // mapMark is in the name of a map's strand, and so of all within it.
 const mapMark = "/mapped:"
@@ -44,6 +45,9 @@ type helper struct {
 	// job is set once started is closed, unless there is none.
 	job     uint64
 	started chan struct{}
+	// reads is the hash of what the mapped function reads in the script. arrived says that the helper has come to its share with the same.
+	reads   string
+	arrived bool
 	// work is read once the job has ended.
 	work *work
 }
@@ -63,21 +67,22 @@ func (h *host) beginMap(asked *request) (given response, _ error) {
 		return given, err
 	}
 	if h.share != nil && h.share.Map == asked.Name {
+		h.arrive(asked.Hash)
 		given.Answer = encode(h.share.Number)
 	} else if h.helpers != nil && strings.Count(asked.Name, mapMark) == 1 && len(sizes) <= record.MaxShares {
-		h.helpers.beside(func(ctx context.Context) { h.helpers.start(ctx, asked.Name, sizes) })
+		h.helpers.beside(func(ctx context.Context) { h.helpers.start(ctx, asked.Name, asked.Hash, sizes) })
 	}
 	return given, nil
 }
 
 // start begins a helper whenever the last one has a runner, so that only one waits.
-func (s *helpers) start(ctx context.Context, name string, sizes []int) {
+func (s *helpers) start(ctx context.Context, name, reads string, sizes []int) {
 	defer s.maps.Add(-1)
 	if s.maps.Add(1) > mapsAtOnce {
 		return
 	}
 	for number := len(sizes) - 1; number > 0; number-- {
-		strand, h := record.Share{Map: name, Number: number}.Strand(), &helper{started: make(chan struct{})}
+		strand, h := record.Share{Map: name, Number: number}.Strand(), &helper{started: make(chan struct{}), reads: reads}
 		if s.host.playback.reaches(strand, sizes[number]) {
 			continue
 		} else if _, taken := s.byShare.LoadOrStore(strand, h); taken {
@@ -121,11 +126,28 @@ func (s *helpers) dismiss(ctx context.Context, id uint64) error {
 	return err
 }
 
-// collect returns a helper's work once it has ended, and ends it if it has no runner.
-func (s *helpers) collect(ctx context.Context, id uint64) (*work, error) {
+// differs reports whether the mapped function has read other values in a helper than it does in the script.
+func (h *helper) differs(r *record.Record) bool {
+	return slices.ContainsFunc(r.Arrivals, func(reads string) bool { return reads != h.reads })
+}
+
+// isAtWork reports whether a helper has begun its share. Until then the script is quicker, and the helper may never get there.
+func (s *helpers) isAtWork(ctx context.Context, h *helper, job *reprisev1.Job) bool {
+	if strings.HasPrefix(job.WaitingFor, hosting.Awaited) {
+		return false
+	} else if !h.arrived {
+		r, err := record.Read(ctx, s.link.api, job, 0)
+		h.arrived = err == nil && len(r.Arrivals) > 0 && !h.differs(r)
+	}
+	return h.arrived
+}
+
+// collect returns a helper's work once it has ended, and ends it unless it is worth waiting for.
+func (s *helpers) collect(ctx context.Context, h *helper) (*work, error) {
+	id := h.job
 	job, err := s.link.api.Job(ctx, id)
 	for err == nil && !client.Final(job.State) {
-		if strings.HasPrefix(job.WaitingFor, hosting.Awaited) {
+		if !s.isAtWork(ctx, h, job) {
 			if err := s.dismiss(ctx, id); err != nil {
 				return nil, err
 			}
@@ -143,6 +165,10 @@ func (s *helpers) collect(ctx context.Context, id uint64) (*work, error) {
 	}
 	if w.Record, err = record.Read(ctx, s.link.api, job, job.EndEpoch); err != nil {
 		return nil, err
+	}
+	if h.differs(w.Record) {
+		s.host.options.note("Helper job %d is of no use, as variables that the mapped function reads have other values there. Get such values from a step.", id)
+		return w, nil
 	}
 	w.steps, w.lines = newPlayback(w.Entries).entries, linesWithin(w.Output)
 	for i := range w.Entries {
@@ -168,7 +194,7 @@ func (s *helpers) bring(ctx context.Context, asked *request) (answer []byte, err
 		return nil, nil
 	}
 	if h.work == nil {
-		if h.work, err = s.collect(ctx, h.job); err != nil {
+		if h.work, err = s.collect(ctx, h); err != nil {
 			return nil, err
 		}
 	}

@@ -39,7 +39,7 @@ func (in *incarnation) help(ctx context.Context, own *record.Record, _ *Bundle) 
 		return end, err
 	}
 	h.confine(own.Manifest.Helps)
-	actor.helps = true
+	actor.helps, h.arrive = true, func(reads string) { in.link.post(logged(record.ArrivalName, reads)) }
 	limited, cancel := in.options.Hosted.limit(ctx)
 	defer cancel()
 	wanted, stop := context.WithCancelCause(limited)

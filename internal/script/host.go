@@ -97,9 +97,10 @@ type host struct {
 	batches  *batches
 	// act answers a request that the record lacks. It is nil in a rerun.
 	act func(context.Context, *request) ([]byte, error)
-	// helpers is nil unless others may compute the script's mapped steps. share is set if this is one of those.
+	// helpers is nil unless others may compute the script's mapped steps. share and arrive are set if this is one of those.
 	helpers *helpers
 	share   *record.Share
+	arrive  func(reads string)
 	// outputs has the files that the script has saved, and the names that the record has.
 	outputs outputs
 	moving  *semaphore.Weighted

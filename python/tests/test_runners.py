@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import subprocess
 import sys
 import venv
 from contextlib import suppress
@@ -278,7 +279,7 @@ MAPPING = """
 import os, random, sys, time, reprise
 with reprise.connect().session("analog") as session:
     session.run({"omega": [0], "duration": 0.1}, shots=1)
-offset, here, rng = reprise.step(os.urandom)(4).hex(), os.urandom(4).hex(), random.Random(1)
+offset, sys.here, rng = reprise.step(os.urandom)(4).hex(), os.urandom(4).hex(), random.Random(1)
 print("before")
 
 def work(n):
@@ -286,13 +287,13 @@ def work(n):
     reprise.emit("n", n)
     reprise.save(f"part-{n}", [n])
     time.sleep(float(sys.argv[1 + n]))
-    return n, offset, here, rng.random(), random.random(), bytes(n * 50_000)
+    return n, offset, sys.here, rng.random(), random.random(), bytes(n * 50_000)
 
 done = reprise.map(work, range(len(sys.argv) - 1), shares=2)
 assert [each[:2] + (len(each[5]),) for each in done] == [(n, offset, n * 50_000) for n in range(len(done))]
 assert len({each[3] for each in done} | {each[4] for each in done}) == 2 * len(done)
 assert rng.random() == random.Random(1).random()
-reprise.set_result([each[2] == here for each in done])
+reprise.set_result([each[2] == sys.here for each in done])
 """
 
 
@@ -303,7 +304,7 @@ def helper_of(grid, job):
 
 def test_mapped_steps_run_in_helpers_and_the_script_does_what_they_leave(grid, submit, monkeypatch):
     monkeypatch.setenv("PATH", grid.environment["PATH"])
-    job = submit(MAPPING, 0, 1, 0, 2, client=researcher(grid, "mapper"))
+    job = submit(MAPPING, 0, 12, 0, 2, client=researcher(grid, "mapper"))
     helper = helper_of(grid, job)
     eventually(lambda: "working on 3" in helper.output())
     helper.cancel()
@@ -323,3 +324,34 @@ def test_a_map_needs_no_free_runner_and_its_steps_use_no_device(grid, submit):
     assert helper_of(grid, job).wait(PATIENCE_S).state in ("cancelled", "succeeded")
     with pytest.raises(reprise.JobFailed, match="cannot use devices"):
         submit("import reprise\nreprise.map(lambda _: reprise.connect().session(), [1, 2])").result(PATIENCE_S)
+
+
+LOCAL = """
+import os, sys, time, reprise
+SCALE = int(os.environ.get("SCALE", 1))
+while sys.argv[1] == "hangs" and SCALE == 1:
+    time.sleep(600)
+
+def scaled(n):
+    print("on a runner" if SCALE == 1 else "here")
+    while SCALE > 1 and not os.path.exists("go"):
+        time.sleep(0.05)
+    return n * SCALE
+
+print(reprise.map(scaled, [1, 2, 3, 4], shares=2))
+"""
+
+
+@pytest.mark.parametrize("there", ["differs", "hangs"])
+def test_a_map_gives_the_scripts_own_results_whatever_its_helpers_lack(grid, runner, tmp_path, there):
+    (tmp_path / f"{there}.py").write_text(LOCAL)
+    command, environment = [grid.binary, "run", f"{there}.py", "--", there], grid.environment | {"SCALE": "10"}
+    with subprocess.Popen(command, cwd=tmp_path, env=environment, stdout=subprocess.PIPE, text=True) as script:
+        try:
+            (job,) = eventually(lambda: [each for each in grid.operator.jobs() if each.name == there])
+            helper = helper_of(grid, job)
+            eventually(lambda: helper.script().incarnations if there == "hangs" else "on a runner" in helper.output())
+            (tmp_path / "go").touch()
+            assert script.communicate(timeout=PATIENCE_S)[0].splitlines() == ["here"] * 4 + ["[10, 20, 30, 40]"]
+        finally:
+            script.kill()

@@ -93,6 +93,12 @@ def test_a_file_is_guarded_like_its_job_whoever_knows_its_hash(cluster, client, 
             stranger._transport.download(id, sha256, io.BytesIO(), stranger._transport.recovery)
     own.cancel()
 
+    job.share(f"not-{user}", read_only=True)
+    assert stranger.job(job.id).outputs["secret"] == "of mine"
+    job.unshare(f"not-{user}")
+    with pytest.raises(reprise.NotFound):
+        stranger._transport.download(job.id, sha256, io.BytesIO(), stranger._transport.recovery)
+
     job.share(f"not-{user}")
     assert stranger.job(job.id).outputs["secret"] == "of mine"
     for caller, code in (stranger, "permission_denied"), (client, "failed_precondition"):

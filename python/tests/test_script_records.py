@@ -178,12 +178,12 @@ def test_only_a_rerun_runs_a_script_and_anothers_cannot_write_outside_its_folder
         assert cli(*offline, "--no-sandbox", REPRISE_CONFIG="").stdout == cli("rerun", job.id).stdout == "did\n" * 4
 
 
-def test_a_record_of_format_2_still_verifies_and_reruns(cli):
-    """Never make the file again. Its script crashed once, and used a module, an input, a pool, a step and the clock."""
+@pytest.mark.parametrize("name", ["format1", "format2"])
+def test_a_record_of_each_format_still_verifies_and_reruns(cli, name):
+    """Never make the files again. The script crashed once, and used a module, an input, a pool, a step, the clock."""
     folder = ROOT / "testdata" / "scripts"
-    for name in ("format1", "format2"):  # No release wrote the first, whose files are in its log. It only verifies.
-        evidence = reprise.Evidence(folder / f"{name}.evidence", key=(folder / f"{name}.pub").read_text().strip())
-        evidence.verify()
+    evidence = reprise.Evidence(folder / f"{name}.evidence", key=(folder / f"{name}.pub").read_text().strip())
+    evidence.verify()
     rerun = evidence.rerun()
     assert (rerun.state, rerun.differs, rerun.commands_matched) == ("succeeded", None, 4)
-    assert rerun.output == (folder / "format2.txt").read_text()
+    assert rerun.output == (folder / f"{name}.txt").read_text()

@@ -17,7 +17,7 @@ with reprise.connect().session("alpha/q0") as session:
     session.submit(["qubit q; bit c; c = measure q;", "no circuit"]).result()
 for line in range(2001):
     print("<b>line</b>", line)
-reprise.emit("energy", -1.5)
+reprise.emit("energy", -1.5), reprise.save("<i>fit", "abc")
 if not os.path.exists(sys.argv[1]):
     os.mkdir(sys.argv[1])
     os.kill(os.getpid(), 9)
@@ -45,6 +45,7 @@ func TestPageFollowsAScriptThroughItsIncarnations(t *testing.T) {
 	b.sees("[aria-label=Source]", "os.kill(os.getpid(), 9)")
 	b.sees("[aria-label=Commands] td", "once.py:3", "2 of 2", "1 failed")
 	b.sees("[aria-label='Last emitted values']", "energy-1.5")
+	b.sees("[aria-label='Saved files']", "<i>fit", "ba7816bf")
 
 	_, err = script.Run(t.Context(), c.Client, job, nil, script.Options{})
 	must(t, err)

@@ -133,9 +133,11 @@ func (o *rerunOptions) offline(out *printer, verdict *evidence.Verdict, recordin
 			return err
 		}
 		defer file.Close()
-		if recorded.Fetch, err = evidence.Fetcher(file); err != nil {
+		fetch, err := evidence.Fetcher(file)
+		if err != nil {
 			return err
 		}
+		recorded.FetchWith(fetch)
 		return o.rerunScript(out, recorded, !isOwnEvidence(out.command, job))
 	}
 	request, err := o.rerunRequest(out.command, job)

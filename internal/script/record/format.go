@@ -15,12 +15,13 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
-// Version is the format that this build writes, and the latest that it reads. Format 1 had its files in the log, and no release wrote it.
+// Version is the format that this build writes, and the latest that it reads. Format 1 had its files in the log.
 const Version = 2
 
 // These name the telemetry that makes up a record. A script cannot emit a name that starts with Prefix.
 const (
 	Prefix          = "script."
+	ArrivalName     = Prefix + "arrival"     // a string: a helper has come to its share, and what the mapped function reads has that hash there
 	StateName       = Prefix + "state"       // a State
 	EnvironmentName = Prefix + "environment" // an Environment
 	EntryName       = Prefix + "entry"       // an Entry

@@ -19,12 +19,18 @@ type Record struct {
 	Environments []Environment
 	Entries      []Entry
 	Output       []Line
+	// Arrivals has a hash for each time that a helper came to its share.
+	Arrivals []string
 	// End is nil unless the script has ended.
 	End *End
 	// Fetch writes the job's file that has a SHA-256, and fails unless what it wrote has that.
 	Fetch func(ctx context.Context, sha256 string, to io.Writer) error
 	// Replies has the JSON that the sessions replied, by tag.
 	Replies map[int64][]string
+
+	// logged has the files of format 1, by hash.
+	logged   map[string][]byte
+	arriving loggedFile
 }
 
 // New returns an empty record of a script's job, for Add to fill.
@@ -36,7 +42,7 @@ func New(job *reprisev1.Job) (*Record, error) {
 	if manifest.Format > Version {
 		return nil, fmt.Errorf("job %d has a record of format %d, and this build reads up to %d; use a later release", job.GetId(), manifest.Format, Version)
 	}
-	return &Record{Job: job, Manifest: manifest, Replies: map[int64][]string{}}, nil
+	return &Record{Job: job, Manifest: manifest, Replies: map[int64][]string{}, logged: map[string][]byte{}}, nil
 }
 
 // Read returns a job's record through an epoch, or with 0, through the latest verified one.
@@ -53,8 +59,19 @@ func Read(ctx context.Context, api *client.Client, job *reprisev1.Job, throughEp
 // FetchFrom has the record's files come from the cluster.
 func (r *Record) FetchFrom(api *client.Client) {
 	job := r.Job.Id
-	r.Fetch = func(ctx context.Context, sha256 string, to io.Writer) error {
+	r.FetchWith(func(ctx context.Context, sha256 string, to io.Writer) error {
 		return api.Download(ctx, job, sha256, to)
+	})
+}
+
+// FetchWith says where the files come from that are not in the log.
+func (r *Record) FetchWith(stored func(ctx context.Context, sha256 string, to io.Writer) error) {
+	r.Fetch = func(ctx context.Context, sha256 string, to io.Writer) error {
+		if content, isLogged := r.logged[sha256]; isLogged {
+			_, err := to.Write(content)
+			return err
+		}
+		return stored(ctx, sha256, to)
 	}
 }
 
@@ -87,6 +104,11 @@ func (r *Record) addTelemetry(name string, value *reprisev1.Payload) error {
 		return appendJSON(&r.Output, text)
 	case EndName:
 		return json.Unmarshal(text, &r.End)
+	case ArrivalName:
+		return appendJSON(&r.Arrivals, text)
+	}
+	if hash, content := r.arriving.add(name, value); hash != "" {
+		r.logged[hash] = content
 	}
 	return nil
 }

@@ -28,6 +28,9 @@ type Summary struct {
 	emitted map[string]*reprisev1.Variable
 	value   func(*reprisev1.Telemetry) string
 	outputs map[string]*reprisev1.ScriptFile
+	// arriving and sourceBytes are for the sources of format 1.
+	arriving    loggedFile
+	sourceBytes int
 }
 
 // NewSummary returns an empty summary, which writes emitted values with the given function.
@@ -60,9 +63,13 @@ func AddSources(script *reprisev1.Script, fetch func(sha256 string, size int64) 
 			continue
 		}
 		if content, err := fetch(f.Sha256, int64(f.Size)); err == nil {
-			f.Text, left = strings.TrimPrefix(strings.ToValidUTF8(string(content), "\uFFFD"), "\uFEFF"), left-f.Size
+			f.Text, left = sourceText(content), left-f.Size
 		}
 	}
+}
+
+func sourceText(content []byte) string {
+	return strings.TrimPrefix(strings.ToValidUTF8(string(content), "\uFFFD"), "\uFEFF")
 }
 
 // Add takes the job's next record. at and when say where it lies.
@@ -159,6 +166,14 @@ func (s *Summary) addEnvironment(e *Environment) {
 func (s *Summary) addOther(t *reprisev1.Telemetry) {
 	switch {
 	case t == nil:
+	case t.Name == pieceName, t.Name == loggedName:
+		s.arriving.keepLast(maxSourceBytes)
+		hash, content := s.arriving.add(t.Name, t.Value)
+		for _, f := range s.script.Files {
+			if !f.Input && f.Sha256 == hash && s.sourceBytes+len(content) <= maxSourceBytes {
+				f.Text, s.sourceBytes = sourceText(content), s.sourceBytes+len(content)
+			}
+		}
 	case s.emitted[t.Name] != nil:
 		s.emitted[t.Name].Value = cut(s.value(t))
 	case IsEmitted(t.Name) && len(s.emitted) < maxNames:

@@ -5,6 +5,7 @@ import hashlib
 import sys
 from argparse import Namespace
 from collections import deque
+from collections.abc import Callable
 from datetime import date, time, timedelta
 from enum import Enum
 from functools import partial
@@ -15,10 +16,11 @@ from typing import Any
 
 from . import host
 
-_MAX_DEPTH = 12
+_MAX_DEPTH, _MAX_COPIED_BYTES = 12, 1 << 20
 
 
-def fingerprint(value: Any, within: tuple[int, ...] = ()) -> bytes:
+def fingerprint(value: Any, within: tuple[int, ...] = (), meet: Callable[[Any], None] | None = None) -> bytes:
+    """``meet`` is told of each object in the value, other than numbers, text and arrays of those."""
     parts = [type(value).__qualname__.encode()]
     if isinstance(value, bytes | bytearray):
         parts.append(bytes(value))
@@ -27,11 +29,23 @@ def fingerprint(value: Any, within: tuple[int, ...] = ()) -> bytes:
     elif isinstance(value, float | complex | str):
         parts.append(ascii(value).encode())
     elif type(value).__module__ == "numpy" and hasattr(value, "dtype") and not value.dtype.hasobject:
-        parts += [f"{value.dtype.str} {value.shape}".encode(), value.tobytes()]
+        parts.append(f"{value.dtype.str} {value.shape}".encode())
+        if value.nbytes > _MAX_COPIED_BYTES:
+            whole = hashlib.sha256(b"\0".join([*parts, b""]))
+            whole.update(sys.modules["numpy"].ascontiguousarray(value).view("u1"))
+            return whole.digest()
+        parts.append(value.tobytes())
     elif len(within) < _MAX_DEPTH and id(value) not in within:
-        items = [fingerprint(each, (*within, id(value))) for each in _contents(value)]
+        if meet:
+            meet(value)
+        items = [fingerprint(each, (*within, id(value)), meet) for each in _contents(value)]
         parts += sorted(items) if isinstance(value, set | frozenset) else items
     return hashlib.sha256(b"\0".join(parts)).digest()
+
+
+def is_own_module(name: str) -> bool:
+    source = getattr(sys.modules.get(name), "__file__", None)
+    return bool(source and host.is_own(source))
 
 
 def _is(value: object, module: str, *names: str) -> bool:
@@ -54,8 +68,7 @@ def _contents(value: Any) -> Any:
         return [value.suffix and value.name]
     if isinstance(value, partial):
         return value.func, value.args, value.keywords
-    source = getattr(sys.modules.get(type(value).__module__), "__file__", None)
-    is_plain = isinstance(value, SimpleNamespace | Namespace) or (source and host.is_own(source))
+    is_plain = isinstance(value, SimpleNamespace | Namespace) or is_own_module(type(value).__module__)
     return _of_libraries(value) or ([getattr(value, "__dict__", None)] if is_plain else [])
 
 

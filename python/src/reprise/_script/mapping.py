@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 from itertools import pairwise
 from typing import Any
 
-from . import host, steps
+from . import host, steps, surroundings
 from .strands import entered
 
 # As mapMark and MaxShares in internal/script.
@@ -23,7 +23,8 @@ def run(function: Callable[..., Any], calls: Sequence[tuple[Any, ...]], shares: 
                     results.append(steps.run(function, args, {}))
         return results
 
-    if (own := host.tell("map", name=name, body=[len(part) for part in parts]).get("answer")) is not None:
+    reads = surroundings.digest(function) if shares > 1 else ""
+    if (own := host.tell("map", name=name, hash=reads, body=[len(part) for part in parts]).get("answer")) is not None:
         compute(own)
         host.tell("helped")  # It never returns.
     return [result for share in range(shares) for result in compute(share)]

@@ -20,6 +20,8 @@ from, and *early trials* are the measurements behind it.
 | [agreed-checkpoints](agreed-checkpoints.md) | What a checkpoint's digest covers, and who checks it |
 | [one-protocol](one-protocol.md) | Why an upgrade takes a full stop |
 | [judging-progress](judging-progress.md) | Telling a slow worker from a busy job |
+| [zones](zones.md) | One chooser keeps each zone to a minority; problems by cause |
+| [shedding-overload](shedding-overload.md) | Rations for parts with a backlog, partly saved requests, and postponed bookings |
 
 ## The journal and the network
 
@@ -29,6 +31,8 @@ from, and *early trials* are the measurements behind it.
 | [stale-disks](stale-disks.md) | Replicas that come back empty or rolled back, and witnesses of their members |
 | [census](census.md) | Which reports a starting replica may count together, and the model of its guard |
 | [lost-machines](lost-machines.md) | Starting again, and changing members, when a machine is gone for good |
+| [repair](repair.md) | Replacing a silent journal node, leases to stop, and the model of replacements |
+| [even-lanes](even-lanes.md) | Starting four or six replicas without one, and the designs that the model refuted |
 | [recovery](recovery.md) | One decision for all lanes after a lost majority |
 | [identity](identity.md) | Telling which cluster a folder, a link or an archive is of, and noticing an old image |
 | [founding](founding.md) | Who may found a cluster, and only once |
@@ -60,6 +64,7 @@ from, and *early trials* are the measurements behind it.
 | [researchers-language](researchers-language.md) | F-strings and `**` with a borrowed parser; matrices with the same bits everywhere |
 | [portable-maths](portable-maths.md) | Floats with the same bits on every processor |
 | [memory-limits](memory-limits.md) | Counting a cell's memory so that a restore changes nothing |
+| [pricing-messages](pricing-messages.md) | Pricing a message before it is decoded |
 | [spilling](spilling.md) | Keeping every job alive when the workers run out of memory |
 | [busy-neighbours](busy-neighbours.md) | Sharing the cores, and reading a job while another holds up the hash |
 | [hostile-jobs](hostile-jobs.md) | Keeping one job from stopping a worker or delaying its neighbours |
@@ -84,6 +89,7 @@ from, and *early trials* are the measurements behind it.
 | [provider-kits](provider-kits.md) | Kits for providers, an agent for Qiskit backends, and devices that describe themselves |
 | [isolated-simulators](isolated-simulators.md) | Why simulators run in a process that can be killed |
 | [circuits](circuits.md) | Running the OpenQASM that Qiskit really exports |
+| [sweeps](sweeps.md) | A circuit and an array of values as one command, on one device or several |
 | [analog](analog.md) | Integrating the oscillators |
 | [long-commands](long-commands.md) | Commands longer than a window, results larger than a message, and joining a booking |
 | [vqe-example](vqe-example.md) | Making the VQE example converge on noisy devices |
@@ -104,6 +110,9 @@ from, and *early trials* are the measurements behind it.
 | [one-job](one-job.md) | Replaying and searching one job at a cost that follows its own work |
 | [lost-checkpoints](lost-checkpoints.md) | Reading the past when every copy of a checkpoint is gone |
 | [bulk](bulk.md) | Checkpoints outside the log, large results, and full disks |
+| [full-disks](full-disks.md) | A full node asks for the checkpoint that frees it |
+| [search](search.md) | Columns in the catalog, how devices and settings reach it, and a metric across runs |
+| [amendments](amendments.md) | Changing tags and sharing at any age, and taking access back |
 | [evidence](evidence.md) | What to sign, and what a file must not reveal |
 
 ## Ways in
@@ -115,6 +124,8 @@ from, and *early trials* are the measurements behind it.
 | [scripts](scripts.md) | A Python script as one job: its record, how a request is known again, and making Qiskit repeat |
 | [reading-scripts](reading-scripts.md) | `interrupted`, diff and why for scripts, and the sandbox of a rerun |
 | [runners](runners.md) | Placing submitted scripts, and a token for each job |
+| [files](files.md) | Where jobs' files lie, who may read them, how they heal, and what they cost routes |
+| [mapped-steps](mapped-steps.md) | Steps on several runners, by replaying the script |
 | [the-queue-for-its-users](the-queue-for-its-users.md) | What sessions ask of the queue, how a wait is explained, and how other shares are tried |
 | [sessions-keep-their-device](sessions-keep-their-device.md) | When a session is bound, and how settings reach a result |
 | [circuits-carry-no-names](circuits-carry-no-names.md) | Why exports are numbered, and text may not declare `pi` |
@@ -151,6 +162,11 @@ from, and *early trials* are the measurements behind it.
 | [scale](scale.md) | Hundreds of nodes, and ten times the load |
 | [one-beat](one-beat.md) | One rule for batching, couriers, and what made five replicas slow at ten times the load |
 | [other-workloads](other-workloads.md) | What workloads far from the public three broke |
+| [wide-shapes](wide-shapes.md) | One split job, crowds of processes, and a job's replay in stretches |
+| [large-state](large-state.md) | Dividing one machine's memory, pacing the saving of large cells, and huge pages |
+| [short-jobs](short-jobs.md) | Packed vouches, sessions in pages, and a shorter beat |
+| [catching-up](catching-up.md) | An early checkpoint for a shard that lacks its third copy |
+| [hundreds-on-one-machine](hundreds-on-one-machine.md) | Why workers beyond a lane's copies are spares |
 
 ## Checking
 

@@ -18,7 +18,7 @@ type rest struct {
 
 // widen follows a run that was saved.
 func (p *partStream) widen() {
-	if p.most *= 2; p.most > len(p.waiting) && !p.resting {
+	if p.most = min(2*p.most, maxQueuedBytes); p.most > len(p.waiting) && !p.resting {
 		p.most = 0
 	}
 }

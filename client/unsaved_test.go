@@ -112,6 +112,15 @@ func TestADeadLaneOrABacklogTakesNeitherAllRequestsNorAllRoom(t *testing.T) {
 	}
 }
 
+func TestAStreamThatRestsForLongStillSends(t *testing.T) {
+	stream := partStream{rest: rest{resting: true, most: 1}}
+	for range 100 {
+		if stream.widen(); stream.most < 0 {
+			t.Fatalf("its next run may have %d messages", stream.most)
+		}
+	}
+}
+
 func TestASessionGivesUpOnADeadLaneButNotOnABacklog(t *testing.T) {
 	var drained atomic.Bool
 	s := (&partLanes{refuses: func(job uint64) (uint32, bool) { return uint32(job - 1), !drained.Load() }}).open(t, time.Second)

@@ -21,6 +21,8 @@ const (
 	// tolerated is the backlog past which a cell is rationed. It must also have lasted that long, and still grow:
 	// what a failover leaves comes all at once, and then shrinks. One that is hopeless need not grow.
 	tolerated, hopeless = time.Second, 10 * time.Second
+	// With manyInputs waiting, a cell's pace says well enough how long they will.
+	manyInputs = 64
 	// The ration aims to leave a backlog of aim within steer. That keeps the cores busy while clients wait to try again.
 	aim, steer = 300 * time.Millisecond, 600 * time.Millisecond
 	// It ends once the cell has had next to no backlog for calmFor.
@@ -51,6 +53,8 @@ type watched struct {
 	perS, fuelPerS  float64
 	calls, arrivals float64
 	rationed        bool
+	// peak is the most that has waited since the cell last had next to no backlog.
+	peak int
 	// unfed is how far the cell's shard has fallen behind while it had no room for its feed.
 	unfed time.Duration
 	// shortAt is when it last lacked a core, as against fuel of its own.
@@ -66,7 +70,7 @@ func (p *Planner) Note(now time.Duration, cells []shard.Backlog, full bool) {
 		if w := p.cells[b.Cell]; w != nil && b.Arrived >= w.Arrived && b.Fuel >= w.Fuel {
 			w.note(now, b, full)
 		} else if b.Waiting > 0 {
-			p.cells[b.Cell] = &watched{Backlog: b, since: now, notedAt: now, pressedAt: now}
+			p.cells[b.Cell] = &watched{Backlog: b, peak: b.Waiting, since: now, notedAt: now, pressedAt: now}
 		}
 	}
 }
@@ -87,21 +91,23 @@ func (w *watched) note(now time.Duration, b shard.Backlog, full bool) {
 	w.fuelPerS = fuel + math.Exp(-float64(elapsed)/float64(calmFor))*(cmp.Or(w.fuelPerS, fuel)-fuel)
 	w.calls, w.arrivals = kept*w.calls+float64(b.Calls-w.Calls), kept*w.arrivals+arrived
 
-	grew := b.Waiting > w.Waiting
-	if lost := elapsed - time.Duration(b.Fed-w.Fed); full && b.Lag > 0 {
+	// A burst is worked off unevenly, so only a new peak is growth. Even that is none while the cell gains on its lane.
+	lost := elapsed - time.Duration(b.Fed-w.Fed)
+	grew := b.Waiting > w.peak && (b.Lag == 0 || b.Clients > 0 || lost+b.Lag > w.Lag)
+	if w.peak = max(w.peak, b.Waiting); full && b.Lag > 0 {
 		w.unfed, grew = max(0, w.unfed+lost), lost > 0
 	} else {
 		w.unfed = 0
 	}
 	if w.Backlog, w.notedAt = b, now; b.Waiting == 0 || w.wait() < aim/4 && !full {
-		w.since = now
+		w.since, w.peak = now, b.Waiting
 		return
 	}
 	if w.pressedAt = now; b.Lag > 0 || b.Hindered {
 		w.shortAt = now
 	}
 	// A few dear inputs give a poor estimate, so those that wait for a core must really have waited.
-	waited := b.Lag == 0 || b.Clients > 0 || b.Lag+w.unfed >= tolerated
+	waited := b.Lag == 0 || b.Clients > 0 || b.Lag+w.unfed >= tolerated || b.Waiting >= manyInputs && b.Lag >= tolerated/2
 	w.rationed = w.rationed || waited && now-w.since >= tolerated && (grew && w.wait() > tolerated || w.perS > 0 && w.wait() > hopeless)
 }
 

@@ -74,7 +74,7 @@ func (w *worker) run(span time.Duration, perS float64) float64 {
 func TestAFloodIsHeldToCapacity(t *testing.T) {
 	var w worker
 	hog, light := w.add(10, "hog", 3*capacity), w.add(1, "light", 100)
-	if used := w.run(10*time.Second, capacity); used < 0.95 || hog.longest > 3.5*capacity/10 || !hog.blamed {
+	if used := w.run(10*time.Second, capacity); used < 0.95 || hog.longest > 3*capacity/10 || !hog.blamed {
 		t.Errorf("%.2f of the capacity was used; the hog: %+v", used, hog)
 	}
 	hog.longest = 0
@@ -101,6 +101,41 @@ func TestWhatAFailoverLeavesIsNoOverload(t *testing.T) {
 	if w.run(20*time.Second, capacity); q.refused || q.blamed {
 		t.Errorf("after a stall of 1 s: %+v", q)
 	}
+}
+
+func TestABurstThatIsWorkedOffUnevenlyIsNoOverload(t *testing.T) {
+	var w worker
+	q := w.add(1, "steady", 0.7*capacity)
+	w.run(time.Second, capacity)
+	q.Arrived, q.Waiting = q.Arrived+3*capacity, 3*capacity
+	for range 20 {
+		w.run(5*tick, capacity)
+		w.run(tick, capacity/2)
+	}
+	if q.refused || q.blamed {
+		t.Errorf("%+v", q)
+	}
+}
+
+// After a failover a copy may be fed faster than its lane runs, and faster than it can follow.
+func TestACellThatGainsOnItsLaneIsNotOverloaded(t *testing.T) {
+	for speed, rationed := range map[float64]bool{0.5: true, 1.5: false} {
+		var p Planner
+		for now := tick; now <= 3*time.Second; now += tick {
+			fed, done := 4*now, time.Duration(speed*float64(now))
+			p.Note(now, []shard.Backlog{lagging(fed, fed-done)}, false)
+		}
+		if rations, _ := p.Plan(3 * time.Second); (len(rations) > 0) != rationed {
+			t.Errorf("at %.1f times the lane's speed, the rations are %v", speed, rations)
+		}
+	}
+}
+
+// lagging describes a cell that gets an input each millisecond.
+func lagging(fed, lag time.Duration) shard.Backlog {
+	b := shard.Backlog{Cell: model.CellOf(1, 0, 1), Waiting: int(lag.Milliseconds()), Lag: lag, Fed: model.Time(fed)}
+	b.Arrived = int(fed.Milliseconds())
+	return b
 }
 
 func TestAnOwnerWhoIsCrowdedOutIsNotTheCause(t *testing.T) {

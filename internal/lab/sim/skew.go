@@ -71,21 +71,33 @@ func (w *world) checkSteering(p *past) {
 		if job == nil || model.JobID(job.Id) <= last || since != 0 && since <= now-staleAfter {
 			continue
 		}
-		// A job's other parts avoid silent lanes too, which checkAroundLane sees to.
-		if job.Spec.GetParts() > 1 && now < until && slices.Max(passes) > math.MaxInt32 {
-			last = model.JobID(job.Id)
-			continue
-		}
-		for last++; last <= model.JobID(job.Id); last++ {
-			at := int(model.CellOf(last, 0, int(job.Lanes)).Lane()) - 1
-			avoided := now < until && at < len(passes) && passes[at] > 0 && max(1, job.Spec.GetParts()) < job.Lanes
-			if skipped := last < model.JobID(job.Id); skipped != avoided {
-				w.violated(Replay, "job number %d in epoch %d: skipped is %t, but the journal leaves the lanes these turns to give up: %v", last, in.in, skipped, passes)
-			} else if skipped {
-				passes[at]--
+		parts, lanes, due := int(max(1, job.Spec.GetParts())), int(job.Lanes), last+1
+		if now < until && parts < lanes {
+			passes = append(passes, make([]uint32, max(0, lanes-len(passes)))...)
+			for ; passes[model.CellOf(due, 0, lanes).Lane()-1] > 0; due++ {
+				passes[model.CellOf(due, 0, lanes).Lane()-1]--
 				w.result.Coverage.Steered++
 			}
+			if w.rules.SteersEveryPart() {
+				due = clearOfSilentLanes(due, parts, lanes, passes)
+			}
 		}
-		last--
+		if last = model.JobID(job.Id); last != due {
+			w.violated(Replay, "job %d in epoch %d should have number %d, which leaves the lanes these turns to give up: %v", last, in.in, due, passes)
+		}
 	}
+}
+
+// clearOfSilentLanes returns the first number from the given one that puts no part in a silent lane, or else that one.
+func clearOfSilentLanes(first model.JobID, parts, lanes int, passes []uint32) model.JobID {
+	for job := first; job < first+model.JobID(lanes); job++ {
+		sound := true
+		for part := range parts {
+			sound = sound && passes[model.CellOf(job, part, lanes).Lane()-1] <= math.MaxInt32
+		}
+		if sound {
+			return job
+		}
+	}
+	return first
 }

@@ -83,7 +83,7 @@ func (w *world) checkSteering(p *past) {
 			}
 		}
 		if last = model.JobID(job.Id); last != due {
-			w.violated(Replay, "job %d in epoch %d should have number %d, which leaves the lanes these turns to give up: %v", last, in.in, due, passes)
+			w.violated(Replay, "job number %d in epoch %d: skipped is %t, but the journal leaves the lanes these turns to give up: %v", min(last, due), in.in, last > due, passes)
 		}
 	}
 }

@@ -87,6 +87,9 @@ func (l *Lane) Judge(epoch model.Epoch, reached func(shard int, node model.NodeI
 		}
 	}
 	for _, m := range l.members {
+		if l.crawls(m) {
+			shun(m.node)
+		}
 		if m.delayed && m.silent <= heardTicks && !l.excused(m.node) {
 			if m.delayedFor++; m.delayedFor == delayedTicks {
 				shun(m.node)

@@ -43,6 +43,9 @@ func (l *Lane) notePaces(epoch model.Epoch, reached func(shard int, node model.N
 		if m.fade(); l.now+lapTicks < l.surgeEnds {
 			m.gain = 0
 		}
+		if m.silent > heardTicks {
+			m.crawledFor = 0
+		}
 	}
 	for shard, workers := range l.Workers {
 		var best model.Epoch
@@ -74,9 +77,14 @@ func (l *Lane) NoteSwamped(node model.NodeID) {
 	}
 }
 
+// crawls reports whether a worker is slow even for an overloaded lane, in which no twin need keep up.
+func (l *Lane) crawls(m *member) bool {
+	return m.crawledFor >= crawlTicks && slices.ContainsFunc(l.members, func(other *member) bool { return l.now < other.swampedUntil })
+}
+
 // excused reports whether a worker is working off a backlog, and is not alone in that.
 func (l *Lane) excused(node model.NodeID) bool {
-	if m := l.member(node); l.now < m.swampedUntil && !m.delayed && m.crawledFor < crawlTicks {
+	if m := l.member(node); l.now < m.swampedUntil && !m.delayed && !l.crawls(m) {
 		return true
 	}
 	return l.now < l.surgeEnds || l.member(node).catchesUp() && slices.ContainsFunc(l.members, func(m *member) bool { return m.node != node && m.catchesUp() })

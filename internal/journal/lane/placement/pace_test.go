@@ -21,7 +21,7 @@ func TestNoWorkerIsJudgedSlowWhileAllAreSwamped(t *testing.T) {
 }
 
 func TestOverloadDoesNotShieldAWorkerThatCrawls(t *testing.T) {
-	for twins, verdicts := range map[model.Epoch]int{100: 1, 2: 0} {
+	for twins, verdicts := range map[model.Epoch]int{100: 1, 9: 1, 2: 0} {
 		r := newRace(1, 2, 3, 4)
 		for range 150 {
 			for node := range model.NodeID(4) {

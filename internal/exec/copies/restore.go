@@ -179,6 +179,7 @@ func (f *Subscriber) found(from actor.Addr, m *meshpb.FoundCheckpoint) {
 	if m.Session != f.session || f.Restored() || f.restore.ref != nil {
 		return
 	}
+	f.setbacks.tried = max(f.setbacks.tried, model.Epoch(m.Checkpoint.GetEpoch()))
 	if f.setbacks.rejects(m.Checkpoint) {
 		if from != store {
 			f.env.Send(store, &meshpb.FindCheckpoint{Shard: uint32(f.shard), Session: f.session, Before: uint64(f.setbacks.earliest)})

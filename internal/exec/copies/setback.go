@@ -23,6 +23,22 @@ type setbacks struct {
 	// The copy asks for no checkpoint before retryAt. It was last stalled in the epoch stalledIn.
 	retryAt   time.Duration
 	stalledIn model.Epoch
+	// tried is the latest checkpoint that it has meant to load. If it then had to go back, it runs for patience before it tries another.
+	tried    model.Epoch
+	patience time.Duration
+}
+
+// mayTry reports whether a copy that has run for so long may give up its state for a checkpoint.
+func (s *setbacks) mayTry(checkpoint model.Epoch, ran time.Duration) bool {
+	return checkpoint > s.tried && (s.from >= s.tried || ran >= s.patience)
+}
+
+// try doubles the patience of a copy that keeps going back, so it gets to the present even if it can load no later checkpoint.
+func (s *setbacks) try(checkpoint model.Epoch, ran time.Duration) {
+	if s.patience = 0; s.from < s.tried {
+		s.patience = 2 * ran
+	}
+	s.tried = checkpoint
 }
 
 func (s *setbacks) rejects(ref *journalpb.CheckpointRef) bool {

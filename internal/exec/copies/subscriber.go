@@ -165,6 +165,7 @@ func (f *Subscriber) Tick() {
 		f.retryRestore()
 	} else if f.overtaken() {
 		f.env.Log().Info("this copy is far behind the latest checkpoint; going on from that", "lane", f.lane, "shard", f.shard)
+		f.setbacks.try(f.News.Checkpoint, f.env.Uptime()-f.restoredAt)
 		f.Begin()
 	}
 }
@@ -306,7 +307,7 @@ func (f *Subscriber) run(e *entry) (bytes int, err error) {
 // Two other copies have agreed on that checkpoint, so no output waits for the epochs that it skips.
 func (f *Subscriber) overtaken() bool {
 	reached, ran := f.reporter.through, f.env.Uptime()-f.restoredAt
-	if f.lane == model.ControlLane || reached >= f.News.Checkpoint || ran < TickEvery/2 {
+	if f.lane == model.ControlLane || reached >= f.News.Checkpoint || ran < TickEvery/2 || !f.setbacks.mayTry(f.News.Checkpoint, ran) {
 		return false
 	}
 	loading := 2*(f.restoredAt-f.beganAt) + worthSkipping

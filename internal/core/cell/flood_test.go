@@ -161,6 +161,33 @@ func TestOneLargeCallCannotEndAService(t *testing.T) {
 	}
 }
 
+// Its owner could otherwise not tell it to make room, and messages that were acknowledged as saved would go unseen.
+func TestAFullServiceStillHearsItsClients(t *testing.T) {
+	const source = `
+def main(args):
+    table = [floats(128) for _ in range(800)]
+    heard = 0
+    while recv(kind = "client", timeout = 3):
+        heard += 1
+    return heard
+`
+	l := newLane(t)
+	l.semantics, l.checkpoint = 4, true
+	l.mark(0)
+	l.decide(job1, startUnder(t, 4, source, &reprisev1.JobSpec{MemoryMib: 1}))
+	for range 3 {
+		calls(1000, "0")(l)
+		for range 10 {
+			l.client(job1, model.Item{Payload: make([]byte, 1000)})
+		}
+		l.restore()
+		l.mark(time.Second)
+	}
+	if l.mark(5 * time.Second); l.resultOfJob1() != "30" {
+		t.Errorf("it heard %q of 30 messages", l.resultOfJob1())
+	}
+}
+
 func TestAFloodThatIsPassedOnCannotEndAService(t *testing.T) {
 	const source = `
 def slow():

@@ -267,7 +267,7 @@ func (c *Cell) fill(m *message, content []byte, format encoding) reprisev1.Reaso
 	}
 	priced, price := m.unasked() && c.rules.PricesMessages(), int64(0)
 	if priced {
-		if price = priceOf(content, format, room); price > room || !c.affords(price, c.mailBytes-c.unaskedBytes) {
+		if price = priceOf(content, format, room); price > room || !c.isShortWord(m, price) && !c.affords(price, c.mailBytes-c.unaskedBytes) {
 			return reprisev1.Reason_REASON_MAILBOX_FULL
 		}
 	}

@@ -136,7 +136,7 @@ func (c *Cell) walkPace(k *codec) {
 	})
 }
 
-// waitingMail counts what is in a cell's mailboxes. It changes no output, and is not saved.
+// waitingMail counts what is in a cell's mailboxes. It is not saved, but added up by load.
 type waitingMail struct {
 	clients, results int
 	// takenAt is when a client's message last left.

@@ -52,6 +52,11 @@ func (c *Cell) affords(price, excused int64) bool {
 	return c.cramped.until == 0
 }
 
+// isShortWord reports whether a message is a client's, and so small that even a full job takes it. Its sender could cancel the job anyway.
+func (c *Cell) isShortWord(m *message, price int64) bool {
+	return m.kind == kindClient && int64(c.untaken.clients+1)*(messageBytes+price) <= c.memoryMiB<<20/spareOf
+}
+
 // overwhelms reports whether a shot is so large that it had better fail its command than end its job.
 func (c *Cell) overwhelms(content []byte, format encoding) bool {
 	large := c.memoryMiB << 20 / largeShotOf

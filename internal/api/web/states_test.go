@@ -42,3 +42,17 @@ func TestAFaultStaysOverWhenItsDevicesFailAgain(t *testing.T) {
 	b.sees(".facts", "over after", "a later fault keeps 3 devices down")
 	b.until(`!document.querySelector(".facts .pill.bad")`)
 }
+
+func TestAJobSaysWhichServiceItWaitsFor(t *testing.T) {
+	c := startCluster(t)
+	service, err := c.Client.Submit(t.Context(), &reprisev1.SubmitRequest{Source: "def main(args): recv(kind = 'finish')", Spec: &reprisev1.JobSpec{Serves: "decoder"}})
+	must(t, err)
+	job, err := c.Client.Submit(t.Context(), &reprisev1.SubmitRequest{Source: "def main(args): call('decoder', 1), recv(kind = 'finish')", Spec: &reprisev1.JobSpec{Links: []string{"decoder"}}})
+	must(t, err)
+	b := browse(t, c, fmt.Sprint("jobs/", job.Id))
+	b.sees(".verdict.warn", "process 0 had no answer yet from decoder")
+	_, err = client.Call(t.Context(), c.Client, client.API.Cancel, &reprisev1.CancelRequest{Job: service.Id})
+	must(t, err)
+	b.until(`!document.querySelector(".verdict.warn")`)
+	b.sees(".title", "running")
+}

@@ -139,3 +139,21 @@ func TestAnUntrustedJobIsCalledSo(t *testing.T) {
 	b.sees(".title", "untrusted")
 	b.sees(".card", "its results may be wrong", "#9")
 }
+
+func TestABusyJobOpensOnTheRecordsOfItsFault(t *testing.T) {
+	c := startCluster(t, "alpha")
+	job := submit(t, c.Client, "busy", holder("book('alpha/q0', 600)\n    while True:\n        [emit('n', n) for n in range(50)]\n        sleep(0.1)"))
+	b := browse(t, c, fmt.Sprint("jobs/", job.Id))
+	b.sees("button", "Later")
+	control(t, c, "alpha", "fail")
+	b.visit("faults")
+	b.click("td a", "Provider outage")
+	b.sees(".ladder li", "revoked")
+	b.click("td a", fmt.Sprint("job ", job.Id))
+	b.sees(".event", "was revoked")
+
+	job = finish(t, c.Client, "failing", "def main(args): fail('no')")
+	b.visit(fmt.Sprint("faults/", job.Faults[0]))
+	b.click("td a", fmt.Sprint("job ", job.Id))
+	b.sees(".marker", fmt.Sprint("fault ", job.Faults[0]))
+}

@@ -2,7 +2,7 @@
 
 import { call, stream } from "./api.js";
 import { button, drawer, empty, facts, fill, h, link, muted, pill, table, worker } from "./dom.js";
-import { clock, count, number, pid, plural, word } from "./format.js";
+import { bounds, clock, count, millis, number, pid, plural, word } from "./format.js";
 
 const FOLLOW_PAUSE = 2000;
 const tones = new Map(Object.entries({ escalation: "bad", fault: "bad", rejection: "warn", reservation: "busy" }));
@@ -12,6 +12,14 @@ const kindPill = (/** @type {api.Event} */ { kind = "" }) => pill(kind.replace("
 export function progressBar(label, progress) {
   const known = number(progress?.total) > 0 ? { max: number(progress?.total), value: number(progress?.done) } : {};
   return h("label", "progress", label, h("progress", known));
+}
+
+/** Asks for a job's records of a fault. @param {api.Fault} fault @param {string} job @returns {api.ListEventsRequest} */
+export function recordsOfFault(fault, job) {
+  // A program's own fault is logged in its cell a little before the grid hears of it and gives it a number.
+  const { from, to } = bounds({ from: Math.floor(millis(fault.at)) - 1000, to: Math.ceil(millis(fault.at)) + 1000 });
+  // An outage may reach a job long after it began.
+  return fault.devices ? { job, fault: fault.id, from } : { job, kinds: ["escalation", "job"], from, to };
 }
 
 /** Shows a page of records at a time. */

@@ -18,8 +18,8 @@ import {
   table,
   worker,
 } from "./dom.js";
-import { eventList, progressBar } from "./events.js";
-import { bounds, clock, count, duration, millis, number, plural, sentence, word } from "./format.js";
+import { eventList, progressBar, recordsOfFault } from "./events.js";
+import { clock, count, duration, millis, number, plural, sentence, word } from "./format.js";
 import { briefJob, pager } from "./jobs.js";
 
 const PAGE = 25;
@@ -146,25 +146,17 @@ function scopeCard(signal) {
 
 /** @param {api.Fault} fault @param {(job: string) => Node} named @param {{first: number}} page */
 function scopeLists(fault, named, page) {
-  // A program's own fault is logged in its cell a little before the grid hears of it.
-  const around = { from: Math.floor(millis(fault.at)) - 1000, to: Math.ceil(millis(fault.at)) + 1000 };
-  // An outage may reach a job long after it began.
-  const moment = fault.devices ? `fault=${fault.id}` : `from=${around.from - 2000}&to=${around.to + 2000}`;
-  const jobLink = (job = "") => link(`jobs/${job}?${moment}`, `job ${job}`);
+  const jobLink = (job = "") => link(`jobs/${job}?fault=${fault.id}`, `job ${job}`);
   function processes(job = "") {
     const { body, signal } = drawer(`Escalation in job ${job}`);
     const list = eventList(signal);
     body.append(list.element);
-    const from = bounds(around).from;
-    list.show(
-      fault.devices ? { job, fault: fault.id, from } : { job, kinds: ["escalation", "job"], ...bounds(around) },
-    );
+    list.show(recordsOfFault(fault, job));
   }
   const jobs = (/** @type {string[]} */ ids = [], /** @type {string} */ note) => ({
     size: ids.length,
     note,
-    list: () =>
-      pagedTable(["Job", "Name"], ids, (id) => [link(`jobs/${id}?fault=${fault.id}`, `job ${id}`), named(id)], page),
+    list: () => pagedTable(["Job", "Name"], ids, (id) => [jobLink(id), named(id)], page),
   });
   const { affected = [], exposedDevices = [] } = fault;
   return {

@@ -1,6 +1,7 @@
 // One job: its facts, replay, timeline, telemetry and records. The last three share a span and a process.
 
 import { call, stream } from "./api.js";
+import { callNotice } from "./calls.js";
 import {
   button,
   card,
@@ -18,7 +19,7 @@ import {
   restAfter,
   worker,
 } from "./dom.js";
-import { basisOf, eventList, explain, progressBar } from "./events.js";
+import { basisOf, eventList, explain, progressBar, recordsOfFault } from "./events.js";
 import {
   bounds,
   bytes,
@@ -41,6 +42,7 @@ import { commandLine, scriptView } from "./script.js";
 import { endOfQueueing, faultMarkers, spanOf, timelineRows } from "./timeline.js";
 
 /** @typedef {import("./lanes.js").Span} Span */
+/** @typedef {{marker: import("./lanes.js").Marker, place?: api.Place}} Meeting Where a fault reached a job. */
 
 const ALL_KINDS = "All kinds";
 const KINDS = [
@@ -155,9 +157,11 @@ async function replay(job, target, signal) {
   );
 }
 
-/** Builds the timeline, the plots and the records. @param {import("./dom.js").Visit} visit @param {import("./lanes.js").Marker[]} markers */
-function pastOf({ id, query, signal }, markers) {
-  let span = spanIn(query);
+/** Builds the timeline, the plots and the records. @param {import("./dom.js").Visit} visit @param {Meeting} [meeting] */
+function pastOf({ id, query, signal }, meeting) {
+  const markers = meeting ? [meeting.marker] : [];
+  const firstSpan = spanIn(query);
+  let span = firstSpan;
   /** @type {string | undefined} */
   let onlyProcess = query.get("process") || undefined;
   /** @type {{process?: string, span?: Span}} */
@@ -165,6 +169,8 @@ function pastOf({ id, query, signal }, markers) {
   /** @type {api.Timeline} */
   let latest = {};
   let live = false;
+  /** @type {string[]} */
+  let links = [];
   // The whole of a live job has no fixed end.
   let wholeJob = false;
   /** @type {string | undefined} Where the records start, if the first span was only the end of a large job. */
@@ -177,6 +183,7 @@ function pastOf({ id, query, signal }, markers) {
   const chart = lanes({ label: "Timeline", rowHeight: 26, signal, onZoom: zoom });
   const telemetry = plots(signal, zoom);
   const records = eventList(signal);
+  const calls = callNotice(id, signal);
   const [status, problem, chips, isolated] = [h("span", "tools"), h("div", "reading"), h("span", "tools"), h("span")];
   const kind = choice("Kind of record", KINDS, query.get("kind") ?? ALL_KINDS, listRecords);
   const start = worker(problem, signal);
@@ -201,7 +208,9 @@ function pastOf({ id, query, signal }, markers) {
         ...(kinds[0] && { kind: kinds[0] }),
       }),
     );
-    records.show({ job: id, process, kinds, from: since, ...bounds(moment ?? span) }, live && !moment && !span);
+    // A busy job has pages of records before the fault's.
+    const pages = meeting?.place && span === firstSpan && !moment && !process && !kinds[0] ? [meeting.place] : [];
+    records.show({ job: id, process, kinds, from: since, ...bounds(moment ?? span) }, live && !moment && !span, pages);
   }
 
   /** @type {import("./timeline.js").Pick} */
@@ -266,6 +275,7 @@ function pastOf({ id, query, signal }, markers) {
       const whole = await stream("ViewService/GetTimeline", request, signal, again ? () => {} : show);
       if (again) show(whole);
       fill(problem);
+      calls.refresh(links, span || onlyProcess ? undefined : latest.records);
       const small = number(latest.records) < FEW_RECORDS;
       if (!small) opening = undefined;
       const working =
@@ -300,28 +310,39 @@ function pastOf({ id, query, signal }, markers) {
       card("Timeline", [isolated, status, chart.controls], problem, chart.element, h("div", "bar", legend(keys), hint)),
       h("div", "pair", card("Telemetry", null, telemetry.element), card("Records", [chips, kind], records.element)),
     ),
+    notice: calls.element,
     refresh(/** @type {api.Job} */ job) {
       live = isLive(job);
+      links = (live && job.spec?.links) || [];
       refresh();
     },
   };
 }
 
-/** Turns a fault in the address into the span in which it reached the job, if a record says when, and marks that. */
+/**
+ * Turns a fault in the address into the moment at which it reached the job, and sets the span around that.
+ * A job with no record of the fault, such as an heir, gets the fault's own time.
+ * @returns {Promise<Meeting | undefined>}
+ */
 async function findFault(/** @type {import("./dom.js").Visit} */ { id, query, signal }) {
-  const fault = query.get("fault");
-  if (!fault) return [];
+  const asked = query.get("fault");
+  if (!asked) return;
+  const { faults = [] } = await call("RepriseService/ListFaults", { fault: asked }, signal);
+  const fault = faults.find(({ id }) => id === asked);
+  if (!fault) return;
+  const request = { ...recordsOfFault(fault, id), limit: 1 };
   /** @type {api.ListEventsResponse} */
   let page = {};
-  do page = await call("ViewService/ListEvents", { job: id, fault, limit: 1, start: page.next }, signal);
+  do page = await call("ViewService/ListEvents", { ...request, start: page.next }, signal);
   while (!page.events?.length && page.next);
-  const { events = [] } = page;
-  if (!events.length) return [];
+  const first = page.events?.[0];
+  const time = millis(first?.time ?? fault.at);
   if (!query.has("from")) {
-    query.set("from", String(millis(events[0].time) - AROUND_MILLIS));
-    query.set("to", String(millis(events[0].time) + AROUND_MILLIS));
+    query.set("from", String(time - AROUND_MILLIS));
+    query.set("to", String(time + AROUND_MILLIS));
   }
-  return [{ time: millis(events[0].time), tone: "warn", label: link(`faults/${fault}`, `met fault ${fault}`) }];
+  const label = link(`faults/${asked}`, `${first ? "met " : ""}fault ${asked}`);
+  return { marker: { time, tone: "warn", label }, place: first?.place };
 }
 
 /** Says why a job's records wait, if they do. @param {api.Job} job @param {api.LaneStatus[]} lanes */
@@ -371,6 +392,7 @@ export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
         ),
     ),
     notice,
+    past?.notice,
     verdict,
     h(
       "div",

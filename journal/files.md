@@ -25,11 +25,11 @@ and must have sent it. A second researcher sends the same bytes again, and so do
 
 Every node offers its claims to the lane's present replicas, which fetch what they lack. It asks each once a second for a number that changes at every start and loss, and then offers everything again.
 That one rule covers an empty disk, an old one, a flipped bit, a new replica and a leaver. Had nodes pulled instead, a leaver could not have known when to delete.
-It deletes only on the word of holders that have its own topology, or two nodes could each leave a file to the other. Draining and `may-stop` wait while a node's files would lack a majority without it.
+It deletes only on the word of holders that have its own topology, or two nodes could each leave a file to the other. Draining and `may-stop` wait while a node's files would lack a majority without it, and `cluster wait` while any holder lacks some.
 
 ## The archive
 
-Whoever archives a segment first archives the files that any node was given in its time. A restore ends where the shortest lane does, so it has every file that its history says was saved.
+Whoever archives a segment first archives the files that any node was given in its time, and needs the word of a majority for that. A restore ends where the shortest lane does, so it has every file that its history says was saved.
 After `keep_local`, each node reads the archive's copy, mends it if need be, and drops its own.
 
 ## What they cost other jobs
@@ -62,5 +62,24 @@ A save is matched by its name and not its hash, because formats such as ZIP carr
 
 - No claim is deleted but for the archive or another holder, so without an archive `files_mib` only fills. `record.Named` tells which files a job's log names, and each claim names its job.
 - A script that dies between a save and its entry leaves its job a claim that the log does not name.
-- The pace is shared by order of arrival, not by researcher.
+- A submitted job holds its runner's cores while its inputs arrive.
+- A job of format 1 resumes and reruns, but its files are in its log, so only `rerun --unpack` fetches them.
 - A node walks all its claims each second.
+
+## Second reading
+
+| What broke | Now |
+|---|---|
+| Replacing disks in turn [lost a file](bugs/disks-replaced-in-turn-lost-a-file.md) | `cluster wait` waits for files. |
+| An archiver that heard from no other holder [left files out](bugs/a-segment-was-archived-without-its-file.md) | It needs a majority. |
+| A [helper computed with other values](bugs/a-helper-computed-with-other-values.md), or hung before its map | The script computes that share. |
+| A job with 8 MiB of input took 9 s behind another researcher's 16 uploads | Researchers take turns at the pace, and archiving and healing have a turn of their own. On an overloaded machine that job was no quicker. |
+| A disk that was full for a while ended a script for good | Under 320 MiB free, the script waits. Above that, a file that does not fit is refused at once. |
+| By reading: 256 GiB of zeros are one piece to send, but would hold up the archive for half an hour | Each piece is archived once. |
+| By reading: a child that one look at `/proc` missed was charged its whole life again, and its script stopped for as long | A fall in processor time counts only once it lasts. |
+
+These held on real processes: a restore from S3, unaided repair, `--accept-loss`, reading from a disk filled to its last byte, read-only and undone sharing, and cancelling a throttled script.
+A restore just after a save, descriptors that scripts pass, and the reach of a helper's token, were only read.
+
+The test of stored records had stopped rerunning format 1, and reruns it again. The tests of an oversized input and of a source that fills its memory changed only in the error's words.
+The test of mapped steps now gives its helper 12 s to arrive, since the script no longer waits for one that has not.

@@ -17,9 +17,9 @@ Its token may read the job that it helps. The gateway makes its submission, so t
 
 ## Who computes what
 
-A script that waited for its helpers would hold the cores that they wait for. So it works from the first share and helpers start from the last. It waits only for one that has a runner, and at most one waits for a runner.
+A script that waited for its helpers would hold the cores that they wait for. So it works from the first share and helpers start from the last. It waits only for one that has begun its share, and at most one waits for a runner.
 Whatever a helper has not done, the script does, and so an exception is raised where the user expects it. A call may then run twice, which is why it cannot use a device.
 
-The script takes a helper's result only if the arguments match, and logs it as its own with what the call printed, emitted and saved. Reruns and evidence therefore know nothing of helpers.
+The script takes a helper's result only if the arguments and [the function's variables](bugs/a-helper-computed-with-other-values.md) match, and logs it as its own with what the call printed, emitted and saved. Reruns and evidence therefore know nothing of helpers.
 
 Generators that calls share would give each helper the same numbers. Each call gets them seeded anew, and they are put back afterwards.

@@ -79,14 +79,14 @@ func (s *Store) archiveFile(ctx context.Context, c *historypb.FileClaim, file *r
 			continue
 		}
 		seen[p] = true
-		if err := s.reads.await(ctx, c.Owner, p); err != nil {
+		if err := s.reads.await(ctx, upkeep, p); err != nil {
 			return err
 		}
 		scratch, giveBack := borrow(p.size)
 		err := kept.ReadOwnPiece(ctx, p.name[:], scratch, p.is)
 		if errors.Is(err, archive.ErrMissing) {
 			write := func(data []byte) error {
-				return cmp.Or(s.writes.await(ctx, c.Owner, p), kept.WritePiece(ctx, p.name[:], data))
+				return cmp.Or(s.writes.await(ctx, upkeep, p), kept.WritePiece(ctx, p.name[:], data))
 			}
 			if err = s.usePiece(ctx, c, file, p, write); err == nil {
 				err = kept.ReadOwnPiece(ctx, p.name[:], scratch, p.is)

@@ -15,6 +15,8 @@ const (
 	defaultWritesPerSecond, leastReadsPerSecond = 32 << 20, 128 << 20
 	// A piece is synced every gentleStep bytes, so that no sync of the log waits behind more.
 	gentleStep = 64 << 10
+	// upkeep is the line of archiving and healing, which must not wait behind a flood of uploads. No researcher has that name.
+	upkeep = ""
 )
 
 // pace spaces out large pieces.

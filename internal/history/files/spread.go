@@ -249,7 +249,7 @@ func (s *Store) fetch(ctx context.Context, c *historypb.FileClaim) error {
 			if s.shelf.has(o) {
 				continue
 			}
-			err := cmp.Or(s.writes.await(ctx, c.Owner, p), s.shelf.checkRoom(cost(p.size)))
+			err := cmp.Or(s.writes.await(ctx, upkeep, p), s.shelf.checkRoom(cost(p.size)))
 			if err == nil {
 				err = s.usePiece(ctx, c, file, p, func(data []byte) error { return s.shelf.put(o, data, gentleStep) })
 			}

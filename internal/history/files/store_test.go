@@ -196,6 +196,10 @@ func TestFilesLeaveTheLogItsRoom(t *testing.T) {
 	c.nodes[2].disk.SetCapacity(2 * wal.DefaultReserveBytes)
 	expectCode(t, c.nodes[0].save(bob, large), connect.CodeResourceExhausted, "too full")
 	c.must(c.nodes[0].save(bob, small))
+	for _, n := range c.nodes {
+		n.disk.SetCapacity(wal.DefaultReserveBytes)
+	}
+	expectCode(t, c.nodes[0].save(alice, small), connect.CodeUnavailable, "too full")
 }
 
 func TestTheArchiveHasASegmentsFilesAndIsMendedBeforeNodesLetThemGo(t *testing.T) {

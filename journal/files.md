@@ -73,7 +73,7 @@ A save is matched by its name and not its hash, because formats such as ZIP carr
 | Replacing disks in turn [lost a file](bugs/disks-replaced-in-turn-lost-a-file.md) | `cluster wait` waits for files. |
 | An archiver that heard from no other holder [left files out](bugs/a-segment-was-archived-without-its-file.md) | It needs a majority. |
 | A [helper computed with other values](bugs/a-helper-computed-with-other-values.md), or hung before its map | The script computes that share. |
-| A job with 8 MiB of input took 9 s behind another researcher's 16 uploads | Researchers take turns at the pace, and archiving and healing have a turn of their own. On an overloaded machine that job was no quicker. |
+| A job with 8 MiB of input took 9 s behind another researcher's 16 uploads | Researchers take turns at the pace, and archiving and healing have a turn of their own. At 8 MiB/s, behind four uploads that lasted 17 s, such a job took 2.5 s on a disk in memory. On an overloaded disk it still took 10 s. |
 | A disk that was full for a while ended a script for good | Under 320 MiB free, the script waits. Above that, a file that does not fit is refused at once. |
 | By reading: 256 GiB of zeros are one piece to send, but would hold up the archive for half an hour | Each piece is archived once. |
 | By reading: a child that one look at `/proc` missed was charged its whole life again, and its script stopped for as long | A fall in processor time counts only once it lasts. |

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -42,13 +43,18 @@ func (c *cluster) offerAsStranger(ctx context.Context, in model.Input) error {
 	})
 	in.Source, in.Seq = model.SourceOf(id, rand.Uint32()), 1
 	done := make(chan error, 1)
-	mesh.Post(actor.Addr{Node: id, Port: actor.PortMain}, &producer.Request{
-		Lane: in.Cell.Lane(), Inputs: in.Append(nil), Wanted: func() bool { return true }, Done: func(_ model.Epoch, err error) { done <- err },
-	})
-	select {
-	case err := <-done:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
+	for {
+		mesh.Post(actor.Addr{Node: id, Port: actor.PortMain}, &producer.Request{
+			Lane: in.Cell.Lane(), Inputs: in.Append(nil), Wanted: func() bool { return true }, Done: func(_ model.Epoch, err error) { done <- err },
+		})
+		select {
+		case err := <-done:
+			// It starts from the founders, which may be gone. Like any agent, it tries until it has found the lane.
+			if !errors.Is(err, producer.ErrNoMajority) {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 }

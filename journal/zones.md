@@ -36,7 +36,7 @@ Random rosters found two faults in the first version. Small zones took every sea
 
 ## Capacity
 
-A lane has 48 copies, so memory and cores count for 48 workers a lane at most, and not for those that are drained or that no lane hears. With three zones or more, the cells must fit without the largest, as that zone's copies
+A lane has 48 copies, so memory and cores count for 48 workers a lane at most, and not for those that are drained or that no lane hears. With three zones or more, the cells must fit without the third largest, as a lost zone's copies
 start again elsewhere. That costs room: 30 workers in three zones admit what 20 hold, where without zones they admit what 29 hold.
 
 ## The report
@@ -61,7 +61,8 @@ It ran at `a651d301` on an idle machine with 32 cores, with seeds 55101 to 55103
 A freeze costs more than a kill, as no connection closes. No run was made on separate machines, or with a delay between zones.
 
 `reprise audit zones` ran twice with its 12 nodes on two cores, where routes stalled for up to 1.0 and 2.2 s without any fault. Ten checks passed each time. That of timing failed, with stalls
-of 1.4 to 2.6 s in five of nine faults of a zone, and in one of three of a single node. It has not run with cores to spare.
+of 1.4 to 2.6 s in five of nine faults of a zone, and in one of three of a single node.
+On an idle machine with 32 cores, at `a9fe77ee`, it passed all eleven checks in three runs of three. In their 24 faults the longest route was 93 ms for a kill, 170 ms for a freeze, 240 ms for an isolation, and 91 ms for a kill during a drain.
 
 ## What it found
 
@@ -73,4 +74,21 @@ So that node could never be handed a lead again, by `balance` either. Only the c
 - A lane changes one voter at a time. While a replica moves within its zone, both vote for a moment, and losing that zone just then stops a lane of three or five until one of them returns.
 - If the preferred leader is down, the election takes any replica, even if another is in its zone.
 - Copies, feeds and couriers ignore the distance between zones.
-- The workers that [witness](stale-disks.md) absences are the first by number, whatever their zones.
+- [Witnesses](stale-disks.md) are spread only by the zones in the topology, and not by a worker's `--zone`. A dead worker keeps its place among them until it is removed.
+- Losing a zone that is larger than the third may leave the workers short of memory, as losing one of two does.
+
+## Second reading
+
+Reading and [the soak](soak.md) found these. Each fix has a unit test.
+
+| Found | Now |
+|---|---|
+| Admission left room for the largest zone. So 100 + 1 workers admitted what 33 hold, and 100 + 1 + 1 what one holds. Nine dead workers of a zone of ten cost more room than ten. | It leaves room for the third largest, which is the same in even zones. |
+| The report promised to survive any zone while one whose nodes were all drained still held a majority. It also counted copies that disagree. | It judges every zone with a voter or a copy, and counts disputed copies as one. |
+| Workers numbered rack by rack put all five witnesses in one rack. | More are added until three lie outside any zone. The first five stay, since an old disk asks those. |
+| A restore forgot `cluster zone`. | It keeps the zones under the same authority and addresses. |
+
+A founder whose file put a journal node in another zone stopped, and named both layouts. `init` accepted zones named `a.b`, `Ünï`, `1` and `true`, and refused an empty name, a space and a leading dash.
+The moment in which a replica and its successor both vote remains, as only joint consensus would end it. Six kills of a zone during a drain did not hit it.
+
+`TestAudit` and the web page's test of a dead worker only gained steps, so both are as strict as before. `TestAudit` has one journal node and one worker in each zone, so its layout is unchanged.

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"unsafe"
 
@@ -19,6 +21,7 @@ func (a arena) residentBytes(t *testing.T) (bytes int) {
 }
 
 func TestAnArenaTakesNoMemoryUntilItIsPopulated(t *testing.T) {
+	overcommit(t, "0\n")
 	a := reserveArena(512 * mib)
 	if got := a.residentBytes(t); got > 64*mib {
 		t.Errorf("a new arena holds %d MiB", got/mib)
@@ -32,5 +35,21 @@ func TestAnArenaTakesNoMemoryUntilItIsPopulated(t *testing.T) {
 func TestAnArenaThatTheSystemRefusesIsDoneWithout(t *testing.T) {
 	if a := reserveArena(1 << 60); a.bytes != 0 {
 		t.Errorf("got %+v", a)
+	}
+}
+
+func TestNoArenaIsTakenUnderStrictOvercommit(t *testing.T) {
+	overcommit(t, "2\n")
+	if a := reserveArena(64 * mib); a.bytes != 0 {
+		t.Errorf("got %+v", a)
+	}
+}
+
+func overcommit(t *testing.T, mode string) {
+	usual := overcommitFile
+	t.Cleanup(func() { overcommitFile = usual })
+	overcommitFile = filepath.Join(t.TempDir(), "mode")
+	if err := os.WriteFile(overcommitFile, []byte(mode), 0o600); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -109,3 +109,19 @@ func TestAJobsReplayPassesOverACheckpointThatItDoesNotDerive(t *testing.T) {
 		}
 	}
 }
+
+func TestAPartThatHasEndedBeforeACutReplaysInStretches(t *testing.T) {
+	j := journaltest.New(13, 1)
+	j.CheckpointEvery = 200
+	id, err := j.Submit("ada", "def main(args):\n  for n in range(250 if part() else 1000):\n    sleep(0.005)\n    emit('n', n)\n", &reprisev1.JobSpec{Parts: 2})
+	must(t, err)
+	for range 79 {
+		j.Run(10)
+		j.Send(id, 1, model.Item{Payload: []byte("hello")})
+	}
+	for _, src := range []history.Source{j, journaltest.Seeking{Source: j}} {
+		if report := sameInStretches(t, src, j.Jobs[id]); report.Stretches != 4 || report.Divergence != nil {
+			t.Errorf("got %+v", report)
+		}
+	}
+}

@@ -131,6 +131,32 @@ func TestSharedQuotaIsAnExposurePath(t *testing.T) {
 	}
 }
 
+// A fault ends job 1 while its device runs, so its agent must confirm, which it does late. Job 2 then books another of that agent's devices.
+func TestAnAgentsDelayIsNoPathForAFault(t *testing.T) {
+	j := journaltest.New(35, 1)
+	j.ResultsPerEpoch = 1
+	j.StartAgent("p", reprisev1.Domain_DOMAIN_QUANTUM, 3)
+	for _, job := range [][2]string{
+		{"ada", "book('p/0', 5.0)\n  book('p/1', 5.0)\n  recv(kind='finish')"},
+		{"bob", "sleep(0.7)\n  emit('start', book('p/2', 0.02, movable=True).start)"},
+	} {
+		_, err := j.Submit(job[0], "def main(args):\n  "+job[1]+"\n", &reprisev1.JobSpec{OnFault: reprisev1.OnFault_ON_FAULT_ABORT})
+		must(t, err)
+	}
+	j.Run(30)
+	j.Fail("p/0")
+	j.Run(15)
+	epoch, sealed := j.Epoch(), j.Now()
+	j.Run(15)
+	j.Confirm("p", epoch, sealed)
+	j.Run(50)
+	for _, test := range bothTests {
+		if c := whatIf(t, j, firstFault(j), test); !c.Contained() || len(c.Changed) != 1 {
+			t.Errorf("test %d: %+v", test, c.Changed)
+		}
+	}
+}
+
 // Job 1 is in the fault's scope, and leaves the project x for y after its first booking. Job 2 books under x, and job 3 under y.
 func TestAQuotaIsAnExposurePathWhileItPaysForAWindow(t *testing.T) {
 	const lose = "book('p/0', 1.0, at=now()+600)\n  "

@@ -151,17 +151,16 @@ func (g *Grid) heard(id uint64, a *agent, heard *journalpb.Heard) reprisev1.Reas
 	if epoch >= g.Epoch() {
 		return reprisev1.Reason_REASON_MALFORMED
 	}
-	// Any other confirmation may have been sent long after its news came.
-	prompt := heard.Lapse != nil
 	if epoch >= a.switched {
 		a.switched, a.toldUntil = 0, 0
 	}
 	for _, d := range a.devices {
 		if d.doubt.epoch != 0 && epoch >= d.doubt.epoch {
-			d.doubt, d.lookAt, prompt = doubt{}, 0, true
+			d.doubt, d.lookAt = doubt{}, 0
 		}
 	}
-	if prompt {
+	// Any other confirmation may have been sent long after its news came. Only the agent says which is which, or one job could delay another through it.
+	if heard.Prompt || heard.Lapse != nil {
 		g.noteDelay(a, model.Time(heard.Through))
 	}
 	if heard.Lapse != nil {

@@ -129,8 +129,8 @@ func (a *Agent) confirm() {
 }
 
 func (a *Agent) sendHeard(lapse *journalpb.Lapse) {
+	heard := &journalpb.Heard{Epoch: uint64(a.epoch), Lapse: lapse, Prompt: a.lease.wanted > a.lease.confirmed}
 	a.lease.confirmed = a.epoch
-	heard := &journalpb.Heard{Epoch: uint64(a.epoch), Lapse: lapse}
 	if a.lease.lapsedAt == 0 {
 		a.lease.accounted, heard.Through = a.gridTime, int64(a.gridTime)
 	}

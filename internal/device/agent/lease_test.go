@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
@@ -102,7 +104,11 @@ func TestFarWindowsAreForgottenWhenLeasesBegin(t *testing.T) {
 		w.sim.Run(100 * ms)
 	}
 	if w.checkStarted(); len(w.unapplied) != 1 {
-		t.Errorf("it sent %d confirmations", len(w.unapplied))
+		t.Fatalf("it sent %d confirmations", len(w.unapplied))
+	}
+	var sent journalpb.Control
+	if err := proto.Unmarshal(w.unapplied[0].Body, &sent); err != nil || !sent.GetHeard().GetPrompt() {
+		t.Errorf("it does not say that it was asked: %v, %v", &sent, err)
 	}
 }
 

@@ -31,7 +31,9 @@ type Heard struct {
 	// It has run, or reported in a lapse, every window before this time. Its successor's start makes good those that have ended since.
 	Through int64 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
 	// Ignored if there is a lapse.
-	HeldUp        *HeldUp `protobuf:"bytes,4,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
+	HeldUp *HeldUp `protobuf:"bytes,4,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
+	// The schedule asked for this, so it was sent at once. Since semantics 4.
+	Prompt        bool `protobuf:"varint,5,opt,name=prompt,proto3" json:"prompt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +94,13 @@ func (x *Heard) GetHeldUp() *HeldUp {
 		return x.HeldUp
 	}
 	return nil
+}
+
+func (x *Heard) GetPrompt() bool {
+	if x != nil {
+		return x.Prompt
+	}
+	return false
 }
 
 // A window has lost time, by default because an earlier window's command had not let go of its device.
@@ -300,12 +309,13 @@ var File_reprise_journal_v1_agent_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/journal/v1/agent.proto\x12\x12reprise.journal.v1\"\x9d\x01\n" +
+	"\x1ereprise/journal/v1/agent.proto\x12\x12reprise.journal.v1\"\xb5\x01\n" +
 	"\x05Heard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\x05lapse\x18\x02 \x01(\v2\x19.reprise.journal.v1.LapseR\x05lapse\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x03R\athrough\x123\n" +
-	"\aheld_up\x18\x04 \x01(\v2\x1a.reprise.journal.v1.HeldUpR\x06heldUp\"l\n" +
+	"\aheld_up\x18\x04 \x01(\v2\x1a.reprise.journal.v1.HeldUpR\x06heldUp\x12\x16\n" +
+	"\x06prompt\x18\x05 \x01(\bR\x06prompt\"l\n" +
 	"\x06HeldUp\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +

@@ -62,6 +62,12 @@ func (j *Journal) ReportLapse(provider string, since model.Time) {
 	j.agentOf(provider).control(&journalpb.Control{Kind: &journalpb.Control_Heard{Heard: heard}})
 }
 
+// Confirm has a provider's agent answer, in the next epoch, a schedule that asked it to.
+func (j *Journal) Confirm(provider string, epoch model.Epoch, sealed model.Time) {
+	heard := &journalpb.Heard{Epoch: uint64(epoch), Through: int64(sealed), Prompt: true}
+	j.agentOf(provider).control(&journalpb.Control{Kind: &journalpb.Control_Heard{Heard: heard}})
+}
+
 // Restore brings devices of one provider back in the next epoch.
 func (j *Journal) Restore(devices ...string) {
 	j.agentOf(devices[0]).control(&journalpb.Control{Kind: &journalpb.Control_DevicesUp{DevicesUp: &journalpb.DevicesUp{Devices: devices}}})

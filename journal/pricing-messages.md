@@ -22,6 +22,15 @@ Only the chosen ones were built. A count that finds room leaves a 64th of the li
 ## Costs
 
 - A service whose own data takes over half of its limit absorbs smaller bursts than before. At 800 KiB of 1 MiB, it has under 200 KiB for waiting calls, where it had 512.
-- A job that is over 97% full takes no calls or client messages.
-- A job that gets messages and makes garbage is counted each time that it has allocated its free memory, not half of its limit. At 90% full that is about six times as often.
+- A job that is over 97% full takes no calls, and only short messages from clients.
+- A job that gets calls or large messages and makes garbage is counted each time that it has allocated its free memory, not half of its limit. At 90% full that is about six times as often.
 - A program that itself makes many times more of each message than it was sent can still be ended by its callers.
+
+## Second reading
+
+On real processes, a service of 16 MiB outlived calls larger than its free memory, and a flood that it passed on. A flood [paused none](bugs/refused-calls-froze-a-service.md).
+A job of 64 MiB that made 100 kB of garbage for each message answered 600 in 3.1 s when about half full, and in 4.2 s at about 95%.
+
+Two things broke. Four flooded services [still overfill a worker](bugs/flooded-parts-overfill-a-worker.md), so that known issue is listed again.
+And a job that its own data or its callers had filled rejected every client message, so its owner could not tell it to make room. Whoever may send one may also cancel the job,
+so clients' messages now have a 64th of the limit whatever is free. See `TestAFullServiceStillHearsItsClients`.

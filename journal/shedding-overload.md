@@ -53,3 +53,18 @@ Of 18 workloads with their node faults, on 8 to 24 cores, 15 were refused nothin
 - Calls are not rationed. A flooded service refuses them once [its memory is full](pricing-messages.md), and neither owner waits for windows.
 - All who write to one part share its ration.
 - A Go session's streams that rest may queue 64 MiB together. A goroutine that posts more to them waits, and so posts nothing to others either.
+
+## Second reading
+
+The Go and Python clients of this build and of 09fbddb7, and plain HTTP with and without `partly`, flooded nine jobs that check their messages' order. Meanwhile each journal node was killed in turn, and then two were paused.
+All 48,055 acknowledged messages came once and in order. A request without `partly` gets `resource_exhausted` and a time to retry, never a success.
+Two bookings that a flood had postponed were granted after it, and a third's job could be cancelled. One of them was replayed and rerun, and matched.
+
+| What broke | Now |
+|---|---|
+| While a failover's burst was worked off, one slow tick counted as growth. So did a feed that ran faster than its lane. Both showed in the planner's tests. | Only a new peak is growth, and only while the cell loses ground to its lane. |
+| A flood shielded a worker that was stopped nine tenths of the time. After 20 s, `reprise cluster` saw no problem. | A worker is slow all the same once its twins have been four times as fast for 5 s. That one was named within 17 s. |
+| A Go stream's bound on its runs could overflow in a long rest. | It is capped. |
+
+Two tests had been loosened, and both were right. `TestAFloodIsHeldToCapacity` allows 3 s of backlog again: the guard against a few dear inputs had delayed the rationing of many cheap ones too.
+The simulator's `checkSteering` again works out every job's number, also while a lane is silent.

@@ -24,4 +24,7 @@ It could always hold half as much again between two censuses. In semantics 3 it 
 **Fix.** In semantics 4, calls and clients' messages get [only the memory that the program leaves free](../pricing-messages.md), so they take no part past its limit.
 Waiting results can add half of the limit, as they always could.
 
-**Test.** `TestAFloodedPartFitsTheSmallestWorker` checks that arithmetic on a real cell, since a worker's peak differs from run to run. The table was not measured again.
+**Test.** `TestAFloodedPartFitsTheSmallestWorker` checks that arithmetic on a real cell, since a worker's peak differs from run to run.
+
+**Still open.** On real processes, with services that kept 210 MiB, two that were each sent 1,400 calls of 100 kB and then tiny ones peaked at 793 MiB.
+But four in whose mailboxes such large calls waited peaked at 1,069 and 1,121, against 857 without the calls. The cause is not known; the callers' unsettled crossings are the first suspect.

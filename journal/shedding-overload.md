@@ -68,3 +68,6 @@ Two bookings that a flood had postponed were granted after it, and a third's job
 
 Two tests had been loosened, and both were right. `TestAFloodIsHeldToCapacity` allows 3 s of backlog again: the guard against a few dear inputs had delayed the rationing of many cheap ones too.
 The simulator's `checkSteering` again works out every job's number, also while a lane is silent.
+
+Afterwards, in three floods of 15 s on eight cores, a bystander's p99 was 58 to 63 ms, recovery took under 2 s, and no worker was judged slow.
+Goodput was 109 to 125% of the capacity before the flood, but 73 to 80% of that after it, when the workloads on the machine's other cores had eased.

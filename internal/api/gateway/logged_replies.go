@@ -33,7 +33,7 @@ func (g *Gateway) ReadReplies(ctx context.Context, r *connect.Request[reprisev1.
 	if err = cmp.Or(err, firstInvalid(atMost("the number of jobs", len(req.Jobs), maxNames))); err != nil {
 		return err
 	}
-	reading := &replyReading{g: g, through: req.ThroughEpoch, send: stream.Send}
+	reading := &replyReading{g: g, through: req.ThroughEpoch, send: g.withoutUnshared(ctx, stream.Send)}
 	if req.ThroughNow {
 		now, err := g.query(ctx, &journalpb.Query{})
 		if err != nil {

@@ -157,14 +157,15 @@ func (g *Gateway) withoutUnshared(ctx context.Context, send func(*reprisev1.Repl
 	}
 }
 
-// mayStillHear asks the grid only if what this node knows speaks against it. A service is heard without being shared.
-func (g *Gateway) mayStillHear(ctx context.Context, id uint64) error {
-	o := g.known.peek(id)
-	if o == nil || o.serves {
+// mayStillHear judges a reply as any other use of its job, but a service is heard without being shared.
+func (g *Gateway) mayStillHear(ctx context.Context, id uint64) (err error) {
+	caller, o := access.CallerOf(ctx), g.known.peek(id)
+	if caller.Operator {
 		return nil
+	} else if o == nil {
+		o, err = g.outline(access.SeeingAll(ctx), id)
 	}
-	right, err := g.rightTo(ctx, o)
-	if err == nil && right == noRight {
+	if err == nil && !o.serves && o.owner != caller.User {
 		_, err = g.outline(ctx, id)
 	}
 	return err

@@ -113,3 +113,42 @@ func TestSharingCanBeReadOnlyNameAProjectAndBeUndone(t *testing.T) {
 		t.Error("its tag does not find the job")
 	}
 }
+
+func TestRepliesFromTheLogEndWithSharing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	_, adasToken := c.researcher("ada")
+	_, bobsToken := c.researcher("bob")
+	ada, bob := c.client(adasToken.Token, c.endpoints[0]), c.client(bobsToken.Token, c.endpoints[1])
+	job := submit(t, ada, tickingProgram).Id
+	must(ada.Amend(t.Context(), &reprisev1.AmendJobRequest{Job: job, SharedWith: []string{"bob"}}))
+	first := message(job, 1)
+	first.Messages[0].WantReply = true
+	call(t, bob, client.API.Send, first)
+	unshared, quiet := false, 0
+	err := client.Stream(t.Context(), bob, client.API.ReadReplies, func() *reprisev1.ReadRepliesRequest {
+		return &reprisev1.ReadRepliesRequest{Sessions: []string{first.Session}, ThroughEpoch: 1 << 40, Jobs: []*reprisev1.ReadRepliesRequest_Job{{Id: job}}}
+	}, func(response *reprisev1.RepliesResponse) error {
+		switch quiet++; {
+		case !unshared && len(response.Replies) == 0:
+			quiet = 0
+		case !unshared:
+			unshared = must(ada.Amend(t.Context(), &reprisev1.AmendJobRequest{Job: job, Unshare: []string{"bob"}})) != nil
+		case len(response.Replies) > 0:
+			if quiet = 0; response.Replies[0].Number > 750 {
+				t.Fatal("replies go on after the job was unshared")
+			}
+		case quiet == 20:
+			known := c.gateways[1].known // A node forgets all live jobs when it has missed some of the feed.
+			known.mu.Lock()
+			known.live.Delete(job)
+			known.mu.Unlock()
+		case quiet == 80:
+			return errAnswered
+		}
+		return nil
+	})
+	if !errors.Is(err, errAnswered) {
+		t.Errorf("the replies ended with %v", err)
+	}
+}

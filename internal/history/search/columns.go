@@ -157,6 +157,7 @@ func (s *sink) outermost(root string, document gjson.Result) {
 		next, before := queue[i], len(queue)
 		fits := len(next.node.Str) <= maxTextBytes
 		if s.field = next.field; next.node.Type == gjson.JSON {
+			s.leaf(next.node)
 			most := 1 + maxLeaves
 			if next.node.IsArray() {
 				most = min(most, before+maxItems)

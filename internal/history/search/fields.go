@@ -139,7 +139,7 @@ func members(field string, node gjson.Result, visit func(field string, member gj
 	})
 }
 
-// leaf passes on a value, unless it is a list or an object. true, false and null are texts.
+// leaf passes on a value, without what it holds. true, false and null are texts.
 func (s *sink) leaf(node gjson.Result) {
 	switch node.Type {
 	case gjson.Number:
@@ -147,19 +147,47 @@ func (s *sink) leaf(node gjson.Result) {
 	case gjson.String:
 		s.put(s.buffer.text(node.Str))
 	case gjson.JSON:
+		s.put(append(s.buffer[:0], wholeKind))
 	default:
 		s.names(node.Raw)
 	}
 }
 
-// find visits the values of a field that are, or lie under, that of an outer one.
-func find(field, outer string, node gjson.Result, visit func(gjson.Result)) {
-	if field == outer && node.Exists() {
-		visit(node)
-	} else if node.Type == gjson.JSON && within(field, outer) {
-		members(outer, node, func(inner string, member gjson.Result) bool {
-			find(field, inner, member, visit)
+// paths has some fields, and as true, all that any of them lies under.
+type paths map[string]bool
+
+func (p paths) add(field string) {
+	if !p[field] {
+		p[field] = false
+	}
+	for i := range len(field) {
+		if field[i] == '.' {
+			p[field[:i]] = true
+		}
+	}
+}
+
+// walk visits the values of all those fields in one pass, as a document may have megabytes and a query hundreds of fields.
+func (p paths) walk(field string, node gjson.Result, visit func(field string, node gjson.Result)) {
+	leadsOn, wanted := p[field]
+	if wanted && node.Exists() {
+		visit(field, node)
+	}
+	if leadsOn && node.Type == gjson.JSON {
+		members(field, node, func(inner string, member gjson.Result) bool {
+			p.walk(inner, member, visit)
 			return true
 		})
 	}
+}
+
+// find visits a field's values in the document under a root.
+func find(field, root string, document gjson.Result, visit func(gjson.Result)) {
+	p := paths{}
+	p.add(field)
+	p.walk(root, document, func(found string, node gjson.Result) {
+		if found == field {
+			visit(node)
+		}
+	})
 }

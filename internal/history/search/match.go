@@ -22,6 +22,7 @@ type Source interface {
 type Search struct {
 	src          Source
 	alternatives [][]test
+	named        paths
 }
 
 // test is passed by a job if it holds for one of the job's values of a field.
@@ -32,7 +33,7 @@ type test struct {
 
 // In begins a search. An alternative's conditions on devices and settings must hold for one and the same use, and those on faults for one fault.
 func (q Query) In(src Source) *Search {
-	s := &Search{src: src}
+	s := &Search{src: src, named: paths{}}
 	for _, conditions := range q {
 		var tests []test
 		var ofDevice, ofFault []*condition
@@ -43,6 +44,7 @@ func (q Query) In(src Source) *Search {
 			case faultField:
 				ofFault = append(ofFault, c)
 			default:
+				s.named.add(c.field)
 				tests = append(tests, test{c.field, c.holds})
 			}
 		}
@@ -115,6 +117,7 @@ func (s *Search) faultMeets(id value, conditions []*condition) bool {
 
 // Matches reports whether the query finds a job, which may be abridged.
 func (s *Search) Matches(job *reprisev1.Job) bool {
+	values := map[string][]gjson.Result{}
 	fill := func(to *sink) {
 		if name, isTag := strings.CutPrefix(to.field, "tags."); isTag {
 			if text, has := job.Spec.GetTags()[name]; has {
@@ -124,7 +127,12 @@ func (s *Search) Matches(job *reprisev1.Job) bool {
 			if root == "args" && job.ArgsOmitted || root == "result" && job.ResultOmitted {
 				job = s.src.Whole(job)
 			}
-			find(to.field, root, document(job, root), to.leaf)
+			if values[root] == nil {
+				s.named.walk(root, document(job, root), func(field string, node gjson.Result) { values[field] = append(values[field], node) })
+			}
+			for _, node := range values[to.field] {
+				to.leaf(node)
+			}
 		} else {
 			plainFields[to.field](job, to)
 		}

@@ -57,6 +57,7 @@ var verdicts = map[string]bool{
 	"args.on == True": true, "args.seed = 9007199254740993": true, "args.seed = 9007199254740992": false, "args.seed > 9007199254740992": true,
 	"args.a.b.c.1 = 2": true, "args.long.9 = 9": true, "args.long.10": false, "args.log ~ END": true, "result < -1": true, "result.x": false,
 	"device = b/0 and settings.error > 0.05": true, "device = a/0 and settings.error > 0.05": false, "(device = a/0 or device ~ b/) and settings.error > 0.05": true,
+	"args": true, "args.long": true, "args.a.b": true, "args.long != 1": true, "args.long > 1": false, "settings": true, "args.r.0": false,
 	"fault = 6": true, "fault.reason = device_crash and fault.device = a/0": true, "fault.reason = program_error and fault.device = a/0": false,
 	"id = 1 and id = 2 or id = 7": true, "id = 1 and (id = 2 or id = 7)": false,
 }
@@ -94,4 +95,23 @@ func FuzzConditions(f *testing.F) {
 			finds(t, query, &reprisev1.Job{Id: 1, State: job.State, Spec: &reprisev1.JobSpec{ArgsJson: args}, Devices: job.Devices, Faults: job.Faults})
 		}
 	})
+}
+
+func TestALargeResultIsReadOnceForAllConditions(t *testing.T) {
+	large := &reprisev1.Job{Result: &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: "[" + strings.Repeat("0,", 5000) + "1]"}}}
+	allocations := func(text string) float64 {
+		query, _ := search.Parse([]string{text + "result.5000 = 1"}, now)
+		return testing.AllocsPerRun(1, func() {
+			if !query.In(source{}).Matches(large) {
+				t.Error("it is not found")
+			}
+		})
+	}
+	var many strings.Builder
+	for n := range 250 {
+		fmt.Fprintf(&many, "result.%d = 1 or ", n)
+	}
+	if one, all := allocations(""), allocations(many.String()); all > 2*one {
+		t.Errorf("one condition takes %v allocations, and 251 take %v", one, all)
+	}
 }

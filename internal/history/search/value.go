@@ -15,7 +15,8 @@ import (
 // value is a kind, and then a text, or a number's 8 bytes. An integer that those may have rounded also has its digits.
 type value []byte
 
-const textKind, numberKind, numberBytes = 't', 'n', 1 + 8
+// A list or an object is only a wholeKind.
+const textKind, numberKind, wholeKind, numberBytes = 't', 'n', 'w', 1 + 8
 
 func (v value) text(text string) value { return append(append(v[:0], textKind), text...) }
 
@@ -66,7 +67,7 @@ func (c *condition) holds(v value) bool {
 		return true
 	case v[0] == textKind:
 		return c.holdsForText(v[1:])
-	case c.number == nil:
+	case c.number == nil || v[0] == wholeKind:
 		return c.operator == unequal
 	}
 	switch x, wanted := v.float(), c.number.float(); {

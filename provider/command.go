@@ -167,7 +167,7 @@ func (dev *device) execute(t *runner.Task) (outcome []byte, err error) {
 		return dev.sweep(t, r)
 	}
 	t.Whole.Store(!r.Stream)
-	if outcome, err = dev.carryOut(dev.command(t, r)); len(outcome) > model.MaxOutcome && !r.Stream {
+	if outcome, err = dev.carryOut(templateOf(r.Program).fill(dev.command(t, r))); len(outcome) > model.MaxOutcome && !r.Stream {
 		return nil, runner.TooLarge(r.Shots * runner.ResultRoom / len(outcome))
 	}
 	return outcome, err

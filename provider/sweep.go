@@ -10,9 +10,10 @@ import (
 
 // sweep hands each row to Run as a command of its own, so that a provider needs to know nothing of sweeps.
 func (dev *device) sweep(t *runner.Task, whole runner.Request) (outcome []byte, err error) {
+	circuit := templateOf(whole.Program)
 	return t.Sweep(whole, func(number int, r runner.Request) (*runner.Row, error) {
 		t.AwaitNews(t.Work())
-		c := dev.command(t, r)
+		c := circuit.fill(dev.command(t, r))
 		if len(whole.Inputs.Swept) > 0 {
 			c.ID += "." + strconv.Itoa(number)
 		}

@@ -6,6 +6,7 @@ Their devices log each run to FOLDER/runs, wait while FOLDER/hold exists, and ar
 import ctypes
 import fcntl
 import math
+import re
 import signal
 import sys
 import time
@@ -110,6 +111,16 @@ class Ones(provider.Device):
         }.get(self.name, provider.Sampled(["1"] * command.shots))
 
     check = Scripted.check
+
+
+class Forwarder(provider.Device):
+    """Stands for equipment that takes only text, with plain numbers as angles."""
+
+    def run(self, command):
+        if "input" in command.program or command.inputs:
+            raise ValueError("the equipment knows no inputs")
+        turns = sum(map(float, re.findall(r"rx\((.*?)\)", command.program))) / math.pi
+        return provider.Sampled([str(round(turns) % 2)] * command.shots)
 
 
 class Speller(provider.Device):
@@ -239,6 +250,7 @@ elif kind == "tally":
     provider.serve([tally()], node, cluster)
 elif kind == "odd":
     ones = [Ones(name, 1) for name in ("counts", "rich", "sifted", "mute", "live", "half")]
-    provider.serve([Scripted("scripted", 1, "analog"), Speller("speller", 10), *ones], node, cluster)
+    others = [Scripted("scripted", 1, "analog"), Speller("speller", 10), Forwarder("forwarder", 1)]
+    provider.serve(others + ones, node, cluster)
 else:
     provider.serve(backends(), node, cluster)

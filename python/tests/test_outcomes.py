@@ -1,8 +1,11 @@
 """Devices that return more or less than the simulated ones do."""
 
+import math
+
 import pytest
 from cluster import eventually, granted
 from qiskit import QuantumCircuit
+from qiskit.circuit import Parameter
 from qiskit.exceptions import QiskitError
 from qiskit.primitives import BackendSamplerV2
 from qiskit.providers import JobStatus
@@ -248,6 +251,16 @@ def test_samplers_refuse_a_device_without_single_shots(backend):
             job.result()
         assert job.status() == JobStatus.ERROR
     assert counts.run(ONE, shots=10).result(60).get_counts() == {"1": 10}
+
+
+def test_a_provider_that_only_forwards_text_serves_the_primitives(backend):
+    a, b, circuit = Parameter("a"), Parameter("b"), QuantumCircuit(1)
+    for angle in math.pi * (a - 3 * b - 1), math.pi * a * b, 1e-9 * a:
+        circuit.rx(angle, 0)
+    points, forwarder = [[0, 0], [-1, 0], [0, 1], [3, -1]], backend("forwarder")
+    assert Estimator(forwarder).run([(circuit, "Z", points)]).result(60)[0].data.evs.tolist() == [-1, 1, 1, 1]
+    (sampled,) = Sampler(forwarder).run([(circuit.measure_all(inplace=False), points[0])], shots=3).result(60)
+    assert sampled.data.meas.get_counts() == {"1": 3}
 
 
 def test_missing_counts_are_refused_by_name(run, backend):

@@ -22,6 +22,8 @@ from .names import SLOT
 Floats = NDArray[np.float64]
 
 _DECLARATIONS = re.compile(rf"(?:^input float\[64\] {SLOT}\d+;\n)+", re.MULTILINE)
+# As in provider/angles.go, which also knows the form of a linear angle.
+_MARK = "// Each row has numbers for these inputs.\n"
 _USE = re.compile(rf"{SLOT}(\d+)")
 
 
@@ -54,7 +56,7 @@ class Template:
         command, angles = command_of(circuit, has_slots=True), list(self._slots)
         declared = "".join(f"input float[64] {name};\n" for name in self.columns)
         text = _DECLARATIONS.sub(declared, str(command.program), count=1)
-        return replace(command, program=_USE.sub(lambda use: angles[int(use[1])], text))
+        return replace(command, program=_USE.sub(lambda use: angles[int(use[1])], text) + _MARK)
 
     def _add(self, block: QuantumCircuit, qubits: Sequence[Qubit], clbits: Sequence[Clbit]) -> None:
         bits = dict(zip([*block.qubits, *block.clbits], [*qubits, *clbits], strict=True))

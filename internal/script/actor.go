@@ -211,6 +211,9 @@ func (a *actor) submit(ctx context.Context, asked *request) (answer []byte, effe
 			return nil, nil, &Difference{&asked.Entry, other}
 		}
 	}
+	if effects, err = a.lender.lendPart(asked); err != nil {
+		return nil, nil, err
+	}
 	for _, part := range asked.Many {
 		effects = append(effects, message{Session: asked.Session, Key: asked.Key, Request: part, tag: asked.Tag()})
 		if asked.Op == record.OpSubmit {

@@ -294,7 +294,7 @@ func (h *host) answer(ctx context.Context, asked *request) ([]byte, error) {
 
 // isComputed reports whether requests of a kind only tell what the script has worked out.
 func isComputed(op string) bool {
-	return op == record.OpStep || op == record.OpEmit || op == record.OpSave
+	return op == record.OpStep || op == record.OpEmit || op == record.OpSave || op == record.OpAmend
 }
 
 func (h *host) count(asked *request, found *record.Entry) {

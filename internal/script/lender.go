@@ -40,7 +40,9 @@ func newLender(ctx context.Context, api *client.Client, old uint64, own []record
 }
 
 // ownOps are always carried out by the continuation itself.
-var ownOps = map[string]bool{record.OpOpen: true, record.OpClose: true, record.OpCancel: true, record.OpStep: true, record.OpEmit: true, record.OpSave: true}
+var ownOps = map[string]bool{
+	record.OpOpen: true, record.OpClose: true, record.OpCancel: true, record.OpStep: true, record.OpEmit: true, record.OpSave: true, record.OpAmend: true,
+}
 
 func (l *lender) same(e *record.Entry) bool {
 	old := l.entries[e.Place]
@@ -50,7 +52,7 @@ func (l *lender) same(e *record.Entry) bool {
 func (l *lender) note(e *record.Entry, borrowed bool) {
 	if borrowed {
 		l.lent[e.Tag()] = true
-	} else if e.Op != record.OpStep && (!l.same(e) || !ownOps[e.Op] && l.entries[e.Place].File == nil) {
+	} else if e.Op != record.OpStep && (!l.same(e) || !ownOps[e.Op] && e.Op != record.OpSubmit && l.entries[e.Place].File == nil) {
 		l.parted[e.Strand] = true
 	}
 }
@@ -84,11 +86,32 @@ func (l *lender) lend(asked *request) (old *record.Entry, replies []message, len
 		b := newBatch()
 		for _, reply := range l.record.Replies[old.Tag()] {
 			b.add(reply)
-			replies = append(replies, message{Session: asked.Session, Key: asked.Key, Borrowed: []byte(reply), tag: old.Tag()})
 		}
 		if !b.complete || l.diedOf(b) {
 			return nil, nil, false
 		}
+		replies = givenAgain(asked, b.replies)
 	}
 	return old, replies, true
+}
+
+// lendPart is for a submit that is not lent whole. It takes what the old job finished out of the request, and returns the messages that log those replies.
+func (l *lender) lendPart(asked *request) ([]message, error) {
+	if l == nil || asked.Op != record.OpSubmit {
+		return nil, nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.parted[asked.Strand] {
+		return nil, nil
+	}
+	kept, err := salvage(l.record.Replies[asked.Tag()], asked.Many)
+	return givenAgain(asked, kept), err
+}
+
+func givenAgain(asked *request, replies []string) (messages []message) {
+	for _, reply := range replies {
+		messages = append(messages, message{Session: asked.Session, Key: asked.Key, Borrowed: []byte(reply), tag: asked.Tag()})
+	}
+	return messages
 }

@@ -47,6 +47,13 @@ func (o *outside) answer(ctx context.Context, asked *request) ([]byte, error) {
 	switch asked.Op {
 	case record.OpCall:
 		answer, err = o.call(ctx, asked)
+	case record.OpAmend:
+		change := new(reprisev1.AmendJobRequest)
+		if err := protojson.Unmarshal(asked.Body, change); err != nil {
+			return refusal(connect.CodeInvalidArgument, "%v", err), nil
+		}
+		change.Job = o.link.job
+		_, err = o.link.api.Amend(ctx, change)
 	case record.OpPoll:
 		answer, err = o.poll(ctx, asked)
 	case record.OpSend:

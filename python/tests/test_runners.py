@@ -281,6 +281,7 @@ with reprise.connect().session("analog") as session:
     session.run({"omega": [0], "duration": 0.1}, shots=1)
 offset, sys.here, rng = reprise.step(os.urandom)(4).hex(), os.urandom(4).hex(), random.Random(1)
 print("before")
+reprise.tag(stage="mapping")
 
 def work(n):
     print("working on", n)
@@ -313,6 +314,7 @@ def test_mapped_steps_run_in_helpers_and_the_script_does_what_they_leave(grid, s
     assert job.output().splitlines() == ["before", *(f"working on {n}" for n in range(4))]
     assert dict(job.outputs) == {f"part-{n}": [n] for n in range(4)}
     assert len(job.telemetry("n")) == 4
+    assert (job.status().tags, helper.status().tags) == ({"stage": "mapping"}, {})
     assert (len(list(job.commands())), list(helper.commands())) == (1, [])
     rerun = job.rerun()
     assert (rerun.output, rerun.result) == (job.output(), [False] * 4)

@@ -153,6 +153,7 @@ const (
 	OpStep    = "step"
 	OpSave    = "save"
 	OpOrder   = "order"
+	OpAmend   = "amend"
 )
 
 // Entry is one request of the script, with its answer.

@@ -81,8 +81,9 @@ def turn_away(script, request, tag):
     """Answers a request for a session that another of the script's processes has closed."""
     if "hold" in request:
         reply(script["origin"], {"error": "closed"}, tag = tag)
-    for i in range(len(json.decode(request.get("commands", "[]")))):
-        reply(script["origin"], dict(index = request["first"] + i, total = request["total"], label = None, error = "closed"), tag = tag)
+    for i, command in enumerate(json.decode(request.get("commands", "[]"))):
+        if command:
+            reply(script["origin"], dict(index = request["first"] + i, total = request["total"], label = None, error = "closed"), tag = tag)
 
 def give_again(script, id, body, tag):
     """The session keeps the device of a borrowed outcome or window, as the script may have calibrated for that one."""

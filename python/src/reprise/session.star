@@ -22,6 +22,7 @@
 # With "counts_only", nothing else of a split command's outcome is wanted.
 # With "alone", the session is theirs only, and fails if none of them has a result.
 # It also fails if its client has raised an exception, or if it expires and the client that used it last has not exited cleanly.
+# In a script's continuation, a command whose outcome was borrowed is None, and a sweep with borrowed rows has "begun".
 # Devices that were booked together have a session each. A request's key says which it is for.
 
 ATTEMPTS = 3
@@ -73,10 +74,15 @@ def no_progress():
 
 def tasks_of(request):
     """A task asks for at "most" so many of its command's shots at once, which may grow back to "regain". It is "oversized" if one of them fits in no reply."""
-    return [
+    tasks = [
         dict(index = request.value["first"] + i, command = c, attempts = 0, oversized = False, most = c["shots"], regain = 0, device = None, **no_progress())
         for i, c in enumerate(json.decode(request.value["commands"]))
+        if c
     ]
+    for task in tasks:
+        if "begun" in task["command"]:
+            task.update(task["command"]["begun"], done = task["command"]["begun"]["rows"] * task["command"]["shots"])
+    return tasks
 
 def size_of(request):
     return REQUEST_BYTES + len(request["commands"])
@@ -456,7 +462,13 @@ def run_tasks(state, args, request, tasks):
     return [], None
 
 def run_batch(state, args, request):
-    tasks, error = run_tasks(state, args, request, tasks_of(request))
+    tasks = []
+    for task in tasks_of(request):
+        if task["done"] and task["done"] == all_shots(task):
+            answer(request, task)
+        else:
+            tasks.append(task)
+    tasks, error = run_tasks(state, args, request, tasks)
     if tasks and error != "cancelled" and "then" in request.value:
         after, renewing = new_state(state["backlog"], state["seen"]), dict(args, renew = True, at = None, idle = 0, seconds = request.value["then"])
         renewing.update(device = request.value.get("device", args["device"]), queue = request.value.get("queue", {"needs": {}}))

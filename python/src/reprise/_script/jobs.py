@@ -5,10 +5,8 @@ import operator
 import shutil
 import weakref
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import replace
 from typing import IO, Any
 
-from .._amending import amend
 from .._line import JobLine
 from .._pickling import Recipe
 from .._sender import _request_sized
@@ -70,10 +68,10 @@ class ScriptTransport(Transport):
         yield from self._responses(method, asked)
 
 
-def amend_own_job(change: Json) -> Status:
-    """In a continuation, the answer may be the one that the first job got."""
-    amended = amend(lambda request: ScriptTransport().call("AmendJob", request | {"job": host.JOB}), change)
-    return replace(Status._parse(amended["job"]), id=host.JOB)
+def amend_own_job(change: Json) -> None:
+    """Has places of its own, so that a continuation with other tags still borrows its outcomes."""
+    strand = host.strand()
+    host.ask("amend", change, (f"{strand.name}/amend", strand.next("amend")), body=change)
 
 
 class ScriptJob(Job):

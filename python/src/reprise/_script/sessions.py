@@ -174,10 +174,14 @@ class SessionJob(ScriptJob):
     def status(self) -> Status:
         if self._is_closed and (ended := self._drained(0)):
             return ended
+        return self._of_whole_job()
+
+    def _of_whole_job(self) -> Status:
         return replace(Status._parse(self._transport.call("GetJob", {"job": self.id})["job"]), id=self.id)
 
     def _amend(self, change: Json) -> Status:
-        return amend_own_job(change)
+        amend_own_job(change)
+        return self._of_whole_job()
 
     def wait(self, timeout: Seconds | None = None) -> Status:
         if status := self._drained(timeout_of(Deadline(timeout))):

@@ -1,0 +1,68 @@
+"""A script's continuation pays for nothing that the first job has."""
+
+import json
+import sys
+from contextlib import chdir
+
+import pytest
+from cluster import eventually
+from programs import SPELL
+from script_runs import angles, job_of, printed
+from test_sweeps import paid, slow  # noqa: F401
+
+# ruff: noqa: F811
+
+
+@pytest.fixture
+def go_on(cluster, client, scripts, user, monkeypatch):
+    monkeypatch.setitem(cluster.environment, "NOTES", str(scripts.notes))
+
+    def go_on(job, *arguments):
+        with chdir(scripts.folder):
+            said = cluster.cli(
+                "rerun", job, "--as", user, "--python", sys.executable, "--json", "--continue", *arguments
+            )
+        return client.job(json.loads(said.splitlines()[-1])["job"])
+
+    return go_on
+
+
+def test_other_tags_cost_no_device_time(client, scripts, go_on):
+    source = """
+        import sys
+        rounds = int(sys.argv[1])
+        session = client.session(tags={"rounds": rounds})
+        assert session.job.tag(twice=2 * rounds).tags["twice"]
+        if rounds > 2:
+            reprise.tag("long")
+        for n in range(rounds):
+            session.run(RABI, {"theta": n})
+    """
+    continued = go_on(scripts.run(source, "--", 2).job, "--", 3)
+    assert angles(client, continued.id) == [2]
+    assert continued.status().tags == {"rounds": "3", "twice": "6", "long": ""}
+
+
+def test_finished_rows_and_commands_of_unfinished_batches_are_borrowed(client, admin, scripts, go_on, slow):
+    source = f"""
+        import json
+        sweeps = [reprise.Command({SPELL!r}, {{"n": n}}) for n in (7, [8, 9], range(600), [5])]
+        batches = [client.session(name).submit(sweeps, shots=100) for name in ("alpha/q0", "beta/q0")]
+        for batch in batches:
+            rows = [row for outcome in batch.result() for row in outcome.rows or [outcome]]
+            print(json.dumps([[row.counts, row.settings["shot_s"]] for row in rows]))
+    """
+    with scripts.start(scripts.write(source)) as host:
+        first = client.job(job_of(host))
+        eventually(lambda: len({each.device for each in first.commands() if len(each.streamed) > 2}) == 2)
+        first.cancel()
+    printed(client, first.id)
+    for provider in ("alpha", "beta"):
+        admin.tune(provider, shot_s=0.000002)
+    continued = go_on(first.id)
+    lines = printed(client, continued.id)
+    for counts, settings in (zip(*json.loads(line), strict=True) for line in lines):
+        assert list(counts) == [{f"{n:010b}": 100} for n in (7, 8, 9, *range(600), 5)]
+        assert list(settings) == sorted(settings, reverse=True) and (settings[5], settings[-1]) == (0.001, 0.000002)
+    assert len(lines) == 2 and paid(first) + paid(continued) == 2 * 603 * 100
+    assert all(each.streamed for each in continued.commands())

@@ -186,12 +186,12 @@ func (s *shelf) add(c *claim) {
 	}
 }
 
-// checkRoom refuses bytes that would crowd the log. A disk that would not take even a small piece is an outage, which scripts wait out.
+// checkRoom refuses bytes that would crowd the log. A disk that would not take even a small file is an outage, which scripts wait out.
 func (s *shelf) checkRoom(bytes int64) error {
 	free, err := s.fs.Free()
 	if kept := wal.DefaultReserveBytes + min(bytes, maxMargin/marginPerByte)*marginPerByte; err == nil && free-bytes < kept {
 		code := connect.CodeResourceExhausted
-		if free-smallPiece < wal.DefaultReserveBytes+smallPiece*marginPerByte {
+		if bytes < maxMargin/marginPerByte || free-smallPiece < wal.DefaultReserveBytes+smallPiece*marginPerByte {
 			code = connect.CodeUnavailable
 		}
 		return refuse(code, "a journal node's disk is too full for %d MiB of files: it has %d MiB free, and keeps %d MiB for the journal; ask an operator for room",

@@ -195,6 +195,7 @@ func TestFilesLeaveTheLogItsRoom(t *testing.T) {
 	}
 	c.nodes[2].disk.SetCapacity(2 * wal.DefaultReserveBytes)
 	expectCode(t, c.nodes[0].save(bob, large), connect.CodeResourceExhausted, "too full")
+	expectCode(t, c.nodes[0].save(bob, large[:400<<10]), connect.CodeUnavailable, "too full")
 	c.must(c.nodes[0].save(bob, small))
 	for _, n := range c.nodes {
 		n.disk.SetCapacity(wal.DefaultReserveBytes)

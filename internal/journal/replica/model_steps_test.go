@@ -29,6 +29,7 @@ const (
 	needsNoLeader            flaw = "the leader need not report"
 	deposesAsItAsks          flaw = "a replica leaves the leader's term only as it reports"
 	ignoresNewcomersLog      flaw = "a newcomer's log is left out"
+	ignoresLeaversLog        flaw = "the log of one that has left is left out"
 	deposesNobody            flaw = "the leader is taken for deposed"
 	ignoresNewcomers         flaw = "a lane is taken not to have grown"
 	asksAMajority            flaw = "a majority of reports is enough"
@@ -282,13 +283,14 @@ func (l *modelLane) hear(w world, i int, next func(world)) {
 	}
 	// The log of one that has not yet joined counts only if another's shows its promotion.
 	joins := r.moves && l.after > l.before && !w.knowsSequel
+	left := r.moves && l.after < l.before && r.hasChange && l.flaw == ignoresLeaversLog
 	w.sawTerm = w.sawTerm || !r.gone && !r.leftTerm && !w.election && l.deposes()
 	switch w.underWay = true; {
 	case r.gone:
 		r.report = declaredLost
 	case r.stale:
 		r.report = unprovenReport
-	case r.collects || r.promised && (w.election || !joins):
+	case r.collects || r.promised && (w.election || !joins && !left):
 		return
 	default:
 		r.report, w.sawChange, w.sawEnd = provenReport, w.sawChange || r.hasChange && !joins, w.sawEnd || w.allHeldEnd && !r.absent

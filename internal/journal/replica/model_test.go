@@ -59,6 +59,7 @@ func TestTheGuardsModelNeedsEachRule(t *testing.T) {
 		{flaw: deposesNobody, before: 4, after: 4},
 		{flaw: deposesNobody, before: 6, after: 6},
 		{flaw: ignoresNewcomersLog, before: 4, after: 5},
+		{flaw: ignoresLeaversLog, before: 5, after: 4},
 		{flaw: ignoresNewcomers, before: 4, after: 5},
 		{flaw: deposesAsItAsks, before: 6, after: 6},
 		{flaw: asksAMajority, before: 6, after: 6},

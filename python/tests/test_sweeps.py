@@ -129,6 +129,18 @@ def test_rows_survive_their_devices_failure(client, admin, slow, move):
     assert (rows[0].settings["shot_s"], rows[-1].settings["shot_s"]) == (0.001, 0.000002)
 
 
+def test_a_split_row_that_moves_begins_again(client, admin, slow):
+    for provider in ("alpha", "beta"):
+        admin.tune(provider, shot_s=0.00003)
+    with client.session(move=True) as session:
+        batch = session.submit([reprise.Command(SPELL, {"n": [5]}, packed=True)], shots=1_000_000)
+        first = eventually(lambda: [each.device for each in session.job.commands() if each.streamed])[0]
+        for other in {"alpha/q0", "alpha/q1", "beta/q0", "beta/q1"} - {first}:
+            admin.tune(other, shot_s=0.000002, readout_error=1)  # Its shots can be told by their bits.
+        admin.fail(first)
+        assert spelt(batch.result(60)[0].rows) == [{1023 - 5: 1_000_000}]
+
+
 PROGRAM = """
 def use(spell):
     r = book("quantum", 30.0)

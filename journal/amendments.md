@@ -36,3 +36,10 @@ A lease on each cached job would have cost a question a second for each of tens 
 
 - An amendment that a recovery gives up, or that lies in a damaged stretch of the archive, is lost like any other input. If it was an `unshare`, the job is shared again.
 - A watcher does not hear of an amendment to a job that the grid has forgotten.
+
+## Second reading
+
+A job was unshared while the reader's only node was paused, and again while it was dead. Neither its open log nor its replies gave anything afterwards. But [replies from the log went on](bugs/replies-outlasted-unsharing.md).
+By reading, every call that changes a job refuses a reader, and an amendment in the epoch in which the grid forgets its job reaches the catalog once.
+
+The test of authors checks `amendment` in place of `share`, which no call saves any more. The test of unknown fields passes over the map of tags, whose entries can hold none. Both are as strict.

@@ -57,3 +57,11 @@ The cost of that request to a stream of short jobs was not measured.
 
 Reading 100 numbers from each of 500 jobs took 3.3 s with a call for each. `ReadMetric` reads eight logs at a time, and Python has the DataFrame in 0.22 to 0.30 s.
 Nothing is stored for it, so each number is checked against its digest. Finding 10,000 runs takes Python 1.0 s, and making their table 0.5 s more.
+
+## Second reading
+
+A search [missed lists and objects](bugs/a-search-missed-lists-and-objects.md). It also read a document once for each condition, and its turn does not end inside a job. Two queries of 250 conditions,
+over three results of 400,000 numbers, did not finish before their test was stopped. With one pass they take 0.8 s, and another search waited 0.4 s for them, on two cores of a busy machine.
+Hundreds of `~` conditions on one very long text still cost a pass each.
+
+The grid's transcripts hide `most_used`, which is the same in every start. `test_runs.py` holds the limit that it sets.

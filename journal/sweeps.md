@@ -55,3 +55,13 @@ is printed from its slopes, which keeps a QAOA layer at two columns however many
 
 A million shots of 20 bits took 2.7 s on two cores. The device was idle while each row of 2 MB crossed the cluster (0.3 s), and picking a register's columns by index took 0.25 s.
 The Sampler now sends a long row as pieces that are in flight together, and slices the columns: 2.2 s. A session's own long rows still wait for each piece.
+
+## Second reading
+
+On a cluster, 22 kinds of gate with broadcast observables agreed with Qiskit's state vectors, as did loose, aliased and reordered registers. Of 23 odd angles, each agreed with Qiskit's binding.
+Rows stayed right through `mailbox_full`, and a split row that moved began again. An annotated gate is refused with the advice to transpile. Three things broke:
+
+- A provider that forwards only `command.program` no longer served the primitives. Binding every sweep in the kit would hide a researcher's own inputs from a provider that reads them. So the primitives mark
+  their text, and the kit puts numbers into only those.
+- [A continuation paid again](bugs/a-continuation-paid-again.md) for finished rows.
+- A session that may move waits for a device that fails between two turns of one row. A queued request is not told that its device is down, so this is [still so](../docs/known-issues.md).

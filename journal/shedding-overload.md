@@ -58,6 +58,7 @@ Of 18 workloads with their node faults, on 8 to 24 cores, 15 were refused nothin
 
 The Go and Python clients of this build and of 09fbddb7, and plain HTTP with and without `partly`, flooded nine jobs that check their messages' order. Meanwhile each journal node was killed in turn, and then two were paused.
 All 48,055 acknowledged messages came once and in order. A request without `partly` gets `resource_exhausted` and a time to retry, never a success.
+A recorded script's rationed messages came in order too, and its rerun matched.
 Two bookings that a flood had postponed were granted after it, and a third's job could be cancelled. One of them was replayed and rerun, and matched.
 
 | What broke | Now |

@@ -14,4 +14,4 @@ since a spread run submits all its shares before it waits for one. Tags and shar
 
 **Test.** `test_continuations.py`.
 
-**What is left.** An unfinished row, or an unfinished command that is no sweep, starts again at its first shot.
+**What is left.** An unfinished row, or an unfinished command that is no sweep, starts again at its first shot. So does a row that was still on its way to the session when the job ended.

@@ -64,5 +64,7 @@ def test_finished_rows_and_commands_of_unfinished_batches_are_borrowed(client, a
     for counts, settings in (zip(*json.loads(line), strict=True) for line in lines):
         assert list(counts) == [{f"{n:010b}": 100} for n in (7, 8, 9, *range(600), 5)]
         assert list(settings) == sorted(settings, reverse=True) and (settings[5], settings[-1]) == (0.001, 0.000002)
-    assert len(lines) == 2 and paid(first) + paid(continued) == 2 * 603 * 100
+    # A row that the cancel overtook is in the journal, but its session never passed it on.
+    passed_on = sum("row" in each.fields.get("payload", ()) for each in first.records("sent"))
+    assert len(lines) == 2 and paid(continued) == (2 * 603 - passed_on) * 100
     assert all(each.streamed for each in continued.commands())

@@ -60,3 +60,9 @@ It now waits until it has seen each shard with all its copies. A new leader of t
 - A worker needs a second or two from its start. If another dies sooner, routes wait for the rest of that.
 - On one machine, a worker or journal node that catches up takes cores from the others.
 - A checkpoint needs two copies to agree. If two fall behind together, both must run everything since the last.
+
+## Second reading
+
+- **A shard could stand still for good:** [a copy that had gone back never caught up](bugs/a-copy-that-had-gone-back-never-caught-up.md). That is fixed.
+- **Skipping is a restart,** so it loses no output that a worker's death would not. The longer wait at the fence changes only when a vote is given.
+- **The two changed tests of copies** state the new rule as closely as they did the old. The old rule also let a copy that gains go on past a checkpoint that it cannot load, which no test said; now one does.

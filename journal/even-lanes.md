@@ -47,5 +47,6 @@ Six replicas that lose two machines in a power cut still need `cluster lost`.
   A repair of four passes through five, and is covered as a growth. The model has no room for seven, so only the simulator plays six that grow.
 - **Both dismissed counterexamples were the model's.** The product begins its census again whenever a reporter leaves the term, so no earlier report counts as deposed. A leader applies only changes that it committed itself or inherited,
   and a commit by acknowledgements still in flight equals one made before their senders left the term, which the model has.
+- **The planted deposition amid a change** gave way to two planted bugs for its cause: a census that leaves out the log of a newcomer, or of one that has left.
 - **The changed tests stand.** The chaos tests' count of stale disks is the same for 1, 3 and 5 founders, which were all that they ran. `TestNoLeaderIsDeposedWhileTheVotersChange` rightly waits for the promotion to commit: one that only the dead leader holds has changed nothing.
 - **On real processes,** four replicas and a spare ran a job 4 s after a power cut that took one machine and rolled another back. They replaced it, did the same after a second cut, took the first machine back with its oldest disk, and replayed every epoch.

@@ -49,3 +49,10 @@ We also meant to start collections early, so that no cell would have to help wit
 
 - Replaying the grid with this state takes 17 s on six cores, mostly for reading two checkpoints, whose bytes are copied four times.
 - A cell with an input is saved before it takes that input, in all copies at once. That takes about a millisecond for each megabyte.
+
+## Second reading
+
+- **Strict overcommit** counts the arena's addresses as memory: by our arithmetic 30 GiB for eight idle nodes on this machine, and all that it has for 400. A process now takes no arena there. Only the reading of that setting is tested.
+- **Under `ulimit -v` and `-d`,** at five limits from 0.3 to 36 GB, a process started, and took an arena only if that left as much again. A cluster ran and replayed a job under both.
+- **Pages of 64 KiB,** as on some arm64 systems, would have refused the advice, so the arena now begins on a page. Neither those nor a cgroup's limit was tried; the arena is at most a quarter of that limit.
+- **The pacer's changed tests stand.** They no longer count the bytes that are made ready, since asking again for the same pages takes no memory.

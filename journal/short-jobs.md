@@ -70,3 +70,11 @@ The room for garbage took 2 GB more, and was not kept. The leader is now busy fo
 
 At `stream --scale 4`, workers take 13 cores and the generator 3, so `--scale 6` would need about 37. The five logs share one disk, and their writers are busy for 79 to 88% of the time.
 The lane's leader is busy for 57%, so more lanes would lift neither limit.
+
+## Second reading
+
+- **One wrong answer,** fixed: [a fault spread through an agent's delay](bugs/a-fault-spread-through-an-agents-delay.md).
+- **The queue's lazy order holds.** Its tests looked at a line after every change, so changes never piled up. A new one compares each kind of answer with a freshly loaded queue's, and failed for each of three calls of `settle` that we removed.
+- **Read, and found sound:** shared pages, reused digests, and malformed vouches. A ledger with the most sessions would take about 40 MB, and a message between journal nodes may have 320 MiB.
+- **Distance.** `small` passes all checks with a round trip of 40 ms. With 150 ms, which is longer than its windows, it fails those of containment and devices, as it did before these changes.
+- **The changed tests stand.** A one-way cut that begins with an offer always tests the way around, and still fails if none is made. The beat's table gained cases, and the gap's test still demands the old gap once the saved turns are spent.

@@ -52,3 +52,8 @@ With three threads, 24 s of `corvane`'s wide job and a checkpoint every 6 s, its
 - **Replay of the grid is not twice as fast as at `09fbddb7`.** `corvane`'s wide cell takes 2.8 µs for a message by itself, of which `mix` is 1.05 and the interpreter's loop 0.35. Nothing else has over 5%. In a long run, cells take 71% of the replay's processor time.
 - **Without carried bytes, busy cells wait for each other through the grid.** A decision needs every earlier request. So jobs that hold the devices in turn replay in the sum of their busiest moments: `crowds` at 4.3 times real time, and at 1.9 with jobs four times as large.
 - **A service works off a provider's held second in one piece.** `hot-service --scale 4` has a p99 of 12 to 15 ms, and 130 in that second.
+
+## Second reading
+
+Nothing broke. Every epoch is still compared, and a stretch counts only if the one before it derived the very bytes that it loaded. A new test has a part that ends before a cut.
+With the threshold for stretches lowered to one block, all 36 jobs in the pinned journals of semantics 1 to 3 gave their hashes, 33 of them in stretches. On real processes, a job gave the same hash after all of its lane's packs were deleted.

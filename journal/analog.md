@@ -14,3 +14,8 @@ cut is 12. Researchers also choose their own couplings, so the integrator must n
 
 With the standard schedule (K = 1, Ks from 0 to 1.5 over 20 time units, σ = 0.3), 200 of 200 shots found the cut
 of 12. We had expected to need the best of several.
+
+## Input checks and the time step
+
+- `None` for a key means its default. `None` inside a list, an empty list of points, a pair that is listed twice in either order, and two spellings of a key, such as `k` and `K`, are refused.
+- The time step is 0.01 or less, and a step ends at every point of `k` and `ks`. It shrinks as ω, the forces, σ² and the duration grow.

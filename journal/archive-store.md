@@ -47,3 +47,12 @@ A listing does not see bad bytes. `reprise replay --archive` does. A lost segmen
 The tests of descent keep what those of forks promised: histories side by side, a repeated recovery, a stray, another cluster's archive and a missing parent.
 The generator may derive pending hashes, since it still holds the saved one to its lineage, and derives each archive's last hash from the inputs.
 A replica's test no longer has witnesses remember an abandoned history, because a node drops that memory when it changes lineage, which the identity tests check.
+
+## Fine points of a failing archive
+
+- A running cluster whose S3 location has a path after the bucket keeps to the bucket's root, and logs a warning.
+- A read of an archive that is down fails after 5 s, or 5 s for each replica if the store is silent.
+- A folder may hang. A write that has begun goes on, so a server that is only slow loses no work.
+- Nodes look for missing segments every 10 s, or less often if a listing takes over 100 ms.
+- If an object's checksums hold but it differs from the log, the node keeps the log and reports it.
+- An object may be damaged after `keep_local`. If the list of jobs is then built again, `reprise cluster` says which jobs it may lack, and a retry of their request ids fails with `data_loss`. If ten minutes have no sound checkpoint of the grid, any id may be among the lost. So `rerun --continue` may fail too, as may any request id of your own without [`Reprise-New-Since`](../docs/api.md#errors-and-retries).

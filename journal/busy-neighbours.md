@@ -127,3 +127,9 @@ No hour has been run since.
 | A worker's buffers | A cell waits with 2 MiB of crossings unstamped, or 32 KiB for the grid. A shard has 32 MiB for those, 64 MiB for unsettled ones, and 4 to 20 MiB for inputs. A worker keeps a quarter of its cells' share in unsettled crossings, and the rest on its disk. Inputs beyond 4 MiB a shard have half of that share between them. |
 | An agent's link and memory | A window gets its [next commands](../docs/providers.md#rules) from a second before its start, and repeats at 512 KiB a second. A job may fill 16 of the agent's 128 MiB. |
 | The grid's memory | Each owner may hold no more than is left of its [room](../docs/specification.md#the-grids-room). While no epoch settles, it keeps every decision. After 6,000 epochs and 128 MiB it refuses submissions, and after a million, epochs last 500 ms. |
+
+## What owners notice
+
+- An owner's new jobs run slowly for their first 0.3 s while that owner is short of cores, or starts more parts at once than there are cores.
+- Many jobs that turn busy together can hold verification back for seconds. Other jobs' logs and replays go on, while exports, the debugger, checkpoints and the archive wait.
+- An owner whose parts get under a hundredth of a core each must wait to submit more.

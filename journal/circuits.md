@@ -95,3 +95,16 @@ took 6.4 s to be refused, against 0.7 s for empty gates, since each pass makes a
 brought that to 0.7 s. The slowest refusal in the tests is now 1.3 s, for 500,000 real operations. Expression depth
 is measured on the tree, because `1+1+1…` grows deep without any recursion in the parser. 1.3 million fuzzed
 inputs found no panic and no unsound operation.
+
+## Corner cases
+
+- Integers wrap at their width where they are compared, cast or stored at that width. But a `bool` or single bit is promoted before arithmetic or `<<`, so `c[0] + c[1]` can be 2. Nor does arithmetic wrap in a gate's
+  argument, or with a literal that is wider than the other operand, or in a loop's variable of plain `int` or `uint`.
+- A result's whole value counts where it meets a float, is given to a wider type, or is a qubit's index, a size or part of a range. So does a bit's index, if the register has such a bit. To go round a register, cast,
+  as in `q[uint[2](k + 1)]`, or use `%`. `-k` of an unsigned `k` is negative. Integers of 32 bits or more overflow as in C, unless an unsigned one only fell below zero.
+- Conversions between bits and an `angle` or `float` are refused; go through an `int`. So is an input or a loop's value that its type cannot hold, and a whole input from 2⁵³.
+- Bits that are given to fewer bits, as in `bit[2] c = "101";`, are refused; take a slice, or cast. So is a slice with an end outside its register, except an empty tail such as `q[4:3]` of four.
+- A `def` sees constants and qubits, but no other outer variable. One that acts at run time cannot be called twice in an
+  expression, after `&&` or `||`, or as the value of a `switch`. One with a result type must reach a `return`; otherwise the circuit is refused, or fails when the run gets there.
+- Nothing may be named `pi`, or in version 3 `true` or `false`, since exporters write those constants even beside a variable of the same name. A variable may hide `tau` or another constant, but not from gates and subroutines that were defined before it.
+- For noise, `swap` counts as three controlled gates, and `rzz` as two. `id` gets a one-qubit error, unless it has a modifier. Qubits that have only `id` are simulated, and so can fail, if that makes at most 12 in all.

@@ -79,3 +79,14 @@ though timers go on and the cluster names it. The wait for a jump begins again w
 
 If a journal node is down at a start and the others' clocks disagree, the clock with which most of the cluster's other machines agree counts twice. Those are the workers' and agents', and nodes on one machine count once.
 Failing that, a clock that is behind the last epoch is the wrong one. Otherwise the start waits 10 s, goes by the earlier clock, and keeps every device idle while the later is over 5 s ahead. `reprise cluster` says so.
+
+## How logical time follows the clocks
+
+| When a majority is | Logical time |
+|---|---|
+| Up to 250 ms ahead, or 5 s as a new leader takes over | Follows at once |
+| Further ahead | Waits for a hundredth of the gap, and at least 30 s, and then jumps. Windows that it jumps over are missed. |
+| Behind | Runs 1% slow until they meet, which takes 4 days for an hour |
+| Ahead when the whole cluster starts | Jumps at once over a stop of up to five minutes. The limit is 30 days if no window is booked in the stop, after a recovery or restore, or before semantics 3. Otherwise it goes on from where it stopped, and waits as above. Until it jumps, or the clocks are set right, **every device is idle**. Windows that pass meanwhile fail their commands, and are refunded by an `agent_silent` fault about every 2.5 s. |
+| Behind its last epoch when the whole cluster starts | Goes on from 1 s after that epoch. |
+| Ahead because the machines have slept | Jumps at once, on Linux and macOS. Windows that it jumps over are missed. |

@@ -56,3 +56,11 @@ A local cluster with 4 cores a node, on a 32-core machine at a load of about 16;
 | `diff` with an equal run | 6.9–7.7 s |
 
 Searches and `diff` decode every record into a message, which is the first thing to make cheaper.
+
+## Bounds and fine points
+
+- Of a long chain, `why` shows the first 18 and last 6 steps, and walks 100,000 at most.
+- `inspect` cuts values at 256 bytes, a stack to its first and last 16 frames, reservations to 100, and a mailbox to 20 messages, or 1,000 with `--process`.
+- `why` and `inspect` replay a part from the checkpoint before, which in a busy cluster is 1 to 30 s back, at about 700,000 messages a second.
+- `reprise diff 7 8` shows how the submissions and the devices' settings differ, and then the first difference in each process and reservation. It also compares the calls and answers that each part sent to other jobs, by content and in any order. It ignores timing, how a window waited, moved or came free, and the ids of jobs, faults and sessions. If one job continues another, it also ignores windows and all that was sent. Of Python's sessions, it compares only requests, outcomes and settings, and names the first number that changed.
+- In JSON, `complete` is false if a job is still running, one is 64 MiB of records ahead, or there are over 524,288 calls and answers.

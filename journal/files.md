@@ -83,3 +83,7 @@ A restore just after a save, descriptors that scripts pass, and the reach of a h
 
 The test of stored records had stopped rerunning format 1, and reruns it again. The tests of an oversized input and of a source that fills its memory changed only in the error's words.
 The test of mapped steps now gives its helper 12 s to arrive, since the script no longer waits for one that has not.
+
+## When disks are nearly full
+
+- A file of 768 KiB or more is refused if it would leave a disk under 1 GiB. Smaller ones wait for room, as do all once a disk is under 320 MiB.

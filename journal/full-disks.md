@@ -34,3 +34,7 @@ Two of the three marked tests became plain unchanged. The third now demands a re
 So `TestNothingIsLetGoWhileTheArchiveIsDown` now checks the archiver's side. The test on small disks had room after 13 s in one more run.
 
 An archive that is slow but never fails counts as caught up, so checkpoints may use the reserve before they free anything. By reading, the first lasting one still frees the log once the archive reaches it.
+
+## The last bytes
+
+- Under 256 MiB, while the archive is behind, checkpoints may take only 32 MiB of the rest.

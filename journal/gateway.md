@@ -78,3 +78,15 @@ In a test of 20 gateways, each update is sent 17 times whether the grid is on ti
 ## The prices of the callers' account
 
 An answer counts twice its size while it is sent, or three times as JSON. A connection counts 48 KiB, and a request 16 KiB and its bytes twice.
+
+## Finer points of the API
+
+- `GetCluster` and `DeclareLost` neither give nor check `Reprise-Recovery`, because a node that a recovery left behind may answer them.
+- The cluster remembers only recent changes. So a successful change can be retried until the same thing has changed 64 times, or all things 8,192 times. After each 8,192 changes all versions move on, which fails a call that is under way.
+- Busy Go and Python clients stream their calls of `ChangeJobs`, and their messages, through one long request, which `batch.proto` describes. Behind a proxy that cannot carry it, they make plain calls.
+- A message to a job that has ended, and is over five minutes old, is first looked up in the journal. If that takes over 2 s it is refused; a recent `after_epoch` makes it quick.
+- A call returns the asked job's first reply to its message; within one epoch, the asked part's comes first. In a retry, or a job of several parts, only the log can tell which was first, so the call waits for verification. It need not wait if, at the first try, the asked part replies in the message's own epoch. Use a stream where that delay matters, or if a service gives the reply.
+- A node may take a moment to check a job's first reply, and other jobs' replies pass it meanwhile.
+- `WatchJobs` may be resumed after more than 30 s. You may then hear again of a shared or untrusted job that ended up to ten minutes before your epoch. If you are cut off inside such a list of over 1 MiB, you may hear a live job's earlier states again, but none after its end.
+- `WatchJobs` and `Replies` end with `unavailable` when their node has seen no new epoch for 3 s, and `Logs` when no replica has answered for 15 s. A `Replies` stream that falls 32 MiB behind is ended. So is any request that has read nothing for 2 s, once its caller's unread answers pass 64 MiB or the node's room is half used.
+- A lane remembers up to 1,048,576 pairs of a session and a part, each for at least ten minutes, so it takes about 1,600 new ones a second. A job that has a third as many as the lane has left gets no new ones, so keep one session for many messages.

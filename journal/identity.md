@@ -41,7 +41,7 @@ An image of a founder from before the cluster grew has a right name and shape. O
 ever been. Other nodes keep it in their `identity`, and clients in `client.json`. A node that is shown more than it knows holds requests back, and asks its control lane with
 a read that needs a majority. If that lane knows no more either, it has gone on without the others, and the node stops for good.
 
-The word is signed with a journal node's own key, or any researcher or provider could stop a sound cluster, and [counts only while that node is a member](bugs/a-removed-machine-could-stop-the-cluster.md). It names the control lane's era, so an accepted loss outdates it. It counts
+The word is signed with a journal node's own key, or any researcher or provider could stop a sound cluster, and [counts only while that node is a member](bugs/a-removed-machine-could-stop-the-cluster.md). It names the lineage, so an accepted loss outdates it. It counts
 nodes and not topologies, so that going back to a copy of a whole folder, as before an upgrade, is not taken for a fork.
 
 ## Notices
@@ -72,3 +72,8 @@ What earlier releases stored is the lineage `root`, and its `id` may be empty. T
 | A founder's file `founding` | A random word for its data folder, and the names that the first topology claims | A right that is spent is good for no other folder. |
 | The archive's notices | `Growth`, removed nodes, revoked keys, and revoked tokens | A journal node reads them before it serves, for 2 s at most, and twice a second while it hears of no epoch. They only ever refuse. |
 | `Growth`, in `identity` and `client.json` | How many journal nodes there have ever been, signed for one lineage | It counts only if its signer is not removed or revoked. A node that is shown more than it knows asks its control lane. If that knows no more either, the node stops for good. |
+
+## If its files are lost
+
+- If `identity` is lost, the name of the file `lineage-ID` tells it again. A journal without both needs an empty folder.
+- `operators` has the hashes of operators' tokens, for when there is no majority. If lost, it comes from peers or the log, and revocations from the archive too.

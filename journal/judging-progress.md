@@ -77,3 +77,16 @@ If both workers of a shard are starved alike, but keep up with lighter shards, t
 | A checkpoint cannot be loaded, or [is not the agreed one](../docs/specification.md#checkpoints) | The copy starts from an earlier one, and `reprise cluster` names the problem until the shard has a later one. |
 | A part's state could not be loaded again | Its shard skips that checkpoint, and names the part. |
 | A copy panics, its leader refuses one of its crossings, or an output stays disputed for 3 s though the digests agree | It throws its cells away, names the problem, and starts from a checkpoint after 5 s. The worker's other shards go on. A grid that panics is treated alike, and its journal node keeps its lanes; while all grids wait, no epoch begins. |
+
+## Slow and failed nodes, in outline
+
+| If | Then |
+|---|---|
+| A worker is slow | The other two copies agree without it, so nothing waits. After 2 s of silence its copies are replaced. |
+| A copy or a worker is catching up | A follower feeds it, so the leader does no more work. If it has far to go, it gets [a new checkpoint](catching-up.md). |
+| A copy falls 2.5 s behind another that keeps up | Its worker [counts as slow](#what-a-lane-does-about-slow-workers), and another joins the lane. If all copies are behind, one more is tried elsewhere, to tell a busy job from slow workers. |
+| A leader dies | A follower stands as soon as the connection closes, or after 42 ms of silence in a busy lane. That wait grows on unpunctual machines, and if elections are frequent. The winner first [takes back what two copies have run](fence.md), so at most one returns to a checkpoint. |
+| Two copies of a cell have a second of backlog, which still grows | Its leader [rations its client messages](shedding-overload.md), and judges such a worker slow only if its twins are four times as fast. |
+| A lane is slow | It delays the cells that are in it or call into it, and the hash chain. |
+| A data lane is down | For up to 6 s, copies also send queued commands by way of the control lane's nodes. |
+| A leader or gateway fails with replies on their way | A new leader [passes them again](../docs/specification.md#undelivered-replies). Every gateway keeps a tail of all sessions' replies, so a client goes on from its [cursor](../docs/api.md#messages-and-replies) at any node. |

@@ -52,3 +52,10 @@ a successor loses them. An old agent never confirms: it counts as silent, and it
 - A running command is lost once the control lane has been down for five seconds.
 - A journal that loses committed entries, by `--accept-loss` or a restore, also forgets what it announced. So the jobs that it sets back [get no more device time](bugs/command-runs-again-after-a-recovery.md).
 - A process that was replaced before the switch, and is still cut off, keeps its old windows.
+
+## What a job sees in rarer cases
+
+- On a device that a [provider's kit](../docs/providers.md#serve-your-own-devices) serves, an earlier window's command may be slow to stop. If yours waits 250 ms for it, or to your window's end, a `device_timeout` fault lists your job, and the wait is refunded. No process is told or terminated. After 5 s the device is down until that command returns.
+- If you cancel, finish, or release a window with commands open, or after results without a command: up to 5 s of it stay closed to other jobs until the agent confirms, which usually takes two epochs.
+- If your job's lane stalls or is down: queued commands still reach their agent for 5 s. After that, or with fewer than two copies of the job up, they fail with `window_ended` as their windows pass.
+- If the cluster holds up a command or outcome while your device stands idle: up to a second of each stall is charged. So is all the time in which your own client is slow or cannot send.

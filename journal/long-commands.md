@@ -41,3 +41,11 @@ A circuit that needed 1,594 s of simulation was refused 0.4 s after it was booke
 An explicit `get_backend(booking)` alone would have left the default a trap, and libraries make their own backends. So each `run`
 lists its owner's live jobs, which costs one call, and asks a booking whether it is still there. Joining must not fail work that would have succeeded in the queue, so
 such circuits book more time if they outlast the booking.
+
+## Which error a command gets
+
+| The command | Gets |
+|---|---|
+| Fits its window, but not the second or more that is left | No device time. In the window's first tenth it gets the `device_error` that says how many shots fit. Later it gets `window_ended` at once, **as does every later command in the window**, so that none overtakes it. You hold the window until you release it. |
+| Has a length that the device cannot tell | A try. If it began in the first tenth and runs to the end, it gets the `device_error`. If the provider stood still for over a tenth of the window, the length is unproven, and it gets `window_ended`. |
+| Is slow to simulate | The `device_error` after a tenth of the window, if the rest would take over twice the window |

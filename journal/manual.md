@@ -43,3 +43,8 @@ The pages had grown back to 50,000 words. The specification now states only sema
 the plan of a recovery and the judging of slow workers, stand in their journal entries, and the manual links to them. That move is most of the saving, and leaves about 46,000 words.
 
 The wire protocol and the appendix stayed, since a provider needs the one, and stored data rests on the other. Moving them would only have lowered the count.
+
+## With files, zones, repair, sweeps and search
+
+Those took the pages to 49,500 words. A page now gives the ordinary case and what to do. Thresholds and corner cases, such as OpenQASM's wrapping and the table of wrong clocks, end the journal entries of their subjects.
+That move is again most of the saving, and leaves about 46,000 words. The specification lost no rule.

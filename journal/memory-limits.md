@@ -111,3 +111,10 @@ Workers held 56 to 64 MB in the second, and 58 to 70 in the third.
 | A [rerun](../docs/debugging.md#rerun) would take a journal node past half | Its idle parts wait on the node's disk. If that is not enough, the request fails. |
 | Commands leave over 3,000 epochs after they were queued | Their lane's leader checks them against their job's records. If no cache has those, it replays the job, which takes memory there. |
 | A node passes three quarters, unless `GOMEMLIMIT` is set | Its garbage collector works harder. |
+
+## Further cases that an operator may see
+
+- Live data includes each part's bytecode, once for each shard, and at least 3 KiB a part.
+- If many or large jobs start at once: their owners wait to submit, usually for up to 2 s, until the workers have weighed them.
+- If live jobs' descriptions take a fifth of a journal node's memory: their owners wait to submit, and `reprise cluster` says so.
+- If verification lags or stands still, as with one worker: messages, results and digests [wait on the workers' disks](#the-smaller-bounds-in-force), and logs may stop.

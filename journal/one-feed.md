@@ -71,3 +71,8 @@ But a loaded node is woken by packets anyway, and no route gained. Letting only 
 so its scenarios still strike one copy's vouches or digests.
 
 The control lane's leader now asks its other replicas for the reports of a lane that it does not hear. Under a one-way cut, hashes wait under a second, where they waited 3.4 s.
+
+## Trips and forwarding in force
+
+- In a heavy lane with five replicas, the leader sends to two followers, and each passes the entries on to another.
+- A worker with under half of a lane's shards is sent only their committed inputs, which adds a round trip to each step.

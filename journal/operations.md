@@ -73,3 +73,12 @@ Each had been changed after it failed. The first and the last have since been re
 
 - `may-stop` waits for a [lease](repair.md#leases), and until the other replicas are current, run their grids and hold their checkpoints, one of them has each lane's history, and each of a worker's lanes has two other workers that are not slow.
 - A replica that is up leaves a lane only once the remaining replicas have the lane's history. So while the archive is down, one replica of a lane can move, and the next waits. A lane's only replica waits at once.
+
+## Fine points of running a cluster
+
+- An idle cluster waits longer than `checkpoint_every`. A checkpoint comes early for a busy cluster with little state, or [a worker that must catch up](catching-up.md).
+- `cluster lost` must work without a leader, so only the receiving node's log names its author.
+- Maintenance can be set for a provider or a device. A later change for one device overrides its provider's. If two operators change one thing at once, one command fails and changes nothing.
+- A node with an empty disk cannot tell which tokens have been revoked, so it takes none until it has reached other journal nodes.
+- A new replica reads its lane's history from the archive. So while the archive is down, a move that would endanger that history waits, and says why. A node that is down can always be replaced.
+- A journal node that leads several heavy lanes hands one on.

@@ -107,3 +107,10 @@ so depth is checked before resolving. It records every name in every enclosing s
 deep at most. And it spell-checks every unknown name against every known one, so only the first is left
 unknown. The slowest source found is one integer of a million digits: 1.8 s, against 0.36 s for a list
 of the same size.
+
+## Small differences from starlark-go
+
+- Strings: `elems()` and `codepoints()` are lists. `splitlines()` drops the `\r` of `\r\n`. `strip("")` strips nothing. `rsplit` searches from the right. `bytes(s)` keeps invalid UTF-8.
+- Ranges: `1.5 in range(3)` is false, and `range(0, 4, 3)` prints as `range(0, 6, 3)`.
+- Hashing: `hash` takes any key, and gives 64 bits. `[] in d` is an error.
+- Builtins: they also take keywords, and any value as a flag. `math.log(x, 1)` is no error. A missing method fails after its arguments are evaluated.

@@ -51,3 +51,13 @@ package registers a translation stage that applies the identity layout when sche
 
 The test counts calls of `AerSimulator.run` by command id, in a file that outlives the process. With a command held inside the backend, it kills Python, kills the agent,
 kills the journal's leader, and pauses the agent until the grid gives it up. Each circuit's answer spells its own number.
+
+## Fine points of the kits
+
+- A forked Qiskit backend is pickled for each command, so it follows every change. While it cannot be pickled, as with an `executor`, or if you put one of your own in its place, it runs in your process. With `isolated=True` it always stays in the fork. A backend of your own, or one that cannot be pickled, then follows only those options and run options that can be.
+- A served backend's results are bounded. A command whose result could pass 2²⁷ bits (its bits times its different outcomes, or if streamed, its shots) is refused with the shots that fit, and sessions split it.
+- In a circuit that the kit transpiles, a barrier goes before each measurement that overwrites a bit.
+- In `command.circuit`, each qubit of a barrier or delay counts as a step, and conditions may have 2 million terms in all.
+- A `check` that hangs is tried again beside it, up to 16 at once. At its start, the agent waits up to 30 s for each device's first.
+- An isolated device gets `SIGURG` during a command, to tell a pause from work.
+- A Python provider in which no thread can run for two minutes prints its tracebacks and exits.

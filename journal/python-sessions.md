@@ -51,3 +51,15 @@ had passed, so the program saw `late` instead of `window_missed`.
 
 Six planted bugs each failed the test meant for it: no request id, no repeat of a doubtful send, no reading of the log after
 silence, and the first three answers above taken out.
+
+## Fine points of the client
+
+- Processes that share one session wait for each reply to be verified, so for short commands one `submit` is far quicker than a pool.
+- Switching between `send` and `ask` waits up to an epoch, as does a question of over 4 KiB, or over 100 lists and dicts.
+- A `for_loop` may be written out pass by pass, so that its text grows, if its variable goes into a non-standard gate, a power or a quotient.
+- In an earlier release's booking, a circuit that outlasted it and ran elsewhere fails.
+- A command may have 4 MiB less 64 KiB, as the session writes it. A DEL byte takes six.
+- A session takes a gap, or the last of a quota, down to a second, unless its next command has proved too long for that.
+- A command can be too long for the rest of a booking. The booking then goes on in a new window, a tenth of a second shorter, or more after a stall; or ends, refunded, if maintenance or a lower quota now forbids that.
+- A batch that is cancelled while its device is down gives its outcomes at once, and starts none of its commands.
+- A streamed command also runs in pieces above 65,536 shots, when a window's end cuts it, or when its shots come faster than the session takes them.

@@ -281,3 +281,7 @@ again. It cuts its span at checkpoints into up to eight stretches that run side 
 the state in which the one before ended. Otherwise it goes back, and runs to the end in one pass.
 A lane names the cells that had decisions in each epoch, so only those wait for the grid; if the names are wrong, the stretch begins again and all wait.
 Several machines are dealt first to stretches and then to shards. Each reads its own lanes, and sends crossings straight to the others.
+
+## Running a replay on several machines
+
+- With `--on`, each machine needs the same release. It gets your token, sees every job's data, and reads from the journal nodes; add `--relay` if it cannot reach them or must not have the token. Without `--relay`, machines also connect to each other on a free port, with TLS; where a firewall stops that, your machine passes their messages on, which is slower. A machine that is silent for a minute fails the replay, by name. On one machine, leaving out `--workers` is fastest, and a lower `GOMAXPROCS` uses less memory.

@@ -86,3 +86,11 @@ is given only once the rerun has ended too. A finishing job drains where the rec
 A process that is ahead of the record, and times out on something that is held back, also stops the rerun.
 
 On a journal node, parts that do not fit in memory together take turns on the disk. A rerun is refused past 64 GiB of writes, if under 4 GiB of the disk would stay free, or if about four times one part does not fit.
+
+## Bounds and fine points
+
+- A rerun also stops if a command that has an outcome gets an error which it did not get in the job.
+- In a continuation, a booking is given its recorded device, and made at the first new command, with the process's later ones. A booking of several devices is real from the start.
+- In a continuation, a process that is spawned in another order is given its own outcomes and random numbers, but another pid.
+- `commands` and `rerun` hold a job's commands and inputs in memory: up to 16 GiB, and on a journal node, half of its memory. Parts that do not fit together take turns on the node's disk. If the node refuses for lack of room, export the job, and rerun the file on a larger machine. A rerun returns 8 MiB of telemetry, and is stopped a million epochs or ten minutes of work after the record ends. A single command must fit [the API's limit](../docs/api.md#limits).
+- `--continue` adds the borrowed outcomes to the job's memory limit, so a part can borrow up to a quarter of a worker's memory. The program starts once they have all arrived. If you interrupt the command before that, the job fails after ten minutes, having used no device.

@@ -11,9 +11,9 @@ All ran on two cores of a busy machine. The 13 nodes and the audit kept those ov
 
 | Seed | Run | Outcome |
 |---|---|---|
-| 1 | A short trial | Stopped by hand. 24 readers of all logs took the cores, so the first fault came 27 s late. The soak now has one such reader. |
+| 1 | A short trial | Stopped early. 24 readers of all logs took the cores, so the first fault came 27 s late. The soak now has one such reader. |
 | 1 | 66 s, two losses and their spares | All checks passed. The longest stall was 473 ms. |
-| 2 | A start of the whole | Stopped by hand within a minute, to lower the load from 100 messages a second to 60 and leave out the proxies between nodes |
+| 2 | A start of the whole | Stopped within a minute, to lower the load from 100 messages a second to 60 and leave out the proxies between nodes |
 | 3 | **The whole**, with `--epoch 50ms --what-ifs 2` | **Nine checks passed, and `timing` and `access` failed.** |
 | 4 | 132 s, three leaders lost | All checks passed. The longest stall was 344 ms. |
 

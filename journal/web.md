@@ -80,3 +80,8 @@ Logical time stands still within an epoch, so a loop's 40 values share one colum
 run that ended at −1.8547. A series now carries its last number, and a second summary by order of emission: 240 buckets, joined in
 pairs whenever they fill, so it needs no second pass. Sending the raw numbers was rejected unbuilt, as it needs a cut-off. The second summary is
 dropped once the numbers reach half of the columns of time. Its cost on a large job was not measured.
+
+## Bounds of the page
+
+- `reprise web` keeps the token from the browser, refuses other hosts and origins, and passes on only the page's methods. The page may load only its own files, and parse no string as markup.
+- A long job opens on its last 12 MiB of records, and **Whole job** reads the rest. A timeline shows about 40 rows, 2,000 windows, 24 plots and 20 faults. A search covers 32 MiB of records at a time.

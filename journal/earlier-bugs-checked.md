@@ -62,3 +62,33 @@ Another reader, who wrote none of those, ran the cases with their ports, two or 
 Two of the 58 had been begun at `f390ca73`, and were ended without a verdict to change the build.
 
 **Five were not run**, for lack of time and disk: many large programs, one worker left, a lane without a majority, long lists of names, and wide jobs that fail.
+
+## After files, zones, repair, overload and sweeps
+
+A third reader, who wrote none of those, ran the cases with the same ports, up to seven at once, each in a network of its own, at a load of 14 to 183. **101 of the 104 were clear, and none showed its bug.**
+
+| Commit | Cases | Verdicts |
+|---|---|---|
+| `329580e3` | 50 on replicas, full disks, archives, clients, Qiskit and replay | All clear |
+| `329580e3` | Five open ones: a dead lane (two), room that counts idle workers, a minority's view, and a dead spare | All clear |
+| `8c67d77d` | 22 on floods, memory and agents | All clear |
+| `2db4c1f6` | 28 on bad memory, restores, keys, large schedules, and one worker left | All clear. That worker grew from 185 to 395 MiB in 12 minutes. |
+| `2db4c1f6` | The smaller port of a lane without a majority | Failed at once, as it was called without its argument. It was not run again, for lack of disk. |
+| `2f10de40` | Long lists of names, and wide jobs that fail | Both ended without a verdict, at 4.7 GB of disk |
+| `fd34e104` | Long lists of names, and 25 again that later commits bore on | All clear |
+| `fd34e104` | Wide jobs that fail | Ended without a verdict at 4.7 GB of disk, after 1,150 jobs. No node had died. |
+
+**Not run**, for lack of disk: many large programs, and a lane without a majority.
+
+Three open bugs or groups of them have steps and no script:
+
+- **A total outage, and a removed machine's keys.** The project's own tests passed at `2db4c1f6`, the first with a real Prometheus. They are no independent check.
+- **Ten faults of the web page.** At `329580e3`, six of the project's tests in Chromium and three new trials found eight mended. A busy job still opened pages before its fault's records, and a job in a call to a service read only as running.
+  `8c67d77d` mends both. The first form of one of its tests failed by listing faults before the catalog had any. All the page's tests passed at `fd34e104`.
+  Only a job's own page names the service, since that takes a replay, and only for `call`.
+
+| Commit | Simulated seeds | Violations |
+|---|---|---|
+| `fd6ba1fb` | 400 from 1338140645 | None |
+| `2db4c1f6` | 800 from 1304050574 | None |
+| `fd34e104` | 600 from 808186107 | None. A time limit cut their recoveries short, and cut a second run of only the recoveries after 595 seeds. |

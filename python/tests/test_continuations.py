@@ -65,6 +65,9 @@ def test_finished_rows_and_commands_of_unfinished_batches_are_borrowed(client, a
         assert list(counts) == [{f"{n:010b}": 100} for n in (7, 8, 9, *range(600), 5)]
         assert list(settings) == sorted(settings, reverse=True) and (settings[5], settings[-1]) == (0.001, 0.000002)
     # A row that the cancel overtook is in the journal, but its session never passed it on.
-    passed_on = sum("row" in each.fields.get("payload", ()) for each in first.records("sent"))
-    assert len(lines) == 2 and paid(continued) == (2 * 603 - passed_on) * 100
+    log = list(first.records())
+    passed_on = [i for i, each in enumerate(log) if each.kind == "sent" and "row" in each.fields.get("payload", ())]
+    assert len(lines) == 2 and paid(continued) == (2 * 603 - len(passed_on)) * 100
+    held = [each for each in log[passed_on[-1] :] if each.kind == "delivery" and each.epoch < log[-1].epoch]
+    assert sum(each.fields["kind"] == "result" for each in held) <= 2  # Each session may be in the middle of one.
     assert all(each.streamed for each in continued.commands())

@@ -357,3 +357,33 @@ def test_a_map_gives_the_scripts_own_results_whatever_its_helpers_lack(grid, run
             assert script.communicate(timeout=PATIENCE_S)[0].splitlines() == ["here"] * 4 + ["[10, 20, 30, 40]"]
         finally:
             script.kill()
+
+
+AWAITED = """
+import os, time, reprise
+
+def work(n):
+    print("working on", n)
+    while not os.path.exists("go"):
+        time.sleep(0.05)
+    return n
+
+print(reprise.map(work, [0, 1], shares=2))
+"""
+
+
+def test_a_script_stops_waiting_for_a_helper_that_is_cancelled(grid, runner, tmp_path):
+    (tmp_path / "awaited.py").write_text(AWAITED)
+    command = [grid.binary, "run", "awaited.py"]
+    with subprocess.Popen(command, cwd=tmp_path, env=grid.environment, stdout=subprocess.PIPE, text=True) as script:
+        try:
+            (job,) = eventually(lambda: [each for each in grid.operator.jobs() if each.name == "awaited"])
+            helper = helper_of(grid, job)
+            eventually(lambda: "working on 1" in helper.output())
+            (tmp_path / "go").touch()  # The helper's folder never gets one.
+            with pytest.raises(subprocess.TimeoutExpired):
+                script.wait(1)
+            helper.cancel()
+            assert script.communicate(timeout=PATIENCE_S)[0].splitlines() == ["working on 0", "working on 1", "[0, 1]"]
+        finally:
+            script.kill()

@@ -49,6 +49,22 @@ Every earlier check also judges each new scenario.
 | The first `rules-selftest`, `rules-replies`, `rules-mix-3` and `rules-partition-3` | The checker | `Share` is now logged as an `amendment`. | It demands that act, with the same author. |
 | That `rules-selftest`, again | Probably the checker | `ReadReplies` lacked a job's first reply, which the stream had. The checker gave `Send` and `ReadReplies` one `after_epoch`, but a message may lie in that epoch, and a reading begins after it. The epoch was not recorded. Its 45 s of retries also left no stream to judge. | It reads from one epoch earlier, and judges streams when the faults end too. |
 
+## Second reading
+
+| Changed check | Verdict |
+|---|---|
+| `printed` | Right for a cut line, but it also let an invented blank line pass. The extra line end must now close a line that has begun. |
+| `charge` | The old check was wrong: it took a paused device's clock for use. Only the part of a pause inside a command is excused. |
+| `author`, `chaos` | As strict. The act's whole text and author are compared, and a disk with any file is still damaged. |
+| `heard` | The old check was wrong. Its epoch came from an answer of `Send`, so it could still be open, and `ReadReplies` begins "from the next epoch on". Both clients and scripts subtract one. That this caused the short answer is likely, but unproved. |
+| `flood` | Its jobs are new and no ledgers. It demands each saved message once and in order, and no rejection. |
+| A continuation's rows | The old sum was wrong for a row in flight, but the new count excused a session that holds rows back. The test now bounds the results that were taken and not passed on. |
+| Mapped steps | The marker rightly moved, as a helper with other globals is refused. After 12 s, though, the helper is cancelled before the script waits for it. A new test cancels it during the wait. |
+| The audit's foreign agent and time to read back | As strict. Only the refusal passes, within the same patience. A run of under 10 minutes keeps its limit. |
+| `ignoresLeaversLog` | It adds a planted bug, and leaves the sound model as it was. |
+
+The other tests that lost lines follow new signatures or limits, gain cases, or drop the mark of a known bug. The roster's test allows a worker without a lane only where all lanes are full. None hides a bug.
+
 ## Every run
 
 Each cell has the seed, and in brackets the load of the 32 shared cores at the run's end. Every seed was fresh, and a run passed unless it says otherwise. A scenario had two to four cores.

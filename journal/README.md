@@ -175,6 +175,7 @@ from, and *early trials* are the measurements behind it.
 | [determinism-checks](determinism-checks.md) | The purity test, the golden journal and fuzzing |
 | [promise-check-4](promise-check-4.md) | The outside check of semantics 4, and of its new promises |
 | [promise-check-5](promise-check-5.md) | The outside check of the new route, cursors, the queue, scripts and runners |
+| [promise-check-6](promise-check-6.md) | The outside check of files, zones, repair, overload, sweeps and search |
 | [earlier-bugs-checked](earlier-bugs-checked.md) | The cases of earlier bugs under semantics 4: every run, and each port |
 | [limits](limits.md) | Proofs of what cannot be fixed |
 | [simulated-runtime](simulated-runtime.md) | A seeded clock, network and disk |

@@ -45,6 +45,15 @@ The later build had probes, and also has other work on the route, such as a shor
 So the checkpoint may cost `corvane` some milliseconds of its p99. In 15 s its worker returns just as the provider fails, and has only 7 s to run again. Only on the contended host did a copy use the new checkpoint.
 In two runs a second came while the first was being stored, which the rule has since ruled out.
 
+Later the early checkpoint was timed by itself, at `719e396f`, with three runs each in turn. All passed their checks. The host was busier in the runs without it.
+
+| Route p99, and the longest, ms | Without | With |
+|---|---|---|
+| `fast-loops` | 2,588, 2,297, 2,366; up to 3,139 | 8, 16, 8; up to 94 |
+| `corvane` for 15 s | 45, 41, 28; up to 96 | 25, 85, 30; up to 117 |
+
+Its cost to `corvane` is within that noise. With `--duration 15`, the deaths of `fast-loops` are a second apart, and the p99 is 0.6 to 1.7 s even with it.
+
 The paced feed was not kept. It would make the time in which a second death stalls every route about twice as long, and gains nothing on separate machines.
 
 With `fast-loops --scale 0.25 --duration 30` on 8 busy cores, each worker dies a second after the last one's restart. All six checks passed, and the longest route took 827 ms.

@@ -33,3 +33,12 @@ A rarer collection saves about a fifth of the simulator's processor time. On few
 
 In a later run under such a load, `TestAMessageDoesNotWaitForAnotherJobsLookUp` hung. It sent once without a retry, and did not look at that call's error until the message had arrived.
 The error was not kept. It now repeats a call that is refused as `unavailable`.
+
+## Clusters that start together
+
+A full run at 719e396f failed eight tests. One was [a race in the product](bugs/a-removed-nodes-word-came-before-its-removal.md). Four of the web page and two of the gateway failed in one minute,
+in which a cluster's hashes stood still for 28 s. The eighth gave up on a cluster of the second release, before its upgrade.
+
+The likely cause is that `test/e2e` started 32 clusters at once, one for each core, where a package is meant to take four cores. That was not proved. It and `internal/node` now run eight tests at a time.
+
+`TestRepliesFromTheLogEndWithSharing` was also wrong. A stream that breaks and is opened again after the unsharing rightly ends at once, which it now accepts in that case alone.

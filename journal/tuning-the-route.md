@@ -67,7 +67,21 @@ Having one copy save alone would give up [the agreed digest](agreed-checkpoints.
 
 ## On a very busy host
 
-[Performance](../docs/performance.md#routes-on-one-machine) has a series at 80a30aa2. This one ran just before it, for 20 s each, while the host took three to fourteen processors away.
+This series is of 80a30aa2. Each cell has three runs, made in turn with the third release (09fbddb7). All passed their checks, except that release's first run of `corvane`.
+In all but the last two rows, the machine's host took two to five processors away, and more from the third release.
+
+| | `80a30aa2` | The third release |
+|---|---|---|
+| `corvane`'s route p99, ms | 90, 29, 34 | 800, 71, 58 |
+| The same with node faults | 150, 153, 136 | 340, 293, 407 |
+| The longest route with node faults, ms | 278, 277, 240 | 519, 455, 637 |
+| Cores | 13.0, 13.9, 13.7 | 13.9, 16.8, 17.3 |
+| Memory, GB | 6.7, 5.6, 5.7 | 3.9, 5.2, 4.6 |
+| Replay of the grid, times real time | 2.5, 3.4, 3.6 | 2.2, 2.4, 2.8 |
+| Route p99 at `--scale 2.5`, ms | 132, 110, 140 | 1,006, 182, 350 |
+| p99 of 90 closed loops, ms | 5.0, 5.2, 5.1 | 8.7, 8.6, 8.6 |
+
+The next one ran just before it, for 20 s each, while the host took three to fourteen processors away.
 Only the first run of `09fbddb7` failed checks. In neither series did a fault hit the new build's one data leader.
 
 | `corvane`'s route p99, ms | `80d12c1b` | `09fbddb7` |

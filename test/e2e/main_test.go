@@ -16,6 +16,7 @@ import (
 	"time"
 
 	_ "github.com/reprise-grid/reprise/internal/cli/commands" // so that a change to the binary voids cached results
+	"github.com/reprise-grid/reprise/test/atonce"
 )
 
 // commandLimit turns a hang into a failure. It is no measure of speed.
@@ -39,6 +40,7 @@ func TestMain(m *testing.M) {
 	if output, err := build.CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("%v\n%s", err, output))
 	}
+	atonce.Limit(8)
 	m.Run()
 }
 

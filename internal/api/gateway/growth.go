@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -58,7 +59,7 @@ func (g *Gateway) Witness(record *identity.Record, unfit func() error) (stop fun
 		return guard.text
 	}
 	record.Listen(func(growth *journalpb.Growth) {
-		if guard.isNews(growth) && guard.genuine(growth) {
+		if guard.isNews(growth) && guard.genuine(growth, g.uplink.Topology()) {
 			guard.hear(growth)
 		}
 	})
@@ -87,13 +88,13 @@ func (w *growthGuard) statement(growth *journalpb.Growth) string {
 }
 
 // genuine reports whether word is this lineage's, and was given by a journal node that is still a member.
-func (w *growthGuard) genuine(growth *journalpb.Growth) bool {
+func (w *growthGuard) genuine(growth *journalpb.Growth, topology *journalpb.Topology) bool {
 	if growth.Certificate != nil {
 		signer := w.node.Credentials().Signer(w.statement(growth), growth.Signature, growth.Certificate)
-		return signer != 0 && signer.Role() == model.Journal && (w.removed == nil || !w.removed(signer))
+		return signer != 0 && signer.Role() == model.Journal && !slices.Contains(topology.GetRemoved(), uint32(signer)) && (w.removed == nil || !w.removed(signer))
 	}
 	// Folders and archives hold the word of earlier releases. Every journal machine has its key, so it counts only while all are trusted.
-	topology, mac := w.uplink.Topology(), hmac.New(sha256.New, w.signer().Seed())
+	mac := hmac.New(sha256.New, w.signer().Seed())
 	mac.Write([]byte(w.statement(growth)))
 	return hmac.Equal(growth.Signature, mac.Sum(nil)) &&
 		int(identity.JournalsEver(topology)) == len(topology.Nodes) && len(topology.Unwanted)+len(topology.Revoked) == 0
@@ -127,38 +128,45 @@ func (w *growthGuard) check(ctx context.Context) error {
 		w.mu.Lock()
 		shown := w.shown
 		w.mu.Unlock()
-		own, err := w.ask(ctx)
-		if err == nil && identity.Later(shown, own) {
-			err = w.record.Outgrown(shown)
-		}
+		own, topology, err := w.ask(ctx)
 		if err != nil {
 			return nil, err
+		}
+		// The node may have heard it before it knew that its signer was removed.
+		forged := shown != nil && !w.genuine(shown, topology)
+		if !forged && identity.Later(shown, own) {
+			return nil, w.record.Outgrown(shown)
 		}
 		w.record.Tell(own)
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		w.own, w.text, w.cleared = own, base64.RawURLEncoding.EncodeToString(model.Marshal(own)), shown
+		w.own, w.text = own, base64.RawURLEncoding.EncodeToString(model.Marshal(own))
+		if !forged {
+			w.cleared = shown
+		} else if w.shown == shown {
+			w.shown = nil
+		}
 		return nil, nil
 	})
 	return err
 }
 
 // ask returns the control lane's word. It reflects all that was saved before, so a node that is only behind is not taken for an old copy.
-func (w *growthGuard) ask(ctx context.Context) (*journalpb.Growth, error) {
+func (w *growthGuard) ask(ctx context.Context) (*journalpb.Growth, *journalpb.Topology, error) {
 	now, err := w.uplink.Query(ctx, &journalpb.Query{})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	sealed, err := uplink.AskLeader[*meshpb.Sealed](ctx, w.uplink, model.ControlLane, &meshpb.GetSealed{})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if sealed.Epoch < now.Epoch {
-		return nil, producer.NoMajority(model.ControlLane)
+		return nil, nil, producer.NoMajority(model.ControlLane)
 	}
 	word := &journalpb.Growth{Journals: identity.JournalsEver(sealed.Topology), Lineage: w.record.Name().Lineage}
 	word.Signature, word.Certificate, err = w.node.Credentials().Sign(w.statement(word))
-	return word, err
+	return word, sealed.Topology, err
 }
 
 func (w *growthGuard) wrap(ctx context.Context, next http.Handler) http.Handler {
@@ -180,7 +188,7 @@ func (w *growthGuard) wrap(ctx context.Context, next http.Handler) http.Handler 
 			if data, err := base64.RawURLEncoding.DecodeString(brought); err != nil || proto.Unmarshal(data, growth) != nil {
 				growth.Reset()
 			}
-			if identity.Later(growth, own) && (own != nil || w.isNews(growth)) && w.genuine(growth) {
+			if identity.Later(growth, own) && (own != nil || w.isNews(growth)) && w.genuine(growth, w.uplink.Topology()) {
 				w.hear(growth)
 			} else if own != nil && (growth.Journals != own.Journals || growth.Lineage != own.Lineage || growth.Certificate == nil) {
 				out.Header().Set(GrowthHeader, text)

@@ -125,8 +125,9 @@ func TestRepliesFromTheLogEndWithSharing(t *testing.T) {
 	first := message(job, 1)
 	first.Messages[0].WantReply = true
 	call(t, bob, client.API.Send, first)
-	unshared, quiet := false, 0
+	unshared, askedAsStranger, quiet := false, false, 0
 	err := client.Stream(t.Context(), bob, client.API.ReadReplies, func() *reprisev1.ReadRepliesRequest {
+		askedAsStranger = unshared // A stream that is opened again passes the job over, and so ends at once.
 		return &reprisev1.ReadRepliesRequest{Sessions: []string{first.Session}, ThroughEpoch: 1 << 40, Jobs: []*reprisev1.ReadRepliesRequest_Job{{Id: job}}}
 	}, func(response *reprisev1.RepliesResponse) error {
 		switch quiet++; {
@@ -148,7 +149,7 @@ func TestRepliesFromTheLogEndWithSharing(t *testing.T) {
 		}
 		return nil
 	})
-	if !errors.Is(err, errAnswered) {
+	if !errors.Is(err, errAnswered) && (err != nil || !askedAsStranger) {
 		t.Errorf("the replies ended with %v", err)
 	}
 }

@@ -1,0 +1,9 @@
+# A removed node's word came before the news of its removal
+
+**How it showed.** In one full run of the checks, `TestARemovedNodesWordOfGrowthStopsNobody` failed: a sound journal node stopped for good, as an old copy.
+
+**Cause, by reading.** A node judged word of growth when it came, by its own list of nodes, which can lag. It then asked the control lane's leader how far the cluster had grown, but not whether the signer was still a member.
+
+**Fix.** The word is judged again by the list in the leader's answer, and forgotten if it fails.
+
+**Test.** The same, unchanged. It meets the race only by chance, and the failure was not reproduced.

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 	"syscall"
@@ -21,10 +22,12 @@ type throttle struct {
 	// used is the processor time that had been used at usedAt, and credit is how much more may be.
 	used, credit     time.Duration
 	usedAt, lookedAt time.Time
+	// stopped has the processes that it has stopped. It continues no other.
+	stopped map[string]bool
 }
 
 func newThrottle(cores int) *throttle {
-	return &throttle{cores: time.Duration(cores), credit: time.Duration(cores) * burst, lookedAt: time.Now()}
+	return &throttle{cores: time.Duration(cores), credit: time.Duration(cores) * burst, lookedAt: time.Now(), stopped: map[string]bool{}}
 }
 
 func (t *throttle) holds() bool { return t.credit < 0 }
@@ -39,18 +42,51 @@ func (t *throttle) hold(now *look) (held bool) {
 		t.used, t.usedAt = used, now.at
 	}
 	if t.holds() {
-		signal(now.family, syscall.SIGSTOP)
+		t.stop(now.family)
 	} else if held {
-		signal(now.family, syscall.SIGCONT)
+		t.release()
 	}
 	return held
 }
 
-func signal(family []string, signal syscall.Signal) {
-	for _, each := range family {
-		if pid, err := strconv.Atoi(each); err == nil {
-			_ = syscall.Kill(pid, signal) // It may have ended.
+func (t *throttle) stop(family []string) {
+	for _, pid := range family {
+		if stops(pid) > 0 {
+			continue
 		}
+		if t.stopped[pid] {
+			signal(pid, syscall.SIGCONT) // The last stop may be under way, and a second would look like someone else's.
+		}
+		signal(pid, syscall.SIGSTOP)
+		t.stopped[pid] = true
+	}
+}
+
+// release leaves a process stopped if someone else has paused it meanwhile.
+func (t *throttle) release() {
+	for pid := range t.stopped {
+		if stops(pid) < 2 {
+			signal(pid, syscall.SIGCONT)
+		}
+	}
+	clear(t.stopped)
+}
+
+// stops returns 1 for a process that is stopped, and 2 if it has been sent SIGSTOP again, which stays pending.
+func stops(pid string) int {
+	status := procFile(pid, "status")
+	if !strings.Contains(status, "\nState:\tT") {
+		return 0
+	}
+	var pending uint64
+	_, rest, _ := strings.Cut(status, "\nShdPnd:")
+	_, _ = fmt.Sscanf(rest, "%x", &pending) // The kernel wrote it.
+	return 1 + int(pending>>(syscall.SIGSTOP-1)&1)
+}
+
+func signal(process string, signal syscall.Signal) {
+	if pid, err := strconv.Atoi(process); err == nil {
+		_ = syscall.Kill(pid, signal) // It may have ended.
 	}
 }
 

@@ -7,3 +7,5 @@
 **Fix.** The word is judged again by the list in the leader's answer, and forgotten if it fails.
 
 **Test.** The same, unchanged. It meets the race only by chance, and the failure was not reproduced.
+
+**Still open.** A second reading found that a node holds only the highest word. While a removed node's is being checked, a lower genuine one is dropped. An old copy then serves until it is shown that word again. Keeping each signer's word would mend it.

@@ -119,3 +119,47 @@ From `3118e416` on, all but `heavy-5-stale` ran with `GOMAXPROCS=2`. A failed sc
 | `users-runners` |  |  |  | 29045531 (96) |  |
 | `users-runners-mix` |  |  |  | 38280862 (59) **failed** |  |
 | `users-selftest` |  |  |  | 1049358279 (68) |  |
+
+## After the last fixes
+
+All 37 scenarios of `standard`, `users` and `study` passed at `94153553`, in one run each, 13 at a time on 32 cores with `GOMAXPROCS=2`.
+
+| Scenario | Seed |
+|---|---|
+| `archive-3` | 760640862 |
+| `corrupt-3` | 411655814 |
+| `crash-3` | 399474794 |
+| `device-clocks-back` | 1007451406 |
+| `device-cut` | 691375781 |
+| `device-kills-stale` | 478613292 |
+| `device-one-clock` | 452935223 |
+| `device-twin` | 463837674 |
+| `full-3` | 268920919 |
+| `heavy-5-stale` | 949913268 |
+| `late-retry` | 739035970 |
+| `member-3` | 211340332 |
+| `mix-all-3` | 63764297 |
+| `partition-5` | 77064398 |
+| `power-3` | 919941941 |
+| `reimage` | 192825068 |
+| `replies` | 870309076 |
+| `selftest` | 606097371 |
+| `selftest-real-loss` | 313230104 |
+| `stale-3` | 432455448 |
+| `study-dead-lane` | 461433322 |
+| `study-full` | 793057541 |
+| `study-mix-3` | 995800703 |
+| `study-power-4` | 469090284 |
+| `study-repair` | 1033436227 |
+| `study-selftest` | 811279727 |
+| `study-stale` | 110825036 |
+| `study-sweeps` | 827745687 |
+| `study-zones` | 347790466 |
+| `users-devices` | 488968418 |
+| `users-elections-3` | 237802058 |
+| `users-elections-5` | 799608459 |
+| `users-mix-3` | 535483506 |
+| `users-replies` | 284595288 |
+| `users-runners` | 634734397 |
+| `users-runners-mix` | 274254865 |
+| `users-selftest` | 697834664 |

@@ -12,6 +12,7 @@ dependencies:
   - prometheus
   # The Python client, its examples and its tests.
   - python=3.12
+  - cirq-core
   - h2
   - hatchling
   - httpx

@@ -3580,9 +3580,11 @@ func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
 }
 
 type WhoAmIResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	Operator      bool                   `protobuf:"varint,2,opt,name=operator,proto3" json:"operator,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	User     string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Operator bool                   `protobuf:"varint,2,opt,name=operator,proto3" json:"operator,omitempty"`
+	// Runs the cluster, but cannot read jobs. It is never set along with operator.
+	Maintainer    bool `protobuf:"varint,30,opt,name=maintainer,proto3" json:"maintainer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3631,6 +3633,13 @@ func (x *WhoAmIResponse) GetOperator() bool {
 	return false
 }
 
+func (x *WhoAmIResponse) GetMaintainer() bool {
+	if x != nil {
+		return x.Maintainer
+	}
+	return false
+}
+
 type TokenInfo struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -3638,7 +3647,12 @@ type TokenInfo struct {
 	Operator bool                   `protobuf:"varint,3,opt,name=operator,proto3" json:"operator,omitempty"`
 	Revoked  bool                   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// The token is the one in the node's configuration.
-	Bootstrap     bool `protobuf:"varint,5,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
+	Bootstrap  bool `protobuf:"varint,5,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
+	Maintainer bool `protobuf:"varint,30,opt,name=maintainer,proto3" json:"maintainer,omitempty"`
+	// Unset if it never does.
+	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,31,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// It comes from a login that the identity provider may still renew.
+	Renewable     bool `protobuf:"varint,32,opt,name=renewable,proto3" json:"renewable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3708,13 +3722,39 @@ func (x *TokenInfo) GetBootstrap() bool {
 	return false
 }
 
+func (x *TokenInfo) GetMaintainer() bool {
+	if x != nil {
+		return x.Maintainer
+	}
+	return false
+}
+
+func (x *TokenInfo) GetExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return nil
+}
+
+func (x *TokenInfo) GetRenewable() bool {
+	if x != nil {
+		return x.Renewable
+	}
+	return false
+}
+
 type CreateTokenRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	User     string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	Operator bool                   `protobuf:"varint,2,opt,name=operator,proto3" json:"operator,omitempty"`
 	// The SHA-256 of a random token that the caller made, so that a retry creates no second one.
 	// If empty, the node makes the token.
-	Hash          []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	Hash []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	// In place of operator: the user runs the cluster, but cannot read jobs. It is off, as most users are researchers: set it for
+	// technical staff. Gain not measured (journal/sign-on.md).
+	Maintainer bool `protobuf:"varint,30,opt,name=maintainer,proto3" json:"maintainer,omitempty"`
+	// Unset means never.
+	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,31,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3766,6 +3806,20 @@ func (x *CreateTokenRequest) GetOperator() bool {
 func (x *CreateTokenRequest) GetHash() []byte {
 	if x != nil {
 		return x.Hash
+	}
+	return nil
+}
+
+func (x *CreateTokenRequest) GetMaintainer() bool {
+	if x != nil {
+		return x.Maintainer
+	}
+	return false
+}
+
+func (x *CreateTokenRequest) GetExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiresAt
 	}
 	return nil
 }
@@ -3904,8 +3958,10 @@ func (x *ListTokensResponse) GetTokens() []*TokenInfo {
 }
 
 type RevokeTokenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// In place of id: end all of this user's tokens, and forget the identity and the projects of their logins.
+	User          string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3943,6 +3999,13 @@ func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
 func (x *RevokeTokenRequest) GetId() string {
 	if x != nil {
 		return x.Id
+	}
+	return ""
+}
+
+func (x *RevokeTokenRequest) GetUser() string {
+	if x != nil {
+		return x.User
 	}
 	return ""
 }
@@ -4926,28 +4989,43 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\vquarantined\x18\x05 \x01(\bR\vquarantined\x12\x1f\n" +
 	"\vcatching_up\x182 \x03(\tR\n" +
 	"catchingUp\"\x0f\n" +
-	"\rWhoAmIRequest\"@\n" +
+	"\rWhoAmIRequest\"`\n" +
 	"\x0eWhoAmIResponse\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
-	"\boperator\x18\x02 \x01(\bR\boperator\"\x83\x01\n" +
+	"\boperator\x18\x02 \x01(\bR\boperator\x12\x1e\n" +
+	"\n" +
+	"maintainer\x18\x1e \x01(\bR\n" +
+	"maintainer\"\xfc\x01\n" +
 	"\tTokenInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1a\n" +
 	"\boperator\x18\x03 \x01(\bR\boperator\x12\x18\n" +
 	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x1c\n" +
-	"\tbootstrap\x18\x05 \x01(\bR\tbootstrap\"X\n" +
+	"\tbootstrap\x18\x05 \x01(\bR\tbootstrap\x12\x1e\n" +
+	"\n" +
+	"maintainer\x18\x1e \x01(\bR\n" +
+	"maintainer\x129\n" +
+	"\n" +
+	"expires_at\x18\x1f \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x1c\n" +
+	"\trenewable\x18  \x01(\bR\trenewable\"\xb3\x01\n" +
 	"\x12CreateTokenRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\bR\boperator\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"V\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x1e\n" +
+	"\n" +
+	"maintainer\x18\x1e \x01(\bR\n" +
+	"maintainer\x129\n" +
+	"\n" +
+	"expires_at\x18\x1f \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"V\n" +
 	"\x13CreateTokenResponse\x12)\n" +
 	"\x04info\x18\x01 \x01(\v2\x15.reprise.v1.TokenInfoR\x04info\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\"\x13\n" +
 	"\x11ListTokensRequest\"C\n" +
 	"\x12ListTokensResponse\x12-\n" +
-	"\x06tokens\x18\x01 \x03(\v2\x15.reprise.v1.TokenInfoR\x06tokens\"$\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x15.reprise.v1.TokenInfoR\x06tokens\"8\n" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x15\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\"\x15\n" +
 	"\x13RevokeTokenResponse\"\xa7\x01\n" +
 	"\x05Quota\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
@@ -5228,123 +5306,125 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	51,  // 37: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
 	49,  // 38: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
 	78,  // 39: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
-	54,  // 40: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
-	54,  // 41: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
-	88,  // 42: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
-	88,  // 43: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
-	61,  // 44: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
-	61,  // 45: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
-	88,  // 46: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
-	78,  // 47: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
-	64,  // 48: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
-	78,  // 49: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
-	78,  // 50: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
-	81,  // 51: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
-	62,  // 52: reprise.v1.GetVersionRequest.quota:type_name -> reprise.v1.SetQuotaRequest
-	67,  // 53: reprise.v1.GetVersionRequest.maintenance:type_name -> reprise.v1.SetMaintenanceRequest
-	29,  // 54: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
-	89,  // 55: reprise.v1.GetVersionRequest.share:type_name -> reprise.v1.SetShareRequest
-	1,   // 56: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	3,   // 57: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
-	5,   // 58: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
-	7,   // 59: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
-	9,   // 60: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	11,  // 61: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
-	90,  // 62: reprise.v1.RepriseService.AmendJob:input_type -> reprise.v1.AmendJobRequest
-	13,  // 63: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
-	16,  // 64: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
-	20,  // 65: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
-	22,  // 66: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
-	24,  // 67: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
-	91,  // 68: reprise.v1.RepriseService.ReadMetric:input_type -> reprise.v1.ReadMetricRequest
-	92,  // 69: reprise.v1.RepriseService.GetSource:input_type -> reprise.v1.GetSourceRequest
-	27,  // 70: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
-	93,  // 71: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
-	29,  // 72: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
-	31,  // 73: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	33,  // 74: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
-	35,  // 75: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	38,  // 76: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
-	40,  // 77: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
-	94,  // 78: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
-	95,  // 79: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
-	96,  // 80: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
-	97,  // 81: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
-	98,  // 82: reprise.v1.RepriseService.KeepFiles:input_type -> reprise.v1.KeepFilesRequest
-	99,  // 83: reprise.v1.RepriseService.StartHelper:input_type -> reprise.v1.StartHelperRequest
-	100, // 84: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
-	101, // 85: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
-	102, // 86: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
-	103, // 87: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
-	42,  // 88: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	44,  // 89: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	104, // 90: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	105, // 91: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
-	47,  // 92: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	52,  // 93: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	55,  // 94: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	57,  // 95: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	59,  // 96: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	62,  // 97: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	65,  // 98: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	89,  // 99: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
-	106, // 100: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
-	107, // 101: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
-	67,  // 102: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	69,  // 103: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
-	2,   // 104: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	4,   // 105: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	6,   // 106: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	8,   // 107: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	10,  // 108: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	12,  // 109: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	108, // 110: reprise.v1.RepriseService.AmendJob:output_type -> reprise.v1.AmendJobResponse
-	14,  // 111: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	18,  // 112: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	23,  // 113: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	23,  // 114: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
-	26,  // 115: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	109, // 116: reprise.v1.RepriseService.ReadMetric:output_type -> reprise.v1.ReadMetricResponse
-	110, // 117: reprise.v1.RepriseService.GetSource:output_type -> reprise.v1.GetSourceResponse
-	28,  // 118: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	111, // 119: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
-	30,  // 120: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	32,  // 121: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	34,  // 122: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	37,  // 123: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	39,  // 124: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	41,  // 125: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
-	112, // 126: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	113, // 127: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	114, // 128: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	115, // 129: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
-	116, // 130: reprise.v1.RepriseService.KeepFiles:output_type -> reprise.v1.KeepFilesResponse
-	117, // 131: reprise.v1.RepriseService.StartHelper:output_type -> reprise.v1.StartHelperResponse
-	118, // 132: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	119, // 133: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
-	120, // 134: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
-	121, // 135: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
-	43,  // 136: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	45,  // 137: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	122, // 138: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	123, // 139: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
-	48,  // 140: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	53,  // 141: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	56,  // 142: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	58,  // 143: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	60,  // 144: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	63,  // 145: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	66,  // 146: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	124, // 147: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
-	125, // 148: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
-	126, // 149: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
-	68,  // 150: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	70,  // 151: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
-	104, // [104:152] is the sub-list for method output_type
-	56,  // [56:104] is the sub-list for method input_type
-	56,  // [56:56] is the sub-list for extension type_name
-	56,  // [56:56] is the sub-list for extension extendee
-	0,   // [0:56] is the sub-list for field type_name
+	78,  // 40: reprise.v1.TokenInfo.expires_at:type_name -> google.protobuf.Timestamp
+	78,  // 41: reprise.v1.CreateTokenRequest.expires_at:type_name -> google.protobuf.Timestamp
+	54,  // 42: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
+	54,  // 43: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
+	88,  // 44: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
+	88,  // 45: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
+	61,  // 46: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
+	61,  // 47: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
+	88,  // 48: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
+	78,  // 49: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
+	64,  // 50: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
+	78,  // 51: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
+	78,  // 52: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
+	81,  // 53: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
+	62,  // 54: reprise.v1.GetVersionRequest.quota:type_name -> reprise.v1.SetQuotaRequest
+	67,  // 55: reprise.v1.GetVersionRequest.maintenance:type_name -> reprise.v1.SetMaintenanceRequest
+	29,  // 56: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
+	89,  // 57: reprise.v1.GetVersionRequest.share:type_name -> reprise.v1.SetShareRequest
+	1,   // 58: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	3,   // 59: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
+	5,   // 60: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
+	7,   // 61: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
+	9,   // 62: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	11,  // 63: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
+	90,  // 64: reprise.v1.RepriseService.AmendJob:input_type -> reprise.v1.AmendJobRequest
+	13,  // 65: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
+	16,  // 66: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
+	20,  // 67: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
+	22,  // 68: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
+	24,  // 69: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
+	91,  // 70: reprise.v1.RepriseService.ReadMetric:input_type -> reprise.v1.ReadMetricRequest
+	92,  // 71: reprise.v1.RepriseService.GetSource:input_type -> reprise.v1.GetSourceRequest
+	27,  // 72: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
+	93,  // 73: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
+	29,  // 74: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
+	31,  // 75: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	33,  // 76: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
+	35,  // 77: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
+	38,  // 78: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
+	40,  // 79: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
+	94,  // 80: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
+	95,  // 81: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
+	96,  // 82: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
+	97,  // 83: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
+	98,  // 84: reprise.v1.RepriseService.KeepFiles:input_type -> reprise.v1.KeepFilesRequest
+	99,  // 85: reprise.v1.RepriseService.StartHelper:input_type -> reprise.v1.StartHelperRequest
+	100, // 86: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	101, // 87: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
+	102, // 88: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
+	103, // 89: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
+	42,  // 90: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	44,  // 91: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	104, // 92: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	105, // 93: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
+	47,  // 94: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	52,  // 95: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	55,  // 96: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	57,  // 97: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	59,  // 98: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	62,  // 99: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	65,  // 100: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	89,  // 101: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
+	106, // 102: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
+	107, // 103: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
+	67,  // 104: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	69,  // 105: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
+	2,   // 106: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	4,   // 107: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	6,   // 108: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	8,   // 109: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	10,  // 110: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	12,  // 111: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	108, // 112: reprise.v1.RepriseService.AmendJob:output_type -> reprise.v1.AmendJobResponse
+	14,  // 113: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	18,  // 114: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	23,  // 115: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	23,  // 116: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
+	26,  // 117: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	109, // 118: reprise.v1.RepriseService.ReadMetric:output_type -> reprise.v1.ReadMetricResponse
+	110, // 119: reprise.v1.RepriseService.GetSource:output_type -> reprise.v1.GetSourceResponse
+	28,  // 120: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	111, // 121: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
+	30,  // 122: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	32,  // 123: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	34,  // 124: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	37,  // 125: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	39,  // 126: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	41,  // 127: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	112, // 128: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	113, // 129: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	114, // 130: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	115, // 131: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
+	116, // 132: reprise.v1.RepriseService.KeepFiles:output_type -> reprise.v1.KeepFilesResponse
+	117, // 133: reprise.v1.RepriseService.StartHelper:output_type -> reprise.v1.StartHelperResponse
+	118, // 134: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	119, // 135: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
+	120, // 136: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
+	121, // 137: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
+	43,  // 138: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	45,  // 139: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	122, // 140: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	123, // 141: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
+	48,  // 142: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	53,  // 143: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	56,  // 144: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	58,  // 145: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	60,  // 146: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	63,  // 147: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	66,  // 148: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	124, // 149: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
+	125, // 150: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
+	126, // 151: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
+	68,  // 152: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	70,  // 153: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
+	106, // [106:154] is the sub-list for method output_type
+	58,  // [58:106] is the sub-list for method input_type
+	58,  // [58:58] is the sub-list for extension type_name
+	58,  // [58:58] is the sub-list for extension extendee
+	0,   // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }

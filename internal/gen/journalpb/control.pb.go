@@ -101,6 +101,8 @@ type Control struct {
 	//	*Control_Allotment
 	//	*Control_Runner
 	//	*Control_Amendment
+	//	*Control_Login
+	//	*Control_ForgetUser
 	Kind isControl_Kind `protobuf_oneof:"kind"`
 	// Set by an agent that keeps the rule of leases, in each of its inputs. Since semantics 3.
 	Leased bool `protobuf:"varint,50,opt,name=leased,proto3" json:"leased,omitempty"`
@@ -367,6 +369,24 @@ func (x *Control) GetAmendment() *Amendment {
 	return nil
 }
 
+func (x *Control) GetLogin() *LoginStep {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Login); ok {
+			return x.Login
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetForgetUser() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_ForgetUser); ok {
+			return x.ForgetUser
+		}
+	}
+	return ""
+}
+
 func (x *Control) GetLeased() bool {
 	if x != nil {
 		return x.Leased
@@ -501,6 +521,15 @@ type Control_Amendment struct {
 	Amendment *Amendment `protobuf:"bytes,120,opt,name=amendment,proto3,oneof"`
 }
 
+type Control_Login struct {
+	Login *LoginStep `protobuf:"bytes,130,opt,name=login,proto3,oneof"`
+}
+
+type Control_ForgetUser struct {
+	// Drops the Person of this name.
+	ForgetUser string `protobuf:"bytes,131,opt,name=forget_user,json=forgetUser,proto3,oneof"`
+}
+
 func (*Control_Submit) isControl_Kind() {}
 
 func (*Control_Cancel) isControl_Kind() {}
@@ -548,6 +577,10 @@ func (*Control_Allotment) isControl_Kind() {}
 func (*Control_Runner) isControl_Kind() {}
 
 func (*Control_Amendment) isControl_Kind() {}
+
+func (*Control_Login) isControl_Kind() {}
+
+func (*Control_ForgetUser) isControl_Kind() {}
 
 // The cores cannot keep up with these cells, which should spend their fuel more slowly. Workers say so to the cells' leader,
 // which journals the pace that two copies can keep. Before semantics 4, each worker journaled its own.
@@ -1585,7 +1618,12 @@ type Token struct {
 	Operator bool                   `protobuf:"varint,3,opt,name=operator,proto3" json:"operator,omitempty"`
 	Hash     []byte                 `protobuf:"bytes,4,opt,name=hash,proto3" json:"hash,omitempty"`
 	// A revoked token is kept, so that no repeated grant can bring it back.
-	Revoked       bool `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked bool `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// In Unix nanoseconds, or 0 for never. Since semantics 4, like the next two.
+	Expires int64 `protobuf:"varint,30,opt,name=expires,proto3" json:"expires,omitempty"`
+	// Narrows an operator's rights to those that show nothing of jobs' content.
+	Maintainer    bool   `protobuf:"varint,31,opt,name=maintainer,proto3" json:"maintainer,omitempty"`
+	Login         *Login `protobuf:"bytes,32,opt,name=login,proto3" json:"login,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1655,6 +1693,242 @@ func (x *Token) GetRevoked() bool {
 	return false
 }
 
+func (x *Token) GetExpires() int64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
+}
+
+func (x *Token) GetMaintainer() bool {
+	if x != nil {
+		return x.Maintainer
+	}
+	return false
+}
+
+func (x *Token) GetLogin() *Login {
+	if x != nil {
+		return x.Login
+	}
+	return nil
+}
+
+// What a token has that an identity provider vouches for. Times are in Unix nanoseconds.
+type Login struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts its steps, from 1.
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The provider's lasting name for the person.
+	Subject string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	// When the provider last vouched for it.
+	Confirmed int64 `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// From when a gateway should renew it, or 0 if none can.
+	RenewAt int64 `protobuf:"varint,4,opt,name=renew_at,json=renewAt,proto3" json:"renew_at,omitempty"`
+	// Unless 0, the gateway that drew this number is renewing it, and has until renew_at.
+	Ticket uint64 `protobuf:"fixed64,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// The provider's refresh token, encrypted with a key that only the client keeps. Lists of tokens leave it out.
+	Sealed        []byte `protobuf:"bytes,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Login) Reset() {
+	*x = Login{}
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Login) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Login) ProtoMessage() {}
+
+func (x *Login) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Login.ProtoReflect.Descriptor instead.
+func (*Login) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Login) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Login) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Login) GetConfirmed() int64 {
+	if x != nil {
+		return x.Confirmed
+	}
+	return 0
+}
+
+func (x *Login) GetRenewAt() int64 {
+	if x != nil {
+		return x.RenewAt
+	}
+	return 0
+}
+
+func (x *Login) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *Login) GetSealed() []byte {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+// Sets a login's token, if its revision is the next and it is not revoked.
+type LoginStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// Set if the provider has just said who that is.
+	Person        *Person `protobuf:"bytes,2,opt,name=person,proto3" json:"person,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoginStep) Reset() {
+	*x = LoginStep{}
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoginStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoginStep) ProtoMessage() {}
+
+func (x *LoginStep) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoginStep.ProtoReflect.Descriptor instead.
+func (*LoginStep) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LoginStep) GetToken() *Token {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *LoginStep) GetPerson() *Person {
+	if x != nil {
+		return x.Person
+	}
+	return nil
+}
+
+// Someone who has logged in. It outlasts their tokens, so their jobs keep their projects, and nobody else gets their name.
+type Person struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	User    string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Issuer  string                 `protobuf:"bytes,2,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	Subject string                 `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	// In order.
+	Projects      []string `protobuf:"bytes,4,rep,name=projects,proto3" json:"projects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Person) Reset() {
+	*x = Person{}
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Person) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Person) ProtoMessage() {}
+
+func (x *Person) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Person.ProtoReflect.Descriptor instead.
+func (*Person) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Person) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Person) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *Person) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Person) GetProjects() []string {
+	if x != nil {
+		return x.Projects
+	}
+	return nil
+}
+
 type Quota struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Project string                 `protobuf:"bytes,1,opt,name=project,proto3" json:"project,omitempty"`
@@ -1668,7 +1942,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1954,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1967,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Quota) GetProject() string {
@@ -1738,7 +2012,7 @@ type Allotment struct {
 
 func (x *Allotment) Reset() {
 	*x = Allotment{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +2024,7 @@ func (x *Allotment) String() string {
 func (*Allotment) ProtoMessage() {}
 
 func (x *Allotment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +2037,7 @@ func (x *Allotment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allotment.ProtoReflect.Descriptor instead.
 func (*Allotment) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Allotment) GetName() string {
@@ -1799,7 +2073,7 @@ type Maintenance struct {
 
 func (x *Maintenance) Reset() {
 	*x = Maintenance{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +2085,7 @@ func (x *Maintenance) String() string {
 func (*Maintenance) ProtoMessage() {}
 
 func (x *Maintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +2098,7 @@ func (x *Maintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
 func (*Maintenance) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Maintenance) GetRequestId() string {
@@ -1866,7 +2140,7 @@ type Overload_Ceiling struct {
 
 func (x *Overload_Ceiling) Reset() {
 	*x = Overload_Ceiling{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +2152,7 @@ func (x *Overload_Ceiling) String() string {
 func (*Overload_Ceiling) ProtoMessage() {}
 
 func (x *Overload_Ceiling) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2212,7 @@ type Loan_Outcome struct {
 
 func (x *Loan_Outcome) Reset() {
 	*x = Loan_Outcome{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2224,7 @@ func (x *Loan_Outcome) String() string {
 func (*Loan_Outcome) ProtoMessage() {}
 
 func (x *Loan_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2335,7 @@ var File_reprise_journal_v1_control_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a reprise/journal/v1/hosting.proto\x1a\x16reprise/v1/types.proto\"\x85\v\n" +
+	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a reprise/journal/v1/hosting.proto\x1a\x16reprise/v1/types.proto\"\xe1\v\n" +
 	"\aControl\x124\n" +
 	"\x06submit\x18\x01 \x01(\v2\x1a.reprise.journal.v1.SubmitH\x00R\x06submit\x12\x18\n" +
 	"\x06cancel\x18\x02 \x01(\x04H\x00R\x06cancel\x12\x18\n" +
@@ -2092,7 +2366,10 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x0econtrol_device\x18I \x01(\tH\x00R\rcontrolDevice\x12=\n" +
 	"\tallotment\x18_ \x01(\v2\x1d.reprise.journal.v1.AllotmentH\x00R\tallotment\x12:\n" +
 	"\x06runner\x18n \x01(\v2 .reprise.journal.v1.RunnerReportH\x00R\x06runner\x12=\n" +
-	"\tamendment\x18x \x01(\v2\x1d.reprise.journal.v1.AmendmentH\x00R\tamendment\x12\x16\n" +
+	"\tamendment\x18x \x01(\v2\x1d.reprise.journal.v1.AmendmentH\x00R\tamendment\x126\n" +
+	"\x05login\x18\x82\x01 \x01(\v2\x1d.reprise.journal.v1.LoginStepH\x00R\x05login\x12\"\n" +
+	"\vforget_user\x18\x83\x01 \x01(\tH\x00R\n" +
+	"forgetUser\x12\x16\n" +
 	"\x06leased\x182 \x01(\bR\x06leased\x12\x1d\n" +
 	"\n" +
 	"seen_epoch\x183 \x01(\x04R\tseenEpoch\x12\x1a\n" +
@@ -2207,13 +2484,33 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"KIND_REPLY\x10\x00\x12\x10\n" +
 	"\fKIND_COMMAND\x10\x01\x12\x11\n" +
-	"\rKIND_CROSSING\x10\x02\"u\n" +
+	"\rKIND_CROSSING\x10\x02\"\xe0\x01\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1a\n" +
 	"\boperator\x18\x03 \x01(\bR\boperator\x12\x12\n" +
 	"\x04hash\x18\x04 \x01(\fR\x04hash\x12\x18\n" +
-	"\arevoked\x18\x05 \x01(\bR\arevoked\"q\n" +
+	"\arevoked\x18\x05 \x01(\bR\arevoked\x12\x18\n" +
+	"\aexpires\x18\x1e \x01(\x03R\aexpires\x12\x1e\n" +
+	"\n" +
+	"maintainer\x18\x1f \x01(\bR\n" +
+	"maintainer\x12/\n" +
+	"\x05login\x18  \x01(\v2\x19.reprise.journal.v1.LoginR\x05login\"\xa6\x01\n" +
+	"\x05Login\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1c\n" +
+	"\tconfirmed\x18\x03 \x01(\x03R\tconfirmed\x12\x19\n" +
+	"\brenew_at\x18\x04 \x01(\x03R\arenewAt\x12\x16\n" +
+	"\x06ticket\x18\x05 \x01(\x06R\x06ticket\x12\x16\n" +
+	"\x06sealed\x18\x06 \x01(\fR\x06sealed\"p\n" +
+	"\tLoginStep\x12/\n" +
+	"\x05token\x18\x01 \x01(\v2\x19.reprise.journal.v1.TokenR\x05token\x122\n" +
+	"\x06person\x18\x02 \x01(\v2\x1a.reprise.journal.v1.PersonR\x06person\"j\n" +
+	"\x06Person\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
+	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x18\n" +
+	"\asubject\x18\x03 \x01(\tR\asubject\x12\x1a\n" +
+	"\bprojects\x18\x04 \x03(\tR\bprojects\"q\n" +
 	"\x05Quota\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x12\x1c\n" +
@@ -2243,7 +2540,7 @@ func file_reprise_journal_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_journal_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_reprise_journal_v1_control_proto_goTypes = []any{
 	(WrongSend_Kind)(0),       // 0: reprise.journal.v1.WrongSend.Kind
 	(*Control)(nil),           // 1: reprise.journal.v1.Control
@@ -2263,19 +2560,22 @@ var file_reprise_journal_v1_control_proto_goTypes = []any{
 	(*Divergence)(nil),        // 15: reprise.journal.v1.Divergence
 	(*WrongSend)(nil),         // 16: reprise.journal.v1.WrongSend
 	(*Token)(nil),             // 17: reprise.journal.v1.Token
-	(*Quota)(nil),             // 18: reprise.journal.v1.Quota
-	(*Allotment)(nil),         // 19: reprise.journal.v1.Allotment
-	(*Maintenance)(nil),       // 20: reprise.journal.v1.Maintenance
-	(*Overload_Ceiling)(nil),  // 21: reprise.journal.v1.Overload.Ceiling
-	(*Loan_Outcome)(nil),      // 22: reprise.journal.v1.Loan.Outcome
-	nil,                       // 23: reprise.journal.v1.Amendment.TagsEntry
-	(*Heard)(nil),             // 24: reprise.journal.v1.Heard
-	(*RunnerReport)(nil),      // 25: reprise.journal.v1.RunnerReport
-	(*reprisev1.Author)(nil),  // 26: reprise.v1.Author
-	(*reprisev1.JobSpec)(nil), // 27: reprise.v1.JobSpec
-	(*reprisev1.Device)(nil),  // 28: reprise.v1.Device
-	(reprisev1.Reason)(0),     // 29: reprise.v1.Reason
-	(reprisev1.Domain)(0),     // 30: reprise.v1.Domain
+	(*Login)(nil),             // 18: reprise.journal.v1.Login
+	(*LoginStep)(nil),         // 19: reprise.journal.v1.LoginStep
+	(*Person)(nil),            // 20: reprise.journal.v1.Person
+	(*Quota)(nil),             // 21: reprise.journal.v1.Quota
+	(*Allotment)(nil),         // 22: reprise.journal.v1.Allotment
+	(*Maintenance)(nil),       // 23: reprise.journal.v1.Maintenance
+	(*Overload_Ceiling)(nil),  // 24: reprise.journal.v1.Overload.Ceiling
+	(*Loan_Outcome)(nil),      // 25: reprise.journal.v1.Loan.Outcome
+	nil,                       // 26: reprise.journal.v1.Amendment.TagsEntry
+	(*Heard)(nil),             // 27: reprise.journal.v1.Heard
+	(*RunnerReport)(nil),      // 28: reprise.journal.v1.RunnerReport
+	(*reprisev1.Author)(nil),  // 29: reprise.v1.Author
+	(*reprisev1.JobSpec)(nil), // 30: reprise.v1.JobSpec
+	(*reprisev1.Device)(nil),  // 31: reprise.v1.Device
+	(reprisev1.Reason)(0),     // 32: reprise.v1.Reason
+	(reprisev1.Domain)(0),     // 33: reprise.v1.Domain
 }
 var file_reprise_journal_v1_control_proto_depIdxs = []int32{
 	7,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
@@ -2285,36 +2585,40 @@ var file_reprise_journal_v1_control_proto_depIdxs = []int32{
 	14, // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
 	15, // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
 	17, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
-	18, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
-	20, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
+	21, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
+	23, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
 	5,  // 9: reprise.journal.v1.Control.shed:type_name -> reprise.journal.v1.Shed
 	12, // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
-	24, // 11: reprise.journal.v1.Control.heard:type_name -> reprise.journal.v1.Heard
+	27, // 11: reprise.journal.v1.Control.heard:type_name -> reprise.journal.v1.Heard
 	2,  // 12: reprise.journal.v1.Control.overload:type_name -> reprise.journal.v1.Overload
 	4,  // 13: reprise.journal.v1.Control.steer:type_name -> reprise.journal.v1.Steer
 	3,  // 14: reprise.journal.v1.Control.loss:type_name -> reprise.journal.v1.Loss
-	19, // 15: reprise.journal.v1.Control.allotment:type_name -> reprise.journal.v1.Allotment
-	25, // 16: reprise.journal.v1.Control.runner:type_name -> reprise.journal.v1.RunnerReport
+	22, // 15: reprise.journal.v1.Control.allotment:type_name -> reprise.journal.v1.Allotment
+	28, // 16: reprise.journal.v1.Control.runner:type_name -> reprise.journal.v1.RunnerReport
 	9,  // 17: reprise.journal.v1.Control.amendment:type_name -> reprise.journal.v1.Amendment
-	26, // 18: reprise.journal.v1.Control.author:type_name -> reprise.v1.Author
-	21, // 19: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
-	27, // 20: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
-	6,  // 21: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
-	8,  // 22: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
-	26, // 23: reprise.journal.v1.Submit.author:type_name -> reprise.v1.Author
-	22, // 24: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
-	23, // 25: reprise.journal.v1.Amendment.tags:type_name -> reprise.journal.v1.Amendment.TagsEntry
-	28, // 26: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
-	29, // 27: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
-	16, // 28: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
-	0,  // 29: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
-	30, // 30: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
-	29, // 31: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	19, // 18: reprise.journal.v1.Control.login:type_name -> reprise.journal.v1.LoginStep
+	29, // 19: reprise.journal.v1.Control.author:type_name -> reprise.v1.Author
+	24, // 20: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
+	30, // 21: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
+	6,  // 22: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
+	8,  // 23: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
+	29, // 24: reprise.journal.v1.Submit.author:type_name -> reprise.v1.Author
+	25, // 25: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
+	26, // 26: reprise.journal.v1.Amendment.tags:type_name -> reprise.journal.v1.Amendment.TagsEntry
+	31, // 27: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
+	32, // 28: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
+	16, // 29: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
+	0,  // 30: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
+	18, // 31: reprise.journal.v1.Token.login:type_name -> reprise.journal.v1.Login
+	17, // 32: reprise.journal.v1.LoginStep.token:type_name -> reprise.journal.v1.Token
+	20, // 33: reprise.journal.v1.LoginStep.person:type_name -> reprise.journal.v1.Person
+	33, // 34: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
+	32, // 35: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_control_proto_init() }
@@ -2349,6 +2653,8 @@ func file_reprise_journal_v1_control_proto_init() {
 		(*Control_Allotment)(nil),
 		(*Control_Runner)(nil),
 		(*Control_Amendment)(nil),
+		(*Control_Login)(nil),
+		(*Control_ForgetUser)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2356,7 +2662,7 @@ func file_reprise_journal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_control_proto_rawDesc), len(file_reprise_journal_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

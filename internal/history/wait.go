@@ -14,6 +14,9 @@ var ErrBehind = errors.New("this replica has not got that far")
 // ErrDamaged marks an object of the archive that is not as it was written. Asking again does not mend it.
 var ErrDamaged = errors.New("is damaged")
 
+// ErrExpired marks history that was deleted on purpose.
+var ErrExpired = errors.New("has expired")
+
 // ErrNoArchive marks a read that needs the archive, and cannot get an object from it.
 var ErrNoArchive = errors.New("a request to the archive has failed")
 

@@ -5,3 +5,6 @@ func (s Set) ListsContents() bool { return s.Version() >= 2 }
 
 // ArchivesByCell says that a data lane is archived whole, with each cell's inputs together.
 func (s Set) ArchivesByCell() bool { return s.Version() >= 2 }
+
+// ArchivesSoon says that a segment ends seconds after any activity, and that its summary tells which shards have no checkpoint in it.
+func (s Set) ArchivesSoon() bool { return s.Version() >= 4 }

@@ -296,7 +296,9 @@ type Origin struct {
 	// The parent had yet to archive as much as it began with, so it is read as the extent of its own origin.
 	AsBegun bool `protobuf:"varint,12,opt,name=as_begun,json=asBegun,proto3" json:"as_begun,omitempty"`
 	// The ancestors that recoveries have ended, whether or not they ever reached an archive.
-	Ended         []string `protobuf:"bytes,13,rep,name=ended,proto3" json:"ended,omitempty"`
+	Ended []string `protobuf:"bytes,13,rep,name=ended,proto3" json:"ended,omitempty"`
+	// What the parent had lost, as the operator has accepted.
+	Lost          []*Hole `protobuf:"bytes,14,rep,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +424,147 @@ func (x *Origin) GetEnded() []string {
 	return nil
 }
 
+func (x *Origin) GetLost() []*Hole {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+// The files of a sorted table that is derived from a lane: the catalog, or a data lane's map of cells.
+type TableCopy struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	// It covers at least so many of the lane's segments.
+	Segments uint64 `protobuf:"varint,2,opt,name=segments,proto3" json:"segments,omitempty"`
+	// The two words of the table's mark.
+	Mark []uint64 `protobuf:"varint,3,rep,packed,name=mark,proto3" json:"mark,omitempty"`
+	// Oldest first.
+	Runs          []*TableRun `protobuf:"bytes,4,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableCopy) Reset() {
+	*x = TableCopy{}
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableCopy) ProtoMessage() {}
+
+func (x *TableCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableCopy.ProtoReflect.Descriptor instead.
+func (*TableCopy) Descriptor() ([]byte, []int) {
+	return file_reprise_history_v1_archive_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TableCopy) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *TableCopy) GetSegments() uint64 {
+	if x != nil {
+		return x.Segments
+	}
+	return 0
+}
+
+func (x *TableCopy) GetMark() []uint64 {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *TableCopy) GetRuns() []*TableRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+// One file of a table, by the list of blocks that ends it.
+type TableRun struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Offset uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Size   uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	// The list's XXH64. It has that of each block.
+	Checksum      uint64 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableRun) Reset() {
+	*x = TableRun{}
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableRun) ProtoMessage() {}
+
+func (x *TableRun) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableRun.ProtoReflect.Descriptor instead.
+func (*TableRun) Descriptor() ([]byte, []int) {
+	return file_reprise_history_v1_archive_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TableRun) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *TableRun) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *TableRun) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 // A journal node's file "origin": a copy of its archive's, for the archive that takes the place of a lost one.
 type KeptOrigin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -436,7 +579,7 @@ type KeptOrigin struct {
 
 func (x *KeptOrigin) Reset() {
 	*x = KeptOrigin{}
-	mi := &file_reprise_history_v1_archive_proto_msgTypes[4]
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +591,7 @@ func (x *KeptOrigin) String() string {
 func (*KeptOrigin) ProtoMessage() {}
 
 func (x *KeptOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_history_v1_archive_proto_msgTypes[4]
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +604,7 @@ func (x *KeptOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptOrigin.ProtoReflect.Descriptor instead.
 func (*KeptOrigin) Descriptor() ([]byte, []int) {
-	return file_reprise_history_v1_archive_proto_rawDescGZIP(), []int{4}
+	return file_reprise_history_v1_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *KeptOrigin) GetFormat() uint32 {
@@ -509,7 +652,7 @@ const file_reprise_history_v1_archive_proto_rawDesc = "" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\x04R\n" +
 	"afterEpoch\x12\x16\n" +
-	"\x06undone\x18\x04 \x01(\rR\x06undone\"\xaa\x03\n" +
+	"\x06undone\x18\x04 \x01(\rR\x06undone\"\xd8\x03\n" +
 	"\x06Origin\x12\x18\n" +
 	"\aarchive\x18\x01 \x01(\tR\aarchive\x12\x1a\n" +
 	"\bsegments\x18\x02 \x03(\x04R\bsegments\x12\x14\n" +
@@ -524,7 +667,17 @@ const file_reprise_history_v1_archive_proto_rawDesc = "" +
 	" \x01(\v2\x1a.reprise.history.v1.OriginR\x06before\x12\x18\n" +
 	"\afounded\x18\v \x01(\bR\afounded\x12\x19\n" +
 	"\bas_begun\x18\f \x01(\bR\aasBegun\x12\x14\n" +
-	"\x05ended\x18\r \x03(\tR\x05ended\"r\n" +
+	"\x05ended\x18\r \x03(\tR\x05ended\x12,\n" +
+	"\x04lost\x18\x0e \x03(\v2\x18.reprise.history.v1.HoleR\x04lost\"\x85\x01\n" +
+	"\tTableCopy\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1a\n" +
+	"\bsegments\x18\x02 \x01(\x04R\bsegments\x12\x12\n" +
+	"\x04mark\x18\x03 \x03(\x04R\x04mark\x120\n" +
+	"\x04runs\x18\x04 \x03(\v2\x1c.reprise.history.v1.TableRunR\x04runs\"R\n" +
+	"\bTableRun\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"r\n" +
 	"\n" +
 	"KeptOrigin\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
@@ -543,31 +696,36 @@ func file_reprise_history_v1_archive_proto_rawDescGZIP() []byte {
 	return file_reprise_history_v1_archive_proto_rawDescData
 }
 
-var file_reprise_history_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_reprise_history_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_reprise_history_v1_archive_proto_goTypes = []any{
 	(*Receipt)(nil),            // 0: reprise.history.v1.Receipt
 	(*Frame)(nil),              // 1: reprise.history.v1.Frame
 	(*Fork)(nil),               // 2: reprise.history.v1.Fork
 	(*Origin)(nil),             // 3: reprise.history.v1.Origin
-	(*KeptOrigin)(nil),         // 4: reprise.history.v1.KeptOrigin
-	(*Section)(nil),            // 5: reprise.history.v1.Section
-	(*journalpb.Topology)(nil), // 6: reprise.journal.v1.Topology
-	(*Position)(nil),           // 7: reprise.history.v1.Position
+	(*TableCopy)(nil),          // 4: reprise.history.v1.TableCopy
+	(*TableRun)(nil),           // 5: reprise.history.v1.TableRun
+	(*KeptOrigin)(nil),         // 6: reprise.history.v1.KeptOrigin
+	(*Section)(nil),            // 7: reprise.history.v1.Section
+	(*journalpb.Topology)(nil), // 8: reprise.journal.v1.Topology
+	(*Position)(nil),           // 9: reprise.history.v1.Position
+	(*Hole)(nil),               // 10: reprise.history.v1.Hole
 }
 var file_reprise_history_v1_archive_proto_depIdxs = []int32{
-	1, // 0: reprise.history.v1.Receipt.frames:type_name -> reprise.history.v1.Frame
-	5, // 1: reprise.history.v1.Receipt.state:type_name -> reprise.history.v1.Section
-	1, // 2: reprise.history.v1.Receipt.stripes:type_name -> reprise.history.v1.Frame
-	5, // 3: reprise.history.v1.Frame.section:type_name -> reprise.history.v1.Section
-	6, // 4: reprise.history.v1.Origin.topology:type_name -> reprise.journal.v1.Topology
-	7, // 5: reprise.history.v1.Origin.cuts:type_name -> reprise.history.v1.Position
-	3, // 6: reprise.history.v1.Origin.before:type_name -> reprise.history.v1.Origin
-	3, // 7: reprise.history.v1.KeptOrigin.origin:type_name -> reprise.history.v1.Origin
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1,  // 0: reprise.history.v1.Receipt.frames:type_name -> reprise.history.v1.Frame
+	7,  // 1: reprise.history.v1.Receipt.state:type_name -> reprise.history.v1.Section
+	1,  // 2: reprise.history.v1.Receipt.stripes:type_name -> reprise.history.v1.Frame
+	7,  // 3: reprise.history.v1.Frame.section:type_name -> reprise.history.v1.Section
+	8,  // 4: reprise.history.v1.Origin.topology:type_name -> reprise.journal.v1.Topology
+	9,  // 5: reprise.history.v1.Origin.cuts:type_name -> reprise.history.v1.Position
+	3,  // 6: reprise.history.v1.Origin.before:type_name -> reprise.history.v1.Origin
+	10, // 7: reprise.history.v1.Origin.lost:type_name -> reprise.history.v1.Hole
+	5,  // 8: reprise.history.v1.TableCopy.runs:type_name -> reprise.history.v1.TableRun
+	3,  // 9: reprise.history.v1.KeptOrigin.origin:type_name -> reprise.history.v1.Origin
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_reprise_history_v1_archive_proto_init() }
@@ -582,7 +740,7 @@ func file_reprise_history_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_history_v1_archive_proto_rawDesc), len(file_reprise_history_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -186,11 +186,13 @@ type Summary struct {
 	// The epochs whose checkpoint the last of the lane's shards completed here.
 	Checkpoints []uint64 `protobuf:"varint,7,rep,packed,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	// A Timeline, a Resume, and the table of cells.
-	Timeline      *Section `protobuf:"bytes,8,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	Resume        *Section `protobuf:"bytes,9,opt,name=resume,proto3" json:"resume,omitempty"`
-	Cells         *Section `protobuf:"bytes,10,opt,name=cells,proto3" json:"cells,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Timeline *Section `protobuf:"bytes,8,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Resume   *Section `protobuf:"bytes,9,opt,name=resume,proto3" json:"resume,omitempty"`
+	Cells    *Section `protobuf:"bytes,10,opt,name=cells,proto3" json:"cells,omitempty"`
+	// A bit for each shard that completed no lasting checkpoint here. It is 0 before semantics 4.
+	WithoutCheckpoint uint32 `protobuf:"varint,11,opt,name=without_checkpoint,json=withoutCheckpoint,proto3" json:"without_checkpoint,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -293,6 +295,129 @@ func (x *Summary) GetCells() *Section {
 	return nil
 }
 
+func (x *Summary) GetWithoutCheckpoint() uint32 {
+	if x != nil {
+		return x.WithoutCheckpoint
+	}
+	return 0
+}
+
+// Some consecutive segments of a lane that are gone for good.
+type Hole struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Lane  uint32                 `protobuf:"varint,1,opt,name=lane,proto3" json:"lane,omitempty"`
+	// The first that is gone, and the first after it that is not.
+	From uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	To   uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	// They were deleted on purpose, and not lost.
+	Expired       bool `protobuf:"varint,4,opt,name=expired,proto3" json:"expired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hole) Reset() {
+	*x = Hole{}
+	mi := &file_reprise_history_v1_segment_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hole) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hole) ProtoMessage() {}
+
+func (x *Hole) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_history_v1_segment_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hole.ProtoReflect.Descriptor instead.
+func (*Hole) Descriptor() ([]byte, []int) {
+	return file_reprise_history_v1_segment_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Hole) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
+}
+
+func (x *Hole) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Hole) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Hole) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
+}
+
+// An index's file "holes".
+type Holes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holes         []*Hole                `protobuf:"bytes,1,rep,name=holes,proto3" json:"holes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holes) Reset() {
+	*x = Holes{}
+	mi := &file_reprise_history_v1_segment_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holes) ProtoMessage() {}
+
+func (x *Holes) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_history_v1_segment_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holes.ProtoReflect.Descriptor instead.
+func (*Holes) Descriptor() ([]byte, []int) {
+	return file_reprise_history_v1_segment_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Holes) GetHoles() []*Hole {
+	if x != nil {
+		return x.Holes
+	}
+	return nil
+}
+
 // What a segment's index holds in the order of epochs.
 type Timeline struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -312,7 +437,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_reprise_history_v1_segment_proto_msgTypes[3]
+	mi := &file_reprise_history_v1_segment_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +449,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_history_v1_segment_proto_msgTypes[3]
+	mi := &file_reprise_history_v1_segment_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +462,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_reprise_history_v1_segment_proto_rawDescGZIP(), []int{3}
+	return file_reprise_history_v1_segment_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Timeline) GetSeals() [][]byte {
@@ -395,7 +520,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_reprise_history_v1_segment_proto_msgTypes[4]
+	mi := &file_reprise_history_v1_segment_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +532,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_history_v1_segment_proto_msgTypes[4]
+	mi := &file_reprise_history_v1_segment_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +545,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_reprise_history_v1_segment_proto_rawDescGZIP(), []int{4}
+	return file_reprise_history_v1_segment_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Resume) GetLedger() []byte {
@@ -452,7 +577,7 @@ const file_reprise_history_v1_segment_proto_rawDesc = "" +
 	"\aSection\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\x88\x03\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xb7\x03\n" +
 	"\aSummary\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x16\n" +
@@ -464,7 +589,15 @@ const file_reprise_history_v1_segment_proto_rawDesc = "" +
 	"\btimeline\x18\b \x01(\v2\x1b.reprise.history.v1.SectionR\btimeline\x123\n" +
 	"\x06resume\x18\t \x01(\v2\x1b.reprise.history.v1.SectionR\x06resume\x121\n" +
 	"\x05cells\x18\n" +
-	" \x01(\v2\x1b.reprise.history.v1.SectionR\x05cells\"\xec\x01\n" +
+	" \x01(\v2\x1b.reprise.history.v1.SectionR\x05cells\x12-\n" +
+	"\x12without_checkpoint\x18\v \x01(\rR\x11withoutCheckpoint\"X\n" +
+	"\x04Hole\x12\x12\n" +
+	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x18\n" +
+	"\aexpired\x18\x04 \x01(\bR\aexpired\"7\n" +
+	"\x05Holes\x12.\n" +
+	"\x05holes\x18\x01 \x03(\v2\x18.reprise.history.v1.HoleR\x05holes\"\xec\x01\n" +
 	"\bTimeline\x12\x14\n" +
 	"\x05seals\x18\x01 \x03(\fR\x05seals\x12!\n" +
 	"\fseal_entries\x18\x02 \x03(\x04R\vsealEntries\x12%\n" +
@@ -488,14 +621,16 @@ func file_reprise_history_v1_segment_proto_rawDescGZIP() []byte {
 	return file_reprise_history_v1_segment_proto_rawDescData
 }
 
-var file_reprise_history_v1_segment_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_reprise_history_v1_segment_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_reprise_history_v1_segment_proto_goTypes = []any{
 	(*Position)(nil),                // 0: reprise.history.v1.Position
 	(*Section)(nil),                 // 1: reprise.history.v1.Section
 	(*Summary)(nil),                 // 2: reprise.history.v1.Summary
-	(*Timeline)(nil),                // 3: reprise.history.v1.Timeline
-	(*Resume)(nil),                  // 4: reprise.history.v1.Resume
-	(*journalpb.CheckpointRef)(nil), // 5: reprise.journal.v1.CheckpointRef
+	(*Hole)(nil),                    // 3: reprise.history.v1.Hole
+	(*Holes)(nil),                   // 4: reprise.history.v1.Holes
+	(*Timeline)(nil),                // 5: reprise.history.v1.Timeline
+	(*Resume)(nil),                  // 6: reprise.history.v1.Resume
+	(*journalpb.CheckpointRef)(nil), // 7: reprise.journal.v1.CheckpointRef
 }
 var file_reprise_history_v1_segment_proto_depIdxs = []int32{
 	0, // 0: reprise.history.v1.Summary.start:type_name -> reprise.history.v1.Position
@@ -503,12 +638,13 @@ var file_reprise_history_v1_segment_proto_depIdxs = []int32{
 	1, // 2: reprise.history.v1.Summary.timeline:type_name -> reprise.history.v1.Section
 	1, // 3: reprise.history.v1.Summary.resume:type_name -> reprise.history.v1.Section
 	1, // 4: reprise.history.v1.Summary.cells:type_name -> reprise.history.v1.Section
-	5, // 5: reprise.history.v1.Timeline.checkpoints:type_name -> reprise.journal.v1.CheckpointRef
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 5: reprise.history.v1.Holes.holes:type_name -> reprise.history.v1.Hole
+	7, // 6: reprise.history.v1.Timeline.checkpoints:type_name -> reprise.journal.v1.CheckpointRef
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_reprise_history_v1_segment_proto_init() }
@@ -522,7 +658,7 @@ func file_reprise_history_v1_segment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_history_v1_segment_proto_rawDesc), len(file_reprise_history_v1_segment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

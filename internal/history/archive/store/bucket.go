@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"strings"
 	"sync"
 	"time"
 
@@ -136,21 +135,4 @@ func (b *bucket) Write(ctx context.Context, key string, fill func(io.Writer) err
 		return object.Close()
 	})
 	return cmp.Or(unfilled, err)
-}
-
-func (b *bucket) List(ctx context.Context, prefix string) (names []string, err error) {
-	err = b.use(ctx, prefix, func(opened *blob.Bucket) error {
-		for token := blob.FirstPageToken; len(token) > 0; {
-			page, next, err := opened.ListPage(ctx, token, listedAtOnce, &blob.ListOptions{Prefix: prefix, Delimiter: "/"})
-			if err != nil {
-				return err
-			}
-			for _, object := range page {
-				names = append(names, strings.TrimSuffix(strings.TrimPrefix(object.Key, prefix), "/"))
-			}
-			token = next
-		}
-		return nil
-	})
-	return names, err
 }

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"strings"
 	"sync"
 )
 
@@ -142,23 +141,6 @@ func (f *folder) Sync(ctx context.Context, key string) error {
 		}
 	}
 	return nil
-}
-
-func (f *folder) List(ctx context.Context, prefix string) (names []string, _ error) {
-	dir, start := path.Split(prefix)
-	files, err := ask(ctx, f.watchdog, func() ([]fs.DirEntry, error) {
-		files, err := os.ReadDir(f.file(dir))
-		if errors.Is(err, fs.ErrNotExist) {
-			err = f.checkPresent()
-		}
-		return files, err
-	})
-	for _, file := range files {
-		if rest, found := strings.CutPrefix(file.Name(), start); found && path.Ext(rest) != ".tmp" {
-			names = append(names, rest)
-		}
-	}
-	return names, err
 }
 
 type watchedFile struct {

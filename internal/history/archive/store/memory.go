@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 )
@@ -131,18 +129,4 @@ func (m *Memory) Write(_ context.Context, key string, fill func(io.Writer) error
 		return err
 	}
 	return m.call(key, true, func() { m.objects[key] = object.Bytes() })
-}
-
-// List implements Store.
-func (m *Memory) List(_ context.Context, prefix string) (names []string, err error) {
-	err = m.call(prefix, false, func() {
-		for key := range m.objects {
-			if rest, found := strings.CutPrefix(key, prefix); found {
-				name, _, _ := strings.Cut(rest, "/")
-				names = append(names, name)
-			}
-		}
-	})
-	slices.Sort(names)
-	return slices.Compact(names), err
 }

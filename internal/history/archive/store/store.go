@@ -36,6 +36,10 @@ type Store interface {
 	Sync(ctx context.Context, key string) error
 	// List returns what follows a prefix in the names of the objects and folders that have it, without going into those folders.
 	List(ctx context.Context, prefix string) ([]string, error)
+	// Walk visits what List would return from a name on, in any order and without holding them all.
+	Walk(ctx context.Context, prefix, from string, visit Visit) error
+	// Width is how many small reads are worth making at once.
+	Width() int
 	Close() error
 }
 

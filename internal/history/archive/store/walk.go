@@ -1,0 +1,120 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"gocloud.dev/blob"
+)
+
+// readsAtOnce is how many connections the SDK keeps open.
+const readsAtOnce = 10
+
+// Visit takes a name. Its size may cost a call of its own, and is 0 if the object has gone.
+type Visit = func(name string, size func() int64)
+
+func (*bucket) Width() int { return readsAtOnce }
+func (*folder) Width() int { return readsAtOnce }
+
+// Width implements Store. A simulator draws its faults call by call, so their order must not vary.
+func (*Memory) Width() int { return 1 }
+
+func (b *bucket) Walk(ctx context.Context, prefix, from string, visit Visit) error {
+	options := &blob.ListOptions{Prefix: prefix, Delimiter: "/", BeforeList: func(as func(any) bool) error {
+		var request *s3.ListObjectsV2Input
+		if as(&request) && from != "" && request.Prefix != nil && request.ContinuationToken == nil {
+			request.StartAfter = new(*request.Prefix + from[:len(from)-1])
+		}
+		return nil
+	}}
+	return b.use(ctx, prefix, func(opened *blob.Bucket) error {
+		for token := blob.FirstPageToken; len(token) > 0; {
+			page, next, err := opened.ListPage(ctx, token, listedAtOnce, options)
+			if err != nil {
+				return err
+			}
+			for _, object := range page {
+				if name := strings.TrimSuffix(strings.TrimPrefix(object.Key, prefix), "/"); name >= from {
+					visit(name, func() int64 { return object.Size })
+				}
+			}
+			token = next
+		}
+		return nil
+	})
+}
+
+func (f *folder) Walk(ctx context.Context, prefix, from string, visit Visit) error {
+	dir, start := path.Split(prefix)
+	opened, err := ask(ctx, f.watchdog, func() (*os.File, error) { return os.Open(f.file(dir)) })
+	if errors.Is(err, fs.ErrNotExist) {
+		return f.watchdog.try(ctx, f.checkPresent)
+	} else if err != nil {
+		return err
+	}
+	defer func() { go opened.Close() }() // It waits for a read that hangs.
+	for {
+		files, err := ask(ctx, f.watchdog, func() ([]fs.DirEntry, error) { return opened.ReadDir(listedAtOnce) })
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for _, file := range files {
+			if rest, found := strings.CutPrefix(file.Name(), start); found && rest >= from && path.Ext(rest) != ".tmp" {
+				visit(rest, func() int64 { return f.sizeOf(ctx, file) })
+			}
+		}
+	}
+}
+
+func (f *folder) sizeOf(ctx context.Context, file fs.DirEntry) int64 {
+	if info, err := ask(ctx, f.watchdog, file.Info); err == nil {
+		return info.Size()
+	}
+	return 0
+}
+
+// Walk implements Store.
+func (m *Memory) Walk(_ context.Context, prefix, from string, visit Visit) error {
+	sizes := map[string]int64{}
+	err := m.call(prefix, false, func() {
+		for key, data := range m.objects {
+			if rest, found := strings.CutPrefix(key, prefix); found && rest >= from {
+				name, _, _ := strings.Cut(rest, "/")
+				sizes[name] = int64(len(data))
+			}
+		}
+	})
+	for name, size := range sizes {
+		visit(name, func() int64 { return size })
+	}
+	return err
+}
+
+// list is List for any store.
+func list(ctx context.Context, s Store, prefix string) (names []string, _ error) {
+	err := s.Walk(ctx, prefix, "", func(name string, _ func() int64) { names = append(names, name) })
+	slices.Sort(names)
+	return names, err
+}
+
+func (b *bucket) List(ctx context.Context, prefix string) ([]string, error) {
+	return list(ctx, b, prefix)
+}
+
+func (f *folder) List(ctx context.Context, prefix string) ([]string, error) {
+	return list(ctx, f, prefix)
+}
+
+// List implements Store.
+func (m *Memory) List(ctx context.Context, prefix string) ([]string, error) {
+	return list(ctx, m, prefix)
+}

@@ -32,7 +32,9 @@ type AmendJobRequest struct {
 	ReadableBy []string `protobuf:"bytes,5,rep,name=readable_by,json=readableBy,proto3" json:"readable_by,omitempty"`
 	Unshare    []string `protobuf:"bytes,6,rep,name=unshare,proto3" json:"unshare,omitempty"`
 	// If set, only this revision of the job is changed, so that a slow attempt cannot undo a later change.
-	Revision      *uint64 `protobuf:"varint,7,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
+	Revision *uint64 `protobuf:"varint,7,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
+	// Puts the job on hold, or releases it. Only its owner or an operator may. A job that has expired cannot be held.
+	Hold          *bool `protobuf:"varint,8,opt,name=hold,proto3,oneof" json:"hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,6 +116,13 @@ func (x *AmendJobRequest) GetRevision() uint64 {
 		return *x.Revision
 	}
 	return 0
+}
+
+func (x *AmendJobRequest) GetHold() bool {
+	if x != nil && x.Hold != nil {
+		return *x.Hold
+	}
+	return false
 }
 
 type AmendJobResponse struct {
@@ -396,7 +405,7 @@ var File_reprise_v1_runs_proto protoreflect.FileDescriptor
 const file_reprise_v1_runs_proto_rawDesc = "" +
 	"\n" +
 	"\x15reprise/v1/runs.proto\x12\n" +
-	"reprise.v1\x1a\x16reprise/v1/types.proto\"\xc2\x02\n" +
+	"reprise.v1\x1a\x16reprise/v1/types.proto\"\xe4\x02\n" +
 	"\x0fAmendJobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x129\n" +
 	"\x04tags\x18\x02 \x03(\v2%.reprise.v1.AmendJobRequest.TagsEntryR\x04tags\x12\x1f\n" +
@@ -407,11 +416,13 @@ const file_reprise_v1_runs_proto_rawDesc = "" +
 	"\vreadable_by\x18\x05 \x03(\tR\n" +
 	"readableBy\x12\x18\n" +
 	"\aunshare\x18\x06 \x03(\tR\aunshare\x12\x1f\n" +
-	"\brevision\x18\a \x01(\x04H\x00R\brevision\x88\x01\x01\x1a7\n" +
+	"\brevision\x18\a \x01(\x04H\x00R\brevision\x88\x01\x01\x12\x17\n" +
+	"\x04hold\x18\b \x01(\bH\x01R\x04hold\x88\x01\x01\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\v\n" +
-	"\t_revision\"K\n" +
+	"\t_revisionB\a\n" +
+	"\x05_hold\"K\n" +
 	"\x10AmendJobResponse\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.reprise.v1.JobR\x03job\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\"$\n" +

@@ -33,7 +33,9 @@ type FileClaim struct {
 	Lane  uint32                  `protobuf:"varint,4,opt,name=lane,proto3" json:"lane,omitempty"`
 	Files []*reprisev1.FileLayout `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
 	// The cluster's time when the claim was made, and so before the job's log names a file that it saved.
-	Time          int64 `protobuf:"varint,6,opt,name=time,proto3" json:"time,omitempty"`
+	Time int64 `protobuf:"varint,6,opt,name=time,proto3" json:"time,omitempty"`
+	// In the archive: the number of the horizon's record under which the pieces lie.
+	Generation    uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -106,6 +108,13 @@ func (x *FileClaim) GetFiles() []*reprisev1.FileLayout {
 func (x *FileClaim) GetTime() int64 {
 	if x != nil {
 		return x.Time
+	}
+	return 0
+}
+
+func (x *FileClaim) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
 	}
 	return 0
 }
@@ -326,14 +335,17 @@ var File_reprise_history_v1_files_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_files_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/history/v1/files.proto\x12\x12reprise.history.v1\x1a\x16reprise/v1/files.proto\"\xa7\x01\n" +
+	"\x1ereprise/history/v1/files.proto\x12\x12reprise.history.v1\x1a\x16reprise/v1/files.proto\"\xc7\x01\n" +
 	"\tFileClaim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1c\n" +
 	"\tsubmitted\x18\x02 \x01(\x03R\tsubmitted\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x12\n" +
 	"\x04lane\x18\x04 \x01(\rR\x04lane\x12,\n" +
 	"\x05files\x18\x05 \x03(\v2\x16.reprise.v1.FileLayoutR\x05files\x12\x12\n" +
-	"\x04time\x18\x06 \x01(\x03R\x04time\"C\n" +
+	"\x04time\x18\x06 \x01(\x03R\x04time\x12\x1e\n" +
+	"\n" +
+	"generation\x18\a \x01(\x04R\n" +
+	"generation\"C\n" +
 	"\n" +
 	"FileClaims\x125\n" +
 	"\x06claims\x18\x01 \x03(\v2\x1d.reprise.history.v1.FileClaimR\x06claims\"M\n" +

@@ -68,7 +68,7 @@ func (x WrongSend_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WrongSend_Kind.Descriptor instead.
 func (WrongSend_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{15, 0}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // The body of a control input: something the outside world tells the grid.
@@ -101,6 +101,9 @@ type Control struct {
 	//	*Control_Allotment
 	//	*Control_Runner
 	//	*Control_Amendment
+	//	*Control_Horizon
+	//	*Control_Retention
+	//	*Control_Collected
 	//	*Control_Login
 	//	*Control_ForgetUser
 	Kind isControl_Kind `protobuf_oneof:"kind"`
@@ -369,6 +372,33 @@ func (x *Control) GetAmendment() *Amendment {
 	return nil
 }
 
+func (x *Control) GetHorizon() *HorizonMove {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Horizon); ok {
+			return x.Horizon
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetRetention() *Retention {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Retention); ok {
+			return x.Retention
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetCollected() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Collected); ok {
+			return x.Collected
+		}
+	}
+	return 0
+}
+
 func (x *Control) GetLogin() *LoginStep {
 	if x != nil {
 		if x, ok := x.Kind.(*Control_Login); ok {
@@ -521,6 +551,19 @@ type Control_Amendment struct {
 	Amendment *Amendment `protobuf:"bytes,120,opt,name=amendment,proto3,oneof"`
 }
 
+type Control_Horizon struct {
+	Horizon *HorizonMove `protobuf:"bytes,150,opt,name=horizon,proto3,oneof"`
+}
+
+type Control_Retention struct {
+	Retention *Retention `protobuf:"bytes,151,opt,name=retention,proto3,oneof"`
+}
+
+type Control_Collected struct {
+	// All that had expired by this change of the horizon has been deleted.
+	Collected uint64 `protobuf:"varint,152,opt,name=collected,proto3,oneof"`
+}
+
 type Control_Login struct {
 	Login *LoginStep `protobuf:"bytes,130,opt,name=login,proto3,oneof"`
 }
@@ -577,6 +620,12 @@ func (*Control_Allotment) isControl_Kind() {}
 func (*Control_Runner) isControl_Kind() {}
 
 func (*Control_Amendment) isControl_Kind() {}
+
+func (*Control_Horizon) isControl_Kind() {}
+
+func (*Control_Retention) isControl_Kind() {}
+
+func (*Control_Collected) isControl_Kind() {}
 
 func (*Control_Login) isControl_Kind() {}
 
@@ -1068,12 +1117,15 @@ func (x *Loan) GetPrint() int64 {
 
 // Replaces these fields of a job's spec, unless the job has reached this revision already.
 type Amendment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Tags          map[string]string      `protobuf:"bytes,3,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	SharedWith    []string               `protobuf:"bytes,4,rep,name=shared_with,json=sharedWith,proto3" json:"shared_with,omitempty"`
-	ReadableBy    []string               `protobuf:"bytes,5,rep,name=readable_by,json=readableBy,proto3" json:"readable_by,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Job        uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Revision   uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Tags       map[string]string      `protobuf:"bytes,3,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	SharedWith []string               `protobuf:"bytes,4,rep,name=shared_with,json=sharedWith,proto3" json:"shared_with,omitempty"`
+	ReadableBy []string               `protobuf:"bytes,5,rep,name=readable_by,json=readableBy,proto3" json:"readable_by,omitempty"`
+	Hold       bool                   `protobuf:"varint,6,opt,name=hold,proto3" json:"hold,omitempty"`
+	// Set if hold changes: an epoch no later than the job's end. A new hold counts only if the horizon is before that.
+	EndsFrom      uint64 `protobuf:"varint,7,opt,name=ends_from,json=endsFrom,proto3" json:"ends_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1143,6 +1195,205 @@ func (x *Amendment) GetReadableBy() []string {
 	return nil
 }
 
+func (x *Amendment) GetHold() bool {
+	if x != nil {
+		return x.Hold
+	}
+	return false
+}
+
+func (x *Amendment) GetEndsFrom() uint64 {
+	if x != nil {
+		return x.EndsFrom
+	}
+	return 0
+}
+
+// Moves the horizon forward to a checkpoint.
+type HorizonMove struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Time  int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	Hash  []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	// It counts only if the checkpoint is older than the retention in force.
+	ByRetention   bool `protobuf:"varint,4,opt,name=by_retention,json=byRetention,proto3" json:"by_retention,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HorizonMove) Reset() {
+	*x = HorizonMove{}
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HorizonMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HorizonMove) ProtoMessage() {}
+
+func (x *HorizonMove) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HorizonMove.ProtoReflect.Descriptor instead.
+func (*HorizonMove) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HorizonMove) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *HorizonMove) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *HorizonMove) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *HorizonMove) GetByRetention() bool {
+	if x != nil {
+		return x.ByRetention
+	}
+	return false
+}
+
+type Retention struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long history is kept, in nanoseconds, or 0 for ever.
+	Period        int64 `protobuf:"varint,1,opt,name=period,proto3" json:"period,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retention) Reset() {
+	*x = Retention{}
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retention) ProtoMessage() {}
+
+func (x *Retention) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retention.ProtoReflect.Descriptor instead.
+func (*Retention) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Retention) GetPeriod() int64 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
+}
+
+// A job that has ended by the horizon has expired, unless it is on hold.
+type GridHorizon struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	At        *HorizonMove           `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	Retention int64                  `protobuf:"varint,2,opt,name=retention,proto3" json:"retention,omitempty"`
+	// The latest epoch in which jobs may have expired, and the latest such whose garbage has been deleted.
+	ChangedEpoch   uint64 `protobuf:"varint,3,opt,name=changed_epoch,json=changedEpoch,proto3" json:"changed_epoch,omitempty"`
+	CollectedEpoch uint64 `protobuf:"varint,4,opt,name=collected_epoch,json=collectedEpoch,proto3" json:"collected_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *GridHorizon) Reset() {
+	*x = GridHorizon{}
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GridHorizon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GridHorizon) ProtoMessage() {}
+
+func (x *GridHorizon) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GridHorizon.ProtoReflect.Descriptor instead.
+func (*GridHorizon) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *GridHorizon) GetAt() *HorizonMove {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *GridHorizon) GetRetention() int64 {
+	if x != nil {
+		return x.Retention
+	}
+	return 0
+}
+
+func (x *GridHorizon) GetChangedEpoch() uint64 {
+	if x != nil {
+		return x.ChangedEpoch
+	}
+	return 0
+}
+
+func (x *GridHorizon) GetCollectedEpoch() uint64 {
+	if x != nil {
+		return x.CollectedEpoch
+	}
+	return 0
+}
+
 // Gateways saved it before there were amendments.
 type Share struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1154,7 +1405,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1417,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1430,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Share) GetJob() uint64 {
@@ -1207,7 +1458,7 @@ type AgentStart struct {
 
 func (x *AgentStart) Reset() {
 	*x = AgentStart{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1470,7 @@ func (x *AgentStart) String() string {
 func (*AgentStart) ProtoMessage() {}
 
 func (x *AgentStart) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1483,7 @@ func (x *AgentStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStart.ProtoReflect.Descriptor instead.
 func (*AgentStart) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AgentStart) GetProvider() string {
@@ -1259,7 +1510,7 @@ type RemovedAgents struct {
 
 func (x *RemovedAgents) Reset() {
 	*x = RemovedAgents{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1522,7 @@ func (x *RemovedAgents) String() string {
 func (*RemovedAgents) ProtoMessage() {}
 
 func (x *RemovedAgents) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1535,7 @@ func (x *RemovedAgents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemovedAgents.ProtoReflect.Descriptor instead.
 func (*RemovedAgents) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemovedAgents) GetNodes() []uint32 {
@@ -1311,7 +1562,7 @@ type DevicesDown struct {
 
 func (x *DevicesDown) Reset() {
 	*x = DevicesDown{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1574,7 @@ func (x *DevicesDown) String() string {
 func (*DevicesDown) ProtoMessage() {}
 
 func (x *DevicesDown) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1587,7 @@ func (x *DevicesDown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DevicesDown.ProtoReflect.Descriptor instead.
 func (*DevicesDown) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DevicesDown) GetDevices() []string {
@@ -1390,7 +1641,7 @@ type DevicesUp struct {
 
 func (x *DevicesUp) Reset() {
 	*x = DevicesUp{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1653,7 @@ func (x *DevicesUp) String() string {
 func (*DevicesUp) ProtoMessage() {}
 
 func (x *DevicesUp) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1666,7 @@ func (x *DevicesUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DevicesUp.ProtoReflect.Descriptor instead.
 func (*DevicesUp) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DevicesUp) GetDevices() []string {
@@ -1447,7 +1698,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1710,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1723,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Divergence) GetLane() uint32 {
@@ -1547,7 +1798,7 @@ type WrongSend struct {
 
 func (x *WrongSend) Reset() {
 	*x = WrongSend{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1810,7 @@ func (x *WrongSend) String() string {
 func (*WrongSend) ProtoMessage() {}
 
 func (x *WrongSend) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1823,7 @@ func (x *WrongSend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongSend.ProtoReflect.Descriptor instead.
 func (*WrongSend) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WrongSend) GetKind() WrongSend_Kind {
@@ -1630,7 +1881,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1893,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1906,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Token) GetId() string {
@@ -1735,7 +1986,7 @@ type Login struct {
 
 func (x *Login) Reset() {
 	*x = Login{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1998,7 @@ func (x *Login) String() string {
 func (*Login) ProtoMessage() {}
 
 func (x *Login) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +2011,7 @@ func (x *Login) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Login.ProtoReflect.Descriptor instead.
 func (*Login) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Login) GetRevision() uint64 {
@@ -1817,7 +2068,7 @@ type LoginStep struct {
 
 func (x *LoginStep) Reset() {
 	*x = LoginStep{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +2080,7 @@ func (x *LoginStep) String() string {
 func (*LoginStep) ProtoMessage() {}
 
 func (x *LoginStep) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +2093,7 @@ func (x *LoginStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoginStep.ProtoReflect.Descriptor instead.
 func (*LoginStep) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LoginStep) GetToken() *Token {
@@ -1873,7 +2124,7 @@ type Person struct {
 
 func (x *Person) Reset() {
 	*x = Person{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +2136,7 @@ func (x *Person) String() string {
 func (*Person) ProtoMessage() {}
 
 func (x *Person) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +2149,7 @@ func (x *Person) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Person.ProtoReflect.Descriptor instead.
 func (*Person) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Person) GetUser() string {
@@ -1942,7 +2193,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2205,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2218,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Quota) GetProject() string {
@@ -2012,7 +2263,7 @@ type Allotment struct {
 
 func (x *Allotment) Reset() {
 	*x = Allotment{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2275,7 @@ func (x *Allotment) String() string {
 func (*Allotment) ProtoMessage() {}
 
 func (x *Allotment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2288,7 @@ func (x *Allotment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allotment.ProtoReflect.Descriptor instead.
 func (*Allotment) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Allotment) GetName() string {
@@ -2073,7 +2324,7 @@ type Maintenance struct {
 
 func (x *Maintenance) Reset() {
 	*x = Maintenance{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2336,7 @@ func (x *Maintenance) String() string {
 func (*Maintenance) ProtoMessage() {}
 
 func (x *Maintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2349,7 @@ func (x *Maintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
 func (*Maintenance) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Maintenance) GetRequestId() string {
@@ -2140,7 +2391,7 @@ type Overload_Ceiling struct {
 
 func (x *Overload_Ceiling) Reset() {
 	*x = Overload_Ceiling{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2403,7 @@ func (x *Overload_Ceiling) String() string {
 func (*Overload_Ceiling) ProtoMessage() {}
 
 func (x *Overload_Ceiling) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2463,7 @@ type Loan_Outcome struct {
 
 func (x *Loan_Outcome) Reset() {
 	*x = Loan_Outcome{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[24]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2475,7 @@ func (x *Loan_Outcome) String() string {
 func (*Loan_Outcome) ProtoMessage() {}
 
 func (x *Loan_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[24]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2586,7 @@ var File_reprise_journal_v1_control_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a reprise/journal/v1/hosting.proto\x1a\x16reprise/v1/types.proto\"\xe1\v\n" +
+	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a reprise/journal/v1/hosting.proto\x1a\x16reprise/v1/types.proto\"\x80\r\n" +
 	"\aControl\x124\n" +
 	"\x06submit\x18\x01 \x01(\v2\x1a.reprise.journal.v1.SubmitH\x00R\x06submit\x12\x18\n" +
 	"\x06cancel\x18\x02 \x01(\x04H\x00R\x06cancel\x12\x18\n" +
@@ -2366,7 +2617,10 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x0econtrol_device\x18I \x01(\tH\x00R\rcontrolDevice\x12=\n" +
 	"\tallotment\x18_ \x01(\v2\x1d.reprise.journal.v1.AllotmentH\x00R\tallotment\x12:\n" +
 	"\x06runner\x18n \x01(\v2 .reprise.journal.v1.RunnerReportH\x00R\x06runner\x12=\n" +
-	"\tamendment\x18x \x01(\v2\x1d.reprise.journal.v1.AmendmentH\x00R\tamendment\x126\n" +
+	"\tamendment\x18x \x01(\v2\x1d.reprise.journal.v1.AmendmentH\x00R\tamendment\x12<\n" +
+	"\ahorizon\x18\x96\x01 \x01(\v2\x1f.reprise.journal.v1.HorizonMoveH\x00R\ahorizon\x12>\n" +
+	"\tretention\x18\x97\x01 \x01(\v2\x1d.reprise.journal.v1.RetentionH\x00R\tretention\x12\x1f\n" +
+	"\tcollected\x18\x98\x01 \x01(\x04H\x00R\tcollected\x126\n" +
 	"\x05login\x18\x82\x01 \x01(\v2\x1d.reprise.journal.v1.LoginStepH\x00R\x05login\x12\"\n" +
 	"\vforget_user\x18\x83\x01 \x01(\tH\x00R\n" +
 	"forgetUser\x12\x16\n" +
@@ -2431,7 +2685,7 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	" \x01(\x04R\x04rank\x12,\n" +
 	"\afailure\x18\v \x01(\x0e2\x12.reprise.v1.ReasonR\afailure\x12\x18\n" +
 	"\abooking\x18\f \x01(\bR\abooking\x12\x16\n" +
-	"\x06stream\x18\r \x01(\x04R\x06stream\"\xf1\x01\n" +
+	"\x06stream\x18\r \x01(\x04R\x06stream\"\xa2\x02\n" +
 	"\tAmendment\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12;\n" +
@@ -2439,10 +2693,24 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\vshared_with\x18\x04 \x03(\tR\n" +
 	"sharedWith\x12\x1f\n" +
 	"\vreadable_by\x18\x05 \x03(\tR\n" +
-	"readableBy\x1a7\n" +
+	"readableBy\x12\x12\n" +
+	"\x04hold\x18\x06 \x01(\bR\x04hold\x12\x1b\n" +
+	"\tends_from\x18\a \x01(\x04R\bendsFrom\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"-\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"n\n" +
+	"\vHorizonMove\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\x12!\n" +
+	"\fby_retention\x18\x04 \x01(\bR\vbyRetention\"#\n" +
+	"\tRetention\x12\x16\n" +
+	"\x06period\x18\x01 \x01(\x03R\x06period\"\xaa\x01\n" +
+	"\vGridHorizon\x12/\n" +
+	"\x02at\x18\x01 \x01(\v2\x1f.reprise.journal.v1.HorizonMoveR\x02at\x12\x1c\n" +
+	"\tretention\x18\x02 \x01(\x03R\tretention\x12#\n" +
+	"\rchanged_epoch\x18\x03 \x01(\x04R\fchangedEpoch\x12'\n" +
+	"\x0fcollected_epoch\x18\x04 \x01(\x04R\x0ecollectedEpoch\"-\n" +
 	"\x05Share\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04with\x18\x02 \x03(\tR\x04with\"V\n" +
@@ -2540,7 +2808,7 @@ func file_reprise_journal_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_journal_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_reprise_journal_v1_control_proto_goTypes = []any{
 	(WrongSend_Kind)(0),       // 0: reprise.journal.v1.WrongSend.Kind
 	(*Control)(nil),           // 1: reprise.journal.v1.Control
@@ -2552,73 +2820,79 @@ var file_reprise_journal_v1_control_proto_goTypes = []any{
 	(*Submit)(nil),            // 7: reprise.journal.v1.Submit
 	(*Loan)(nil),              // 8: reprise.journal.v1.Loan
 	(*Amendment)(nil),         // 9: reprise.journal.v1.Amendment
-	(*Share)(nil),             // 10: reprise.journal.v1.Share
-	(*AgentStart)(nil),        // 11: reprise.journal.v1.AgentStart
-	(*RemovedAgents)(nil),     // 12: reprise.journal.v1.RemovedAgents
-	(*DevicesDown)(nil),       // 13: reprise.journal.v1.DevicesDown
-	(*DevicesUp)(nil),         // 14: reprise.journal.v1.DevicesUp
-	(*Divergence)(nil),        // 15: reprise.journal.v1.Divergence
-	(*WrongSend)(nil),         // 16: reprise.journal.v1.WrongSend
-	(*Token)(nil),             // 17: reprise.journal.v1.Token
-	(*Login)(nil),             // 18: reprise.journal.v1.Login
-	(*LoginStep)(nil),         // 19: reprise.journal.v1.LoginStep
-	(*Person)(nil),            // 20: reprise.journal.v1.Person
-	(*Quota)(nil),             // 21: reprise.journal.v1.Quota
-	(*Allotment)(nil),         // 22: reprise.journal.v1.Allotment
-	(*Maintenance)(nil),       // 23: reprise.journal.v1.Maintenance
-	(*Overload_Ceiling)(nil),  // 24: reprise.journal.v1.Overload.Ceiling
-	(*Loan_Outcome)(nil),      // 25: reprise.journal.v1.Loan.Outcome
-	nil,                       // 26: reprise.journal.v1.Amendment.TagsEntry
-	(*Heard)(nil),             // 27: reprise.journal.v1.Heard
-	(*RunnerReport)(nil),      // 28: reprise.journal.v1.RunnerReport
-	(*reprisev1.Author)(nil),  // 29: reprise.v1.Author
-	(*reprisev1.JobSpec)(nil), // 30: reprise.v1.JobSpec
-	(*reprisev1.Device)(nil),  // 31: reprise.v1.Device
-	(reprisev1.Reason)(0),     // 32: reprise.v1.Reason
-	(reprisev1.Domain)(0),     // 33: reprise.v1.Domain
+	(*HorizonMove)(nil),       // 10: reprise.journal.v1.HorizonMove
+	(*Retention)(nil),         // 11: reprise.journal.v1.Retention
+	(*GridHorizon)(nil),       // 12: reprise.journal.v1.GridHorizon
+	(*Share)(nil),             // 13: reprise.journal.v1.Share
+	(*AgentStart)(nil),        // 14: reprise.journal.v1.AgentStart
+	(*RemovedAgents)(nil),     // 15: reprise.journal.v1.RemovedAgents
+	(*DevicesDown)(nil),       // 16: reprise.journal.v1.DevicesDown
+	(*DevicesUp)(nil),         // 17: reprise.journal.v1.DevicesUp
+	(*Divergence)(nil),        // 18: reprise.journal.v1.Divergence
+	(*WrongSend)(nil),         // 19: reprise.journal.v1.WrongSend
+	(*Token)(nil),             // 20: reprise.journal.v1.Token
+	(*Login)(nil),             // 21: reprise.journal.v1.Login
+	(*LoginStep)(nil),         // 22: reprise.journal.v1.LoginStep
+	(*Person)(nil),            // 23: reprise.journal.v1.Person
+	(*Quota)(nil),             // 24: reprise.journal.v1.Quota
+	(*Allotment)(nil),         // 25: reprise.journal.v1.Allotment
+	(*Maintenance)(nil),       // 26: reprise.journal.v1.Maintenance
+	(*Overload_Ceiling)(nil),  // 27: reprise.journal.v1.Overload.Ceiling
+	(*Loan_Outcome)(nil),      // 28: reprise.journal.v1.Loan.Outcome
+	nil,                       // 29: reprise.journal.v1.Amendment.TagsEntry
+	(*Heard)(nil),             // 30: reprise.journal.v1.Heard
+	(*RunnerReport)(nil),      // 31: reprise.journal.v1.RunnerReport
+	(*reprisev1.Author)(nil),  // 32: reprise.v1.Author
+	(*reprisev1.JobSpec)(nil), // 33: reprise.v1.JobSpec
+	(*reprisev1.Device)(nil),  // 34: reprise.v1.Device
+	(reprisev1.Reason)(0),     // 35: reprise.v1.Reason
+	(reprisev1.Domain)(0),     // 36: reprise.v1.Domain
 }
 var file_reprise_journal_v1_control_proto_depIdxs = []int32{
 	7,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
-	10, // 1: reprise.journal.v1.Control.share:type_name -> reprise.journal.v1.Share
-	11, // 2: reprise.journal.v1.Control.agent_start:type_name -> reprise.journal.v1.AgentStart
-	13, // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
-	14, // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
-	15, // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
-	17, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
-	21, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
-	23, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
+	13, // 1: reprise.journal.v1.Control.share:type_name -> reprise.journal.v1.Share
+	14, // 2: reprise.journal.v1.Control.agent_start:type_name -> reprise.journal.v1.AgentStart
+	16, // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
+	17, // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
+	18, // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
+	20, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
+	24, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
+	26, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
 	5,  // 9: reprise.journal.v1.Control.shed:type_name -> reprise.journal.v1.Shed
-	12, // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
-	27, // 11: reprise.journal.v1.Control.heard:type_name -> reprise.journal.v1.Heard
+	15, // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
+	30, // 11: reprise.journal.v1.Control.heard:type_name -> reprise.journal.v1.Heard
 	2,  // 12: reprise.journal.v1.Control.overload:type_name -> reprise.journal.v1.Overload
 	4,  // 13: reprise.journal.v1.Control.steer:type_name -> reprise.journal.v1.Steer
 	3,  // 14: reprise.journal.v1.Control.loss:type_name -> reprise.journal.v1.Loss
-	22, // 15: reprise.journal.v1.Control.allotment:type_name -> reprise.journal.v1.Allotment
-	28, // 16: reprise.journal.v1.Control.runner:type_name -> reprise.journal.v1.RunnerReport
+	25, // 15: reprise.journal.v1.Control.allotment:type_name -> reprise.journal.v1.Allotment
+	31, // 16: reprise.journal.v1.Control.runner:type_name -> reprise.journal.v1.RunnerReport
 	9,  // 17: reprise.journal.v1.Control.amendment:type_name -> reprise.journal.v1.Amendment
-	19, // 18: reprise.journal.v1.Control.login:type_name -> reprise.journal.v1.LoginStep
-	29, // 19: reprise.journal.v1.Control.author:type_name -> reprise.v1.Author
-	24, // 20: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
-	30, // 21: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
-	6,  // 22: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
-	8,  // 23: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
-	29, // 24: reprise.journal.v1.Submit.author:type_name -> reprise.v1.Author
-	25, // 25: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
-	26, // 26: reprise.journal.v1.Amendment.tags:type_name -> reprise.journal.v1.Amendment.TagsEntry
-	31, // 27: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
-	32, // 28: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
-	16, // 29: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
-	0,  // 30: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
-	18, // 31: reprise.journal.v1.Token.login:type_name -> reprise.journal.v1.Login
-	17, // 32: reprise.journal.v1.LoginStep.token:type_name -> reprise.journal.v1.Token
-	20, // 33: reprise.journal.v1.LoginStep.person:type_name -> reprise.journal.v1.Person
-	33, // 34: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
-	32, // 35: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	10, // 18: reprise.journal.v1.Control.horizon:type_name -> reprise.journal.v1.HorizonMove
+	11, // 19: reprise.journal.v1.Control.retention:type_name -> reprise.journal.v1.Retention
+	22, // 20: reprise.journal.v1.Control.login:type_name -> reprise.journal.v1.LoginStep
+	32, // 21: reprise.journal.v1.Control.author:type_name -> reprise.v1.Author
+	27, // 22: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
+	33, // 23: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
+	6,  // 24: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
+	8,  // 25: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
+	32, // 26: reprise.journal.v1.Submit.author:type_name -> reprise.v1.Author
+	28, // 27: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
+	29, // 28: reprise.journal.v1.Amendment.tags:type_name -> reprise.journal.v1.Amendment.TagsEntry
+	10, // 29: reprise.journal.v1.GridHorizon.at:type_name -> reprise.journal.v1.HorizonMove
+	34, // 30: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
+	35, // 31: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
+	19, // 32: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
+	0,  // 33: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
+	21, // 34: reprise.journal.v1.Token.login:type_name -> reprise.journal.v1.Login
+	20, // 35: reprise.journal.v1.LoginStep.token:type_name -> reprise.journal.v1.Token
+	23, // 36: reprise.journal.v1.LoginStep.person:type_name -> reprise.journal.v1.Person
+	36, // 37: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
+	35, // 38: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_control_proto_init() }
@@ -2653,6 +2927,9 @@ func file_reprise_journal_v1_control_proto_init() {
 		(*Control_Allotment)(nil),
 		(*Control_Runner)(nil),
 		(*Control_Amendment)(nil),
+		(*Control_Horizon)(nil),
+		(*Control_Retention)(nil),
+		(*Control_Collected)(nil),
 		(*Control_Login)(nil),
 		(*Control_ForgetUser)(nil),
 	}
@@ -2662,7 +2939,7 @@ func file_reprise_journal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_control_proto_rawDesc), len(file_reprise_journal_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

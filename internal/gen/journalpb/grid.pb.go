@@ -57,7 +57,8 @@ type GridState struct {
 	Runners    []*HostingRunner `protobuf:"bytes,110,rep,name=runners,proto3" json:"runners,omitempty"`
 	Scripts    []*HostedScript  `protobuf:"bytes,111,rep,name=scripts,proto3" json:"scripts,omitempty"`
 	// Researchers' recent use of the runners' cores.
-	CoreUses []*GridUse `protobuf:"bytes,112,rep,name=core_uses,json=coreUses,proto3" json:"core_uses,omitempty"`
+	CoreUses []*GridUse   `protobuf:"bytes,112,rep,name=core_uses,json=coreUses,proto3" json:"core_uses,omitempty"`
+	Horizon  *GridHorizon `protobuf:"bytes,150,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// In order of name.
 	People        []*Person `protobuf:"bytes,130,rep,name=people,proto3" json:"people,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -265,6 +266,13 @@ func (x *GridState) GetScripts() []*HostedScript {
 func (x *GridState) GetCoreUses() []*GridUse {
 	if x != nil {
 		return x.CoreUses
+	}
+	return nil
+}
+
+func (x *GridState) GetHorizon() *GridHorizon {
+	if x != nil {
+		return x.Horizon
 	}
 	return nil
 }
@@ -2083,7 +2091,8 @@ var File_reprise_journal_v1_grid_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/journal/v1/grid.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/decision.proto\x1a reprise/journal/v1/hosting.proto\x1a\x16reprise/v1/types.proto\"\xe0\t\n" +
+	"\x1dreprise/journal/v1/grid.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/decision.proto\x1a reprise/journal/v1/hosting.proto\x1a\x16reprise/v1/types.proto\"\x9c\n" +
+	"\n" +
 	"\tGridState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -2115,7 +2124,8 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\x04runs\x18a \x03(\v2\x1b.reprise.journal.v1.GridRunR\x04runs\x12;\n" +
 	"\arunners\x18n \x03(\v2!.reprise.journal.v1.HostingRunnerR\arunners\x12:\n" +
 	"\ascripts\x18o \x03(\v2 .reprise.journal.v1.HostedScriptR\ascripts\x128\n" +
-	"\tcore_uses\x18p \x03(\v2\x1b.reprise.journal.v1.GridUseR\bcoreUses\x123\n" +
+	"\tcore_uses\x18p \x03(\v2\x1b.reprise.journal.v1.GridUseR\bcoreUses\x12:\n" +
+	"\ahorizon\x18\x96\x01 \x01(\v2\x1f.reprise.journal.v1.GridHorizonR\ahorizon\x123\n" +
 	"\x06people\x18\x82\x01 \x03(\v2\x1a.reprise.journal.v1.PersonR\x06people\"k\n" +
 	"\aGridUse\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x1e\n" +
@@ -2328,19 +2338,20 @@ var file_reprise_journal_v1_grid_proto_goTypes = []any{
 	(*Allotment)(nil),          // 24: reprise.journal.v1.Allotment
 	(*HostingRunner)(nil),      // 25: reprise.journal.v1.HostingRunner
 	(*HostedScript)(nil),       // 26: reprise.journal.v1.HostedScript
-	(*Person)(nil),             // 27: reprise.journal.v1.Person
-	(*Book)(nil),               // 28: reprise.journal.v1.Book
-	(reprisev1.Domain)(0),      // 29: reprise.v1.Domain
-	(*Maintenance)(nil),        // 30: reprise.journal.v1.Maintenance
-	(reprisev1.JobState)(0),    // 31: reprise.v1.JobState
-	(reprisev1.Reason)(0),      // 32: reprise.v1.Reason
-	(*Idle)(nil),               // 33: reprise.journal.v1.Idle
-	(*Paused)(nil),             // 34: reprise.journal.v1.Paused
-	(*Ended)(nil),              // 35: reprise.journal.v1.Ended
-	(*reprisev1.Fault)(nil),    // 36: reprise.v1.Fault
-	(*Program)(nil),            // 37: reprise.journal.v1.Program
-	(*StartRef)(nil),           // 38: reprise.journal.v1.StartRef
-	(*Quota)(nil),              // 39: reprise.journal.v1.Quota
+	(*GridHorizon)(nil),        // 27: reprise.journal.v1.GridHorizon
+	(*Person)(nil),             // 28: reprise.journal.v1.Person
+	(*Book)(nil),               // 29: reprise.journal.v1.Book
+	(reprisev1.Domain)(0),      // 30: reprise.v1.Domain
+	(*Maintenance)(nil),        // 31: reprise.journal.v1.Maintenance
+	(reprisev1.JobState)(0),    // 32: reprise.v1.JobState
+	(reprisev1.Reason)(0),      // 33: reprise.v1.Reason
+	(*Idle)(nil),               // 34: reprise.journal.v1.Idle
+	(*Paused)(nil),             // 35: reprise.journal.v1.Paused
+	(*Ended)(nil),              // 36: reprise.journal.v1.Ended
+	(*reprisev1.Fault)(nil),    // 37: reprise.v1.Fault
+	(*Program)(nil),            // 38: reprise.journal.v1.Program
+	(*StartRef)(nil),           // 39: reprise.journal.v1.StartRef
+	(*Quota)(nil),              // 40: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
 	6,  // 0: reprise.journal.v1.GridState.agents:type_name -> reprise.journal.v1.GridAgent
@@ -2360,36 +2371,37 @@ var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
 	25, // 14: reprise.journal.v1.GridState.runners:type_name -> reprise.journal.v1.HostingRunner
 	26, // 15: reprise.journal.v1.GridState.scripts:type_name -> reprise.journal.v1.HostedScript
 	1,  // 16: reprise.journal.v1.GridState.core_uses:type_name -> reprise.journal.v1.GridUse
-	27, // 17: reprise.journal.v1.GridState.people:type_name -> reprise.journal.v1.Person
-	28, // 18: reprise.journal.v1.GridWaiter.books:type_name -> reprise.journal.v1.Book
-	20, // 19: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
-	20, // 20: reprise.journal.v1.GridPressure.backlogged:type_name -> reprise.journal.v1.GridPressure.Owner
-	29, // 21: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
-	30, // 22: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
-	11, // 23: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
-	9,  // 24: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
-	10, // 25: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
-	30, // 26: reprise.journal.v1.GridClosure.maintenance:type_name -> reprise.journal.v1.Maintenance
-	13, // 27: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
-	31, // 28: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
-	32, // 29: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
-	33, // 30: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
-	15, // 31: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
-	14, // 32: reprise.journal.v1.GridPart.bills:type_name -> reprise.journal.v1.GridBill
-	34, // 33: reprise.journal.v1.GridPart.late_pauses:type_name -> reprise.journal.v1.Paused
-	3,  // 34: reprise.journal.v1.GridPart.waiters:type_name -> reprise.journal.v1.GridWaiter
-	35, // 35: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
-	36, // 36: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
-	37, // 37: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
-	38, // 38: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
-	39, // 39: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
-	19, // 40: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
-	4,  // 41: reprise.journal.v1.GridProject.advances:type_name -> reprise.journal.v1.GridAdvance
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	27, // 17: reprise.journal.v1.GridState.horizon:type_name -> reprise.journal.v1.GridHorizon
+	28, // 18: reprise.journal.v1.GridState.people:type_name -> reprise.journal.v1.Person
+	29, // 19: reprise.journal.v1.GridWaiter.books:type_name -> reprise.journal.v1.Book
+	20, // 20: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
+	20, // 21: reprise.journal.v1.GridPressure.backlogged:type_name -> reprise.journal.v1.GridPressure.Owner
+	30, // 22: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
+	31, // 23: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
+	11, // 24: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
+	9,  // 25: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
+	10, // 26: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
+	31, // 27: reprise.journal.v1.GridClosure.maintenance:type_name -> reprise.journal.v1.Maintenance
+	13, // 28: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
+	32, // 29: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
+	33, // 30: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
+	34, // 31: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
+	15, // 32: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
+	14, // 33: reprise.journal.v1.GridPart.bills:type_name -> reprise.journal.v1.GridBill
+	35, // 34: reprise.journal.v1.GridPart.late_pauses:type_name -> reprise.journal.v1.Paused
+	3,  // 35: reprise.journal.v1.GridPart.waiters:type_name -> reprise.journal.v1.GridWaiter
+	36, // 36: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
+	37, // 37: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
+	38, // 38: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
+	39, // 39: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
+	40, // 40: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
+	19, // 41: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
+	4,  // 42: reprise.journal.v1.GridProject.advances:type_name -> reprise.journal.v1.GridAdvance
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_grid_proto_init() }

@@ -47,6 +47,7 @@ type Query struct {
 	//	*Query_Standing
 	//	*Query_Shares
 	//	*Query_PlacementsOf
+	//	*Query_Horizon
 	Kind isQuery_Kind `protobuf_oneof:"kind"`
 	// With tokens: an earlier answer's tokens_mark, for only those that have changed since. A host may give all the same.
 	TokensSince uint64 `protobuf:"fixed64,20,opt,name=tokens_since,json=tokensSince,proto3" json:"tokens_since,omitempty"`
@@ -264,6 +265,15 @@ func (x *Query) GetPlacementsOf() uint32 {
 	return 0
 }
 
+func (x *Query) GetHorizon() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Horizon); ok {
+			return x.Horizon
+		}
+	}
+	return false
+}
+
 func (x *Query) GetTokensSince() uint64 {
 	if x != nil {
 		return x.TokensSince
@@ -373,6 +383,10 @@ type Query_PlacementsOf struct {
 	PlacementsOf uint32 `protobuf:"varint,110,opt,name=placements_of,json=placementsOf,proto3,oneof"`
 }
 
+type Query_Horizon struct {
+	Horizon bool `protobuf:"varint,150,opt,name=horizon,proto3,oneof"`
+}
+
 func (*Query_Job) isQuery_Kind() {}
 
 func (*Query_RequestId) isQuery_Kind() {}
@@ -408,6 +422,8 @@ func (*Query_Standing) isQuery_Kind() {}
 func (*Query_Shares) isQuery_Kind() {}
 
 func (*Query_PlacementsOf) isQuery_Kind() {}
+
+func (*Query_Horizon) isQuery_Kind() {}
 
 type RequestNames struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -580,8 +596,11 @@ type Answer struct {
 	// Those of which the viewer is a member.
 	Projects []string `protobuf:"bytes,120,rep,name=projects,proto3" json:"projects,omitempty"`
 	// From the catalog, as in a ListJobsResponse. next_before is set only if a search has run out of time.
-	NextBefore    uint64            `protobuf:"varint,121,opt,name=next_before,json=nextBefore,proto3" json:"next_before,omitempty"`
-	Settings      map[uint64]string `protobuf:"bytes,122,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	NextBefore uint64            `protobuf:"varint,121,opt,name=next_before,json=nextBefore,proto3" json:"next_before,omitempty"`
+	Settings   map[uint64]string `protobuf:"bytes,122,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Horizon    *GridHorizon      `protobuf:"bytes,150,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// In every answer of the grid.
+	HorizonEpoch  uint64 `protobuf:"varint,151,opt,name=horizon_epoch,json=horizonEpoch,proto3" json:"horizon_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -770,6 +789,20 @@ func (x *Answer) GetSettings() map[uint64]string {
 	return nil
 }
 
+func (x *Answer) GetHorizon() *GridHorizon {
+	if x != nil {
+		return x.Horizon
+	}
+	return nil
+}
+
+func (x *Answer) GetHorizonEpoch() uint64 {
+	if x != nil {
+		return x.HorizonEpoch
+	}
+	return 0
+}
+
 type Usage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Quota         *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
@@ -834,7 +867,7 @@ var File_reprise_journal_v1_query_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a reprise/journal/v1/hosting.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\xb6\a\n" +
+	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a reprise/journal/v1/hosting.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\xd3\a\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06viewer\x18\x01 \x01(\tR\x06viewer\x12\x12\n" +
 	"\x03job\x18\x02 \x01(\x04H\x00R\x03job\x12\x1f\n" +
@@ -860,7 +893,8 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\x06agents\x18< \x01(\bH\x00R\x06agents\x12:\n" +
 	"\bstanding\x18F \x01(\v2\x1c.reprise.journal.v1.VersionsH\x00R\bstanding\x12\x18\n" +
 	"\x06shares\x18_ \x01(\bH\x00R\x06shares\x12%\n" +
-	"\rplacements_of\x18n \x01(\rH\x00R\fplacementsOf\x12!\n" +
+	"\rplacements_of\x18n \x01(\rH\x00R\fplacementsOf\x12\x1b\n" +
+	"\ahorizon\x18\x96\x01 \x01(\bH\x00R\ahorizon\x12!\n" +
 	"\ftokens_since\x18\x14 \x01(\x06R\vtokensSince\x12\x19\n" +
 	"\btoken_id\x18\x15 \x01(\tR\atokenId\x12\x1a\n" +
 	"\bprojects\x18x \x03(\tR\bprojectsB\x06\n" +
@@ -872,7 +906,7 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\"\x1d\n" +
 	"\aJobList\x12\x12\n" +
-	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\xbf\b\n" +
+	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\xa1\t\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\blast_job\x18\x02 \x01(\x04R\alastJob\x12#\n" +
@@ -904,7 +938,9 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\bprojects\x18x \x03(\tR\bprojects\x12\x1f\n" +
 	"\vnext_before\x18y \x01(\x04R\n" +
 	"nextBefore\x12D\n" +
-	"\bsettings\x18z \x03(\v2(.reprise.journal.v1.Answer.SettingsEntryR\bsettings\x1a9\n" +
+	"\bsettings\x18z \x03(\v2(.reprise.journal.v1.Answer.SettingsEntryR\bsettings\x12:\n" +
+	"\ahorizon\x18\x96\x01 \x01(\v2\x1f.reprise.journal.v1.GridHorizonR\ahorizon\x12$\n" +
+	"\rhorizon_epoch\x18\x97\x01 \x01(\x04R\fhorizonEpoch\x1a9\n" +
 	"\vAgentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
@@ -953,7 +989,8 @@ var file_reprise_journal_v1_query_proto_goTypes = []any{
 	(*reprisev1.ShareUse)(nil),                // 19: reprise.v1.ShareUse
 	(*Allotment)(nil),                         // 20: reprise.journal.v1.Allotment
 	(*Placements)(nil),                        // 21: reprise.journal.v1.Placements
-	(*Quota)(nil),                             // 22: reprise.journal.v1.Quota
+	(*GridHorizon)(nil),                       // 22: reprise.journal.v1.GridHorizon
+	(*Quota)(nil),                             // 23: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_query_proto_depIdxs = []int32{
 	8,  // 0: reprise.journal.v1.Query.jobs:type_name -> reprise.v1.ListJobsRequest
@@ -979,12 +1016,13 @@ var file_reprise_journal_v1_query_proto_depIdxs = []int32{
 	20, // 20: reprise.journal.v1.Answer.allotments:type_name -> reprise.journal.v1.Allotment
 	21, // 21: reprise.journal.v1.Answer.placements:type_name -> reprise.journal.v1.Placements
 	7,  // 22: reprise.journal.v1.Answer.settings:type_name -> reprise.journal.v1.Answer.SettingsEntry
-	22, // 23: reprise.journal.v1.Usage.quota:type_name -> reprise.journal.v1.Quota
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	22, // 23: reprise.journal.v1.Answer.horizon:type_name -> reprise.journal.v1.GridHorizon
+	23, // 24: reprise.journal.v1.Usage.quota:type_name -> reprise.journal.v1.Quota
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_query_proto_init() }
@@ -1014,6 +1052,7 @@ func file_reprise_journal_v1_query_proto_init() {
 		(*Query_Standing)(nil),
 		(*Query_Shares)(nil),
 		(*Query_PlacementsOf)(nil),
+		(*Query_Horizon)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

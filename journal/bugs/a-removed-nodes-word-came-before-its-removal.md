@@ -8,4 +8,4 @@
 
 **Test.** The same, unchanged. It meets the race only by chance, and the failure was not reproduced.
 
-**Still open.** A second reading found that a node holds only the highest word. While a removed node's is being checked, a lower genuine one is dropped. An old copy then serves until it is shown that word again. Keeping each signer's word would mend it.
+**A gap in that fix.** A node held only the highest word. While a removed node's was being checked, a lower genuine one was dropped, and an old copy served until it was shown that word again. A node now keeps the latest word under each certificate until the leader has answered. `TestARemovedNodesWordHidesNoGenuineOne` tests that rule, but not on a running cluster.

@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -43,14 +44,42 @@ type growthGuard struct {
 	// own is the control lane's word, and text is how a header has it.
 	own  *journalpb.Growth
 	text string
-	// shown is the latest that anyone has shown, and cleared the latest that has been found to be no fault of this node's.
-	shown, cleared *journalpb.Growth
+	// shown is the word that waits for the control lane's answer.
+	shown shownWords
+}
+
+// shownWords has the latest word under each certificate, so that a signer who turns out to be removed hides nobody else's.
+type shownWords map[string]*journalpb.Growth
+
+func (s shownWords) lacks(growth *journalpb.Growth) bool {
+	return identity.Later(growth, s[string(growth.Certificate)])
+}
+
+func (s shownWords) add(growth *journalpb.Growth) {
+	if s.lacks(growth) {
+		s[string(growth.Certificate)] = growth
+	}
+}
+
+// latest returns the latest word that counts, or nil.
+func (s shownWords) latest(counts func(*journalpb.Growth) bool) (latest *journalpb.Growth) {
+	for _, growth := range s {
+		if identity.Later(growth, latest) && counts(growth) {
+			latest = growth
+		}
+	}
+	return latest
+}
+
+// forget drops the words that have been judged, and keeps any that came meanwhile.
+func (s shownWords) forget(judged shownWords) {
+	maps.DeleteFunc(s, func(certificate string, growth *journalpb.Growth) bool { return judged[certificate] == growth })
 }
 
 // Witness makes clients and other nodes witnesses of the cluster's growth, until stop is called, and tells clients its lineage. Call it before Serve.
 // While unfit returns an error, the node refuses every call that needs a majority.
 func (g *Gateway) Witness(record *identity.Record, unfit func() error) (stop func()) {
-	guard := &growthGuard{Gateway: g, record: record, unfit: unfit}
+	guard := &growthGuard{Gateway: g, record: record, unfit: unfit, shown: shownWords{}}
 	g.lineage = record.Lineage
 	g.unfit = func() bool { return record.Outnumbered() != nil || unfit() != nil || guard.inDoubt() }
 	g.growth = func() string {
@@ -104,48 +133,43 @@ func (w *growthGuard) genuine(growth *journalpb.Growth, topology *journalpb.Topo
 func (w *growthGuard) isNews(growth *journalpb.Growth) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return identity.Later(growth, w.own) && identity.Later(growth, w.shown)
+	return identity.Later(growth, w.own) && w.shown.lacks(growth)
 }
 
 // hear takes genuine word that has been shown.
 func (w *growthGuard) hear(growth *journalpb.Growth) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if identity.Later(growth, w.shown) {
-		w.shown = growth
-	}
+	w.shown.add(growth)
 }
 
 func (w *growthGuard) inDoubt() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return identity.Later(w.shown, w.own) && identity.Later(w.shown, w.cleared) && w.shown.Journals > identity.JournalsEver(w.uplink.Topology())
+	return w.shown.latest(func(growth *journalpb.Growth) bool {
+		return identity.Later(growth, w.own) && growth.Journals > identity.JournalsEver(w.uplink.Topology())
+	}) != nil
 }
 
 // check asks the control lane how far the cluster has grown, and stops the node if that is less than it has been shown.
 func (w *growthGuard) check(ctx context.Context) error {
 	_, err, _ := w.checks.Do("", func() (any, error) {
 		w.mu.Lock()
-		shown := w.shown
+		shown := maps.Clone(w.shown)
 		w.mu.Unlock()
 		own, topology, err := w.ask(ctx)
 		if err != nil {
 			return nil, err
 		}
-		// The node may have heard it before it knew that its signer was removed.
-		forged := shown != nil && !w.genuine(shown, topology)
-		if !forged && identity.Later(shown, own) {
-			return nil, w.record.Outgrown(shown)
+		// The node may have heard a word before it knew that its signer was removed.
+		if latest := shown.latest(func(growth *journalpb.Growth) bool { return w.genuine(growth, topology) }); identity.Later(latest, own) {
+			return nil, w.record.Outgrown(latest)
 		}
 		w.record.Tell(own)
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.own, w.text = own, base64.RawURLEncoding.EncodeToString(model.Marshal(own))
-		if !forged {
-			w.cleared = shown
-		} else if w.shown == shown {
-			w.shown = nil
-		}
+		w.shown.forget(shown)
 		return nil, nil
 	})
 	return err

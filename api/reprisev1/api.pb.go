@@ -72,15 +72,17 @@ func (x SendRequest_Partly) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SendRequest_Partly.Descriptor instead.
 func (SendRequest_Partly) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{15, 0}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type SubmitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Filename      string                 `protobuf:"bytes,2,opt,name=filename,proto3" json:"filename,omitempty"`
-	Source        string                 `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
-	Spec          *JobSpec               `protobuf:"bytes,4,opt,name=spec,proto3" json:"spec,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Filename  string                 `protobuf:"bytes,2,opt,name=filename,proto3" json:"filename,omitempty"`
+	Source    string                 `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	Spec      *JobSpec               `protobuf:"bytes,4,opt,name=spec,proto3" json:"spec,omitempty"`
+	// Makes the job an array: a JSON list of objects, each of which is added to the arguments of one member.
+	ItemsJson     string `protobuf:"bytes,5,opt,name=items_json,json=itemsJson,proto3" json:"items_json,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +145,13 @@ func (x *SubmitRequest) GetSpec() *JobSpec {
 	return nil
 }
 
+func (x *SubmitRequest) GetItemsJson() string {
+	if x != nil {
+		return x.ItemsJson
+	}
+	return ""
+}
+
 type SubmitResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -187,6 +196,190 @@ func (x *SubmitResponse) GetJob() *Job {
 	return nil
 }
 
+type RetryArrayRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetryArrayRequest) Reset() {
+	*x = RetryArrayRequest{}
+	mi := &file_reprise_v1_api_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetryArrayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetryArrayRequest) ProtoMessage() {}
+
+func (x *RetryArrayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetryArrayRequest.ProtoReflect.Descriptor instead.
+func (*RetryArrayRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RetryArrayRequest) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *RetryArrayRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+type RetryArrayResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetryArrayResponse) Reset() {
+	*x = RetryArrayResponse{}
+	mi := &file_reprise_v1_api_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetryArrayResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetryArrayResponse) ProtoMessage() {}
+
+func (x *RetryArrayResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetryArrayResponse.ProtoReflect.Descriptor instead.
+func (*RetryArrayResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RetryArrayResponse) GetJob() *Job {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+type ReleaseJobRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseJobRequest) Reset() {
+	*x = ReleaseJobRequest{}
+	mi := &file_reprise_v1_api_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseJobRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseJobRequest) ProtoMessage() {}
+
+func (x *ReleaseJobRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseJobRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseJobRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReleaseJobRequest) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+type ReleaseJobResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseJobResponse) Reset() {
+	*x = ReleaseJobResponse{}
+	mi := &file_reprise_v1_api_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseJobResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseJobResponse) ProtoMessage() {}
+
+func (x *ReleaseJobResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseJobResponse.ProtoReflect.Descriptor instead.
+func (*ReleaseJobResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReleaseJobResponse) GetJob() *Job {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
 type GetJobRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -201,7 +394,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[2]
+	mi := &file_reprise_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +406,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[2]
+	mi := &file_reprise_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +419,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{2}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetJobRequest) GetJob() uint64 {
@@ -259,7 +452,7 @@ type GetJobResponse struct {
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[3]
+	mi := &file_reprise_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +464,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[3]
+	mi := &file_reprise_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +477,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{3}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetJobResponse) GetJob() *Job {
@@ -314,7 +507,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[4]
+	mi := &file_reprise_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +519,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[4]
+	mi := &file_reprise_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +532,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListJobsRequest) GetOwner() string {
@@ -399,7 +592,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[5]
+	mi := &file_reprise_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +604,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[5]
+	mi := &file_reprise_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +617,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -465,7 +658,7 @@ type WatchJobsRequest struct {
 
 func (x *WatchJobsRequest) Reset() {
 	*x = WatchJobsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[6]
+	mi := &file_reprise_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +670,7 @@ func (x *WatchJobsRequest) String() string {
 func (*WatchJobsRequest) ProtoMessage() {}
 
 func (x *WatchJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[6]
+	mi := &file_reprise_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +683,7 @@ func (x *WatchJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchJobsRequest) GetAfterEpoch() uint64 {
@@ -511,7 +704,7 @@ type WatchJobsResponse struct {
 
 func (x *WatchJobsResponse) Reset() {
 	*x = WatchJobsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[7]
+	mi := &file_reprise_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +716,7 @@ func (x *WatchJobsResponse) String() string {
 func (*WatchJobsResponse) ProtoMessage() {}
 
 func (x *WatchJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[7]
+	mi := &file_reprise_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +729,7 @@ func (x *WatchJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchJobsResponse) GetEpoch() uint64 {
@@ -562,7 +755,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[8]
+	mi := &file_reprise_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +767,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[8]
+	mi := &file_reprise_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +780,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CancelRequest) GetJob() uint64 {
@@ -606,7 +799,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[9]
+	mi := &file_reprise_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +811,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[9]
+	mi := &file_reprise_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +824,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CancelResponse) GetJob() *Job {
@@ -650,7 +843,7 @@ type FinishRequest struct {
 
 func (x *FinishRequest) Reset() {
 	*x = FinishRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[10]
+	mi := &file_reprise_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +855,7 @@ func (x *FinishRequest) String() string {
 func (*FinishRequest) ProtoMessage() {}
 
 func (x *FinishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[10]
+	mi := &file_reprise_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +868,7 @@ func (x *FinishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRequest.ProtoReflect.Descriptor instead.
 func (*FinishRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FinishRequest) GetJob() uint64 {
@@ -694,7 +887,7 @@ type FinishResponse struct {
 
 func (x *FinishResponse) Reset() {
 	*x = FinishResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[11]
+	mi := &file_reprise_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +899,7 @@ func (x *FinishResponse) String() string {
 func (*FinishResponse) ProtoMessage() {}
 
 func (x *FinishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[11]
+	mi := &file_reprise_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +912,7 @@ func (x *FinishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishResponse.ProtoReflect.Descriptor instead.
 func (*FinishResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FinishResponse) GetJob() *Job {
@@ -739,7 +932,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[12]
+	mi := &file_reprise_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +944,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[12]
+	mi := &file_reprise_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +957,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShareRequest) GetJob() uint64 {
@@ -790,7 +983,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[13]
+	mi := &file_reprise_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +995,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[13]
+	mi := &file_reprise_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +1008,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShareResponse) GetJob() *Job {
@@ -848,7 +1041,7 @@ type ClientMessage struct {
 
 func (x *ClientMessage) Reset() {
 	*x = ClientMessage{}
-	mi := &file_reprise_v1_api_proto_msgTypes[14]
+	mi := &file_reprise_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +1053,7 @@ func (x *ClientMessage) String() string {
 func (*ClientMessage) ProtoMessage() {}
 
 func (x *ClientMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[14]
+	mi := &file_reprise_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +1066,7 @@ func (x *ClientMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientMessage.ProtoReflect.Descriptor instead.
 func (*ClientMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClientMessage) GetJob() uint64 {
@@ -956,7 +1149,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[15]
+	mi := &file_reprise_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1161,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[15]
+	mi := &file_reprise_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1174,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SendRequest) GetSession() string {
@@ -1034,7 +1227,7 @@ type Unsaved struct {
 
 func (x *Unsaved) Reset() {
 	*x = Unsaved{}
-	mi := &file_reprise_v1_api_proto_msgTypes[16]
+	mi := &file_reprise_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1239,7 @@ func (x *Unsaved) String() string {
 func (*Unsaved) ProtoMessage() {}
 
 func (x *Unsaved) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[16]
+	mi := &file_reprise_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1252,7 @@ func (x *Unsaved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsaved.ProtoReflect.Descriptor instead.
 func (*Unsaved) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Unsaved) GetJob() uint64 {
@@ -1106,7 +1299,7 @@ type SendResponse struct {
 
 func (x *SendResponse) Reset() {
 	*x = SendResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[17]
+	mi := &file_reprise_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1311,7 @@ func (x *SendResponse) String() string {
 func (*SendResponse) ProtoMessage() {}
 
 func (x *SendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[17]
+	mi := &file_reprise_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1324,7 @@ func (x *SendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendResponse.ProtoReflect.Descriptor instead.
 func (*SendResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SendResponse) GetEpoch() uint64 {
@@ -1181,7 +1374,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_reprise_v1_api_proto_msgTypes[18]
+	mi := &file_reprise_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1386,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[18]
+	mi := &file_reprise_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1399,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Reply) GetJob() uint64 {
@@ -1289,7 +1482,7 @@ type RepliesRequest struct {
 
 func (x *RepliesRequest) Reset() {
 	*x = RepliesRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[19]
+	mi := &file_reprise_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1494,7 @@ func (x *RepliesRequest) String() string {
 func (*RepliesRequest) ProtoMessage() {}
 
 func (x *RepliesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[19]
+	mi := &file_reprise_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1507,7 @@ func (x *RepliesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepliesRequest.ProtoReflect.Descriptor instead.
 func (*RepliesRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RepliesRequest) GetSession() string {
@@ -1401,7 +1594,7 @@ type ReceivedReply struct {
 
 func (x *ReceivedReply) Reset() {
 	*x = ReceivedReply{}
-	mi := &file_reprise_v1_api_proto_msgTypes[20]
+	mi := &file_reprise_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1606,7 @@ func (x *ReceivedReply) String() string {
 func (*ReceivedReply) ProtoMessage() {}
 
 func (x *ReceivedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[20]
+	mi := &file_reprise_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1619,7 @@ func (x *ReceivedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceivedReply.ProtoReflect.Descriptor instead.
 func (*ReceivedReply) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReceivedReply) GetAddress() uint64 {
@@ -1473,7 +1666,7 @@ type ReadRepliesRequest struct {
 
 func (x *ReadRepliesRequest) Reset() {
 	*x = ReadRepliesRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[21]
+	mi := &file_reprise_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1678,7 @@ func (x *ReadRepliesRequest) String() string {
 func (*ReadRepliesRequest) ProtoMessage() {}
 
 func (x *ReadRepliesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[21]
+	mi := &file_reprise_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1691,7 @@ func (x *ReadRepliesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRepliesRequest.ProtoReflect.Descriptor instead.
 func (*ReadRepliesRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReadRepliesRequest) GetSessions() []string {
@@ -1547,7 +1740,7 @@ type RepliesResponse struct {
 
 func (x *RepliesResponse) Reset() {
 	*x = RepliesResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[22]
+	mi := &file_reprise_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1752,7 @@ func (x *RepliesResponse) String() string {
 func (*RepliesResponse) ProtoMessage() {}
 
 func (x *RepliesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[22]
+	mi := &file_reprise_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1765,7 @@ func (x *RepliesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepliesResponse.ProtoReflect.Descriptor instead.
 func (*RepliesResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RepliesResponse) GetReplies() []*Reply {
@@ -1631,7 +1824,7 @@ type LogsRequest struct {
 
 func (x *LogsRequest) Reset() {
 	*x = LogsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[23]
+	mi := &file_reprise_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1836,7 @@ func (x *LogsRequest) String() string {
 func (*LogsRequest) ProtoMessage() {}
 
 func (x *LogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[23]
+	mi := &file_reprise_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1849,7 @@ func (x *LogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsRequest.ProtoReflect.Descriptor instead.
 func (*LogsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LogsRequest) GetJob() uint64 {
@@ -1715,7 +1908,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_reprise_v1_api_proto_msgTypes[24]
+	mi := &file_reprise_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1920,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[24]
+	mi := &file_reprise_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1933,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Block) GetEpoch() uint64 {
@@ -1790,7 +1983,7 @@ type LogsResponse struct {
 
 func (x *LogsResponse) Reset() {
 	*x = LogsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[25]
+	mi := &file_reprise_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1995,7 @@ func (x *LogsResponse) String() string {
 func (*LogsResponse) ProtoMessage() {}
 
 func (x *LogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[25]
+	mi := &file_reprise_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +2008,7 @@ func (x *LogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsResponse.ProtoReflect.Descriptor instead.
 func (*LogsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LogsResponse) GetBlocks() []*Block {
@@ -1847,7 +2040,7 @@ type ListDevicesRequest struct {
 
 func (x *ListDevicesRequest) Reset() {
 	*x = ListDevicesRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[26]
+	mi := &file_reprise_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +2052,7 @@ func (x *ListDevicesRequest) String() string {
 func (*ListDevicesRequest) ProtoMessage() {}
 
 func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[26]
+	mi := &file_reprise_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +2065,7 @@ func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesRequest.ProtoReflect.Descriptor instead.
 func (*ListDevicesRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 type ListDevicesResponse struct {
@@ -1884,7 +2077,7 @@ type ListDevicesResponse struct {
 
 func (x *ListDevicesResponse) Reset() {
 	*x = ListDevicesResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[27]
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2089,7 @@ func (x *ListDevicesResponse) String() string {
 func (*ListDevicesResponse) ProtoMessage() {}
 
 func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[27]
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2102,7 @@ func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesResponse.ProtoReflect.Descriptor instead.
 func (*ListDevicesResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListDevicesResponse) GetDevices() []*Device {
@@ -1941,7 +2134,7 @@ type ControlDeviceRequest struct {
 
 func (x *ControlDeviceRequest) Reset() {
 	*x = ControlDeviceRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2146,7 @@ func (x *ControlDeviceRequest) String() string {
 func (*ControlDeviceRequest) ProtoMessage() {}
 
 func (x *ControlDeviceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2159,7 @@ func (x *ControlDeviceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDeviceRequest.ProtoReflect.Descriptor instead.
 func (*ControlDeviceRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ControlDeviceRequest) GetTarget() string {
@@ -2019,7 +2212,7 @@ type ControlDeviceResponse struct {
 
 func (x *ControlDeviceResponse) Reset() {
 	*x = ControlDeviceResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[29]
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2224,7 @@ func (x *ControlDeviceResponse) String() string {
 func (*ControlDeviceResponse) ProtoMessage() {}
 
 func (x *ControlDeviceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[29]
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2237,7 @@ func (x *ControlDeviceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDeviceResponse.ProtoReflect.Descriptor instead.
 func (*ControlDeviceResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 type ListReservationsRequest struct {
@@ -2061,7 +2254,7 @@ type ListReservationsRequest struct {
 
 func (x *ListReservationsRequest) Reset() {
 	*x = ListReservationsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[30]
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2266,7 @@ func (x *ListReservationsRequest) String() string {
 func (*ListReservationsRequest) ProtoMessage() {}
 
 func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[30]
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2279,7 @@ func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsRequest.ProtoReflect.Descriptor instead.
 func (*ListReservationsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListReservationsRequest) GetDevice() string {
@@ -2133,7 +2326,7 @@ type ListReservationsResponse struct {
 
 func (x *ListReservationsResponse) Reset() {
 	*x = ListReservationsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2338,7 @@ func (x *ListReservationsResponse) String() string {
 func (*ListReservationsResponse) ProtoMessage() {}
 
 func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2351,7 @@ func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsResponse.ProtoReflect.Descriptor instead.
 func (*ListReservationsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListReservationsResponse) GetReservations() []*Reservation {
@@ -2182,7 +2375,7 @@ type ListFaultsRequest struct {
 
 func (x *ListFaultsRequest) Reset() {
 	*x = ListFaultsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2387,7 @@ func (x *ListFaultsRequest) String() string {
 func (*ListFaultsRequest) ProtoMessage() {}
 
 func (x *ListFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2400,7 @@ func (x *ListFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFaultsRequest.ProtoReflect.Descriptor instead.
 func (*ListFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListFaultsRequest) GetFault() uint64 {
@@ -2249,7 +2442,7 @@ type ListFaultsResponse struct {
 
 func (x *ListFaultsResponse) Reset() {
 	*x = ListFaultsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2454,7 @@ func (x *ListFaultsResponse) String() string {
 func (*ListFaultsResponse) ProtoMessage() {}
 
 func (x *ListFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2467,7 @@ func (x *ListFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFaultsResponse.ProtoReflect.Descriptor instead.
 func (*ListFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListFaultsResponse) GetFaults() []*Fault {
@@ -2300,7 +2493,7 @@ type ReplayJobRequest struct {
 
 func (x *ReplayJobRequest) Reset() {
 	*x = ReplayJobRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2505,7 @@ func (x *ReplayJobRequest) String() string {
 func (*ReplayJobRequest) ProtoMessage() {}
 
 func (x *ReplayJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2518,7 @@ func (x *ReplayJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayJobRequest.ProtoReflect.Descriptor instead.
 func (*ReplayJobRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReplayJobRequest) GetJob() uint64 {
@@ -2350,7 +2543,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2555,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2568,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Divergence) GetEpoch() uint64 {
@@ -2436,7 +2629,7 @@ type ReplayJobResponse struct {
 
 func (x *ReplayJobResponse) Reset() {
 	*x = ReplayJobResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2641,7 @@ func (x *ReplayJobResponse) String() string {
 func (*ReplayJobResponse) ProtoMessage() {}
 
 func (x *ReplayJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2654,7 @@ func (x *ReplayJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayJobResponse.ProtoReflect.Descriptor instead.
 func (*ReplayJobResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReplayJobResponse) GetEpochsVerified() uint64 {
@@ -2515,7 +2708,7 @@ type ExportJobRequest struct {
 
 func (x *ExportJobRequest) Reset() {
 	*x = ExportJobRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2720,7 @@ func (x *ExportJobRequest) String() string {
 func (*ExportJobRequest) ProtoMessage() {}
 
 func (x *ExportJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2733,7 @@ func (x *ExportJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportJobRequest.ProtoReflect.Descriptor instead.
 func (*ExportJobRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ExportJobRequest) GetJob() uint64 {
@@ -2561,7 +2754,7 @@ type ExportJobResponse struct {
 
 func (x *ExportJobResponse) Reset() {
 	*x = ExportJobResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2766,7 @@ func (x *ExportJobResponse) String() string {
 func (*ExportJobResponse) ProtoMessage() {}
 
 func (x *ExportJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2779,7 @@ func (x *ExportJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportJobResponse.ProtoReflect.Descriptor instead.
 func (*ExportJobResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ExportJobResponse) GetOffset() uint64 {
@@ -2614,7 +2807,7 @@ type ExportTelemetryRequest struct {
 
 func (x *ExportTelemetryRequest) Reset() {
 	*x = ExportTelemetryRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	mi := &file_reprise_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2819,7 @@ func (x *ExportTelemetryRequest) String() string {
 func (*ExportTelemetryRequest) ProtoMessage() {}
 
 func (x *ExportTelemetryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	mi := &file_reprise_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2832,7 @@ func (x *ExportTelemetryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportTelemetryRequest.ProtoReflect.Descriptor instead.
 func (*ExportTelemetryRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ExportTelemetryRequest) GetJob() uint64 {
@@ -2667,7 +2860,7 @@ type ExportTelemetryResponse struct {
 
 func (x *ExportTelemetryResponse) Reset() {
 	*x = ExportTelemetryResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[40]
+	mi := &file_reprise_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2872,7 @@ func (x *ExportTelemetryResponse) String() string {
 func (*ExportTelemetryResponse) ProtoMessage() {}
 
 func (x *ExportTelemetryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[40]
+	mi := &file_reprise_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2885,7 @@ func (x *ExportTelemetryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportTelemetryResponse.ProtoReflect.Descriptor instead.
 func (*ExportTelemetryResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ExportTelemetryResponse) GetOffset() uint64 {
@@ -2717,7 +2910,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	mi := &file_reprise_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2922,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	mi := &file_reprise_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2935,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 type CheckpointResponse struct {
@@ -2754,7 +2947,7 @@ type CheckpointResponse struct {
 
 func (x *CheckpointResponse) Reset() {
 	*x = CheckpointResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[42]
+	mi := &file_reprise_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2959,7 @@ func (x *CheckpointResponse) String() string {
 func (*CheckpointResponse) ProtoMessage() {}
 
 func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[42]
+	mi := &file_reprise_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2972,7 @@ func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CheckpointResponse) GetEpoch() uint64 {
@@ -2805,7 +2998,7 @@ type GetClusterRequest struct {
 
 func (x *GetClusterRequest) Reset() {
 	*x = GetClusterRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[43]
+	mi := &file_reprise_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +3010,7 @@ func (x *GetClusterRequest) String() string {
 func (*GetClusterRequest) ProtoMessage() {}
 
 func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[43]
+	mi := &file_reprise_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +3023,7 @@ func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetClusterRequest) GetWithNodes() bool {
@@ -2880,7 +3073,7 @@ type GetClusterResponse struct {
 
 func (x *GetClusterResponse) Reset() {
 	*x = GetClusterResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[44]
+	mi := &file_reprise_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +3085,7 @@ func (x *GetClusterResponse) String() string {
 func (*GetClusterResponse) ProtoMessage() {}
 
 func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[44]
+	mi := &file_reprise_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +3098,7 @@ func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetClusterResponse) GetEpoch() uint64 {
@@ -3045,7 +3238,7 @@ type LaneStatus struct {
 
 func (x *LaneStatus) Reset() {
 	*x = LaneStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[45]
+	mi := &file_reprise_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3057,7 +3250,7 @@ func (x *LaneStatus) String() string {
 func (*LaneStatus) ProtoMessage() {}
 
 func (x *LaneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[45]
+	mi := &file_reprise_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3070,7 +3263,7 @@ func (x *LaneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneStatus.ProtoReflect.Descriptor instead.
 func (*LaneStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LaneStatus) GetLane() uint32 {
@@ -3193,7 +3386,7 @@ type ListNodeUsageRequest struct {
 
 func (x *ListNodeUsageRequest) Reset() {
 	*x = ListNodeUsageRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[46]
+	mi := &file_reprise_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +3398,7 @@ func (x *ListNodeUsageRequest) String() string {
 func (*ListNodeUsageRequest) ProtoMessage() {}
 
 func (x *ListNodeUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[46]
+	mi := &file_reprise_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +3411,7 @@ func (x *ListNodeUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListNodeUsageRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 type ListNodeUsageResponse struct {
@@ -3231,7 +3424,7 @@ type ListNodeUsageResponse struct {
 
 func (x *ListNodeUsageResponse) Reset() {
 	*x = ListNodeUsageResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[47]
+	mi := &file_reprise_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3436,7 @@ func (x *ListNodeUsageResponse) String() string {
 func (*ListNodeUsageResponse) ProtoMessage() {}
 
 func (x *ListNodeUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[47]
+	mi := &file_reprise_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3449,7 @@ func (x *ListNodeUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListNodeUsageResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListNodeUsageResponse) GetNodes() []*NodeUsage {
@@ -3289,7 +3482,7 @@ type NodeUsage struct {
 
 func (x *NodeUsage) Reset() {
 	*x = NodeUsage{}
-	mi := &file_reprise_v1_api_proto_msgTypes[48]
+	mi := &file_reprise_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3301,7 +3494,7 @@ func (x *NodeUsage) String() string {
 func (*NodeUsage) ProtoMessage() {}
 
 func (x *NodeUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[48]
+	mi := &file_reprise_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3314,7 +3507,7 @@ func (x *NodeUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUsage.ProtoReflect.Descriptor instead.
 func (*NodeUsage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *NodeUsage) GetNode() string {
@@ -3401,7 +3594,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[49]
+	mi := &file_reprise_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3413,7 +3606,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[49]
+	mi := &file_reprise_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3426,7 +3619,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -3473,7 +3666,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[50]
+	mi := &file_reprise_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3485,7 +3678,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[50]
+	mi := &file_reprise_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3498,7 +3691,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -3551,7 +3744,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[51]
+	mi := &file_reprise_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3563,7 +3756,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[51]
+	mi := &file_reprise_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3576,7 +3769,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 type WhoAmIResponse struct {
@@ -3591,7 +3784,7 @@ type WhoAmIResponse struct {
 
 func (x *WhoAmIResponse) Reset() {
 	*x = WhoAmIResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[52]
+	mi := &file_reprise_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3603,7 +3796,7 @@ func (x *WhoAmIResponse) String() string {
 func (*WhoAmIResponse) ProtoMessage() {}
 
 func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[52]
+	mi := &file_reprise_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3616,7 +3809,7 @@ func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIResponse.ProtoReflect.Descriptor instead.
 func (*WhoAmIResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *WhoAmIResponse) GetUser() string {
@@ -3659,7 +3852,7 @@ type TokenInfo struct {
 
 func (x *TokenInfo) Reset() {
 	*x = TokenInfo{}
-	mi := &file_reprise_v1_api_proto_msgTypes[53]
+	mi := &file_reprise_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3671,7 +3864,7 @@ func (x *TokenInfo) String() string {
 func (*TokenInfo) ProtoMessage() {}
 
 func (x *TokenInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[53]
+	mi := &file_reprise_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3684,7 +3877,7 @@ func (x *TokenInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenInfo.ProtoReflect.Descriptor instead.
 func (*TokenInfo) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *TokenInfo) GetId() string {
@@ -3761,7 +3954,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[54]
+	mi := &file_reprise_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3773,7 +3966,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[54]
+	mi := &file_reprise_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3786,7 +3979,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CreateTokenRequest) GetUser() string {
@@ -3835,7 +4028,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[55]
+	mi := &file_reprise_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3847,7 +4040,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[55]
+	mi := &file_reprise_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3860,7 +4053,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *CreateTokenResponse) GetInfo() *TokenInfo {
@@ -3885,7 +4078,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[56]
+	mi := &file_reprise_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3897,7 +4090,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[56]
+	mi := &file_reprise_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3910,7 +4103,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 type ListTokensResponse struct {
@@ -3922,7 +4115,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[57]
+	mi := &file_reprise_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3934,7 +4127,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[57]
+	mi := &file_reprise_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3947,7 +4140,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListTokensResponse) GetTokens() []*TokenInfo {
@@ -3968,7 +4161,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[58]
+	mi := &file_reprise_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3980,7 +4173,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[58]
+	mi := &file_reprise_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3993,7 +4186,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -4018,7 +4211,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[59]
+	mi := &file_reprise_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4030,7 +4223,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[59]
+	mi := &file_reprise_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4043,7 +4236,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 // Device time that a project's members may book in each period.
@@ -4061,7 +4254,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_reprise_v1_api_proto_msgTypes[60]
+	mi := &file_reprise_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4073,7 +4266,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[60]
+	mi := &file_reprise_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4086,7 +4279,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Quota) GetProject() string {
@@ -4130,7 +4323,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[61]
+	mi := &file_reprise_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4142,7 +4335,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[61]
+	mi := &file_reprise_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4155,7 +4348,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SetQuotaRequest) GetQuota() *Quota {
@@ -4187,7 +4380,7 @@ type SetQuotaResponse struct {
 
 func (x *SetQuotaResponse) Reset() {
 	*x = SetQuotaResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[62]
+	mi := &file_reprise_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4199,7 +4392,7 @@ func (x *SetQuotaResponse) String() string {
 func (*SetQuotaResponse) ProtoMessage() {}
 
 func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[62]
+	mi := &file_reprise_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4212,7 +4405,7 @@ func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaResponse.ProtoReflect.Descriptor instead.
 func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 type Usage struct {
@@ -4226,7 +4419,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_reprise_v1_api_proto_msgTypes[63]
+	mi := &file_reprise_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4238,7 +4431,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[63]
+	mi := &file_reprise_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4251,7 +4444,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Usage) GetQuota() *Quota {
@@ -4283,7 +4476,7 @@ type ListUsageRequest struct {
 
 func (x *ListUsageRequest) Reset() {
 	*x = ListUsageRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[64]
+	mi := &file_reprise_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4295,7 +4488,7 @@ func (x *ListUsageRequest) String() string {
 func (*ListUsageRequest) ProtoMessage() {}
 
 func (x *ListUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[64]
+	mi := &file_reprise_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4308,7 +4501,7 @@ func (x *ListUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListUsageRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 type ListUsageResponse struct {
@@ -4320,7 +4513,7 @@ type ListUsageResponse struct {
 
 func (x *ListUsageResponse) Reset() {
 	*x = ListUsageResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[65]
+	mi := &file_reprise_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4332,7 +4525,7 @@ func (x *ListUsageResponse) String() string {
 func (*ListUsageResponse) ProtoMessage() {}
 
 func (x *ListUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[65]
+	mi := &file_reprise_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4345,7 +4538,7 @@ func (x *ListUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListUsageResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ListUsageResponse) GetUsage() []*Usage {
@@ -4372,7 +4565,7 @@ type SetMaintenanceRequest struct {
 
 func (x *SetMaintenanceRequest) Reset() {
 	*x = SetMaintenanceRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[66]
+	mi := &file_reprise_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4384,7 +4577,7 @@ func (x *SetMaintenanceRequest) String() string {
 func (*SetMaintenanceRequest) ProtoMessage() {}
 
 func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[66]
+	mi := &file_reprise_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4397,7 +4590,7 @@ func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *SetMaintenanceRequest) GetRequestId() string {
@@ -4446,7 +4639,7 @@ type SetMaintenanceResponse struct {
 
 func (x *SetMaintenanceResponse) Reset() {
 	*x = SetMaintenanceResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[67]
+	mi := &file_reprise_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4458,7 +4651,7 @@ func (x *SetMaintenanceResponse) String() string {
 func (*SetMaintenanceResponse) ProtoMessage() {}
 
 func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[67]
+	mi := &file_reprise_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4471,7 +4664,7 @@ func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceResponse.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *SetMaintenanceResponse) GetOverlapped() []*Reservation {
@@ -4503,7 +4696,7 @@ type GetVersionRequest struct {
 
 func (x *GetVersionRequest) Reset() {
 	*x = GetVersionRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[68]
+	mi := &file_reprise_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4515,7 +4708,7 @@ func (x *GetVersionRequest) String() string {
 func (*GetVersionRequest) ProtoMessage() {}
 
 func (x *GetVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[68]
+	mi := &file_reprise_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4528,7 +4721,7 @@ func (x *GetVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionRequest.ProtoReflect.Descriptor instead.
 func (*GetVersionRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *GetVersionRequest) GetChange() isGetVersionRequest_Change {
@@ -4611,7 +4804,7 @@ type GetVersionResponse struct {
 
 func (x *GetVersionResponse) Reset() {
 	*x = GetVersionResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[69]
+	mi := &file_reprise_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4623,7 +4816,7 @@ func (x *GetVersionResponse) String() string {
 func (*GetVersionResponse) ProtoMessage() {}
 
 func (x *GetVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[69]
+	mi := &file_reprise_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4636,7 +4829,7 @@ func (x *GetVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionResponse.ProtoReflect.Descriptor instead.
 func (*GetVersionResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *GetVersionResponse) GetVersion() string {
@@ -4657,7 +4850,7 @@ type ReadRepliesRequest_Job struct {
 
 func (x *ReadRepliesRequest_Job) Reset() {
 	*x = ReadRepliesRequest_Job{}
-	mi := &file_reprise_v1_api_proto_msgTypes[72]
+	mi := &file_reprise_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4669,7 +4862,7 @@ func (x *ReadRepliesRequest_Job) String() string {
 func (*ReadRepliesRequest_Job) ProtoMessage() {}
 
 func (x *ReadRepliesRequest_Job) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[72]
+	mi := &file_reprise_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4682,7 +4875,7 @@ func (x *ReadRepliesRequest_Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRepliesRequest_Job.ProtoReflect.Descriptor instead.
 func (*ReadRepliesRequest_Job) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{21, 0}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *ReadRepliesRequest_Job) GetId() uint64 {
@@ -4704,14 +4897,26 @@ var File_reprise_v1_api_proto protoreflect.FileDescriptor
 const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14reprise/v1/api.proto\x12\n" +
-	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18reprise/v1/cluster.proto\x1a\x16reprise/v1/debug.proto\x1a\x17reprise/v1/device.proto\x1a\x16reprise/v1/files.proto\x1a\x17reprise/v1/record.proto\x1a\x16reprise/v1/rerun.proto\x1a\x15reprise/v1/runs.proto\x1a\x17reprise/v1/script.proto\x1a\x17reprise/v1/shares.proto\x1a\x16reprise/v1/types.proto\"\x8b\x01\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18reprise/v1/cluster.proto\x1a\x16reprise/v1/debug.proto\x1a\x17reprise/v1/device.proto\x1a\x16reprise/v1/files.proto\x1a\x17reprise/v1/record.proto\x1a\x16reprise/v1/rerun.proto\x1a\x15reprise/v1/runs.proto\x1a\x17reprise/v1/script.proto\x1a\x17reprise/v1/shares.proto\x1a\x16reprise/v1/types.proto\"\xaa\x01\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
 	"\bfilename\x18\x02 \x01(\tR\bfilename\x12\x16\n" +
 	"\x06source\x18\x03 \x01(\tR\x06source\x12'\n" +
-	"\x04spec\x18\x04 \x01(\v2\x13.reprise.v1.JobSpecR\x04spec\"3\n" +
+	"\x04spec\x18\x04 \x01(\v2\x13.reprise.v1.JobSpecR\x04spec\x12\x1d\n" +
+	"\n" +
+	"items_json\x18\x05 \x01(\tR\titemsJson\"3\n" +
 	"\x0eSubmitResponse\x12!\n" +
+	"\x03job\x18\x01 \x01(\v2\x0f.reprise.v1.JobR\x03job\"D\n" +
+	"\x11RetryArrayRequest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"7\n" +
+	"\x12RetryArrayResponse\x12!\n" +
+	"\x03job\x18\x01 \x01(\v2\x0f.reprise.v1.JobR\x03job\"%\n" +
+	"\x11ReleaseJobRequest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\"7\n" +
+	"\x12ReleaseJobResponse\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.reprise.v1.JobR\x03job\"Y\n" +
 	"\rGetJobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x17\n" +
@@ -5135,296 +5340,302 @@ func file_reprise_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
 var file_reprise_v1_api_proto_goTypes = []any{
 	(SendRequest_Partly)(0),          // 0: reprise.v1.SendRequest.Partly
 	(*SubmitRequest)(nil),            // 1: reprise.v1.SubmitRequest
 	(*SubmitResponse)(nil),           // 2: reprise.v1.SubmitResponse
-	(*GetJobRequest)(nil),            // 3: reprise.v1.GetJobRequest
-	(*GetJobResponse)(nil),           // 4: reprise.v1.GetJobResponse
-	(*ListJobsRequest)(nil),          // 5: reprise.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),         // 6: reprise.v1.ListJobsResponse
-	(*WatchJobsRequest)(nil),         // 7: reprise.v1.WatchJobsRequest
-	(*WatchJobsResponse)(nil),        // 8: reprise.v1.WatchJobsResponse
-	(*CancelRequest)(nil),            // 9: reprise.v1.CancelRequest
-	(*CancelResponse)(nil),           // 10: reprise.v1.CancelResponse
-	(*FinishRequest)(nil),            // 11: reprise.v1.FinishRequest
-	(*FinishResponse)(nil),           // 12: reprise.v1.FinishResponse
-	(*ShareRequest)(nil),             // 13: reprise.v1.ShareRequest
-	(*ShareResponse)(nil),            // 14: reprise.v1.ShareResponse
-	(*ClientMessage)(nil),            // 15: reprise.v1.ClientMessage
-	(*SendRequest)(nil),              // 16: reprise.v1.SendRequest
-	(*Unsaved)(nil),                  // 17: reprise.v1.Unsaved
-	(*SendResponse)(nil),             // 18: reprise.v1.SendResponse
-	(*Reply)(nil),                    // 19: reprise.v1.Reply
-	(*RepliesRequest)(nil),           // 20: reprise.v1.RepliesRequest
-	(*ReceivedReply)(nil),            // 21: reprise.v1.ReceivedReply
-	(*ReadRepliesRequest)(nil),       // 22: reprise.v1.ReadRepliesRequest
-	(*RepliesResponse)(nil),          // 23: reprise.v1.RepliesResponse
-	(*LogsRequest)(nil),              // 24: reprise.v1.LogsRequest
-	(*Block)(nil),                    // 25: reprise.v1.Block
-	(*LogsResponse)(nil),             // 26: reprise.v1.LogsResponse
-	(*ListDevicesRequest)(nil),       // 27: reprise.v1.ListDevicesRequest
-	(*ListDevicesResponse)(nil),      // 28: reprise.v1.ListDevicesResponse
-	(*ControlDeviceRequest)(nil),     // 29: reprise.v1.ControlDeviceRequest
-	(*ControlDeviceResponse)(nil),    // 30: reprise.v1.ControlDeviceResponse
-	(*ListReservationsRequest)(nil),  // 31: reprise.v1.ListReservationsRequest
-	(*ListReservationsResponse)(nil), // 32: reprise.v1.ListReservationsResponse
-	(*ListFaultsRequest)(nil),        // 33: reprise.v1.ListFaultsRequest
-	(*ListFaultsResponse)(nil),       // 34: reprise.v1.ListFaultsResponse
-	(*ReplayJobRequest)(nil),         // 35: reprise.v1.ReplayJobRequest
-	(*Divergence)(nil),               // 36: reprise.v1.Divergence
-	(*ReplayJobResponse)(nil),        // 37: reprise.v1.ReplayJobResponse
-	(*ExportJobRequest)(nil),         // 38: reprise.v1.ExportJobRequest
-	(*ExportJobResponse)(nil),        // 39: reprise.v1.ExportJobResponse
-	(*ExportTelemetryRequest)(nil),   // 40: reprise.v1.ExportTelemetryRequest
-	(*ExportTelemetryResponse)(nil),  // 41: reprise.v1.ExportTelemetryResponse
-	(*CheckpointRequest)(nil),        // 42: reprise.v1.CheckpointRequest
-	(*CheckpointResponse)(nil),       // 43: reprise.v1.CheckpointResponse
-	(*GetClusterRequest)(nil),        // 44: reprise.v1.GetClusterRequest
-	(*GetClusterResponse)(nil),       // 45: reprise.v1.GetClusterResponse
-	(*LaneStatus)(nil),               // 46: reprise.v1.LaneStatus
-	(*ListNodeUsageRequest)(nil),     // 47: reprise.v1.ListNodeUsageRequest
-	(*ListNodeUsageResponse)(nil),    // 48: reprise.v1.ListNodeUsageResponse
-	(*NodeUsage)(nil),                // 49: reprise.v1.NodeUsage
-	(*ReplicaStatus)(nil),            // 50: reprise.v1.ReplicaStatus
-	(*ShardStatus)(nil),              // 51: reprise.v1.ShardStatus
-	(*WhoAmIRequest)(nil),            // 52: reprise.v1.WhoAmIRequest
-	(*WhoAmIResponse)(nil),           // 53: reprise.v1.WhoAmIResponse
-	(*TokenInfo)(nil),                // 54: reprise.v1.TokenInfo
-	(*CreateTokenRequest)(nil),       // 55: reprise.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 56: reprise.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 57: reprise.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 58: reprise.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 59: reprise.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 60: reprise.v1.RevokeTokenResponse
-	(*Quota)(nil),                    // 61: reprise.v1.Quota
-	(*SetQuotaRequest)(nil),          // 62: reprise.v1.SetQuotaRequest
-	(*SetQuotaResponse)(nil),         // 63: reprise.v1.SetQuotaResponse
-	(*Usage)(nil),                    // 64: reprise.v1.Usage
-	(*ListUsageRequest)(nil),         // 65: reprise.v1.ListUsageRequest
-	(*ListUsageResponse)(nil),        // 66: reprise.v1.ListUsageResponse
-	(*SetMaintenanceRequest)(nil),    // 67: reprise.v1.SetMaintenanceRequest
-	(*SetMaintenanceResponse)(nil),   // 68: reprise.v1.SetMaintenanceResponse
-	(*GetVersionRequest)(nil),        // 69: reprise.v1.GetVersionRequest
-	(*GetVersionResponse)(nil),       // 70: reprise.v1.GetVersionResponse
-	nil,                              // 71: reprise.v1.ListJobsResponse.SettingsEntry
-	nil,                              // 72: reprise.v1.ListJobsResponse.ScriptArgsEntry
-	(*ReadRepliesRequest_Job)(nil),   // 73: reprise.v1.ReadRepliesRequest.Job
-	nil,                              // 74: reprise.v1.ControlDeviceRequest.SettingsEntry
-	(*JobSpec)(nil),                  // 75: reprise.v1.JobSpec
-	(*Job)(nil),                      // 76: reprise.v1.Job
-	(*Payload)(nil),                  // 77: reprise.v1.Payload
-	(*timestamppb.Timestamp)(nil),    // 78: google.protobuf.Timestamp
-	(*Record)(nil),                   // 79: reprise.v1.Record
-	(*Device)(nil),                   // 80: reprise.v1.Device
-	(*Reservation)(nil),              // 81: reprise.v1.Reservation
-	(*Fault)(nil),                    // 82: reprise.v1.Fault
-	(*Basis)(nil),                    // 83: reprise.v1.Basis
-	(*NodeStatus)(nil),               // 84: reprise.v1.NodeStatus
-	(*NodeNames)(nil),                // 85: reprise.v1.NodeNames
-	(*ProblemGroup)(nil),             // 86: reprise.v1.ProblemGroup
-	(*Tolerance)(nil),                // 87: reprise.v1.Tolerance
-	(*durationpb.Duration)(nil),      // 88: google.protobuf.Duration
-	(*SetShareRequest)(nil),          // 89: reprise.v1.SetShareRequest
-	(*AmendJobRequest)(nil),          // 90: reprise.v1.AmendJobRequest
-	(*ReadMetricRequest)(nil),        // 91: reprise.v1.ReadMetricRequest
-	(*GetSourceRequest)(nil),         // 92: reprise.v1.GetSourceRequest
-	(*DescribeDeviceRequest)(nil),    // 93: reprise.v1.DescribeDeviceRequest
-	(*InspectRequest)(nil),           // 94: reprise.v1.InspectRequest
-	(*WhyRequest)(nil),               // 95: reprise.v1.WhyRequest
-	(*DiffRequest)(nil),              // 96: reprise.v1.DiffRequest
-	(*GetScriptRequest)(nil),         // 97: reprise.v1.GetScriptRequest
-	(*KeepFilesRequest)(nil),         // 98: reprise.v1.KeepFilesRequest
-	(*StartHelperRequest)(nil),       // 99: reprise.v1.StartHelperRequest
-	(*WhatIfRequest)(nil),            // 100: reprise.v1.WhatIfRequest
-	(*ListCommandsRequest)(nil),      // 101: reprise.v1.ListCommandsRequest
-	(*RerunRequest)(nil),             // 102: reprise.v1.RerunRequest
-	(*ContinueRequest)(nil),          // 103: reprise.v1.ContinueRequest
-	(*ChangeTopologyRequest)(nil),    // 104: reprise.v1.ChangeTopologyRequest
-	(*DeclareLostRequest)(nil),       // 105: reprise.v1.DeclareLostRequest
-	(*ListSharesRequest)(nil),        // 106: reprise.v1.ListSharesRequest
-	(*TrySharesRequest)(nil),         // 107: reprise.v1.TrySharesRequest
-	(*AmendJobResponse)(nil),         // 108: reprise.v1.AmendJobResponse
-	(*ReadMetricResponse)(nil),       // 109: reprise.v1.ReadMetricResponse
-	(*GetSourceResponse)(nil),        // 110: reprise.v1.GetSourceResponse
-	(*DescribeDeviceResponse)(nil),   // 111: reprise.v1.DescribeDeviceResponse
-	(*InspectResponse)(nil),          // 112: reprise.v1.InspectResponse
-	(*WhyResponse)(nil),              // 113: reprise.v1.WhyResponse
-	(*DiffResponse)(nil),             // 114: reprise.v1.DiffResponse
-	(*GetScriptResponse)(nil),        // 115: reprise.v1.GetScriptResponse
-	(*KeepFilesResponse)(nil),        // 116: reprise.v1.KeepFilesResponse
-	(*StartHelperResponse)(nil),      // 117: reprise.v1.StartHelperResponse
-	(*WhatIfResponse)(nil),           // 118: reprise.v1.WhatIfResponse
-	(*ListCommandsResponse)(nil),     // 119: reprise.v1.ListCommandsResponse
-	(*RerunResponse)(nil),            // 120: reprise.v1.RerunResponse
-	(*ContinueResponse)(nil),         // 121: reprise.v1.ContinueResponse
-	(*ChangeTopologyResponse)(nil),   // 122: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostResponse)(nil),      // 123: reprise.v1.DeclareLostResponse
-	(*SetShareResponse)(nil),         // 124: reprise.v1.SetShareResponse
-	(*ListSharesResponse)(nil),       // 125: reprise.v1.ListSharesResponse
-	(*TrySharesResponse)(nil),        // 126: reprise.v1.TrySharesResponse
+	(*RetryArrayRequest)(nil),        // 3: reprise.v1.RetryArrayRequest
+	(*RetryArrayResponse)(nil),       // 4: reprise.v1.RetryArrayResponse
+	(*ReleaseJobRequest)(nil),        // 5: reprise.v1.ReleaseJobRequest
+	(*ReleaseJobResponse)(nil),       // 6: reprise.v1.ReleaseJobResponse
+	(*GetJobRequest)(nil),            // 7: reprise.v1.GetJobRequest
+	(*GetJobResponse)(nil),           // 8: reprise.v1.GetJobResponse
+	(*ListJobsRequest)(nil),          // 9: reprise.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),         // 10: reprise.v1.ListJobsResponse
+	(*WatchJobsRequest)(nil),         // 11: reprise.v1.WatchJobsRequest
+	(*WatchJobsResponse)(nil),        // 12: reprise.v1.WatchJobsResponse
+	(*CancelRequest)(nil),            // 13: reprise.v1.CancelRequest
+	(*CancelResponse)(nil),           // 14: reprise.v1.CancelResponse
+	(*FinishRequest)(nil),            // 15: reprise.v1.FinishRequest
+	(*FinishResponse)(nil),           // 16: reprise.v1.FinishResponse
+	(*ShareRequest)(nil),             // 17: reprise.v1.ShareRequest
+	(*ShareResponse)(nil),            // 18: reprise.v1.ShareResponse
+	(*ClientMessage)(nil),            // 19: reprise.v1.ClientMessage
+	(*SendRequest)(nil),              // 20: reprise.v1.SendRequest
+	(*Unsaved)(nil),                  // 21: reprise.v1.Unsaved
+	(*SendResponse)(nil),             // 22: reprise.v1.SendResponse
+	(*Reply)(nil),                    // 23: reprise.v1.Reply
+	(*RepliesRequest)(nil),           // 24: reprise.v1.RepliesRequest
+	(*ReceivedReply)(nil),            // 25: reprise.v1.ReceivedReply
+	(*ReadRepliesRequest)(nil),       // 26: reprise.v1.ReadRepliesRequest
+	(*RepliesResponse)(nil),          // 27: reprise.v1.RepliesResponse
+	(*LogsRequest)(nil),              // 28: reprise.v1.LogsRequest
+	(*Block)(nil),                    // 29: reprise.v1.Block
+	(*LogsResponse)(nil),             // 30: reprise.v1.LogsResponse
+	(*ListDevicesRequest)(nil),       // 31: reprise.v1.ListDevicesRequest
+	(*ListDevicesResponse)(nil),      // 32: reprise.v1.ListDevicesResponse
+	(*ControlDeviceRequest)(nil),     // 33: reprise.v1.ControlDeviceRequest
+	(*ControlDeviceResponse)(nil),    // 34: reprise.v1.ControlDeviceResponse
+	(*ListReservationsRequest)(nil),  // 35: reprise.v1.ListReservationsRequest
+	(*ListReservationsResponse)(nil), // 36: reprise.v1.ListReservationsResponse
+	(*ListFaultsRequest)(nil),        // 37: reprise.v1.ListFaultsRequest
+	(*ListFaultsResponse)(nil),       // 38: reprise.v1.ListFaultsResponse
+	(*ReplayJobRequest)(nil),         // 39: reprise.v1.ReplayJobRequest
+	(*Divergence)(nil),               // 40: reprise.v1.Divergence
+	(*ReplayJobResponse)(nil),        // 41: reprise.v1.ReplayJobResponse
+	(*ExportJobRequest)(nil),         // 42: reprise.v1.ExportJobRequest
+	(*ExportJobResponse)(nil),        // 43: reprise.v1.ExportJobResponse
+	(*ExportTelemetryRequest)(nil),   // 44: reprise.v1.ExportTelemetryRequest
+	(*ExportTelemetryResponse)(nil),  // 45: reprise.v1.ExportTelemetryResponse
+	(*CheckpointRequest)(nil),        // 46: reprise.v1.CheckpointRequest
+	(*CheckpointResponse)(nil),       // 47: reprise.v1.CheckpointResponse
+	(*GetClusterRequest)(nil),        // 48: reprise.v1.GetClusterRequest
+	(*GetClusterResponse)(nil),       // 49: reprise.v1.GetClusterResponse
+	(*LaneStatus)(nil),               // 50: reprise.v1.LaneStatus
+	(*ListNodeUsageRequest)(nil),     // 51: reprise.v1.ListNodeUsageRequest
+	(*ListNodeUsageResponse)(nil),    // 52: reprise.v1.ListNodeUsageResponse
+	(*NodeUsage)(nil),                // 53: reprise.v1.NodeUsage
+	(*ReplicaStatus)(nil),            // 54: reprise.v1.ReplicaStatus
+	(*ShardStatus)(nil),              // 55: reprise.v1.ShardStatus
+	(*WhoAmIRequest)(nil),            // 56: reprise.v1.WhoAmIRequest
+	(*WhoAmIResponse)(nil),           // 57: reprise.v1.WhoAmIResponse
+	(*TokenInfo)(nil),                // 58: reprise.v1.TokenInfo
+	(*CreateTokenRequest)(nil),       // 59: reprise.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 60: reprise.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 61: reprise.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 62: reprise.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 63: reprise.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 64: reprise.v1.RevokeTokenResponse
+	(*Quota)(nil),                    // 65: reprise.v1.Quota
+	(*SetQuotaRequest)(nil),          // 66: reprise.v1.SetQuotaRequest
+	(*SetQuotaResponse)(nil),         // 67: reprise.v1.SetQuotaResponse
+	(*Usage)(nil),                    // 68: reprise.v1.Usage
+	(*ListUsageRequest)(nil),         // 69: reprise.v1.ListUsageRequest
+	(*ListUsageResponse)(nil),        // 70: reprise.v1.ListUsageResponse
+	(*SetMaintenanceRequest)(nil),    // 71: reprise.v1.SetMaintenanceRequest
+	(*SetMaintenanceResponse)(nil),   // 72: reprise.v1.SetMaintenanceResponse
+	(*GetVersionRequest)(nil),        // 73: reprise.v1.GetVersionRequest
+	(*GetVersionResponse)(nil),       // 74: reprise.v1.GetVersionResponse
+	nil,                              // 75: reprise.v1.ListJobsResponse.SettingsEntry
+	nil,                              // 76: reprise.v1.ListJobsResponse.ScriptArgsEntry
+	(*ReadRepliesRequest_Job)(nil),   // 77: reprise.v1.ReadRepliesRequest.Job
+	nil,                              // 78: reprise.v1.ControlDeviceRequest.SettingsEntry
+	(*JobSpec)(nil),                  // 79: reprise.v1.JobSpec
+	(*Job)(nil),                      // 80: reprise.v1.Job
+	(*Payload)(nil),                  // 81: reprise.v1.Payload
+	(*timestamppb.Timestamp)(nil),    // 82: google.protobuf.Timestamp
+	(*Record)(nil),                   // 83: reprise.v1.Record
+	(*Device)(nil),                   // 84: reprise.v1.Device
+	(*Reservation)(nil),              // 85: reprise.v1.Reservation
+	(*Fault)(nil),                    // 86: reprise.v1.Fault
+	(*Basis)(nil),                    // 87: reprise.v1.Basis
+	(*NodeStatus)(nil),               // 88: reprise.v1.NodeStatus
+	(*NodeNames)(nil),                // 89: reprise.v1.NodeNames
+	(*ProblemGroup)(nil),             // 90: reprise.v1.ProblemGroup
+	(*Tolerance)(nil),                // 91: reprise.v1.Tolerance
+	(*durationpb.Duration)(nil),      // 92: google.protobuf.Duration
+	(*SetShareRequest)(nil),          // 93: reprise.v1.SetShareRequest
+	(*AmendJobRequest)(nil),          // 94: reprise.v1.AmendJobRequest
+	(*ReadMetricRequest)(nil),        // 95: reprise.v1.ReadMetricRequest
+	(*GetSourceRequest)(nil),         // 96: reprise.v1.GetSourceRequest
+	(*DescribeDeviceRequest)(nil),    // 97: reprise.v1.DescribeDeviceRequest
+	(*InspectRequest)(nil),           // 98: reprise.v1.InspectRequest
+	(*WhyRequest)(nil),               // 99: reprise.v1.WhyRequest
+	(*DiffRequest)(nil),              // 100: reprise.v1.DiffRequest
+	(*GetScriptRequest)(nil),         // 101: reprise.v1.GetScriptRequest
+	(*KeepFilesRequest)(nil),         // 102: reprise.v1.KeepFilesRequest
+	(*StartHelperRequest)(nil),       // 103: reprise.v1.StartHelperRequest
+	(*WhatIfRequest)(nil),            // 104: reprise.v1.WhatIfRequest
+	(*ListCommandsRequest)(nil),      // 105: reprise.v1.ListCommandsRequest
+	(*RerunRequest)(nil),             // 106: reprise.v1.RerunRequest
+	(*ContinueRequest)(nil),          // 107: reprise.v1.ContinueRequest
+	(*ChangeTopologyRequest)(nil),    // 108: reprise.v1.ChangeTopologyRequest
+	(*DeclareLostRequest)(nil),       // 109: reprise.v1.DeclareLostRequest
+	(*ListSharesRequest)(nil),        // 110: reprise.v1.ListSharesRequest
+	(*TrySharesRequest)(nil),         // 111: reprise.v1.TrySharesRequest
+	(*AmendJobResponse)(nil),         // 112: reprise.v1.AmendJobResponse
+	(*ReadMetricResponse)(nil),       // 113: reprise.v1.ReadMetricResponse
+	(*GetSourceResponse)(nil),        // 114: reprise.v1.GetSourceResponse
+	(*DescribeDeviceResponse)(nil),   // 115: reprise.v1.DescribeDeviceResponse
+	(*InspectResponse)(nil),          // 116: reprise.v1.InspectResponse
+	(*WhyResponse)(nil),              // 117: reprise.v1.WhyResponse
+	(*DiffResponse)(nil),             // 118: reprise.v1.DiffResponse
+	(*GetScriptResponse)(nil),        // 119: reprise.v1.GetScriptResponse
+	(*KeepFilesResponse)(nil),        // 120: reprise.v1.KeepFilesResponse
+	(*StartHelperResponse)(nil),      // 121: reprise.v1.StartHelperResponse
+	(*WhatIfResponse)(nil),           // 122: reprise.v1.WhatIfResponse
+	(*ListCommandsResponse)(nil),     // 123: reprise.v1.ListCommandsResponse
+	(*RerunResponse)(nil),            // 124: reprise.v1.RerunResponse
+	(*ContinueResponse)(nil),         // 125: reprise.v1.ContinueResponse
+	(*ChangeTopologyResponse)(nil),   // 126: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostResponse)(nil),      // 127: reprise.v1.DeclareLostResponse
+	(*SetShareResponse)(nil),         // 128: reprise.v1.SetShareResponse
+	(*ListSharesResponse)(nil),       // 129: reprise.v1.ListSharesResponse
+	(*TrySharesResponse)(nil),        // 130: reprise.v1.TrySharesResponse
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
-	75,  // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
-	76,  // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
-	76,  // 2: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
-	76,  // 3: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
-	71,  // 4: reprise.v1.ListJobsResponse.settings:type_name -> reprise.v1.ListJobsResponse.SettingsEntry
-	72,  // 5: reprise.v1.ListJobsResponse.script_args:type_name -> reprise.v1.ListJobsResponse.ScriptArgsEntry
-	76,  // 6: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
-	76,  // 7: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
-	76,  // 8: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
-	76,  // 9: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
-	77,  // 10: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
-	15,  // 11: reprise.v1.SendRequest.messages:type_name -> reprise.v1.ClientMessage
-	0,   // 12: reprise.v1.SendRequest.partly:type_name -> reprise.v1.SendRequest.Partly
-	19,  // 13: reprise.v1.SendResponse.replies:type_name -> reprise.v1.Reply
-	17,  // 14: reprise.v1.SendResponse.unsaved:type_name -> reprise.v1.Unsaved
-	77,  // 15: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
-	21,  // 16: reprise.v1.RepliesRequest.received:type_name -> reprise.v1.ReceivedReply
-	73,  // 17: reprise.v1.ReadRepliesRequest.jobs:type_name -> reprise.v1.ReadRepliesRequest.Job
-	19,  // 18: reprise.v1.RepliesResponse.replies:type_name -> reprise.v1.Reply
-	78,  // 19: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
-	79,  // 20: reprise.v1.Block.records:type_name -> reprise.v1.Record
-	25,  // 21: reprise.v1.LogsResponse.blocks:type_name -> reprise.v1.Block
-	78,  // 22: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
-	80,  // 23: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
-	74,  // 24: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
-	78,  // 25: reprise.v1.ListReservationsRequest.from:type_name -> google.protobuf.Timestamp
-	78,  // 26: reprise.v1.ListReservationsRequest.until:type_name -> google.protobuf.Timestamp
-	81,  // 27: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
-	82,  // 28: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
-	36,  // 29: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
-	83,  // 30: reprise.v1.ReplayJobResponse.basis:type_name -> reprise.v1.Basis
-	46,  // 31: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
-	84,  // 32: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
-	85,  // 33: reprise.v1.GetClusterResponse.names:type_name -> reprise.v1.NodeNames
-	86,  // 34: reprise.v1.GetClusterResponse.causes:type_name -> reprise.v1.ProblemGroup
-	87,  // 35: reprise.v1.GetClusterResponse.tolerance:type_name -> reprise.v1.Tolerance
-	50,  // 36: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
-	51,  // 37: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
-	49,  // 38: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
-	78,  // 39: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
-	78,  // 40: reprise.v1.TokenInfo.expires_at:type_name -> google.protobuf.Timestamp
-	78,  // 41: reprise.v1.CreateTokenRequest.expires_at:type_name -> google.protobuf.Timestamp
-	54,  // 42: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
-	54,  // 43: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
-	88,  // 44: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
-	88,  // 45: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
-	61,  // 46: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
-	61,  // 47: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
-	88,  // 48: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
-	78,  // 49: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
-	64,  // 50: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
-	78,  // 51: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
-	78,  // 52: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
-	81,  // 53: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
-	62,  // 54: reprise.v1.GetVersionRequest.quota:type_name -> reprise.v1.SetQuotaRequest
-	67,  // 55: reprise.v1.GetVersionRequest.maintenance:type_name -> reprise.v1.SetMaintenanceRequest
-	29,  // 56: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
-	89,  // 57: reprise.v1.GetVersionRequest.share:type_name -> reprise.v1.SetShareRequest
-	1,   // 58: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	3,   // 59: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
-	5,   // 60: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
-	7,   // 61: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
-	9,   // 62: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	11,  // 63: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
-	90,  // 64: reprise.v1.RepriseService.AmendJob:input_type -> reprise.v1.AmendJobRequest
-	13,  // 65: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
-	16,  // 66: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
-	20,  // 67: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
-	22,  // 68: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
-	24,  // 69: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
-	91,  // 70: reprise.v1.RepriseService.ReadMetric:input_type -> reprise.v1.ReadMetricRequest
-	92,  // 71: reprise.v1.RepriseService.GetSource:input_type -> reprise.v1.GetSourceRequest
-	27,  // 72: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
-	93,  // 73: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
-	29,  // 74: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
-	31,  // 75: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	33,  // 76: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
-	35,  // 77: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	38,  // 78: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
-	40,  // 79: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
-	94,  // 80: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
-	95,  // 81: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
-	96,  // 82: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
-	97,  // 83: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
-	98,  // 84: reprise.v1.RepriseService.KeepFiles:input_type -> reprise.v1.KeepFilesRequest
-	99,  // 85: reprise.v1.RepriseService.StartHelper:input_type -> reprise.v1.StartHelperRequest
-	100, // 86: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
-	101, // 87: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
-	102, // 88: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
-	103, // 89: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
-	42,  // 90: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	44,  // 91: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	104, // 92: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	105, // 93: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
-	47,  // 94: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	52,  // 95: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	55,  // 96: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	57,  // 97: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	59,  // 98: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	62,  // 99: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	65,  // 100: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	89,  // 101: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
-	106, // 102: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
-	107, // 103: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
-	67,  // 104: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	69,  // 105: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
-	2,   // 106: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	4,   // 107: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	6,   // 108: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	8,   // 109: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	10,  // 110: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	12,  // 111: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	108, // 112: reprise.v1.RepriseService.AmendJob:output_type -> reprise.v1.AmendJobResponse
-	14,  // 113: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	18,  // 114: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	23,  // 115: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	23,  // 116: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
-	26,  // 117: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	109, // 118: reprise.v1.RepriseService.ReadMetric:output_type -> reprise.v1.ReadMetricResponse
-	110, // 119: reprise.v1.RepriseService.GetSource:output_type -> reprise.v1.GetSourceResponse
-	28,  // 120: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	111, // 121: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
-	30,  // 122: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	32,  // 123: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	34,  // 124: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	37,  // 125: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	39,  // 126: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	41,  // 127: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
-	112, // 128: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	113, // 129: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	114, // 130: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	115, // 131: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
-	116, // 132: reprise.v1.RepriseService.KeepFiles:output_type -> reprise.v1.KeepFilesResponse
-	117, // 133: reprise.v1.RepriseService.StartHelper:output_type -> reprise.v1.StartHelperResponse
-	118, // 134: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	119, // 135: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
-	120, // 136: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
-	121, // 137: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
-	43,  // 138: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	45,  // 139: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	122, // 140: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	123, // 141: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
-	48,  // 142: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	53,  // 143: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	56,  // 144: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	58,  // 145: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	60,  // 146: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	63,  // 147: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	66,  // 148: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	124, // 149: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
-	125, // 150: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
-	126, // 151: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
-	68,  // 152: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	70,  // 153: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
-	106, // [106:154] is the sub-list for method output_type
-	58,  // [58:106] is the sub-list for method input_type
-	58,  // [58:58] is the sub-list for extension type_name
-	58,  // [58:58] is the sub-list for extension extendee
-	0,   // [0:58] is the sub-list for field type_name
+	79,  // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
+	80,  // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
+	80,  // 2: reprise.v1.RetryArrayResponse.job:type_name -> reprise.v1.Job
+	80,  // 3: reprise.v1.ReleaseJobResponse.job:type_name -> reprise.v1.Job
+	80,  // 4: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
+	80,  // 5: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
+	75,  // 6: reprise.v1.ListJobsResponse.settings:type_name -> reprise.v1.ListJobsResponse.SettingsEntry
+	76,  // 7: reprise.v1.ListJobsResponse.script_args:type_name -> reprise.v1.ListJobsResponse.ScriptArgsEntry
+	80,  // 8: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
+	80,  // 9: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
+	80,  // 10: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
+	80,  // 11: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
+	81,  // 12: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
+	19,  // 13: reprise.v1.SendRequest.messages:type_name -> reprise.v1.ClientMessage
+	0,   // 14: reprise.v1.SendRequest.partly:type_name -> reprise.v1.SendRequest.Partly
+	23,  // 15: reprise.v1.SendResponse.replies:type_name -> reprise.v1.Reply
+	21,  // 16: reprise.v1.SendResponse.unsaved:type_name -> reprise.v1.Unsaved
+	81,  // 17: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
+	25,  // 18: reprise.v1.RepliesRequest.received:type_name -> reprise.v1.ReceivedReply
+	77,  // 19: reprise.v1.ReadRepliesRequest.jobs:type_name -> reprise.v1.ReadRepliesRequest.Job
+	23,  // 20: reprise.v1.RepliesResponse.replies:type_name -> reprise.v1.Reply
+	82,  // 21: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
+	83,  // 22: reprise.v1.Block.records:type_name -> reprise.v1.Record
+	29,  // 23: reprise.v1.LogsResponse.blocks:type_name -> reprise.v1.Block
+	82,  // 24: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
+	84,  // 25: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
+	78,  // 26: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
+	82,  // 27: reprise.v1.ListReservationsRequest.from:type_name -> google.protobuf.Timestamp
+	82,  // 28: reprise.v1.ListReservationsRequest.until:type_name -> google.protobuf.Timestamp
+	85,  // 29: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
+	86,  // 30: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
+	40,  // 31: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
+	87,  // 32: reprise.v1.ReplayJobResponse.basis:type_name -> reprise.v1.Basis
+	50,  // 33: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
+	88,  // 34: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
+	89,  // 35: reprise.v1.GetClusterResponse.names:type_name -> reprise.v1.NodeNames
+	90,  // 36: reprise.v1.GetClusterResponse.causes:type_name -> reprise.v1.ProblemGroup
+	91,  // 37: reprise.v1.GetClusterResponse.tolerance:type_name -> reprise.v1.Tolerance
+	54,  // 38: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
+	55,  // 39: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
+	53,  // 40: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
+	82,  // 41: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
+	82,  // 42: reprise.v1.TokenInfo.expires_at:type_name -> google.protobuf.Timestamp
+	82,  // 43: reprise.v1.CreateTokenRequest.expires_at:type_name -> google.protobuf.Timestamp
+	58,  // 44: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
+	58,  // 45: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
+	92,  // 46: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
+	92,  // 47: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
+	65,  // 48: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
+	65,  // 49: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
+	92,  // 50: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
+	82,  // 51: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
+	68,  // 52: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
+	82,  // 53: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
+	82,  // 54: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
+	85,  // 55: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
+	66,  // 56: reprise.v1.GetVersionRequest.quota:type_name -> reprise.v1.SetQuotaRequest
+	71,  // 57: reprise.v1.GetVersionRequest.maintenance:type_name -> reprise.v1.SetMaintenanceRequest
+	33,  // 58: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
+	93,  // 59: reprise.v1.GetVersionRequest.share:type_name -> reprise.v1.SetShareRequest
+	1,   // 60: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	7,   // 61: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
+	9,   // 62: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
+	11,  // 63: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
+	13,  // 64: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	15,  // 65: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
+	94,  // 66: reprise.v1.RepriseService.AmendJob:input_type -> reprise.v1.AmendJobRequest
+	17,  // 67: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
+	20,  // 68: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
+	24,  // 69: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
+	26,  // 70: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
+	28,  // 71: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
+	95,  // 72: reprise.v1.RepriseService.ReadMetric:input_type -> reprise.v1.ReadMetricRequest
+	96,  // 73: reprise.v1.RepriseService.GetSource:input_type -> reprise.v1.GetSourceRequest
+	31,  // 74: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
+	97,  // 75: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
+	33,  // 76: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
+	35,  // 77: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	37,  // 78: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
+	39,  // 79: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
+	42,  // 80: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
+	44,  // 81: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
+	98,  // 82: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
+	99,  // 83: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
+	100, // 84: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
+	101, // 85: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
+	102, // 86: reprise.v1.RepriseService.KeepFiles:input_type -> reprise.v1.KeepFilesRequest
+	103, // 87: reprise.v1.RepriseService.StartHelper:input_type -> reprise.v1.StartHelperRequest
+	104, // 88: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	105, // 89: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
+	106, // 90: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
+	107, // 91: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
+	46,  // 92: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	48,  // 93: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	108, // 94: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	109, // 95: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
+	51,  // 96: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	56,  // 97: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	59,  // 98: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	61,  // 99: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	63,  // 100: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	66,  // 101: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	69,  // 102: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	93,  // 103: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
+	110, // 104: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
+	111, // 105: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
+	71,  // 106: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	73,  // 107: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
+	2,   // 108: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	8,   // 109: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	10,  // 110: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	12,  // 111: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	14,  // 112: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	16,  // 113: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	112, // 114: reprise.v1.RepriseService.AmendJob:output_type -> reprise.v1.AmendJobResponse
+	18,  // 115: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	22,  // 116: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	27,  // 117: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	27,  // 118: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
+	30,  // 119: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	113, // 120: reprise.v1.RepriseService.ReadMetric:output_type -> reprise.v1.ReadMetricResponse
+	114, // 121: reprise.v1.RepriseService.GetSource:output_type -> reprise.v1.GetSourceResponse
+	32,  // 122: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	115, // 123: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
+	34,  // 124: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	36,  // 125: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	38,  // 126: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	41,  // 127: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	43,  // 128: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	45,  // 129: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	116, // 130: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	117, // 131: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	118, // 132: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	119, // 133: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
+	120, // 134: reprise.v1.RepriseService.KeepFiles:output_type -> reprise.v1.KeepFilesResponse
+	121, // 135: reprise.v1.RepriseService.StartHelper:output_type -> reprise.v1.StartHelperResponse
+	122, // 136: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	123, // 137: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
+	124, // 138: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
+	125, // 139: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
+	47,  // 140: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	49,  // 141: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	126, // 142: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	127, // 143: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
+	52,  // 144: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	57,  // 145: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	60,  // 146: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	62,  // 147: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	64,  // 148: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	67,  // 149: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	70,  // 150: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	128, // 151: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
+	129, // 152: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
+	130, // 153: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
+	72,  // 154: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	74,  // 155: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
+	108, // [108:156] is the sub-list for method output_type
+	60,  // [60:108] is the sub-list for method input_type
+	60,  // [60:60] is the sub-list for extension type_name
+	60,  // [60:60] is the sub-list for extension extendee
+	0,   // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }
@@ -5442,7 +5653,7 @@ func file_reprise_v1_api_proto_init() {
 	file_reprise_v1_script_proto_init()
 	file_reprise_v1_shares_proto_init()
 	file_reprise_v1_types_proto_init()
-	file_reprise_v1_api_proto_msgTypes[68].OneofWrappers = []any{
+	file_reprise_v1_api_proto_msgTypes[72].OneofWrappers = []any{
 		(*GetVersionRequest_Quota)(nil),
 		(*GetVersionRequest_Maintenance)(nil),
 		(*GetVersionRequest_Device)(nil),
@@ -5454,7 +5665,7 @@ func file_reprise_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_api_proto_rawDesc), len(file_reprise_v1_api_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   74,
+			NumMessages:   78,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1235,6 +1235,8 @@ func (x *WhyResponse) GetExplanation() *Explanation {
 
 type Explanation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// The jobs that this one waited for.
+	After []uint64 `protobuf:"varint,140,rep,packed,name=after,proto3" json:"after,omitempty"`
 	// The record that was asked about, and then the cause of each step in turn.
 	Steps []*Event `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
 	// A long chain keeps both of its ends: this many steps are left out before steps[omitted_at].
@@ -1276,6 +1278,13 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
 	return file_reprise_v1_debug_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Explanation) GetAfter() []uint64 {
+	if x != nil {
+		return x.After
+	}
+	return nil
 }
 
 func (x *Explanation) GetSteps() []*Event {
@@ -2113,8 +2122,9 @@ const file_reprise_v1_debug_proto_rawDesc = "" +
 	"\f_reservation\"z\n" +
 	"\vWhyResponse\x120\n" +
 	"\bprogress\x18\x01 \x01(\v2\x14.reprise.v1.ProgressR\bprogress\x129\n" +
-	"\vexplanation\x18\x02 \x01(\v2\x17.reprise.v1.ExplanationR\vexplanation\"\xac\x01\n" +
-	"\vExplanation\x12'\n" +
+	"\vexplanation\x18\x02 \x01(\v2\x17.reprise.v1.ExplanationR\vexplanation\"\xc3\x01\n" +
+	"\vExplanation\x12\x15\n" +
+	"\x05after\x18\x8c\x01 \x03(\x04R\x05after\x12'\n" +
 	"\x05steps\x18\x01 \x03(\v2\x11.reprise.v1.EventR\x05steps\x12\x18\n" +
 	"\aomitted\x18\x02 \x01(\x04R\aomitted\x12\x1d\n" +
 	"\n" +

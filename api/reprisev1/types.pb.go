@@ -231,6 +231,7 @@ const (
 	Reason_REASON_DEVICE_ERROR        Reason = 28
 	Reason_REASON_LATE                Reason = 29
 	Reason_REASON_TIMEOUT             Reason = 30
+	Reason_REASON_DEPENDENCY          Reason = 31
 )
 
 // Enum value maps for Reason.
@@ -267,6 +268,7 @@ var (
 		28: "REASON_DEVICE_ERROR",
 		29: "REASON_LATE",
 		30: "REASON_TIMEOUT",
+		31: "REASON_DEPENDENCY",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":         0,
@@ -300,6 +302,7 @@ var (
 		"REASON_DEVICE_ERROR":        28,
 		"REASON_LATE":                29,
 		"REASON_TIMEOUT":             30,
+		"REASON_DEPENDENCY":          31,
 	}
 )
 
@@ -508,8 +511,16 @@ type JobSpec struct {
 	// Set for a Python script that a runner is to run.
 	Hosting *Hosting `protobuf:"bytes,110,opt,name=hosting,proto3" json:"hosting,omitempty"`
 	// Like shared_with, for those who may only read and replay it. Since semantics 4, like the next.
-	ReadableBy    []string          `protobuf:"bytes,120,rep,name=readable_by,json=readableBy,proto3" json:"readable_by,omitempty"`
-	Tags          map[string]string `protobuf:"bytes,121,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	ReadableBy []string          `protobuf:"bytes,120,rep,name=readable_by,json=readableBy,proto3" json:"readable_by,omitempty"`
+	Tags       map[string]string `protobuf:"bytes,121,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The job starts once these jobs or arrays have succeeded, with "results" and "sources" added to its arguments. Since semantics 4, like the next three.
+	After []uint64 `protobuf:"varint,140,rep,packed,name=after,proto3" json:"after,omitempty"`
+	// It starts however they end, with null for each missing result.
+	// It is off, so that no analysis silently lacks points: set it if the program checks (journal/studies.md).
+	AfterAny bool `protobuf:"varint,141,opt,name=after_any,json=afterAny,proto3" json:"after_any,omitempty"`
+	// With either of these, the job runs nothing itself, but starts others: its members.
+	Array         *Array     `protobuf:"bytes,142,opt,name=array,proto3" json:"array,omitempty"`
+	Schedule      *Timetable `protobuf:"bytes,143,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,6 +702,353 @@ func (x *JobSpec) GetTags() map[string]string {
 	return nil
 }
 
+func (x *JobSpec) GetAfter() []uint64 {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *JobSpec) GetAfterAny() bool {
+	if x != nil {
+		return x.AfterAny
+	}
+	return false
+}
+
+func (x *JobSpec) GetArray() *Array {
+	if x != nil {
+		return x.Array
+	}
+	return nil
+}
+
+func (x *JobSpec) GetSchedule() *Timetable {
+	if x != nil {
+		return x.Schedule
+	}
+	return nil
+}
+
+// One member for each of a submission's items.
+type Array struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many may run at a time. 0 means 256.
+	AtOnce uint32 `protobuf:"varint,1,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
+	// How often an item is started again after it has failed or been terminated.
+	Retries uint32 `protobuf:"varint,2,opt,name=retries,proto3" json:"retries,omitempty"`
+	// The cluster sets the rest: the number of items, their hash, and the array whose failures this one runs again.
+	Size          uint32 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	ItemsHash     uint64 `protobuf:"fixed64,4,opt,name=items_hash,json=itemsHash,proto3" json:"items_hash,omitempty"`
+	RetryOf       uint64 `protobuf:"varint,5,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Array) Reset() {
+	*x = Array{}
+	mi := &file_reprise_v1_types_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Array) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Array) ProtoMessage() {}
+
+func (x *Array) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_types_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Array.ProtoReflect.Descriptor instead.
+func (*Array) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Array) GetAtOnce() uint32 {
+	if x != nil {
+		return x.AtOnce
+	}
+	return 0
+}
+
+func (x *Array) GetRetries() uint32 {
+	if x != nil {
+		return x.Retries
+	}
+	return 0
+}
+
+func (x *Array) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Array) GetItemsHash() uint64 {
+	if x != nil {
+		return x.ItemsHash
+	}
+	return 0
+}
+
+func (x *Array) GetRetryOf() uint64 {
+	if x != nil {
+		return x.RetryOf
+	}
+	return 0
+}
+
+// One member at each of some local times.
+type Timetable struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Five fields, or six with seconds first, or a word such as "@daily".
+	Cron string `protobuf:"bytes,1,opt,name=cron,proto3" json:"cron,omitempty"`
+	// Such as "Europe/Zurich".
+	TimeZone string `protobuf:"bytes,2,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	// A member that cannot start within so long of its time is missed. 0 means 600.
+	GraceSeconds uint32 `protobuf:"varint,3,opt,name=grace_seconds,json=graceSeconds,proto3" json:"grace_seconds,omitempty"`
+	// Start a member although the last still runs.
+	// It is off, so that members cannot pile up behind a dead device: set it if they are independent (journal/studies.md).
+	Overlap       bool `protobuf:"varint,4,opt,name=overlap,proto3" json:"overlap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timetable) Reset() {
+	*x = Timetable{}
+	mi := &file_reprise_v1_types_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timetable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timetable) ProtoMessage() {}
+
+func (x *Timetable) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_types_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timetable.ProtoReflect.Descriptor instead.
+func (*Timetable) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Timetable) GetCron() string {
+	if x != nil {
+		return x.Cron
+	}
+	return ""
+}
+
+func (x *Timetable) GetTimeZone() string {
+	if x != nil {
+		return x.TimeZone
+	}
+	return ""
+}
+
+func (x *Timetable) GetGraceSeconds() uint32 {
+	if x != nil {
+		return x.GraceSeconds
+	}
+	return 0
+}
+
+func (x *Timetable) GetOverlap() bool {
+	if x != nil {
+		return x.Overlap
+	}
+	return false
+}
+
+// How far an array or a schedule has come. An item counts once, however often it is tried.
+type Tally struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Running   uint64                 `protobuf:"varint,1,opt,name=running,proto3" json:"running,omitempty"`
+	Succeeded uint64                 `protobuf:"varint,2,opt,name=succeeded,proto3" json:"succeeded,omitempty"`
+	// Those that have ended in any other way.
+	Failed uint64 `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
+	// The first member that failed, or else the last that ended.
+	Decisive uint64 `protobuf:"varint,4,opt,name=decisive,proto3" json:"decisive,omitempty"`
+	// The rest is a schedule's: its next time, how many it has missed, and the last 64 stretches of those.
+	Next          *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`
+	Missed        uint64                 `protobuf:"varint,6,opt,name=missed,proto3" json:"missed,omitempty"`
+	Misses        []*Miss                `protobuf:"bytes,7,rep,name=misses,proto3" json:"misses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tally) Reset() {
+	*x = Tally{}
+	mi := &file_reprise_v1_types_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tally) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tally) ProtoMessage() {}
+
+func (x *Tally) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_types_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tally.ProtoReflect.Descriptor instead.
+func (*Tally) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Tally) GetRunning() uint64 {
+	if x != nil {
+		return x.Running
+	}
+	return 0
+}
+
+func (x *Tally) GetSucceeded() uint64 {
+	if x != nil {
+		return x.Succeeded
+	}
+	return 0
+}
+
+func (x *Tally) GetFailed() uint64 {
+	if x != nil {
+		return x.Failed
+	}
+	return 0
+}
+
+func (x *Tally) GetDecisive() uint64 {
+	if x != nil {
+		return x.Decisive
+	}
+	return 0
+}
+
+func (x *Tally) GetNext() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *Tally) GetMissed() uint64 {
+	if x != nil {
+		return x.Missed
+	}
+	return 0
+}
+
+func (x *Tally) GetMisses() []*Miss {
+	if x != nil {
+		return x.Misses
+	}
+	return nil
+}
+
+// Consecutive times at which a schedule started nothing.
+type Miss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	Count         uint64                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	Why           string                 `protobuf:"bytes,4,opt,name=why,proto3" json:"why,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Miss) Reset() {
+	*x = Miss{}
+	mi := &file_reprise_v1_types_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Miss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Miss) ProtoMessage() {}
+
+func (x *Miss) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_types_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Miss.ProtoReflect.Descriptor instead.
+func (*Miss) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Miss) GetFirst() *timestamppb.Timestamp {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *Miss) GetLast() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *Miss) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Miss) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
 // What a submitted script needs of a runner.
 type Hosting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -708,7 +1066,7 @@ type Hosting struct {
 
 func (x *Hosting) Reset() {
 	*x = Hosting{}
-	mi := &file_reprise_v1_types_proto_msgTypes[2]
+	mi := &file_reprise_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +1078,7 @@ func (x *Hosting) String() string {
 func (*Hosting) ProtoMessage() {}
 
 func (x *Hosting) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[2]
+	mi := &file_reprise_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +1091,7 @@ func (x *Hosting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hosting.ProtoReflect.Descriptor instead.
 func (*Hosting) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{2}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Hosting) GetEnvironment() string {
@@ -812,6 +1170,7 @@ type Job struct {
 	CancelledBy *Author `protobuf:"bytes,72,opt,name=cancelled_by,json=cancelledBy,proto3" json:"cancelled_by,omitempty"`
 	// The word to show in place of "running", if that would mislead; waiting_for then says why. Set by GetJob, ListJobs and Submit.
 	// It is "starting" if a part has not begun, since its lane is down, and "interrupted" if a Python script has died.
+	// It is "waiting" while the job waits for others, and "scheduled" for a schedule.
 	ShownState string `protobuf:"bytes,80,opt,name=shown_state,json=shownState,proto3" json:"shown_state,omitempty"`
 	// Set while a request of the job waits in the queue, wherever waiting_for is.
 	Queue *QueuePlace `protobuf:"bytes,95,opt,name=queue,proto3" json:"queue,omitempty"`
@@ -822,14 +1181,26 @@ type Job struct {
 	// That list leaves something out: entries after the first 64, or settings of over 64 KiB.
 	DevicesOmitted bool `protobuf:"varint,122,opt,name=devices_omitted,json=devicesOmitted,proto3" json:"devices_omitted,omitempty"`
 	// Once it has a revision: a hash of the tags and sharing that it was submitted with, by which a retry is recognised.
-	AskedHash     uint64 `protobuf:"fixed64,123,opt,name=asked_hash,json=askedHash,proto3" json:"asked_hash,omitempty"`
+	AskedHash uint64 `protobuf:"fixed64,123,opt,name=asked_hash,json=askedHash,proto3" json:"asked_hash,omitempty"`
+	// It has no parts and no log: it is an array or a schedule, or still waits for others, or ended while it waited.
+	// A job that starts later gets a new start_epoch. Since semantics 4, like the next five.
+	Unstarted bool `protobuf:"varint,140,opt,name=unstarted,proto3" json:"unstarted,omitempty"`
+	// The array or schedule that started it, and its item's or run's place there, from 0.
+	Parent uint64 `protobuf:"varint,141,opt,name=parent,proto3" json:"parent,omitempty"`
+	Index  uint64 `protobuf:"varint,142,opt,name=index,proto3" json:"index,omitempty"`
+	// Of the jobs that it waited for, the one whose end let it start, or had it refused.
+	ReleasedBy uint64 `protobuf:"varint,143,opt,name=released_by,json=releasedBy,proto3" json:"released_by,omitempty"`
+	// The array or schedule that has its script and inputs.
+	FilesOf uint64 `protobuf:"varint,144,opt,name=files_of,json=filesOf,proto3" json:"files_of,omitempty"`
+	// Set for an array that waits no more, and for a schedule.
+	Members       *Tally `protobuf:"bytes,145,opt,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_reprise_v1_types_proto_msgTypes[3]
+	mi := &file_reprise_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +1212,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[3]
+	mi := &file_reprise_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +1225,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Job) GetId() uint64 {
@@ -1074,6 +1445,48 @@ func (x *Job) GetAskedHash() uint64 {
 	return 0
 }
 
+func (x *Job) GetUnstarted() bool {
+	if x != nil {
+		return x.Unstarted
+	}
+	return false
+}
+
+func (x *Job) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *Job) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Job) GetReleasedBy() uint64 {
+	if x != nil {
+		return x.ReleasedBy
+	}
+	return 0
+}
+
+func (x *Job) GetFilesOf() uint64 {
+	if x != nil {
+		return x.FilesOf
+	}
+	return 0
+}
+
+func (x *Job) GetMembers() *Tally {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
 type DeviceUse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Device string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
@@ -1085,7 +1498,7 @@ type DeviceUse struct {
 
 func (x *DeviceUse) Reset() {
 	*x = DeviceUse{}
-	mi := &file_reprise_v1_types_proto_msgTypes[4]
+	mi := &file_reprise_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1510,7 @@ func (x *DeviceUse) String() string {
 func (*DeviceUse) ProtoMessage() {}
 
 func (x *DeviceUse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[4]
+	mi := &file_reprise_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1523,7 @@ func (x *DeviceUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceUse.ProtoReflect.Descriptor instead.
 func (*DeviceUse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeviceUse) GetDevice() string {
@@ -1146,7 +1559,7 @@ type QueuePlace struct {
 
 func (x *QueuePlace) Reset() {
 	*x = QueuePlace{}
-	mi := &file_reprise_v1_types_proto_msgTypes[5]
+	mi := &file_reprise_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1571,7 @@ func (x *QueuePlace) String() string {
 func (*QueuePlace) ProtoMessage() {}
 
 func (x *QueuePlace) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[5]
+	mi := &file_reprise_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1584,7 @@ func (x *QueuePlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuePlace.ProtoReflect.Descriptor instead.
 func (*QueuePlace) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *QueuePlace) GetPlace() uint32 {
@@ -1231,7 +1644,7 @@ type QueueAhead struct {
 
 func (x *QueueAhead) Reset() {
 	*x = QueueAhead{}
-	mi := &file_reprise_v1_types_proto_msgTypes[6]
+	mi := &file_reprise_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1656,7 @@ func (x *QueueAhead) String() string {
 func (*QueueAhead) ProtoMessage() {}
 
 func (x *QueueAhead) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[6]
+	mi := &file_reprise_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1669,7 @@ func (x *QueueAhead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueAhead.ProtoReflect.Descriptor instead.
 func (*QueueAhead) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *QueueAhead) GetOtherProjects() uint32 {
@@ -1294,7 +1707,7 @@ type Needs struct {
 
 func (x *Needs) Reset() {
 	*x = Needs{}
-	mi := &file_reprise_v1_types_proto_msgTypes[7]
+	mi := &file_reprise_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1719,7 @@ func (x *Needs) String() string {
 func (*Needs) ProtoMessage() {}
 
 func (x *Needs) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[7]
+	mi := &file_reprise_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1732,7 @@ func (x *Needs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Needs.ProtoReflect.Descriptor instead.
 func (*Needs) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Needs) GetQubits() uint32 {
@@ -1360,7 +1773,7 @@ type ShareUse struct {
 
 func (x *ShareUse) Reset() {
 	*x = ShareUse{}
-	mi := &file_reprise_v1_types_proto_msgTypes[8]
+	mi := &file_reprise_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1785,7 @@ func (x *ShareUse) String() string {
 func (*ShareUse) ProtoMessage() {}
 
 func (x *ShareUse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[8]
+	mi := &file_reprise_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1798,7 @@ func (x *ShareUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareUse.ProtoReflect.Descriptor instead.
 func (*ShareUse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShareUse) GetProject() string {
@@ -1440,7 +1853,7 @@ type Author struct {
 
 func (x *Author) Reset() {
 	*x = Author{}
-	mi := &file_reprise_v1_types_proto_msgTypes[9]
+	mi := &file_reprise_v1_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1865,7 @@ func (x *Author) String() string {
 func (*Author) ProtoMessage() {}
 
 func (x *Author) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[9]
+	mi := &file_reprise_v1_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1878,7 @@ func (x *Author) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Author.ProtoReflect.Descriptor instead.
 func (*Author) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Author) GetUser() string {
@@ -1515,7 +1928,7 @@ type Mismatch struct {
 
 func (x *Mismatch) Reset() {
 	*x = Mismatch{}
-	mi := &file_reprise_v1_types_proto_msgTypes[10]
+	mi := &file_reprise_v1_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1940,7 @@ func (x *Mismatch) String() string {
 func (*Mismatch) ProtoMessage() {}
 
 func (x *Mismatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[10]
+	mi := &file_reprise_v1_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1953,7 @@ func (x *Mismatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mismatch.ProtoReflect.Descriptor instead.
 func (*Mismatch) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{10}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Mismatch) GetFault() uint64 {
@@ -1580,7 +1993,7 @@ type Device struct {
 
 func (x *Device) Reset() {
 	*x = Device{}
-	mi := &file_reprise_v1_types_proto_msgTypes[11]
+	mi := &file_reprise_v1_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +2005,7 @@ func (x *Device) String() string {
 func (*Device) ProtoMessage() {}
 
 func (x *Device) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[11]
+	mi := &file_reprise_v1_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +2018,7 @@ func (x *Device) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Device.ProtoReflect.Descriptor instead.
 func (*Device) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{11}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Device) GetName() string {
@@ -1698,7 +2111,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_reprise_v1_types_proto_msgTypes[12]
+	mi := &file_reprise_v1_types_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +2123,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[12]
+	mi := &file_reprise_v1_types_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +2136,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{12}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Reservation) GetJob() uint64 {
@@ -1813,7 +2226,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_reprise_v1_types_proto_msgTypes[13]
+	mi := &file_reprise_v1_types_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +2238,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[13]
+	mi := &file_reprise_v1_types_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +2251,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{13}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Fault) GetId() uint64 {
@@ -1966,7 +2379,7 @@ type Affected struct {
 
 func (x *Affected) Reset() {
 	*x = Affected{}
-	mi := &file_reprise_v1_types_proto_msgTypes[14]
+	mi := &file_reprise_v1_types_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2391,7 @@ func (x *Affected) String() string {
 func (*Affected) ProtoMessage() {}
 
 func (x *Affected) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_types_proto_msgTypes[14]
+	mi := &file_reprise_v1_types_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2404,7 @@ func (x *Affected) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Affected.ProtoReflect.Descriptor instead.
 func (*Affected) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{14}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Affected) GetJob() uint64 {
@@ -2031,7 +2444,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x03raw\x18\x01 \x01(\fH\x00R\x03raw\x12\x14\n" +
 	"\x04json\x18\x02 \x01(\tH\x00R\x04jsonB\a\n" +
-	"\x05value\"\xce\x05\n" +
+	"\x05value\"\xe1\x06\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\targs_json\x18\x02 \x01(\tR\bargsJson\x12\x14\n" +
@@ -2060,17 +2473,47 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\ahosting\x18n \x01(\v2\x13.reprise.v1.HostingR\ahosting\x12\x1f\n" +
 	"\vreadable_by\x18x \x03(\tR\n" +
 	"readableBy\x121\n" +
-	"\x04tags\x18y \x03(\v2\x1d.reprise.v1.JobSpec.TagsEntryR\x04tags\x1a7\n" +
+	"\x04tags\x18y \x03(\v2\x1d.reprise.v1.JobSpec.TagsEntryR\x04tags\x12\x15\n" +
+	"\x05after\x18\x8c\x01 \x03(\x04R\x05after\x12\x1c\n" +
+	"\tafter_any\x18\x8d\x01 \x01(\bR\bafterAny\x12(\n" +
+	"\x05array\x18\x8e\x01 \x01(\v2\x11.reprise.v1.ArrayR\x05array\x122\n" +
+	"\bschedule\x18\x8f\x01 \x01(\v2\x15.reprise.v1.TimetableR\bschedule\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x90\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x88\x01\n" +
+	"\x05Array\x12\x17\n" +
+	"\aat_once\x18\x01 \x01(\rR\x06atOnce\x12\x18\n" +
+	"\aretries\x18\x02 \x01(\rR\aretries\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\x12\x1d\n" +
+	"\n" +
+	"items_hash\x18\x04 \x01(\x06R\titemsHash\x12\x19\n" +
+	"\bretry_of\x18\x05 \x01(\x04R\aretryOf\"{\n" +
+	"\tTimetable\x12\x12\n" +
+	"\x04cron\x18\x01 \x01(\tR\x04cron\x12\x1b\n" +
+	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\x12#\n" +
+	"\rgrace_seconds\x18\x03 \x01(\rR\fgraceSeconds\x12\x18\n" +
+	"\aoverlap\x18\x04 \x01(\bR\aoverlap\"\xe5\x01\n" +
+	"\x05Tally\x12\x18\n" +
+	"\arunning\x18\x01 \x01(\x04R\arunning\x12\x1c\n" +
+	"\tsucceeded\x18\x02 \x01(\x04R\tsucceeded\x12\x16\n" +
+	"\x06failed\x18\x03 \x01(\x04R\x06failed\x12\x1a\n" +
+	"\bdecisive\x18\x04 \x01(\x04R\bdecisive\x12.\n" +
+	"\x04next\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04next\x12\x16\n" +
+	"\x06missed\x18\x06 \x01(\x04R\x06missed\x12(\n" +
+	"\x06misses\x18\a \x03(\v2\x10.reprise.v1.MissR\x06misses\"\x90\x01\n" +
+	"\x04Miss\x120\n" +
+	"\x05first\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05first\x12.\n" +
+	"\x04last\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04last\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\x12\x10\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\"\x90\x01\n" +
 	"\aHosting\x12 \n" +
 	"\venvironment\x18\x01 \x01(\tR\venvironment\x12\x14\n" +
 	"\x05cores\x18\x02 \x01(\rR\x05cores\x12\x1d\n" +
 	"\n" +
 	"memory_mib\x18\x03 \x01(\rR\tmemoryMib\x12\x18\n" +
 	"\aseconds\x18\x04 \x01(\rR\aseconds\x12\x14\n" +
-	"\x05helps\x18\x05 \x01(\x04R\x05helps\"\x84\t\n" +
+	"\x05helps\x18\x05 \x01(\x04R\x05helps\"\xbf\n" +
+	"\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12'\n" +
@@ -2108,7 +2551,14 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\adevices\x18y \x03(\v2\x15.reprise.v1.DeviceUseR\adevices\x12'\n" +
 	"\x0fdevices_omitted\x18z \x01(\bR\x0edevicesOmitted\x12\x1d\n" +
 	"\n" +
-	"asked_hash\x18{ \x01(\x06R\taskedHash\"D\n" +
+	"asked_hash\x18{ \x01(\x06R\taskedHash\x12\x1d\n" +
+	"\tunstarted\x18\x8c\x01 \x01(\bR\tunstarted\x12\x17\n" +
+	"\x06parent\x18\x8d\x01 \x01(\x04R\x06parent\x12\x15\n" +
+	"\x05index\x18\x8e\x01 \x01(\x04R\x05index\x12 \n" +
+	"\vreleased_by\x18\x8f\x01 \x01(\x04R\n" +
+	"releasedBy\x12\x1a\n" +
+	"\bfiles_of\x18\x90\x01 \x01(\x04R\afilesOf\x12,\n" +
+	"\amembers\x18\x91\x01 \x01(\v2\x11.reprise.v1.TallyR\amembers\"D\n" +
 	"\tDeviceUse\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x1f\n" +
 	"\vsettings_id\x18\x02 \x01(\x06R\n" +
@@ -2214,7 +2664,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\x10JOB_STATE_FAILED\x10\x06\x12\x17\n" +
 	"\x13JOB_STATE_CANCELLED\x10\a\x12\x18\n" +
 	"\x14JOB_STATE_TERMINATED\x10\b\x12\x15\n" +
-	"\x11JOB_STATE_REFUSED\x10\t*\x88\x06\n" +
+	"\x11JOB_STATE_REFUSED\x10\t*\x9f\x06\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_JOB_ENDED\x10\x01\x12\x1e\n" +
@@ -2247,7 +2697,8 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\x15REASON_DEVICE_TIMEOUT\x10\x1b\x12\x17\n" +
 	"\x13REASON_DEVICE_ERROR\x10\x1c\x12\x0f\n" +
 	"\vREASON_LATE\x10\x1d\x12\x12\n" +
-	"\x0eREASON_TIMEOUT\x10\x1e*]\n" +
+	"\x0eREASON_TIMEOUT\x10\x1e\x12\x15\n" +
+	"\x11REASON_DEPENDENCY\x10\x1f*]\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_NOTIFY\x10\x01\x12\x12\n" +
@@ -2267,7 +2718,7 @@ func file_reprise_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_reprise_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_reprise_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_reprise_v1_types_proto_goTypes = []any{
 	(Domain)(0),                   // 0: reprise.v1.Domain
 	(OnFault)(0),                  // 1: reprise.v1.OnFault
@@ -2276,58 +2727,69 @@ var file_reprise_v1_types_proto_goTypes = []any{
 	(Action)(0),                   // 4: reprise.v1.Action
 	(*Payload)(nil),               // 5: reprise.v1.Payload
 	(*JobSpec)(nil),               // 6: reprise.v1.JobSpec
-	(*Hosting)(nil),               // 7: reprise.v1.Hosting
-	(*Job)(nil),                   // 8: reprise.v1.Job
-	(*DeviceUse)(nil),             // 9: reprise.v1.DeviceUse
-	(*QueuePlace)(nil),            // 10: reprise.v1.QueuePlace
-	(*QueueAhead)(nil),            // 11: reprise.v1.QueueAhead
-	(*Needs)(nil),                 // 12: reprise.v1.Needs
-	(*ShareUse)(nil),              // 13: reprise.v1.ShareUse
-	(*Author)(nil),                // 14: reprise.v1.Author
-	(*Mismatch)(nil),              // 15: reprise.v1.Mismatch
-	(*Device)(nil),                // 16: reprise.v1.Device
-	(*Reservation)(nil),           // 17: reprise.v1.Reservation
-	(*Fault)(nil),                 // 18: reprise.v1.Fault
-	(*Affected)(nil),              // 19: reprise.v1.Affected
-	nil,                           // 20: reprise.v1.JobSpec.TagsEntry
-	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 22: google.protobuf.Duration
+	(*Array)(nil),                 // 7: reprise.v1.Array
+	(*Timetable)(nil),             // 8: reprise.v1.Timetable
+	(*Tally)(nil),                 // 9: reprise.v1.Tally
+	(*Miss)(nil),                  // 10: reprise.v1.Miss
+	(*Hosting)(nil),               // 11: reprise.v1.Hosting
+	(*Job)(nil),                   // 12: reprise.v1.Job
+	(*DeviceUse)(nil),             // 13: reprise.v1.DeviceUse
+	(*QueuePlace)(nil),            // 14: reprise.v1.QueuePlace
+	(*QueueAhead)(nil),            // 15: reprise.v1.QueueAhead
+	(*Needs)(nil),                 // 16: reprise.v1.Needs
+	(*ShareUse)(nil),              // 17: reprise.v1.ShareUse
+	(*Author)(nil),                // 18: reprise.v1.Author
+	(*Mismatch)(nil),              // 19: reprise.v1.Mismatch
+	(*Device)(nil),                // 20: reprise.v1.Device
+	(*Reservation)(nil),           // 21: reprise.v1.Reservation
+	(*Fault)(nil),                 // 22: reprise.v1.Fault
+	(*Affected)(nil),              // 23: reprise.v1.Affected
+	nil,                           // 24: reprise.v1.JobSpec.TagsEntry
+	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
 }
 var file_reprise_v1_types_proto_depIdxs = []int32{
 	1,  // 0: reprise.v1.JobSpec.on_fault:type_name -> reprise.v1.OnFault
-	7,  // 1: reprise.v1.JobSpec.hosting:type_name -> reprise.v1.Hosting
-	20, // 2: reprise.v1.JobSpec.tags:type_name -> reprise.v1.JobSpec.TagsEntry
-	6,  // 3: reprise.v1.Job.spec:type_name -> reprise.v1.JobSpec
-	2,  // 4: reprise.v1.Job.state:type_name -> reprise.v1.JobState
-	5,  // 5: reprise.v1.Job.result:type_name -> reprise.v1.Payload
-	3,  // 6: reprise.v1.Job.reason:type_name -> reprise.v1.Reason
-	21, // 7: reprise.v1.Job.submitted_at:type_name -> google.protobuf.Timestamp
-	21, // 8: reprise.v1.Job.ended_at:type_name -> google.protobuf.Timestamp
-	15, // 9: reprise.v1.Job.mismatch:type_name -> reprise.v1.Mismatch
-	14, // 10: reprise.v1.Job.submitted_by:type_name -> reprise.v1.Author
-	14, // 11: reprise.v1.Job.cancelled_by:type_name -> reprise.v1.Author
-	10, // 12: reprise.v1.Job.queue:type_name -> reprise.v1.QueuePlace
-	9,  // 13: reprise.v1.Job.devices:type_name -> reprise.v1.DeviceUse
-	21, // 14: reprise.v1.QueuePlace.likely_start:type_name -> google.protobuf.Timestamp
-	21, // 15: reprise.v1.QueuePlace.since:type_name -> google.protobuf.Timestamp
-	11, // 16: reprise.v1.QueuePlace.ahead:type_name -> reprise.v1.QueueAhead
-	22, // 17: reprise.v1.ShareUse.recent_use:type_name -> google.protobuf.Duration
-	0,  // 18: reprise.v1.Device.domain:type_name -> reprise.v1.Domain
-	21, // 19: reprise.v1.Device.booked_until:type_name -> google.protobuf.Timestamp
-	21, // 20: reprise.v1.Device.down_until:type_name -> google.protobuf.Timestamp
-	21, // 21: reprise.v1.Reservation.start:type_name -> google.protobuf.Timestamp
-	21, // 22: reprise.v1.Reservation.end:type_name -> google.protobuf.Timestamp
-	21, // 23: reprise.v1.Fault.at:type_name -> google.protobuf.Timestamp
-	3,  // 24: reprise.v1.Fault.reason:type_name -> reprise.v1.Reason
-	19, // 25: reprise.v1.Fault.affected:type_name -> reprise.v1.Affected
-	21, // 26: reprise.v1.Fault.expected_end:type_name -> google.protobuf.Timestamp
-	21, // 27: reprise.v1.Fault.ended_at:type_name -> google.protobuf.Timestamp
-	4,  // 28: reprise.v1.Affected.action:type_name -> reprise.v1.Action
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	11, // 1: reprise.v1.JobSpec.hosting:type_name -> reprise.v1.Hosting
+	24, // 2: reprise.v1.JobSpec.tags:type_name -> reprise.v1.JobSpec.TagsEntry
+	7,  // 3: reprise.v1.JobSpec.array:type_name -> reprise.v1.Array
+	8,  // 4: reprise.v1.JobSpec.schedule:type_name -> reprise.v1.Timetable
+	25, // 5: reprise.v1.Tally.next:type_name -> google.protobuf.Timestamp
+	10, // 6: reprise.v1.Tally.misses:type_name -> reprise.v1.Miss
+	25, // 7: reprise.v1.Miss.first:type_name -> google.protobuf.Timestamp
+	25, // 8: reprise.v1.Miss.last:type_name -> google.protobuf.Timestamp
+	6,  // 9: reprise.v1.Job.spec:type_name -> reprise.v1.JobSpec
+	2,  // 10: reprise.v1.Job.state:type_name -> reprise.v1.JobState
+	5,  // 11: reprise.v1.Job.result:type_name -> reprise.v1.Payload
+	3,  // 12: reprise.v1.Job.reason:type_name -> reprise.v1.Reason
+	25, // 13: reprise.v1.Job.submitted_at:type_name -> google.protobuf.Timestamp
+	25, // 14: reprise.v1.Job.ended_at:type_name -> google.protobuf.Timestamp
+	19, // 15: reprise.v1.Job.mismatch:type_name -> reprise.v1.Mismatch
+	18, // 16: reprise.v1.Job.submitted_by:type_name -> reprise.v1.Author
+	18, // 17: reprise.v1.Job.cancelled_by:type_name -> reprise.v1.Author
+	14, // 18: reprise.v1.Job.queue:type_name -> reprise.v1.QueuePlace
+	13, // 19: reprise.v1.Job.devices:type_name -> reprise.v1.DeviceUse
+	9,  // 20: reprise.v1.Job.members:type_name -> reprise.v1.Tally
+	25, // 21: reprise.v1.QueuePlace.likely_start:type_name -> google.protobuf.Timestamp
+	25, // 22: reprise.v1.QueuePlace.since:type_name -> google.protobuf.Timestamp
+	15, // 23: reprise.v1.QueuePlace.ahead:type_name -> reprise.v1.QueueAhead
+	26, // 24: reprise.v1.ShareUse.recent_use:type_name -> google.protobuf.Duration
+	0,  // 25: reprise.v1.Device.domain:type_name -> reprise.v1.Domain
+	25, // 26: reprise.v1.Device.booked_until:type_name -> google.protobuf.Timestamp
+	25, // 27: reprise.v1.Device.down_until:type_name -> google.protobuf.Timestamp
+	25, // 28: reprise.v1.Reservation.start:type_name -> google.protobuf.Timestamp
+	25, // 29: reprise.v1.Reservation.end:type_name -> google.protobuf.Timestamp
+	25, // 30: reprise.v1.Fault.at:type_name -> google.protobuf.Timestamp
+	3,  // 31: reprise.v1.Fault.reason:type_name -> reprise.v1.Reason
+	23, // 32: reprise.v1.Fault.affected:type_name -> reprise.v1.Affected
+	25, // 33: reprise.v1.Fault.expected_end:type_name -> google.protobuf.Timestamp
+	25, // 34: reprise.v1.Fault.ended_at:type_name -> google.protobuf.Timestamp
+	4,  // 35: reprise.v1.Affected.action:type_name -> reprise.v1.Action
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_types_proto_init() }
@@ -2345,7 +2807,7 @@ func file_reprise_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_types_proto_rawDesc), len(file_reprise_v1_types_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   16,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -101,6 +101,7 @@ type Control struct {
 	//	*Control_Allotment
 	//	*Control_Runner
 	//	*Control_Amendment
+	//	*Control_Release
 	//	*Control_Horizon
 	//	*Control_Retention
 	//	*Control_Collected
@@ -372,6 +373,15 @@ func (x *Control) GetAmendment() *Amendment {
 	return nil
 }
 
+func (x *Control) GetRelease() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Release); ok {
+			return x.Release
+		}
+	}
+	return 0
+}
+
 func (x *Control) GetHorizon() *HorizonMove {
 	if x != nil {
 		if x, ok := x.Kind.(*Control_Horizon); ok {
@@ -551,6 +561,11 @@ type Control_Amendment struct {
 	Amendment *Amendment `protobuf:"bytes,120,opt,name=amendment,proto3,oneof"`
 }
 
+type Control_Release struct {
+	// This job's plan has its files.
+	Release uint64 `protobuf:"varint,140,opt,name=release,proto3,oneof"`
+}
+
 type Control_Horizon struct {
 	Horizon *HorizonMove `protobuf:"bytes,150,opt,name=horizon,proto3,oneof"`
 }
@@ -621,6 +636,8 @@ func (*Control_Runner) isControl_Kind() {}
 
 func (*Control_Amendment) isControl_Kind() {}
 
+func (*Control_Release) isControl_Kind() {}
+
 func (*Control_Horizon) isControl_Kind() {}
 
 func (*Control_Retention) isControl_Kind() {}
@@ -642,7 +659,9 @@ type Overload struct {
 	// How slowly, if that is less than usual.
 	NewcomerMillicores uint32 `protobuf:"varint,3,opt,name=newcomer_millicores,json=newcomerMillicores,proto3" json:"newcomer_millicores,omitempty"`
 	// These owners' jobs are given more than the workers get through, so they get no new windows for now. Since semantics 4.
-	Backlogged    []string `protobuf:"bytes,4,rep,name=backlogged,proto3" json:"backlogged,omitempty"`
+	Backlogged []string `protobuf:"bytes,4,rep,name=backlogged,proto3" json:"backlogged,omitempty"`
+	// These owners' submissions would have to wait for room, so their plans start nothing for now. Since semantics 4.
+	Full          []string `protobuf:"bytes,140,rep,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -701,6 +720,13 @@ func (x *Overload) GetNewcomerMillicores() uint32 {
 func (x *Overload) GetBacklogged() []string {
 	if x != nil {
 		return x.Backlogged
+	}
+	return nil
+}
+
+func (x *Overload) GetFull() []string {
+	if x != nil {
+		return x.Full
 	}
 	return nil
 }
@@ -945,7 +971,9 @@ type Submit struct {
 	// The grid sets this to the fault of a Loss that came while the submission waited for its turn. Since semantics 3.
 	Loss uint64 `protobuf:"varint,60,opt,name=loss,proto3" json:"loss,omitempty"`
 	// The grid sets this to the author of its input. Since semantics 4.
-	Author        *reprisev1.Author `protobuf:"bytes,70,opt,name=author,proto3" json:"author,omitempty"`
+	Author *reprisev1.Author `protobuf:"bytes,70,opt,name=author,proto3" json:"author,omitempty"`
+	// Set for an array, a schedule, or a job that waits for others. Since semantics 4.
+	Plan          *Plan `protobuf:"bytes,140,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1039,6 +1067,13 @@ func (x *Submit) GetLoss() uint64 {
 func (x *Submit) GetAuthor() *reprisev1.Author {
 	if x != nil {
 		return x.Author
+	}
+	return nil
+}
+
+func (x *Submit) GetPlan() *Plan {
+	if x != nil {
+		return x.Plan
 	}
 	return nil
 }
@@ -2586,7 +2621,7 @@ var File_reprise_journal_v1_control_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a reprise/journal/v1/hosting.proto\x1a\x16reprise/v1/types.proto\"\x80\r\n" +
+	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a reprise/journal/v1/hosting.proto\x1a\x1dreprise/journal/v1/plan.proto\x1a\x16reprise/v1/types.proto\"\x9d\r\n" +
 	"\aControl\x124\n" +
 	"\x06submit\x18\x01 \x01(\v2\x1a.reprise.journal.v1.SubmitH\x00R\x06submit\x12\x18\n" +
 	"\x06cancel\x18\x02 \x01(\x04H\x00R\x06cancel\x12\x18\n" +
@@ -2617,7 +2652,8 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x0econtrol_device\x18I \x01(\tH\x00R\rcontrolDevice\x12=\n" +
 	"\tallotment\x18_ \x01(\v2\x1d.reprise.journal.v1.AllotmentH\x00R\tallotment\x12:\n" +
 	"\x06runner\x18n \x01(\v2 .reprise.journal.v1.RunnerReportH\x00R\x06runner\x12=\n" +
-	"\tamendment\x18x \x01(\v2\x1d.reprise.journal.v1.AmendmentH\x00R\tamendment\x12<\n" +
+	"\tamendment\x18x \x01(\v2\x1d.reprise.journal.v1.AmendmentH\x00R\tamendment\x12\x1b\n" +
+	"\arelease\x18\x8c\x01 \x01(\x04H\x00R\arelease\x12<\n" +
 	"\ahorizon\x18\x96\x01 \x01(\v2\x1f.reprise.journal.v1.HorizonMoveH\x00R\ahorizon\x12>\n" +
 	"\tretention\x18\x97\x01 \x01(\v2\x1d.reprise.journal.v1.RetentionH\x00R\tretention\x12\x1f\n" +
 	"\tcollected\x18\x98\x01 \x01(\x04H\x00R\tcollected\x126\n" +
@@ -2629,14 +2665,15 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"seen_epoch\x183 \x01(\x04R\tseenEpoch\x12\x1a\n" +
 	"\breplaces\x18F \x01(\tR\breplaces\x12*\n" +
 	"\x06author\x18G \x01(\v2\x12.reprise.v1.AuthorR\x06authorB\x06\n" +
-	"\x04kind\"\xf4\x01\n" +
+	"\x04kind\"\x89\x02\n" +
 	"\bOverload\x12@\n" +
 	"\bceilings\x18\x01 \x03(\v2$.reprise.journal.v1.Overload.CeilingR\bceilings\x12\x16\n" +
 	"\x06owners\x18\x02 \x03(\tR\x06owners\x12/\n" +
 	"\x13newcomer_millicores\x18\x03 \x01(\rR\x12newcomerMillicores\x12\x1e\n" +
 	"\n" +
 	"backlogged\x18\x04 \x03(\tR\n" +
-	"backlogged\x1a=\n" +
+	"backlogged\x12\x13\n" +
+	"\x04full\x18\x8c\x01 \x03(\tR\x04full\x1a=\n" +
 	"\aCeiling\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x1e\n" +
 	"\n" +
@@ -2654,7 +2691,7 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\aProgram\x12\x1a\n" +
 	"\bfilename\x18\x01 \x01(\tR\bfilename\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x1a\n" +
-	"\bbytecode\x18\x03 \x01(\fR\bbytecode\"\xcb\x02\n" +
+	"\bbytecode\x18\x03 \x01(\fR\bbytecode\"\xfa\x02\n" +
 	"\x06Submit\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1d\n" +
 	"\n" +
@@ -2665,7 +2702,8 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\tnew_since\x18\x06 \x01(\x03R\bnewSince\x12,\n" +
 	"\x04loan\x18\a \x01(\v2\x18.reprise.journal.v1.LoanR\x04loan\x12\x12\n" +
 	"\x04loss\x18< \x01(\x04R\x04loss\x12*\n" +
-	"\x06author\x18F \x01(\v2\x12.reprise.v1.AuthorR\x06author\"\x82\x04\n" +
+	"\x06author\x18F \x01(\v2\x12.reprise.v1.AuthorR\x06author\x12-\n" +
+	"\x04plan\x18\x8c\x01 \x01(\v2\x18.reprise.journal.v1.PlanR\x04plan\"\x82\x04\n" +
 	"\x04Loan\x12<\n" +
 	"\boutcomes\x18\x01 \x03(\v2 .reprise.journal.v1.Loan.OutcomeR\boutcomes\x12\x1a\n" +
 	"\bsettings\x18\x02 \x03(\tR\bsettings\x12 \n" +
@@ -2844,9 +2882,10 @@ var file_reprise_journal_v1_control_proto_goTypes = []any{
 	(*RunnerReport)(nil),      // 31: reprise.journal.v1.RunnerReport
 	(*reprisev1.Author)(nil),  // 32: reprise.v1.Author
 	(*reprisev1.JobSpec)(nil), // 33: reprise.v1.JobSpec
-	(*reprisev1.Device)(nil),  // 34: reprise.v1.Device
-	(reprisev1.Reason)(0),     // 35: reprise.v1.Reason
-	(reprisev1.Domain)(0),     // 36: reprise.v1.Domain
+	(*Plan)(nil),              // 34: reprise.journal.v1.Plan
+	(*reprisev1.Device)(nil),  // 35: reprise.v1.Device
+	(reprisev1.Reason)(0),     // 36: reprise.v1.Reason
+	(reprisev1.Domain)(0),     // 37: reprise.v1.Domain
 }
 var file_reprise_journal_v1_control_proto_depIdxs = []int32{
 	7,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
@@ -2876,23 +2915,24 @@ var file_reprise_journal_v1_control_proto_depIdxs = []int32{
 	6,  // 24: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
 	8,  // 25: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
 	32, // 26: reprise.journal.v1.Submit.author:type_name -> reprise.v1.Author
-	28, // 27: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
-	29, // 28: reprise.journal.v1.Amendment.tags:type_name -> reprise.journal.v1.Amendment.TagsEntry
-	10, // 29: reprise.journal.v1.GridHorizon.at:type_name -> reprise.journal.v1.HorizonMove
-	34, // 30: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
-	35, // 31: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
-	19, // 32: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
-	0,  // 33: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
-	21, // 34: reprise.journal.v1.Token.login:type_name -> reprise.journal.v1.Login
-	20, // 35: reprise.journal.v1.LoginStep.token:type_name -> reprise.journal.v1.Token
-	23, // 36: reprise.journal.v1.LoginStep.person:type_name -> reprise.journal.v1.Person
-	36, // 37: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
-	35, // 38: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	34, // 27: reprise.journal.v1.Submit.plan:type_name -> reprise.journal.v1.Plan
+	28, // 28: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
+	29, // 29: reprise.journal.v1.Amendment.tags:type_name -> reprise.journal.v1.Amendment.TagsEntry
+	10, // 30: reprise.journal.v1.GridHorizon.at:type_name -> reprise.journal.v1.HorizonMove
+	35, // 31: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
+	36, // 32: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
+	19, // 33: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
+	0,  // 34: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
+	21, // 35: reprise.journal.v1.Token.login:type_name -> reprise.journal.v1.Login
+	20, // 36: reprise.journal.v1.LoginStep.token:type_name -> reprise.journal.v1.Token
+	23, // 37: reprise.journal.v1.LoginStep.person:type_name -> reprise.journal.v1.Person
+	37, // 38: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
+	36, // 39: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_control_proto_init() }
@@ -2902,6 +2942,7 @@ func file_reprise_journal_v1_control_proto_init() {
 	}
 	file_reprise_journal_v1_agent_proto_init()
 	file_reprise_journal_v1_hosting_proto_init()
+	file_reprise_journal_v1_plan_proto_init()
 	file_reprise_journal_v1_control_proto_msgTypes[0].OneofWrappers = []any{
 		(*Control_Submit)(nil),
 		(*Control_Cancel)(nil),
@@ -2927,6 +2968,7 @@ func file_reprise_journal_v1_control_proto_init() {
 		(*Control_Allotment)(nil),
 		(*Control_Runner)(nil),
 		(*Control_Amendment)(nil),
+		(*Control_Release)(nil),
 		(*Control_Horizon)(nil),
 		(*Control_Retention)(nil),
 		(*Control_Collected)(nil),

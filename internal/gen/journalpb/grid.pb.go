@@ -58,6 +58,7 @@ type GridState struct {
 	Scripts    []*HostedScript  `protobuf:"bytes,111,rep,name=scripts,proto3" json:"scripts,omitempty"`
 	// Researchers' recent use of the runners' cores.
 	CoreUses []*GridUse   `protobuf:"bytes,112,rep,name=core_uses,json=coreUses,proto3" json:"core_uses,omitempty"`
+	Plans    []*GridPlan  `protobuf:"bytes,140,rep,name=plans,proto3" json:"plans,omitempty"`
 	Horizon  *GridHorizon `protobuf:"bytes,150,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// In order of name.
 	People        []*Person `protobuf:"bytes,130,rep,name=people,proto3" json:"people,omitempty"`
@@ -270,6 +271,13 @@ func (x *GridState) GetCoreUses() []*GridUse {
 	return nil
 }
 
+func (x *GridState) GetPlans() []*GridPlan {
+	if x != nil {
+		return x.Plans
+	}
+	return nil
+}
+
 func (x *GridState) GetHorizon() *GridHorizon {
 	if x != nil {
 		return x.Horizon
@@ -282,6 +290,198 @@ func (x *GridState) GetPeople() []*Person {
 		return x.People
 	}
 	return nil
+}
+
+// An array, a schedule, or a job that waits for others.
+type GridPlan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	// The rest of its submission is in the job.
+	ArgsJson string   `protobuf:"bytes,2,opt,name=args_json,json=argsJson,proto3" json:"args_json,omitempty"`
+	Program  *Program `protobuf:"bytes,3,opt,name=program,proto3" json:"program,omitempty"`
+	// Its given and kept grow as jobs end.
+	Plan *Plan `protobuf:"bytes,4,opt,name=plan,proto3" json:"plan,omitempty"`
+	// The size of the results in given, and in kept.
+	GivenBytes int64 `protobuf:"varint,6,opt,name=given_bytes,json=givenBytes,proto3" json:"given_bytes,omitempty"`
+	KeptBytes  int64 `protobuf:"varint,7,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	// It starts no more members.
+	Closed bool `protobuf:"varint,8,opt,name=closed,proto3" json:"closed,omitempty"`
+	// The time up to which it has used its pace.
+	Paced int64 `protobuf:"varint,9,opt,name=paced,proto3" json:"paced,omitempty"`
+	// In order.
+	Running []uint64 `protobuf:"varint,10,rep,packed,name=running,proto3" json:"running,omitempty"`
+	// An array's first item that has not been started, and the ids under which failed ones are to be tried again.
+	NextItem uint32   `protobuf:"varint,11,opt,name=next_item,json=nextItem,proto3" json:"next_item,omitempty"`
+	Again    []uint64 `protobuf:"varint,12,rep,packed,name=again,proto3" json:"again,omitempty"`
+	// How many jobs have waited for an array, also through others.
+	Followers uint32 `protobuf:"varint,13,opt,name=followers,proto3" json:"followers,omitempty"`
+	// The faults that had reached it before its first member.
+	Faults []uint64 `protobuf:"varint,14,rep,packed,name=faults,proto3" json:"faults,omitempty"`
+	// A schedule's times, in seconds since 1970: the next, the one after its latest miss, and that of a recovery.
+	Next      int64 `protobuf:"varint,15,opt,name=next,proto3" json:"next,omitempty"`
+	AfterMiss int64 `protobuf:"varint,16,opt,name=after_miss,json=afterMiss,proto3" json:"after_miss,omitempty"`
+	Recovered int64 `protobuf:"varint,17,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// The member that is to start now, if any, and its time.
+	DueJob        uint64 `protobuf:"varint,18,opt,name=due_job,json=dueJob,proto3" json:"due_job,omitempty"`
+	Due           int64  `protobuf:"varint,19,opt,name=due,proto3" json:"due,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GridPlan) Reset() {
+	*x = GridPlan{}
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GridPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GridPlan) ProtoMessage() {}
+
+func (x *GridPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GridPlan.ProtoReflect.Descriptor instead.
+func (*GridPlan) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GridPlan) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *GridPlan) GetArgsJson() string {
+	if x != nil {
+		return x.ArgsJson
+	}
+	return ""
+}
+
+func (x *GridPlan) GetProgram() *Program {
+	if x != nil {
+		return x.Program
+	}
+	return nil
+}
+
+func (x *GridPlan) GetPlan() *Plan {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+func (x *GridPlan) GetGivenBytes() int64 {
+	if x != nil {
+		return x.GivenBytes
+	}
+	return 0
+}
+
+func (x *GridPlan) GetKeptBytes() int64 {
+	if x != nil {
+		return x.KeptBytes
+	}
+	return 0
+}
+
+func (x *GridPlan) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *GridPlan) GetPaced() int64 {
+	if x != nil {
+		return x.Paced
+	}
+	return 0
+}
+
+func (x *GridPlan) GetRunning() []uint64 {
+	if x != nil {
+		return x.Running
+	}
+	return nil
+}
+
+func (x *GridPlan) GetNextItem() uint32 {
+	if x != nil {
+		return x.NextItem
+	}
+	return 0
+}
+
+func (x *GridPlan) GetAgain() []uint64 {
+	if x != nil {
+		return x.Again
+	}
+	return nil
+}
+
+func (x *GridPlan) GetFollowers() uint32 {
+	if x != nil {
+		return x.Followers
+	}
+	return 0
+}
+
+func (x *GridPlan) GetFaults() []uint64 {
+	if x != nil {
+		return x.Faults
+	}
+	return nil
+}
+
+func (x *GridPlan) GetNext() int64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *GridPlan) GetAfterMiss() int64 {
+	if x != nil {
+		return x.AfterMiss
+	}
+	return 0
+}
+
+func (x *GridPlan) GetRecovered() int64 {
+	if x != nil {
+		return x.Recovered
+	}
+	return 0
+}
+
+func (x *GridPlan) GetDueJob() uint64 {
+	if x != nil {
+		return x.DueJob
+	}
+	return 0
+}
+
+func (x *GridPlan) GetDue() int64 {
+	if x != nil {
+		return x.Due
+	}
+	return 0
 }
 
 // The recent use of a project or, if one is named, of a researcher in it.
@@ -299,7 +499,7 @@ type GridUse struct {
 
 func (x *GridUse) Reset() {
 	*x = GridUse{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +511,7 @@ func (x *GridUse) String() string {
 func (*GridUse) ProtoMessage() {}
 
 func (x *GridUse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +524,7 @@ func (x *GridUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridUse.ProtoReflect.Descriptor instead.
 func (*GridUse) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{1}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GridUse) GetProject() string {
@@ -368,7 +568,7 @@ type GridRun struct {
 
 func (x *GridRun) Reset() {
 	*x = GridRun{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +580,7 @@ func (x *GridRun) String() string {
 func (*GridRun) ProtoMessage() {}
 
 func (x *GridRun) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +593,7 @@ func (x *GridRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridRun.ProtoReflect.Descriptor instead.
 func (*GridRun) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GridRun) GetOwner() string {
@@ -438,7 +638,7 @@ type GridWaiter struct {
 
 func (x *GridWaiter) Reset() {
 	*x = GridWaiter{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +650,7 @@ func (x *GridWaiter) String() string {
 func (*GridWaiter) ProtoMessage() {}
 
 func (x *GridWaiter) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +663,7 @@ func (x *GridWaiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridWaiter.ProtoReflect.Descriptor instead.
 func (*GridWaiter) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GridWaiter) GetBooks() []*Book {
@@ -507,7 +707,7 @@ type GridAdvance struct {
 
 func (x *GridAdvance) Reset() {
 	*x = GridAdvance{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +719,7 @@ func (x *GridAdvance) String() string {
 func (*GridAdvance) ProtoMessage() {}
 
 func (x *GridAdvance) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +732,7 @@ func (x *GridAdvance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridAdvance.ProtoReflect.Descriptor instead.
 func (*GridAdvance) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GridAdvance) GetAt() int64 {
@@ -565,14 +765,16 @@ type GridPressure struct {
 	// Those whose new jobs begin slowly, in order of name.
 	Slowed []*GridPressure_Owner `protobuf:"bytes,3,rep,name=slowed,proto3" json:"slowed,omitempty"`
 	// Those who get no new windows, likewise.
-	Backlogged    []*GridPressure_Owner `protobuf:"bytes,4,rep,name=backlogged,proto3" json:"backlogged,omitempty"`
+	Backlogged []*GridPressure_Owner `protobuf:"bytes,4,rep,name=backlogged,proto3" json:"backlogged,omitempty"`
+	// Those whose plans start nothing, likewise.
+	Full          []*GridPressure_Owner `protobuf:"bytes,140,rep,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GridPressure) Reset() {
 	*x = GridPressure{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +786,7 @@ func (x *GridPressure) String() string {
 func (*GridPressure) ProtoMessage() {}
 
 func (x *GridPressure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +799,7 @@ func (x *GridPressure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridPressure.ProtoReflect.Descriptor instead.
 func (*GridPressure) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GridPressure) GetPasses() []uint32 {
@@ -628,6 +830,13 @@ func (x *GridPressure) GetBacklogged() []*GridPressure_Owner {
 	return nil
 }
 
+func (x *GridPressure) GetFull() []*GridPressure_Owner {
+	if x != nil {
+		return x.Full
+	}
+	return nil
+}
+
 type GridAgent struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Node        uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -650,7 +859,7 @@ type GridAgent struct {
 
 func (x *GridAgent) Reset() {
 	*x = GridAgent{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +871,7 @@ func (x *GridAgent) String() string {
 func (*GridAgent) ProtoMessage() {}
 
 func (x *GridAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +884,7 @@ func (x *GridAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridAgent.ProtoReflect.Descriptor instead.
 func (*GridAgent) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GridAgent) GetNode() uint32 {
@@ -787,7 +996,7 @@ type GridDevice struct {
 
 func (x *GridDevice) Reset() {
 	*x = GridDevice{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +1008,7 @@ func (x *GridDevice) String() string {
 func (*GridDevice) ProtoMessage() {}
 
 func (x *GridDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +1021,7 @@ func (x *GridDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridDevice.ProtoReflect.Descriptor instead.
 func (*GridDevice) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GridDevice) GetName() string {
@@ -1009,7 +1218,7 @@ type GridClosure struct {
 
 func (x *GridClosure) Reset() {
 	*x = GridClosure{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1230,7 @@ func (x *GridClosure) String() string {
 func (*GridClosure) ProtoMessage() {}
 
 func (x *GridClosure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1243,7 @@ func (x *GridClosure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridClosure.ProtoReflect.Descriptor instead.
 func (*GridClosure) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GridClosure) GetMaintenance() *Maintenance {
@@ -1065,7 +1274,7 @@ type GridDoubt struct {
 
 func (x *GridDoubt) Reset() {
 	*x = GridDoubt{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1286,7 @@ func (x *GridDoubt) String() string {
 func (*GridDoubt) ProtoMessage() {}
 
 func (x *GridDoubt) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1299,7 @@ func (x *GridDoubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridDoubt.ProtoReflect.Descriptor instead.
 func (*GridDoubt) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GridDoubt) GetStart() int64 {
@@ -1144,7 +1353,7 @@ type GridPastWindow struct {
 
 func (x *GridPastWindow) Reset() {
 	*x = GridPastWindow{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1365,7 @@ func (x *GridPastWindow) String() string {
 func (*GridPastWindow) ProtoMessage() {}
 
 func (x *GridPastWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1378,7 @@ func (x *GridPastWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridPastWindow.ProtoReflect.Descriptor instead.
 func (*GridPastWindow) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GridPastWindow) GetCell() uint64 {
@@ -1259,7 +1468,7 @@ type GridOutage struct {
 
 func (x *GridOutage) Reset() {
 	*x = GridOutage{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1480,7 @@ func (x *GridOutage) String() string {
 func (*GridOutage) ProtoMessage() {}
 
 func (x *GridOutage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1493,7 @@ func (x *GridOutage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridOutage.ProtoReflect.Descriptor instead.
 func (*GridOutage) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GridOutage) GetFault() uint64 {
@@ -1355,7 +1564,7 @@ type GridJob struct {
 
 func (x *GridJob) Reset() {
 	*x = GridJob{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1576,7 @@ func (x *GridJob) String() string {
 func (*GridJob) ProtoMessage() {}
 
 func (x *GridJob) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1589,7 @@ func (x *GridJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridJob.ProtoReflect.Descriptor instead.
 func (*GridJob) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GridJob) GetInfo() []byte {
@@ -1511,7 +1720,7 @@ type GridPart struct {
 
 func (x *GridPart) Reset() {
 	*x = GridPart{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1732,7 @@ func (x *GridPart) String() string {
 func (*GridPart) ProtoMessage() {}
 
 func (x *GridPart) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1745,7 @@ func (x *GridPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridPart.ProtoReflect.Descriptor instead.
 func (*GridPart) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GridPart) GetEnded() bool {
@@ -1627,7 +1836,7 @@ type GridBill struct {
 
 func (x *GridBill) Reset() {
 	*x = GridBill{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1848,7 @@ func (x *GridBill) String() string {
 func (*GridBill) ProtoMessage() {}
 
 func (x *GridBill) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1861,7 @@ func (x *GridBill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridBill.ProtoReflect.Descriptor instead.
 func (*GridBill) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GridBill) GetId() uint64 {
@@ -1715,7 +1924,7 @@ type GridClearing struct {
 
 func (x *GridClearing) Reset() {
 	*x = GridClearing{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1936,7 @@ func (x *GridClearing) String() string {
 func (*GridClearing) ProtoMessage() {}
 
 func (x *GridClearing) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1949,7 @@ func (x *GridClearing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridClearing.ProtoReflect.Descriptor instead.
 func (*GridClearing) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GridClearing) GetForfeit() bool {
@@ -1767,7 +1976,7 @@ type GridFault struct {
 
 func (x *GridFault) Reset() {
 	*x = GridFault{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1988,7 @@ func (x *GridFault) String() string {
 func (*GridFault) ProtoMessage() {}
 
 func (x *GridFault) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +2001,7 @@ func (x *GridFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridFault.ProtoReflect.Descriptor instead.
 func (*GridFault) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GridFault) GetFault() *reprisev1.Fault {
@@ -1822,7 +2031,7 @@ type GridProgram struct {
 
 func (x *GridProgram) Reset() {
 	*x = GridProgram{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +2043,7 @@ func (x *GridProgram) String() string {
 func (*GridProgram) ProtoMessage() {}
 
 func (x *GridProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +2056,7 @@ func (x *GridProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridProgram.ProtoReflect.Descriptor instead.
 func (*GridProgram) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GridProgram) GetHash() []byte {
@@ -1896,7 +2105,7 @@ type GridProject struct {
 
 func (x *GridProject) Reset() {
 	*x = GridProject{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2117,7 @@ func (x *GridProject) String() string {
 func (*GridProject) ProtoMessage() {}
 
 func (x *GridProject) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2130,7 @@ func (x *GridProject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridProject.ProtoReflect.Descriptor instead.
 func (*GridProject) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GridProject) GetQuota() *Quota {
@@ -1977,7 +2186,7 @@ type GridRefund struct {
 
 func (x *GridRefund) Reset() {
 	*x = GridRefund{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2198,7 @@ func (x *GridRefund) String() string {
 func (*GridRefund) ProtoMessage() {}
 
 func (x *GridRefund) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2211,7 @@ func (x *GridRefund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridRefund.ProtoReflect.Descriptor instead.
 func (*GridRefund) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GridRefund) GetAmount() int64 {
@@ -2038,7 +2247,7 @@ type GridPressure_Owner struct {
 
 func (x *GridPressure_Owner) Reset() {
 	*x = GridPressure_Owner{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2259,7 @@ func (x *GridPressure_Owner) String() string {
 func (*GridPressure_Owner) ProtoMessage() {}
 
 func (x *GridPressure_Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2272,7 @@ func (x *GridPressure_Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridPressure_Owner.ProtoReflect.Descriptor instead.
 func (*GridPressure_Owner) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{5, 0}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *GridPressure_Owner) GetName() string {
@@ -2091,7 +2300,7 @@ var File_reprise_journal_v1_grid_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/journal/v1/grid.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/decision.proto\x1a reprise/journal/v1/hosting.proto\x1a\x16reprise/v1/types.proto\"\x9c\n" +
+	"\x1dreprise/journal/v1/grid.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/decision.proto\x1a reprise/journal/v1/hosting.proto\x1a\x1dreprise/journal/v1/plan.proto\x1a\x16reprise/v1/types.proto\"\xd1\n" +
 	"\n" +
 	"\tGridState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
@@ -2124,9 +2333,33 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\x04runs\x18a \x03(\v2\x1b.reprise.journal.v1.GridRunR\x04runs\x12;\n" +
 	"\arunners\x18n \x03(\v2!.reprise.journal.v1.HostingRunnerR\arunners\x12:\n" +
 	"\ascripts\x18o \x03(\v2 .reprise.journal.v1.HostedScriptR\ascripts\x128\n" +
-	"\tcore_uses\x18p \x03(\v2\x1b.reprise.journal.v1.GridUseR\bcoreUses\x12:\n" +
+	"\tcore_uses\x18p \x03(\v2\x1b.reprise.journal.v1.GridUseR\bcoreUses\x123\n" +
+	"\x05plans\x18\x8c\x01 \x03(\v2\x1c.reprise.journal.v1.GridPlanR\x05plans\x12:\n" +
 	"\ahorizon\x18\x96\x01 \x01(\v2\x1f.reprise.journal.v1.GridHorizonR\ahorizon\x123\n" +
-	"\x06people\x18\x82\x01 \x03(\v2\x1a.reprise.journal.v1.PersonR\x06people\"k\n" +
+	"\x06people\x18\x82\x01 \x03(\v2\x1a.reprise.journal.v1.PersonR\x06people\"\x8b\x04\n" +
+	"\bGridPlan\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1b\n" +
+	"\targs_json\x18\x02 \x01(\tR\bargsJson\x125\n" +
+	"\aprogram\x18\x03 \x01(\v2\x1b.reprise.journal.v1.ProgramR\aprogram\x12,\n" +
+	"\x04plan\x18\x04 \x01(\v2\x18.reprise.journal.v1.PlanR\x04plan\x12\x1f\n" +
+	"\vgiven_bytes\x18\x06 \x01(\x03R\n" +
+	"givenBytes\x12\x1d\n" +
+	"\n" +
+	"kept_bytes\x18\a \x01(\x03R\tkeptBytes\x12\x16\n" +
+	"\x06closed\x18\b \x01(\bR\x06closed\x12\x14\n" +
+	"\x05paced\x18\t \x01(\x03R\x05paced\x12\x18\n" +
+	"\arunning\x18\n" +
+	" \x03(\x04R\arunning\x12\x1b\n" +
+	"\tnext_item\x18\v \x01(\rR\bnextItem\x12\x14\n" +
+	"\x05again\x18\f \x03(\x04R\x05again\x12\x1c\n" +
+	"\tfollowers\x18\r \x01(\rR\tfollowers\x12\x16\n" +
+	"\x06faults\x18\x0e \x03(\x04R\x06faults\x12\x12\n" +
+	"\x04next\x18\x0f \x01(\x03R\x04next\x12\x1d\n" +
+	"\n" +
+	"after_miss\x18\x10 \x01(\x03R\tafterMiss\x12\x1c\n" +
+	"\trecovered\x18\x11 \x01(\x03R\trecovered\x12\x17\n" +
+	"\adue_job\x18\x12 \x01(\x04R\x06dueJob\x12\x10\n" +
+	"\x03due\x18\x13 \x01(\x03R\x03due\"k\n" +
 	"\aGridUse\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x1e\n" +
 	"\n" +
@@ -2148,14 +2381,15 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\vGridAdvance\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x18\n" +
-	"\acounted\x18\x03 \x01(\bR\acounted\"\xa4\x02\n" +
+	"\acounted\x18\x03 \x01(\bR\acounted\"\xe1\x02\n" +
 	"\fGridPressure\x12\x16\n" +
 	"\x06passes\x18\x01 \x03(\rR\x06passes\x12!\n" +
 	"\fpasses_until\x18\x02 \x01(\x03R\vpassesUntil\x12>\n" +
 	"\x06slowed\x18\x03 \x03(\v2&.reprise.journal.v1.GridPressure.OwnerR\x06slowed\x12F\n" +
 	"\n" +
 	"backlogged\x18\x04 \x03(\v2&.reprise.journal.v1.GridPressure.OwnerR\n" +
-	"backlogged\x1aQ\n" +
+	"backlogged\x12;\n" +
+	"\x04full\x18\x8c\x01 \x03(\v2&.reprise.journal.v1.GridPressure.OwnerR\x04full\x1aQ\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x1e\n" +
@@ -2309,99 +2543,105 @@ func file_reprise_journal_v1_grid_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_grid_proto_rawDescData
 }
 
-var file_reprise_journal_v1_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_reprise_journal_v1_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_reprise_journal_v1_grid_proto_goTypes = []any{
 	(*GridState)(nil),          // 0: reprise.journal.v1.GridState
-	(*GridUse)(nil),            // 1: reprise.journal.v1.GridUse
-	(*GridRun)(nil),            // 2: reprise.journal.v1.GridRun
-	(*GridWaiter)(nil),         // 3: reprise.journal.v1.GridWaiter
-	(*GridAdvance)(nil),        // 4: reprise.journal.v1.GridAdvance
-	(*GridPressure)(nil),       // 5: reprise.journal.v1.GridPressure
-	(*GridAgent)(nil),          // 6: reprise.journal.v1.GridAgent
-	(*GridDevice)(nil),         // 7: reprise.journal.v1.GridDevice
-	(*GridClosure)(nil),        // 8: reprise.journal.v1.GridClosure
-	(*GridDoubt)(nil),          // 9: reprise.journal.v1.GridDoubt
-	(*GridPastWindow)(nil),     // 10: reprise.journal.v1.GridPastWindow
-	(*GridOutage)(nil),         // 11: reprise.journal.v1.GridOutage
-	(*GridJob)(nil),            // 12: reprise.journal.v1.GridJob
-	(*GridPart)(nil),           // 13: reprise.journal.v1.GridPart
-	(*GridBill)(nil),           // 14: reprise.journal.v1.GridBill
-	(*GridClearing)(nil),       // 15: reprise.journal.v1.GridClearing
-	(*GridFault)(nil),          // 16: reprise.journal.v1.GridFault
-	(*GridProgram)(nil),        // 17: reprise.journal.v1.GridProgram
-	(*GridProject)(nil),        // 18: reprise.journal.v1.GridProject
-	(*GridRefund)(nil),         // 19: reprise.journal.v1.GridRefund
-	(*GridPressure_Owner)(nil), // 20: reprise.journal.v1.GridPressure.Owner
-	(*Token)(nil),              // 21: reprise.journal.v1.Token
-	(*Submit)(nil),             // 22: reprise.journal.v1.Submit
-	(*GridBounds)(nil),         // 23: reprise.journal.v1.GridBounds
-	(*Allotment)(nil),          // 24: reprise.journal.v1.Allotment
-	(*HostingRunner)(nil),      // 25: reprise.journal.v1.HostingRunner
-	(*HostedScript)(nil),       // 26: reprise.journal.v1.HostedScript
-	(*GridHorizon)(nil),        // 27: reprise.journal.v1.GridHorizon
-	(*Person)(nil),             // 28: reprise.journal.v1.Person
-	(*Book)(nil),               // 29: reprise.journal.v1.Book
-	(reprisev1.Domain)(0),      // 30: reprise.v1.Domain
-	(*Maintenance)(nil),        // 31: reprise.journal.v1.Maintenance
-	(reprisev1.JobState)(0),    // 32: reprise.v1.JobState
-	(reprisev1.Reason)(0),      // 33: reprise.v1.Reason
-	(*Idle)(nil),               // 34: reprise.journal.v1.Idle
-	(*Paused)(nil),             // 35: reprise.journal.v1.Paused
-	(*Ended)(nil),              // 36: reprise.journal.v1.Ended
-	(*reprisev1.Fault)(nil),    // 37: reprise.v1.Fault
-	(*Program)(nil),            // 38: reprise.journal.v1.Program
-	(*StartRef)(nil),           // 39: reprise.journal.v1.StartRef
-	(*Quota)(nil),              // 40: reprise.journal.v1.Quota
+	(*GridPlan)(nil),           // 1: reprise.journal.v1.GridPlan
+	(*GridUse)(nil),            // 2: reprise.journal.v1.GridUse
+	(*GridRun)(nil),            // 3: reprise.journal.v1.GridRun
+	(*GridWaiter)(nil),         // 4: reprise.journal.v1.GridWaiter
+	(*GridAdvance)(nil),        // 5: reprise.journal.v1.GridAdvance
+	(*GridPressure)(nil),       // 6: reprise.journal.v1.GridPressure
+	(*GridAgent)(nil),          // 7: reprise.journal.v1.GridAgent
+	(*GridDevice)(nil),         // 8: reprise.journal.v1.GridDevice
+	(*GridClosure)(nil),        // 9: reprise.journal.v1.GridClosure
+	(*GridDoubt)(nil),          // 10: reprise.journal.v1.GridDoubt
+	(*GridPastWindow)(nil),     // 11: reprise.journal.v1.GridPastWindow
+	(*GridOutage)(nil),         // 12: reprise.journal.v1.GridOutage
+	(*GridJob)(nil),            // 13: reprise.journal.v1.GridJob
+	(*GridPart)(nil),           // 14: reprise.journal.v1.GridPart
+	(*GridBill)(nil),           // 15: reprise.journal.v1.GridBill
+	(*GridClearing)(nil),       // 16: reprise.journal.v1.GridClearing
+	(*GridFault)(nil),          // 17: reprise.journal.v1.GridFault
+	(*GridProgram)(nil),        // 18: reprise.journal.v1.GridProgram
+	(*GridProject)(nil),        // 19: reprise.journal.v1.GridProject
+	(*GridRefund)(nil),         // 20: reprise.journal.v1.GridRefund
+	(*GridPressure_Owner)(nil), // 21: reprise.journal.v1.GridPressure.Owner
+	(*Token)(nil),              // 22: reprise.journal.v1.Token
+	(*Submit)(nil),             // 23: reprise.journal.v1.Submit
+	(*GridBounds)(nil),         // 24: reprise.journal.v1.GridBounds
+	(*Allotment)(nil),          // 25: reprise.journal.v1.Allotment
+	(*HostingRunner)(nil),      // 26: reprise.journal.v1.HostingRunner
+	(*HostedScript)(nil),       // 27: reprise.journal.v1.HostedScript
+	(*GridHorizon)(nil),        // 28: reprise.journal.v1.GridHorizon
+	(*Person)(nil),             // 29: reprise.journal.v1.Person
+	(*Program)(nil),            // 30: reprise.journal.v1.Program
+	(*Plan)(nil),               // 31: reprise.journal.v1.Plan
+	(*Book)(nil),               // 32: reprise.journal.v1.Book
+	(reprisev1.Domain)(0),      // 33: reprise.v1.Domain
+	(*Maintenance)(nil),        // 34: reprise.journal.v1.Maintenance
+	(reprisev1.JobState)(0),    // 35: reprise.v1.JobState
+	(reprisev1.Reason)(0),      // 36: reprise.v1.Reason
+	(*Idle)(nil),               // 37: reprise.journal.v1.Idle
+	(*Paused)(nil),             // 38: reprise.journal.v1.Paused
+	(*Ended)(nil),              // 39: reprise.journal.v1.Ended
+	(*reprisev1.Fault)(nil),    // 40: reprise.v1.Fault
+	(*StartRef)(nil),           // 41: reprise.journal.v1.StartRef
+	(*Quota)(nil),              // 42: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
-	6,  // 0: reprise.journal.v1.GridState.agents:type_name -> reprise.journal.v1.GridAgent
-	7,  // 1: reprise.journal.v1.GridState.devices:type_name -> reprise.journal.v1.GridDevice
-	12, // 2: reprise.journal.v1.GridState.jobs:type_name -> reprise.journal.v1.GridJob
-	16, // 3: reprise.journal.v1.GridState.faults:type_name -> reprise.journal.v1.GridFault
-	17, // 4: reprise.journal.v1.GridState.programs:type_name -> reprise.journal.v1.GridProgram
-	21, // 5: reprise.journal.v1.GridState.tokens:type_name -> reprise.journal.v1.Token
-	18, // 6: reprise.journal.v1.GridState.projects:type_name -> reprise.journal.v1.GridProject
-	22, // 7: reprise.journal.v1.GridState.admissions:type_name -> reprise.journal.v1.Submit
-	8,  // 8: reprise.journal.v1.GridState.closures:type_name -> reprise.journal.v1.GridClosure
-	5,  // 9: reprise.journal.v1.GridState.pressure:type_name -> reprise.journal.v1.GridPressure
-	23, // 10: reprise.journal.v1.GridState.bounds:type_name -> reprise.journal.v1.GridBounds
-	24, // 11: reprise.journal.v1.GridState.allotments:type_name -> reprise.journal.v1.Allotment
-	1,  // 12: reprise.journal.v1.GridState.uses:type_name -> reprise.journal.v1.GridUse
-	2,  // 13: reprise.journal.v1.GridState.runs:type_name -> reprise.journal.v1.GridRun
-	25, // 14: reprise.journal.v1.GridState.runners:type_name -> reprise.journal.v1.HostingRunner
-	26, // 15: reprise.journal.v1.GridState.scripts:type_name -> reprise.journal.v1.HostedScript
-	1,  // 16: reprise.journal.v1.GridState.core_uses:type_name -> reprise.journal.v1.GridUse
-	27, // 17: reprise.journal.v1.GridState.horizon:type_name -> reprise.journal.v1.GridHorizon
-	28, // 18: reprise.journal.v1.GridState.people:type_name -> reprise.journal.v1.Person
-	29, // 19: reprise.journal.v1.GridWaiter.books:type_name -> reprise.journal.v1.Book
-	20, // 20: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
-	20, // 21: reprise.journal.v1.GridPressure.backlogged:type_name -> reprise.journal.v1.GridPressure.Owner
-	30, // 22: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
-	31, // 23: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
-	11, // 24: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
-	9,  // 25: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
-	10, // 26: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
-	31, // 27: reprise.journal.v1.GridClosure.maintenance:type_name -> reprise.journal.v1.Maintenance
-	13, // 28: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
-	32, // 29: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
-	33, // 30: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
-	34, // 31: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
-	15, // 32: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
-	14, // 33: reprise.journal.v1.GridPart.bills:type_name -> reprise.journal.v1.GridBill
-	35, // 34: reprise.journal.v1.GridPart.late_pauses:type_name -> reprise.journal.v1.Paused
-	3,  // 35: reprise.journal.v1.GridPart.waiters:type_name -> reprise.journal.v1.GridWaiter
-	36, // 36: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
-	37, // 37: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
-	38, // 38: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
-	39, // 39: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
-	40, // 40: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
-	19, // 41: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
-	4,  // 42: reprise.journal.v1.GridProject.advances:type_name -> reprise.journal.v1.GridAdvance
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	7,  // 0: reprise.journal.v1.GridState.agents:type_name -> reprise.journal.v1.GridAgent
+	8,  // 1: reprise.journal.v1.GridState.devices:type_name -> reprise.journal.v1.GridDevice
+	13, // 2: reprise.journal.v1.GridState.jobs:type_name -> reprise.journal.v1.GridJob
+	17, // 3: reprise.journal.v1.GridState.faults:type_name -> reprise.journal.v1.GridFault
+	18, // 4: reprise.journal.v1.GridState.programs:type_name -> reprise.journal.v1.GridProgram
+	22, // 5: reprise.journal.v1.GridState.tokens:type_name -> reprise.journal.v1.Token
+	19, // 6: reprise.journal.v1.GridState.projects:type_name -> reprise.journal.v1.GridProject
+	23, // 7: reprise.journal.v1.GridState.admissions:type_name -> reprise.journal.v1.Submit
+	9,  // 8: reprise.journal.v1.GridState.closures:type_name -> reprise.journal.v1.GridClosure
+	6,  // 9: reprise.journal.v1.GridState.pressure:type_name -> reprise.journal.v1.GridPressure
+	24, // 10: reprise.journal.v1.GridState.bounds:type_name -> reprise.journal.v1.GridBounds
+	25, // 11: reprise.journal.v1.GridState.allotments:type_name -> reprise.journal.v1.Allotment
+	2,  // 12: reprise.journal.v1.GridState.uses:type_name -> reprise.journal.v1.GridUse
+	3,  // 13: reprise.journal.v1.GridState.runs:type_name -> reprise.journal.v1.GridRun
+	26, // 14: reprise.journal.v1.GridState.runners:type_name -> reprise.journal.v1.HostingRunner
+	27, // 15: reprise.journal.v1.GridState.scripts:type_name -> reprise.journal.v1.HostedScript
+	2,  // 16: reprise.journal.v1.GridState.core_uses:type_name -> reprise.journal.v1.GridUse
+	1,  // 17: reprise.journal.v1.GridState.plans:type_name -> reprise.journal.v1.GridPlan
+	28, // 18: reprise.journal.v1.GridState.horizon:type_name -> reprise.journal.v1.GridHorizon
+	29, // 19: reprise.journal.v1.GridState.people:type_name -> reprise.journal.v1.Person
+	30, // 20: reprise.journal.v1.GridPlan.program:type_name -> reprise.journal.v1.Program
+	31, // 21: reprise.journal.v1.GridPlan.plan:type_name -> reprise.journal.v1.Plan
+	32, // 22: reprise.journal.v1.GridWaiter.books:type_name -> reprise.journal.v1.Book
+	21, // 23: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
+	21, // 24: reprise.journal.v1.GridPressure.backlogged:type_name -> reprise.journal.v1.GridPressure.Owner
+	21, // 25: reprise.journal.v1.GridPressure.full:type_name -> reprise.journal.v1.GridPressure.Owner
+	33, // 26: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
+	34, // 27: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
+	12, // 28: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
+	10, // 29: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
+	11, // 30: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
+	34, // 31: reprise.journal.v1.GridClosure.maintenance:type_name -> reprise.journal.v1.Maintenance
+	14, // 32: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
+	35, // 33: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
+	36, // 34: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
+	37, // 35: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
+	16, // 36: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
+	15, // 37: reprise.journal.v1.GridPart.bills:type_name -> reprise.journal.v1.GridBill
+	38, // 38: reprise.journal.v1.GridPart.late_pauses:type_name -> reprise.journal.v1.Paused
+	4,  // 39: reprise.journal.v1.GridPart.waiters:type_name -> reprise.journal.v1.GridWaiter
+	39, // 40: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
+	40, // 41: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
+	30, // 42: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
+	41, // 43: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
+	42, // 44: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
+	20, // 45: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
+	5,  // 46: reprise.journal.v1.GridProject.advances:type_name -> reprise.journal.v1.GridAdvance
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_grid_proto_init() }
@@ -2413,13 +2653,14 @@ func file_reprise_journal_v1_grid_proto_init() {
 	file_reprise_journal_v1_control_proto_init()
 	file_reprise_journal_v1_decision_proto_init()
 	file_reprise_journal_v1_hosting_proto_init()
+	file_reprise_journal_v1_plan_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_grid_proto_rawDesc), len(file_reprise_journal_v1_grid_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

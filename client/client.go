@@ -37,9 +37,11 @@ type Client struct {
 	*cluster
 	http     *http.Client
 	retryFor time.Duration
-	token    string
-	user     string
-	waiting  func(reason string)
+	// renewal follows the token in a request. It is empty, or a plus and a key.
+	renewal string
+	token   string
+	user    string
+	waiting func(reason string)
 	// newSince is set for a submission whose request id is new.
 	newSince string
 }
@@ -86,6 +88,9 @@ func New(config Config) (*Client, error) {
 	shared.batchTransport.MaxConnsPerHost, shared.batchTransport.IdleConnTimeout = 2, time.Minute
 	shared.plainTransport.MaxIdleConnsPerHost, shared.plainTransport.IdleConnTimeout = idleConnections, time.Minute
 	c := &Client{cluster: shared, retryFor: defaultRetryFor, token: config.Token}
+	if config.Renewal != "" {
+		c.renewal = "+" + config.Renewal
+	}
 	c.http = &http.Client{Transport: authorizer{shared, shared.transport, c}}
 	shared.endpoints.Store(shared.newEndpoints(0, config.Endpoints))
 	shared.announcePreference()
@@ -123,7 +128,7 @@ func (c *Client) As(user string) *Client {
 // WithToken returns a client for the holder of another token. It shares c's connections.
 func (c *Client) WithToken(token string) *Client {
 	derived := *c
-	derived.token = token
+	derived.token, derived.renewal = token, ""
 	return derived.As("")
 }
 
@@ -138,7 +143,8 @@ func (c *Client) RetryingFor(d time.Duration) *Client {
 // Config returns the configuration that the client was made from, with the endpoints as the cluster last gave them.
 func (c *Client) Config() Config {
 	config := c.config
-	config.Endpoints, config.Growth, config.Token = c.endpoints.Load().urls, *c.growth.Load(), c.token
+	config.Endpoints, config.Growth = c.endpoints.Load().urls, *c.growth.Load()
+	config.Token, config.Renewal = c.token, strings.TrimPrefix(c.renewal, "+")
 	return config
 }
 
@@ -184,7 +190,7 @@ func request[T any](c *Client, message *T) *connect.Request[T] {
 }
 
 func (c *Client) identify(header http.Header) {
-	header.Set("Authorization", "Bearer "+c.token)
+	header.Set("Authorization", "Bearer "+c.token+c.renewal)
 	if c.user != "" {
 		header.Set(UserHeader, c.user)
 	}

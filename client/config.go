@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
@@ -23,6 +24,8 @@ type Config struct {
 	CA string `json:"ca"`
 	// Token identifies a researcher or an operator.
 	Token string `json:"token"`
+	// Renewal is set by `reprise login`. A client presents it with the token, and so has the token renewed when that is due.
+	Renewal string `json:"renewal,omitempty"`
 	// User is whose the token is, if that is known. By it, a rerun knows its user's own evidence without the cluster.
 	User string `json:"user,omitempty"`
 	// ClusterKey verifies the cluster's signed hashes. It is base64 in the file.
@@ -47,13 +50,28 @@ func (c Config) ClusterKeys() (keys []ed25519.PublicKey) {
 	return append(keys, c.FormerClusterKeys...)
 }
 
-// LoadConfig reads a client.json. An empty path means the file that REPRISE_CONFIG names.
+// Site returns the configuration without its secrets and its user.
+func (c Config) Site() Config {
+	c.Token, c.Renewal, c.User, c.Founding = "", "", "", nil
+	return c
+}
+
+// UserConfigPath returns where `reprise login` saves a configuration, unless another is in use.
+func UserConfigPath() string {
+	home, _ := os.UserHomeDir() // Without one, the working folder stands in.
+	return filepath.Join(cmp.Or(os.Getenv("XDG_CONFIG_HOME"), filepath.Join(home, ".config")), "reprise", "client.json")
+}
+
+// LoadConfig reads a client.json. An empty path means the file that REPRISE_CONFIG names, or else that of the user's login.
 func LoadConfig(path string) (Config, error) {
 	if path == "" {
 		path = os.Getenv(ConfigEnv)
 	}
 	if path == "" {
-		return Config{}, fmt.Errorf("no cluster is configured; set %s to the client.json that `reprise up` wrote", ConfigEnv)
+		path = UserConfigPath()
+		if _, err := os.Stat(path); err != nil {
+			return Config{}, fmt.Errorf("no cluster is configured; set %s to the client.json that `reprise up` wrote, or run `reprise login`", ConfigEnv)
+		}
 	}
 	text, err := usertext.ReadFile(path)
 	if err != nil {

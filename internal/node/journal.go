@@ -120,6 +120,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	}
 	defer stopFollowing()
 	api.Remember(told)
+	api.ServeLogins(o.Cluster.SignOn.Provider())
 	api.ServeFiles(stored)
 	api.MountInternal(o.identity.Guard(stored.Handler()))
 	api.KeepPartsIn(rerunFiles(fs))

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/core/bearer"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
@@ -45,8 +46,12 @@ type notices struct {
 // revoked returns all the tokens that the node or the archive knows to be so.
 func (n *notices) revoked() []*journalpb.Token {
 	tokens := n.Revoked()
-	for _, token := range n.researchers.Range {
-		tokens = append(tokens, token.(*journalpb.Token))
+	for id, value := range n.researchers.Range {
+		if token := value.(*journalpb.Token); bearer.Lapsed(token, time.Now().UnixNano()) {
+			n.researchers.Delete(id)
+		} else {
+			tokens = append(tokens, token)
+		}
 	}
 	return tokens
 }

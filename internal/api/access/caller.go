@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
 // MaxNameBytes bounds the names of researchers, jobs, groups, projects, services and sessions.
@@ -19,6 +20,10 @@ const MaxNameBytes = 255
 type Caller struct {
 	User     string
 	Operator bool
+	// Maintainer keeps an operator to the calls that show nothing of jobs' content: see MayCall.
+	Maintainer bool
+	// Unseen is set by SeeingAll.
+	Unseen bool
 	// Job, unless it is 0, says that the caller is that job's runner. Helps is set if the job is a helper.
 	Job, Helps uint64
 }
@@ -50,13 +55,32 @@ func AuthorOf(ctx context.Context) *reprisev1.Author {
 	return ctx.Value(authorKey{}).(*reprisev1.Author)
 }
 
+// KnownAuthor is AuthorOf, but returns nil for a request without a token.
+func KnownAuthor(ctx context.Context) *reprisev1.Author {
+	author, _ := ctx.Value(authorKey{}).(*reprisev1.Author)
+	return author
+}
+
+// AsHolder is for what a node saves about a token for one who has shown that it is theirs.
+func AsHolder(ctx context.Context, token *journalpb.Token) context.Context {
+	return withCaller(ctx, holderOf(token), holderOf(token).author(token.Id))
+}
+
+func holderOf(token *journalpb.Token) Caller {
+	return Caller{User: token.User, Operator: token.Operator, Maintainer: token.Maintainer}
+}
+
+func (c Caller) author(tokenID string) *reprisev1.Author {
+	return &reprisev1.Author{User: c.User, Operator: c.Operator && !c.Maintainer, TokenId: tokenID}
+}
+
 // CallerOf returns the caller of a request that passed Tokens.Authenticate. It
 // panics on any other, so that a handler mounted in the open fails closed.
 func CallerOf(ctx context.Context) Caller { return ctx.Value(callerKey{}).(Caller) }
 
 // SeeingAll is for what a node looks up to answer a request, and does not show to its caller.
 func SeeingAll(ctx context.Context) context.Context {
-	return context.WithValue(ctx, callerKey{}, Caller{User: CallerOf(ctx).User, Operator: true})
+	return context.WithValue(ctx, callerKey{}, Caller{User: CallerOf(ctx).User, Operator: true, Unseen: true})
 }
 
 // CheckName refuses a name that is empty or too long, or that could pass for something else on a screen.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"path"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,10 +29,6 @@ var jobMethods = []string{
 func RefuseToJob(procedure string) error {
 	return connect.NewError(connect.CodePermissionDenied,
 		fmt.Errorf("a script on a runner has authority over its own job alone, and cannot call %s; use `reprise run` for that", path.Base(procedure)))
-}
-
-func (c Caller) mayCall(procedure string) bool {
-	return c.Job == 0 || slices.Contains(jobMethods, path.Base(procedure))
 }
 
 // jobTokens checks those that runners make. One holds while the grid has its job on the runner whose secret it bears.

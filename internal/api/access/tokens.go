@@ -4,16 +4,16 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"net/http"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
+	"github.com/reprise-grid/reprise/internal/core/bearer"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
@@ -58,6 +58,10 @@ type Tokens struct {
 	load      Load
 	wake      chan struct{}
 	jobs      *jobTokens
+	renew     Renew
+	renewing  singleflight.Group
+	// Refused is told of each request that Authenticate turns away, and of its author if that is known. It may be nil.
+	Refused func(context.Context, *reprisev1.Author, error)
 
 	mu     sync.Mutex
 	grants map[pki.TokenHash]*grant
@@ -72,11 +76,11 @@ type Tokens struct {
 
 type grant struct {
 	// token is nil for the bootstrap token, until the grid holds it.
-	token  *journalpb.Token
+	token  atomic.Pointer[journalpb.Token]
 	id     string
 	caller Caller
 	valid  context.Context
-	revoke context.CancelFunc
+	end    context.CancelCauseFunc
 }
 
 type refresh struct {
@@ -201,8 +205,8 @@ func (t *Tokens) keep(changed bool) {
 	}
 	var operators []*journalpb.Token
 	for _, g := range t.grants {
-		if g.token.GetOperator() {
-			operators = append(operators, g.token)
+		if token := g.token.Load(); token.GetOperator() {
+			operators = append(operators, token)
 		}
 	}
 	t.kept = true
@@ -211,9 +215,9 @@ func (t *Tokens) keep(changed bool) {
 }
 
 func newGrant(token *journalpb.Token) *grant {
-	g := &grant{id: token.Id, caller: Caller{User: token.User, Operator: token.Operator}}
-	if g.valid, g.revoke = context.WithCancel(context.Background()); token.Revoked {
-		g.revoke()
+	g := &grant{id: token.Id, caller: holderOf(token)}
+	if g.valid, g.end = context.WithCancelCause(context.Background()); token.Revoked {
+		g.end(ErrRevoked)
 	}
 	return g
 }
@@ -232,11 +236,16 @@ func (t *Tokens) adopt(tokens []*journalpb.Token, partial bool) {
 		if g == nil {
 			g = newGrant(token)
 		}
-		if i > 0 {
-			g.token = token
+		// A renewal may have brought a later step than a load does.
+		if i > 0 && token.Login.GetRevision() >= g.token.Load().GetLogin().GetRevision() {
+			if token.Login != nil && g.caller != holderOf(token) && g.valid.Err() == nil {
+				g.end(ErrUnconfirmed) // Open requests start again, in the new role.
+				g = newGrant(token)
+			}
+			g.token.Store(bearer.Listed(token))
 		}
 		if grants[hash] = g; token.Revoked {
-			g.revoke()
+			g.end(ErrRevoked)
 		}
 	}
 	if partial {
@@ -244,7 +253,7 @@ func (t *Tokens) adopt(tokens []*journalpb.Token, partial bool) {
 	}
 	for hash, g := range t.grants {
 		if grants[hash] == nil {
-			g.revoke()
+			g.end(ErrRevoked)
 		}
 	}
 	t.grants = grants
@@ -279,6 +288,7 @@ func (t *Tokens) find(ctx context.Context, hash pki.TokenHash, lastKnown, forSta
 		for _, token := range remembered {
 			if bytes.Equal(token.Hash, hash[:]) && (g == nil || token.Revoked) {
 				g = newGrant(token)
+				g.token.Store(token)
 			}
 		}
 	}
@@ -336,81 +346,4 @@ func (t *Tokens) watch(ctx context.Context, end context.CancelCauseFunc, confirm
 			}
 		}
 	}).Stop
-}
-
-// Authenticate passes on the requests that carry a valid token, with their Caller, and
-// ends their contexts when it is revoked. A node that cannot reach a majority refuses
-// and ends all requests, except that for the paths given it goes by the tokens that it last knew.
-func (t *Tokens) Authenticate(next http.Handler, lastKnownPaths ...string) http.Handler {
-	failures := connect.NewErrorWriter()
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		ctx, done, err := t.identify(r.Context(), r.Header, slices.Contains(lastKnownPaths, r.URL.Path),
-			r.URL.Path == reprisev1connect.RepriseServiceGetClusterProcedure)
-		if err != nil {
-			if connect.CodeOf(err) == connect.CodeUnauthenticated {
-				w.Header().Set("WWW-Authenticate", "Bearer")
-			}
-			_ = failures.Write(w, r, err) // The caller has gone.
-			return
-		}
-		defer done()
-		if !CallerOf(ctx).mayCall(r.URL.Path) {
-			_ = failures.Write(w, r, RefuseToJob(r.URL.Path)) // The caller has gone.
-			return
-		}
-		next.ServeHTTP(w, r.WithContext(ctx))
-	})
-}
-
-// Identify returns the context that Authenticate would pass on for those headers, and a function that ends it.
-func (t *Tokens) Identify(ctx context.Context, header http.Header, lastKnown bool) (_ context.Context, done func(), _ error) {
-	return t.identify(ctx, header, lastKnown, false)
-}
-
-func (t *Tokens) identify(ctx context.Context, header http.Header, lastKnown, forStatus bool) (_ context.Context, done func(), _ error) {
-	scheme, token, _ := strings.Cut(header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return nil, nil, connect.NewError(connect.CodeUnauthenticated, errors.New(`no token; send "Authorization: Bearer TOKEN", with the token from client.json`))
-	}
-	if job, secret := pki.ParseJobToken(token); job != 0 && t.jobs != nil {
-		return t.jobs.identify(ctx, header, job, secret)
-	}
-	g, confirmed, err := t.find(ctx, pki.HashToken(strings.TrimSpace(token)), lastKnown, forStatus)
-	if err != nil {
-		return nil, nil, err
-	}
-	caller, err := callerOf(g, header)
-	if err != nil {
-		return nil, nil, err
-	}
-	author := &reprisev1.Author{User: g.caller.User, Operator: g.caller.Operator, TokenId: g.id}
-	if caller != g.caller {
-		author.ActingFor = caller.User
-	}
-	ctx, cancel := context.WithCancelCause(withCaller(ctx, caller, author))
-	stop, stopWatching := context.AfterFunc(g.valid, func() { cancel(ErrRevoked) }), func() bool { return false }
-	if !lastKnown {
-		stopWatching = t.watch(ctx, cancel, confirmed)
-	}
-	return ctx, func() { stop(); stopWatching(); cancel(nil) }, nil
-}
-
-// callerOf returns who acts with a grant, which may be nil.
-func callerOf(g *grant, header http.Header) (Caller, error) {
-	refuse := func(code connect.Code, err error) (Caller, error) { return Caller{}, connect.NewError(code, err) }
-	user, acting := header[UserHeader]
-	switch {
-	case g == nil:
-		return refuse(connect.CodeUnauthenticated, errors.New("this cluster does not know the token; check client.json, or ask an operator for one"))
-	case g.valid.Err() != nil:
-		return refuse(connect.CodeUnauthenticated, ErrRevoked)
-	case !acting:
-		return g.caller, nil
-	case !g.caller.Operator && user[0] != g.caller.User:
-		return refuse(connect.CodePermissionDenied, errors.New("only an operator may act for another; leave out "+UserHeader))
-	}
-	if err := CheckUser(UserHeader, user[0]); err != nil {
-		return refuse(connect.CodeInvalidArgument, err)
-	}
-	return Caller{User: user[0]}, nil
 }

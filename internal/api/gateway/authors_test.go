@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -19,8 +20,8 @@ var nodesOwn = []protoreflect.Name{
 }
 
 func TestEveryControlInputNamesWhoSentItAndForWhom(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
+	c := startCampus(t, time.Hour)
+	byIda := &reprisev1.Author{User: "ida", TokenId: pki.HashToken(c.logIn("ida", "staff").Config().Token).ID()}
 	token := call(t, c.operator, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: "olga", Operator: true})
 	olga := c.client(token.Token, c.endpoints...)
 	ada, adasToken := c.researcher("ada")
@@ -36,6 +37,7 @@ func TestEveryControlInputNamesWhoSentItAndForWhom(t *testing.T) {
 	}})
 	eve := call(t, olga, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: "eve"})
 	call(t, olga, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: eve.Info.Id})
+	call(t, olga, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{User: "ida"})
 	inherited := pki.HashToken("inherited")
 	if err := c.gateways[0].Inherit(t.Context(), [][]byte{inherited[:]}); err != nil {
 		t.Fatal(err)
@@ -72,12 +74,12 @@ func TestEveryControlInputNamesWhoSentItAndForWhom(t *testing.T) {
 	}
 	want := map[protoreflect.Name]*reprisev1.Author{
 		"submit": forAda, "cancel": byOlga, "finish": byAda, "amendment": byAda, "grant_token": byOlga, "revoke_token": byOlga, "quota": byOlga, "maintenance": byOlga,
-		"change_topology": byOlga, "control_device": byOlga, "allotment": byOlga,
+		"change_topology": byOlga, "control_device": byOlga, "allotment": byOlga, "login": byIda, "forget_user": byOlga,
 	}
 	kinds := new(journalpb.Control).ProtoReflect().Descriptor().Oneofs().ByName("kind").Fields()
 	for i := range kinds.Len() {
 		// Only earlier releases saved a share.
-		if kind := kinds.Get(i).Name(); kind != "share" && kind != "login" && kind != "forget_user" && !slices.Contains(nodesOwn, kind) && !logged(kind, want[kind]) {
+		if kind := kinds.Get(i).Name(); kind != "share" && !slices.Contains(nodesOwn, kind) && !logged(kind, want[kind]) {
 			t.Errorf("no %s is logged with its author; if the kind is new, cause one in this test", kind)
 		}
 	}

@@ -179,6 +179,11 @@ func failedResult(err error) *reprisev1.JobCallResult {
 // callAs does for a call what the layers around the API's handlers do for a request.
 func (b batches) callAs(ctx context.Context, call *reprisev1.JobCall, sources []string) (_ *reprisev1.JobCallResult, err error) {
 	g := b.g
+	defer func() {
+		if err != nil {
+			noteRefusal(ctx, access.RefusedAuthor(ctx, err), err)
+		}
+	}()
 	if call.Authorization != "" {
 		header := http.Header{"Authorization": {call.Authorization}}
 		if call.User != "" {
@@ -188,10 +193,11 @@ func (b batches) callAs(ctx context.Context, call *reprisev1.JobCall, sources []
 		own, cancel := context.WithCancel(context.WithoutCancel(ctx))
 		defer cancel()
 		defer context.AfterFunc(ctx, cancel)()
-		var done func()
-		if ctx, done, err = g.tokens.Identify(own, header, false); err != nil {
+		identified, done, err := g.tokens.Identify(own, header, false)
+		if err != nil {
 			return nil, err
 		}
+		ctx = identified
 		defer done()
 	} else if call.User != "" {
 		return nil, invalid("user needs an authorization in the same call")
@@ -202,6 +208,8 @@ func (b batches) callAs(ctx context.Context, call *reprisev1.JobCall, sources []
 	}
 	if caller.Job != 0 && call.GetSend() == nil {
 		return nil, access.RefuseToJob(procedure)
+	} else if err := caller.MayCall(procedure); err != nil {
+		return nil, err
 	}
 	if err := g.door.hold(caller, openRequests, 1); err != nil {
 		return nil, err

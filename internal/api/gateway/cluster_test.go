@@ -17,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/api/signon"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/device/simulated"
@@ -49,6 +50,8 @@ type testCluster struct {
 	endpoints []string
 	token     string
 	gateways  []*Gateway
+	provider  *signon.Provider
+	log       *slog.Logger
 	// isolated is a node that hears nobody, and that nobody hears.
 	isolated atomic.Uint32
 	// lagging is a data lane that hears of no new epoch.
@@ -62,8 +65,11 @@ type testCluster struct {
 	operator *client.Client
 }
 
-func startCluster(t testing.TB) *testCluster {
-	c := &testCluster{t: t, ca: must(pki.NewAuthority()), token: pki.NewToken(), topology: &journalpb.Topology{Version: 1, Semantics: model.Semantics}}
+func startCluster(t testing.TB) *testCluster { return startClusterWith(t, nil, nil) }
+
+// startClusterWith gives the gateways an identity provider and a log, either of which may be nil.
+func startClusterWith(t testing.TB, provider *signon.Provider, log *slog.Logger) *testCluster {
+	c := &testCluster{t: t, provider: provider, log: log, ca: must(pki.NewAuthority()), token: pki.NewToken(), topology: &journalpb.Topology{Version: 1, Semantics: model.Semantics}}
 	var ids []uint32
 	var meshes, apis []net.Listener
 	for i := range 3 {
@@ -149,7 +155,8 @@ func (c *testCluster) startJournal(id model.NodeID, meshPort, apiPort net.Listen
 		Self: id, Dir: c.t.TempDir(), Journal: journal, Disk: fs, Changes: &host.Changes, Mesh: mesh,
 		Client: &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.APIClient(), ForceAttemptHTTP2: true}},
 	}))
-	g := Start(Config{Node: mesh, Topology: c.topology, Bootstrap: pki.HashToken(c.token), History: history.Source()})
+	g := Start(Config{Node: mesh, Topology: c.topology, Bootstrap: pki.HashToken(c.token), History: history.Source(), Log: c.log})
+	g.ServeLogins(c.provider)
 	g.MountInternal(history.Handler())
 	c.gateways = append(c.gateways, g)
 	served := make(chan error, 1)

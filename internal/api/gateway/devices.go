@@ -139,6 +139,8 @@ func (g *Gateway) SetQuota(ctx context.Context, r *connect.Request[reprisev1.Set
 	}
 	if err := firstInvalid(access.CheckName("project", quota.Project), checkNames("members", quota.Members, access.CheckUser), amounts); err != nil {
 		return nil, err
+	} else if err := g.checkMembers(ctx, quota); err != nil {
+		return nil, err
 	}
 	control := &journalpb.Control{Kind: &journalpb.Control_Quota{Quota: quota}, Replaces: r.Msg.Replaces}
 	return respond(&reprisev1.SetQuotaResponse{}, g.replace(ctx, "", quota.Project, quota, control))

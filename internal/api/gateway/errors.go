@@ -65,6 +65,7 @@ func operatorOnly(ctx context.Context, action string) error {
 }
 
 func refuseHTTP(w http.ResponseWriter, r *http.Request, err error) {
+	noteRefusal(r.Context(), access.KnownAuthor(r.Context()), err)
 	_ = connect.NewErrorWriter().Write(w, r, err) // It fails only if the caller has gone.
 }
 
@@ -75,8 +76,8 @@ func public(ctx context.Context, err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(context.Cause(ctx), access.ErrRevoked):
-		return connect.NewError(connect.CodeUnauthenticated, access.ErrRevoked)
+	case errors.Is(context.Cause(ctx), access.ErrRevoked), errors.Is(context.Cause(ctx), access.ErrExpired):
+		return connect.NewError(connect.CodeUnauthenticated, context.Cause(ctx))
 	case errors.Is(context.Cause(ctx), access.ErrUnconfirmed):
 		return connect.NewError(connect.CodeUnavailable, access.ErrUnconfirmed)
 	case errors.Is(context.Cause(ctx), errUnshared):

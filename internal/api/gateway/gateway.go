@@ -73,6 +73,7 @@ type Gateway struct {
 	signer   func() ed25519.PrivateKey
 	uplink   *uplink.Uplink
 	tokens   *access.Tokens
+	trail    *access.Trail
 	door     *door
 	programs *programs
 	known    *knownJobs
@@ -112,13 +113,15 @@ func Start(config Config) *Gateway {
 	}
 	g.lookUps, g.door.room = g.newLookUps(), roomOf(config.Memory)
 	g.tokens = access.NewTokens(config.Bootstrap, config.withLostRevocations(g.tokenLoader()))
+	g.tokens.Refused, g.trail = noteRefusal, access.NewTrail(ctx, g.log)
+	ctx = context.WithValue(ctx, trailKey{}, g.trail)
 	g.uplink = uplink.Start(config.Node, config.Topology, g.tokens.Changed)
 	go g.tokens.Run(ctx)
 	go g.known.follow(ctx, g.uplink.Jobs)
 
 	codecs := newCodecs()
 	options := append(codecs.options(),
-		connect.WithReadMaxBytes(MaxRequestBytes), connect.WithInterceptors(g.metrics, errorCodes{g.explain}, unread{}, shares{g.door}),
+		connect.WithReadMaxBytes(MaxRequestBytes), connect.WithInterceptors(trailing{}, g.metrics, errorCodes{g.explain}, unread{}, shares{g.door}),
 		// Compression would cost more than it saves on a fast network, and hide a request's size from the door.
 		connect.WithCompression("gzip", nil, nil))
 	path, api := reprisev1connect.NewRepriseServiceHandler(g, options...)
@@ -164,6 +167,7 @@ func (g *Gateway) MountInternal(path string, service http.Handler) {
 			refuseHTTP(w, r, err)
 			return
 		}
+		noteRead(r.Context(), 0, "")
 		claim(w, r, nil)
 		service.ServeHTTP(w, r)
 	}))

@@ -114,7 +114,7 @@ func (g *Gateway) Cancel(ctx context.Context, r *connect.Request[reprisev1.Cance
 		return nil, err
 	}
 	job, err := g.change(ctx, r.Msg.Job, &journalpb.Control{Kind: &journalpb.Control_Cancel{Cancel: r.Msg.Job}})
-	return respond(&reprisev1.CancelResponse{Job: job}, err)
+	return respond(&reprisev1.CancelResponse{Job: cancelled(ctx, job)}, err)
 }
 
 // Finish lets a job drain and end.

@@ -60,7 +60,9 @@ func (g *Gateway) readLogs(ctx context.Context, query records.Query, send func(*
 	defer g.door.release(caller, openLogs, 1)
 	var err error
 	if query.Request.Job == 0 {
-		err = operatorOnly(ctx, "read the whole grid's logs")
+		if err = operatorOnly(ctx, "read the whole grid's logs"); err == nil {
+			noteRead(ctx, 0, "")
+		}
 	} else {
 		query.Job, err = g.job(ctx, query.Request.Job)
 	}

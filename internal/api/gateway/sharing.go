@@ -104,8 +104,9 @@ type reliance struct {
 	jobs map[uint64]bool
 }
 
-// relyOn has the request ended once its caller may no longer see a job.
+// relyOn lets a request in to a job. It logs that if the job is another's, and has the request ended once its caller may no longer see it.
 func (g *Gateway) relyOn(ctx context.Context, id uint64, owner string) {
+	noteRead(ctx, id, owner)
 	caller, e := access.CallerOf(ctx), exchangeOf(ctx)
 	if caller.Operator || caller.User == owner || e == nil || slices.Contains(manyJobs, path.Base(e.request.URL.Path)) {
 		return
@@ -160,6 +161,9 @@ func (g *Gateway) withoutUnshared(ctx context.Context, send func(*reprisev1.Repl
 // mayStillHear judges a reply as any other use of its job, but a service is heard without being shared.
 func (g *Gateway) mayStillHear(ctx context.Context, id uint64) (err error) {
 	caller, o := access.CallerOf(ctx), g.known.peek(id)
+	if o != nil && (caller.Operator || o.owner == caller.User) { // The rest are logged as their right is checked.
+		noteRead(ctx, id, o.owner)
+	}
 	if caller.Operator {
 		return nil
 	} else if o == nil {

@@ -3,9 +3,11 @@ package gateway
 import (
 	"context"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
@@ -52,8 +54,21 @@ func findToken(tokens []*journalpb.Token, id string) *journalpb.Token {
 	return nil
 }
 
+// heldToken returns the grid's token with an id, or nil.
+func (g *Gateway) heldToken(ctx context.Context, id string) (*journalpb.Token, error) {
+	answer, err := g.uplink.Query(ctx, &journalpb.Query{Kind: &journalpb.Query_Tokens{Tokens: true}, TokenId: id})
+	return findToken(answer.GetTokens(), id), err
+}
+
 func (g *Gateway) tokenInfo(t *journalpb.Token) *reprisev1.TokenInfo {
-	return &reprisev1.TokenInfo{Id: t.Id, User: t.User, Operator: t.Operator, Revoked: t.Revoked, Bootstrap: t.Id == g.tokens.Bootstrap().GetId()}
+	info := &reprisev1.TokenInfo{
+		Id: t.Id, User: t.User, Operator: t.Operator && !t.Maintainer, Maintainer: t.Maintainer, Revoked: t.Revoked,
+		Bootstrap: t.Id == g.tokens.Bootstrap().GetId(), Renewable: t.Login.GetRenewAt() != 0 && !t.Revoked,
+	}
+	if t.Expires != 0 {
+		info.ExpiresAt = timestamppb.New(time.Unix(0, t.Expires))
+	}
+	return info
 }
 
 func grant(token *journalpb.Token) *journalpb.Control {
@@ -64,8 +79,8 @@ func grant(token *journalpb.Token) *journalpb.Control {
 func (g *Gateway) Inherit(ctx context.Context, hashes [][]byte) error {
 	for _, hash := range hashes {
 		token := access.FirstToken(pki.TokenHash(hash))
-		held, err := g.uplink.Query(ctx, &journalpb.Query{Kind: &journalpb.Query_Tokens{Tokens: true}, TokenId: token.Id})
-		if err == nil && findToken(held.Tokens, token.Id) == nil {
+		held, err := g.heldToken(ctx, token.Id)
+		if err == nil && held == nil {
 			err = g.controlAsNode(ctx, grant(token))
 		}
 		if err != nil {
@@ -83,8 +98,8 @@ func revocation(token *journalpb.Token) []*journalpb.Control {
 // RevokeAgain saves the revocations of these tokens that the grid lacks.
 func (g *Gateway) RevokeAgain(ctx context.Context, tokens []*journalpb.Token) error {
 	for _, token := range tokens {
-		held, err := g.uplink.Query(ctx, &journalpb.Query{Kind: &journalpb.Query_Tokens{Tokens: true}, TokenId: token.Id})
-		if err == nil && !findToken(held.Tokens, token.Id).GetRevoked() {
+		held, err := g.heldToken(ctx, token.Id)
+		if err == nil && !held.GetRevoked() {
 			err = g.controlAsNode(ctx, revocation(token)...)
 		}
 		if err != nil {
@@ -97,8 +112,11 @@ func (g *Gateway) RevokeAgain(ctx context.Context, tokens []*journalpb.Token) er
 // WhoAmI returns the caller.
 func (g *Gateway) WhoAmI(ctx context.Context, _ *connect.Request[reprisev1.WhoAmIRequest]) (*connect.Response[reprisev1.WhoAmIResponse], error) {
 	caller := access.CallerOf(ctx)
-	return respond(&reprisev1.WhoAmIResponse{User: caller.User, Operator: caller.Operator}, nil)
+	return respond(&reprisev1.WhoAmIResponse{User: caller.User, Operator: caller.Operator && !caller.Maintainer, Maintainer: caller.Maintainer}, nil)
 }
+
+// lateGrant lets a request for a short-lived token be slow, or be retried.
+const lateGrant = time.Minute
 
 // CreateToken grants a token. Only its hash is saved.
 func (g *Gateway) CreateToken(ctx context.Context, r *connect.Request[reprisev1.CreateTokenRequest]) (*connect.Response[reprisev1.CreateTokenResponse], error) {
@@ -108,6 +126,11 @@ func (g *Gateway) CreateToken(ctx context.Context, r *connect.Request[reprisev1.
 	}
 	if err := firstInvalid(access.CheckUser("user", req.User)); err != nil {
 		return nil, err
+	}
+	if req.Operator && req.Maintainer {
+		return nil, invalid("a token has one role; set operator or maintainer")
+	} else if ends := req.ExpiresAt.AsTime(); req.ExpiresAt != nil && (ends.Before(time.Now().Add(-lateGrant)) || ends.Year() > 2200) {
+		return nil, invalid("expires_at must be still to come, and before the year 2200; leave it out for a token that never expires")
 	}
 	var hash pki.TokenHash
 	switch len(req.Hash) {
@@ -119,7 +142,8 @@ func (g *Gateway) CreateToken(ctx context.Context, r *connect.Request[reprisev1.
 	default:
 		return nil, invalid("hash has %d bytes; give the token's SHA-256, or leave it out", len(req.Hash))
 	}
-	token := &journalpb.Token{Id: hash.ID(), User: req.User, Operator: req.Operator, Hash: hash[:]}
+	token := &journalpb.Token{Id: hash.ID(), User: req.User, Operator: req.Operator || req.Maintainer, Maintainer: req.Maintainer, Hash: hash[:]}
+	token.Expires = req.ExpiresAt.AsTime().UnixNano() // 0 if it is unset
 	tokens, err := g.tokensWith(ctx, token.Id)
 	if err != nil {
 		return nil, err
@@ -144,25 +168,51 @@ func (g *Gateway) ListTokens(ctx context.Context, _ *connect.Request[reprisev1.L
 	return respond(response, err)
 }
 
-// RevokeToken ends a token.
+// RevokeToken ends a token, or all of a user's.
 func (g *Gateway) RevokeToken(ctx context.Context, r *connect.Request[reprisev1.RevokeTokenRequest]) (*connect.Response[reprisev1.RevokeTokenResponse], error) {
+	id, user := r.Msg.Id, r.Msg.User
 	tokens, err := g.tokensWith(ctx, "")
 	if err != nil {
 		return nil, err
 	}
-	token := findToken(tokens, r.Msg.Id)
-	if token == nil {
+	stays := func(t *journalpb.Token) bool { return t.Id != id && (user == "" || t.User != user) }
+	ending := slices.DeleteFunc(slices.Clone(tokens), stays)
+	switch {
+	case id != "" && user != "":
+		return nil, invalid("set id or user, and not both")
+	case len(ending) == 0 && user == "":
 		// The id is not repeated, in case the token itself was given by mistake.
 		return nil, refuse(connect.CodeNotFound, "no token has that id; list the tokens to find it")
-	}
-	if !slices.ContainsFunc(tokens, func(t *journalpb.Token) bool { return t != token && t.Operator && !t.Revoked }) {
-		return nil, refuse(connect.CodeFailedPrecondition, "that is the last operator's token; create another first")
+	case access.CallerOf(ctx).Maintainer && (user != "" || ending[0].Operator && !ending[0].Maintainer):
+		return nil, access.RefuseToMaintainer("free a user's name, or revoke an operator's token")
+	case !slices.ContainsFunc(tokens, func(t *journalpb.Token) bool {
+		return stays(t) && t.Operator && !t.Maintainer && !t.Revoked && t.Expires == 0
+	}):
+		return nil, refuse(connect.CodeFailedPrecondition, "that is the last operator's token that never expires; create another first")
 	}
 	// Operators may revoke the very token that they are using, and should still hear that it worked.
 	ctx = context.WithoutCancel(ctx)
-	err = g.control(ctx, revocation(token)...)
+	for _, token := range ending {
+		if err := g.revoke(ctx, token); err != nil {
+			return nil, err
+		}
+	}
+	if user != "" {
+		if err = firstInvalid(access.CheckUser("user", user)); err == nil {
+			err = g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_ForgetUser{ForgetUser: user}})
+		}
+	}
+	return respond(&reprisev1.RevokeTokenResponse{}, err)
+}
+
+func (g *Gateway) revoke(ctx context.Context, token *journalpb.Token) error {
+	controls := revocation(token)
+	if token.Id != g.tokens.Bootstrap().GetId() {
+		controls = controls[1:] // The grant would be listed as an act.
+	}
+	err := g.control(ctx, controls...)
 	if g.tokens.Changed(); err == nil {
 		g.tokens.Revoked(ctx, token)
 	}
-	return respond(&reprisev1.RevokeTokenResponse{}, err)
+	return err
 }

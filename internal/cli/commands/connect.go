@@ -56,16 +56,18 @@ func connected(command *cobra.Command, run remoteFunc) *cobra.Command {
 }
 
 func configFlag(command *cobra.Command) *string {
-	return command.Flags().String("config", "", "the client configuration `FILE` (default: $"+client.ConfigEnv+", then .reprise/client.json)")
+	return command.Flags().String("config", "", "the client configuration `FILE` (default: $"+client.ConfigEnv+", then .reprise/client.json, then your login)")
 }
 
-// clientConfigPath returns the given file, or that of the environment, or that of a cluster in the default folder.
+// clientConfigPath returns the given file, or that of the environment, or that of a cluster in the default folder, or that of a login.
 func clientConfigPath(path string) string {
-	nearby := filepath.Join(defaultClusterDir, config.ClientFileName)
-	if _, err := os.Stat(nearby); err != nil {
-		nearby = ""
+	path = cmp.Or(path, os.Getenv(client.ConfigEnv))
+	for _, usual := range []string{filepath.Join(defaultClusterDir, config.ClientFileName), client.UserConfigPath()} {
+		if _, err := os.Stat(usual); err == nil {
+			path = cmp.Or(path, usual)
+		}
 	}
-	return cmp.Or(path, os.Getenv(client.ConfigEnv), nearby)
+	return path
 }
 
 func loadClientConfig(path string) (client.Config, error) {

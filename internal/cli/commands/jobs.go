@@ -89,6 +89,9 @@ func endingCommand(command *cobra.Command, ask func(*client.Client, context.Cont
 	command.Flags().BoolVar(&wait, "wait", cancels, "wait for the job to end")
 	return connected(command, forJob(func(ctx context.Context, r remote, id uint64, _ []string) error {
 		job, err := ask(r.api, ctx, id)
+		if err == nil && job.SubmittedAt == nil { // A maintainer is shown no more.
+			return r.result(object("id", id, "owner", job.Owner, "state", format.State(job)), fmt.Sprintf("Job %d of %s is %s.", id, cell(job.Owner), format.State(job)))
+		}
 		if err == nil && wait && !client.Final(job.State) {
 			job, err = r.await(ctx, id)
 		}

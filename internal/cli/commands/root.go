@@ -110,7 +110,10 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(),
 		newAgentCommand(),
 		newTokenCommand(),
+		newLoginCommand(),
+		newLogoutCommand(),
 		newWhoAmICommand(),
+		newActsCommand(),
 		newQuotaCommand(),
 		newMaintenanceCommand(),
 	)

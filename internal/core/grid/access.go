@@ -1,7 +1,6 @@
 package grid
 
 import (
-	"crypto/sha256"
 	"slices"
 	"strings"
 
@@ -93,26 +92,4 @@ func (g *Grid) share(s *journalpb.Share) reprisev1.Reason {
 	spec := proto.CloneOf(j.info.Spec)
 	spec.SharedWith = names
 	return g.respecify(j, spec, j.info.Revision)
-}
-
-// grantToken never reuses an id, so a grant that is repeated cannot undo a revocation.
-func (g *Grid) grantToken(t *journalpb.Token) reprisev1.Reason {
-	if t.Id == "" || len(t.Hash) != sha256.Size || t.User == "" && !t.Operator || !namesFit([]string{t.Id, t.User}) {
-		return reprisev1.Reason_REASON_MALFORMED
-	}
-	if _, taken := g.tokens.Get(t.Id); !taken {
-		g.setToken(t)
-		g.out.tokensChanged = true
-	}
-	return accepted
-}
-
-func (g *Grid) revokeToken(id string) {
-	if t, known := g.tokens.Get(id); known && !t.Revoked {
-		// Earlier answers to queries share the old message.
-		t = proto.CloneOf(t)
-		t.Revoked = true
-		g.setToken(t)
-		g.out.tokensChanged = true
-	}
 }

@@ -5,12 +5,14 @@ import (
 	"strings"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/bearer"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
 // recordAct logs who sent a control input of any kind, before it takes effect. One without an author is its source's own word.
+// A gateway's claim to renew a login is nobody's act.
 func (g *Grid) recordAct(in *input) {
-	if in.control.Author == nil || !g.Rules().NamesSenders() {
+	if in.control.Author == nil || !g.Rules().NamesSenders() || in.control.GetLogin().GetToken().GetLogin().GetTicket() != 0 {
 		return
 	}
 	kind, subject := describeAct(in.control)
@@ -33,11 +35,15 @@ func describeAct(control *journalpb.Control) (name, subject string) {
 		return "amendment", fmt.Sprintf("job %d, revision %d: shared with %q, readable by %q, tags %s",
 			a.Job, a.Revision, a.SharedWith, a.ReadableBy, strings.TrimPrefix(fmt.Sprintf("%q", a.Tags), "map")) // fmt sorts them.
 	case *journalpb.Control_GrantToken:
-		role := "researcher"
-		if kind.GrantToken.Operator {
-			role = "operator"
+		return "grant_token", describeToken(kind.GrantToken)
+	case *journalpb.Control_Login:
+		subject = fmt.Sprintf("%s, step %d", describeToken(kind.Login.Token), kind.Login.Token.GetLogin().GetRevision())
+		if projects := kind.Login.Person.GetProjects(); len(projects) > 0 {
+			subject += ", in " + strings.Join(projects, ", ")
 		}
-		return "grant_token", fmt.Sprintf("token %s of %s %s", kind.GrantToken.Id, role, kind.GrantToken.User)
+		return "login", subject
+	case *journalpb.Control_ForgetUser:
+		return "forget_user", "user " + kind.ForgetUser
 	case *journalpb.Control_RevokeToken:
 		return "revoke_token", "token " + kind.RevokeToken
 	case *journalpb.Control_Quota:
@@ -52,4 +58,8 @@ func describeAct(control *journalpb.Control) (name, subject string) {
 		return "control_device", kind.ControlDevice
 	}
 	return "other", ""
+}
+
+func describeToken(t *journalpb.Token) string {
+	return fmt.Sprintf("token %s of %s %s", t.GetId(), bearer.Role(t), t.GetUser())
 }

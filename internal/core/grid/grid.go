@@ -6,6 +6,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/bearer"
 	"github.com/reprise-grid/reprise/internal/core/hosting"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/queue"
@@ -58,9 +59,7 @@ type Grid struct {
 	// pool has the runners, and the scripts that were submitted for them.
 	pool hosting.Pool
 
-	tokens btree.Map[string, *journalpb.Token]
-	// tokenChanges serves only queries, and is not saved.
-	tokenChanges tokenChanges
+	tokens bearer.Table
 
 	faults  btree.Map[uint64, *fault] // overlay
 	omitted uint64
@@ -145,6 +144,7 @@ func (g *Grid) Decide(seal model.Seal) []model.Input {
 	if sweeps {
 		g.forgetPrograms()
 		g.forgetChanges()
+		g.tokens.Sweep(int64(g.now()))
 		g.accounts.sweep(g.now())
 	}
 	g.resumeDeferred()
@@ -248,6 +248,10 @@ func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 		return g.grantToken(kind.GrantToken)
 	case *journalpb.Control_RevokeToken:
 		g.revokeToken(kind.RevokeToken)
+	case *journalpb.Control_Login:
+		return g.stepLogin(kind.Login)
+	case *journalpb.Control_ForgetUser:
+		g.forgetUser(kind.ForgetUser)
 	case *journalpb.Control_RemovedAgents:
 		return g.removeAgents(kind.RemovedAgents)
 	case *journalpb.Control_Overload:

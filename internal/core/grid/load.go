@@ -47,7 +47,10 @@ func (g *Grid) load(state *journalpb.GridState) error {
 		g.keepProgram(p)
 	}
 	for _, t := range state.Tokens {
-		g.setToken(t)
+		g.tokens.Set(t)
+	}
+	for _, p := range state.People {
+		g.tokens.People.Set(p.User, p)
 	}
 	for _, project := range state.Projects {
 		if project.Quota == nil {

@@ -52,8 +52,7 @@ func (j *job) payment(charged, since int64) payment {
 
 // mayCharge reports whether a researcher may use a project. Everyone has one of their own name.
 func (g *Grid) mayCharge(researcher, name string) bool {
-	project, known := g.projects.Get(name)
-	return name == "" || name == researcher || known && slices.Contains(project.Quota.Members, researcher)
+	return name == "" || name == researcher || slices.Contains(g.projectsOf(researcher), name)
 }
 
 // projectOf returns the project that pays for a job, or nil if no quota applies.
@@ -117,18 +116,20 @@ func (g *Grid) choosePayer(j *job) {
 	g.touchJob(j)
 }
 
-// usualProject returns a researcher's own name, unless that has no quota and they belong to another project: then the first of those.
+// usualProject returns a researcher's own name, unless that has no quota and they belong to a project that has: then the first of those.
 func (g *Grid) usualProject(researcher string) string {
 	if _, known := g.projects.Get(researcher); known {
 		return researcher
 	}
-	if projects := g.projectsOf(researcher); len(projects) > 0 {
-		return projects[0]
+	for _, name := range g.projectsOf(researcher) {
+		if _, known := g.projects.Get(name); known {
+			return name
+		}
 	}
 	return researcher
 }
 
-// projectsOf returns those of which a researcher is a member. The caller must not change them.
+// projectsOf returns those of which a researcher is a member, by a quota or by their last login. The caller must not change them.
 func (g *Grid) projectsOf(researcher string) []string {
 	if g.memberships == nil {
 		g.memberships = map[string][]string{}
@@ -138,6 +139,9 @@ func (g *Grid) projectsOf(researcher string) []string {
 			}
 			return true
 		})
+		for _, p := range g.tokens.People.Values() {
+			g.memberships[p.User] = slices.Compact(slices.Sorted(slices.Values(append(g.memberships[p.User], p.Projects...))))
+		}
 	}
 	return g.memberships[researcher]
 }

@@ -44,7 +44,7 @@ func (g *Grid) Query(q *journalpb.Query) *journalpb.Answer {
 		answer.Faults = g.listFaults(viewer, kind.Faults)
 	case *journalpb.Query_Tokens:
 		if viewer == "" {
-			g.answerTokens(q, answer)
+			g.tokens.Answer(q, answer)
 		}
 	case *journalpb.Query_AgentOf:
 		if devices := g.devicesOf(kind.AgentOf); len(devices) > 0 {

@@ -65,8 +65,11 @@ func (g *Grid) piecesButJobs() (pieces []func() []byte) {
 	for _, p := range g.programs.Values() {
 		later(&journalpb.GridState{Programs: []*journalpb.GridProgram{{Hash: p.Hash, Program: p.Program, LastUsed: p.LastUsed, Brought: slices.Clone(p.Brought)}}})
 	}
-	for tokens := range slices.Chunk(g.tokens.Values(), stepWeight/jobWeight) {
+	for tokens := range slices.Chunk(g.tokens.All(), stepWeight/jobWeight) {
 		later(&journalpb.GridState{Tokens: tokens})
+	}
+	for people := range slices.Chunk(g.tokens.People.Values(), stepWeight/jobWeight) {
+		later(&journalpb.GridState{People: people})
 	}
 	tail := &journalpb.GridState{Projects: g.projects.Values(), Admissions: g.admissions, Closures: g.closures, Pressure: g.pressure.save(), Bounds: g.saveBounds()}
 	if g.Rules() != (rules.Set{}) {

@@ -2,49 +2,53 @@ package grid
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 
-	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-// tokenChanges lets a gateway keep its copy of the tokens current without reading them all.
-type tokenChanges struct {
-	// mark is the sum of the tokens' digests, so it is the same on every host, however each came by them.
-	mark uint64
-	// log holds each token as it was set, and lengthAt how long it was at each mark.
-	log      []*journalpb.Token
-	lengthAt map[uint64]int
+func wholeToken(t *journalpb.Token) bool {
+	return t.GetId() != "" && len(t.Hash) == sha256.Size && (t.User != "" || t.Operator) && namesFit([]string{t.Id, t.User})
 }
 
-func tokenDigest(t *journalpb.Token) uint64 {
-	sum := sha256.Sum256(model.Marshal(t))
-	return binary.LittleEndian.Uint64(sum[:])
-}
-
-func (g *Grid) setToken(t *journalpb.Token) {
-	c := &g.tokenChanges
-	if old, replaced := g.tokens.Set(t.Id, t); replaced {
-		c.mark -= tokenDigest(old)
+func (g *Grid) grantToken(t *journalpb.Token) reprisev1.Reason {
+	if !wholeToken(t) {
+		return reprisev1.Reason_REASON_MALFORMED
+	} else if g.tokens.Grant(t, int64(g.now())) {
+		g.out.tokensChanged = true
 	}
-	if c.lengthAt == nil {
-		c.lengthAt = map[uint64]int{}
-	}
-	c.mark, c.log = c.mark+tokenDigest(t), append(c.log, t)
-	c.lengthAt[c.mark] = len(c.log)
+	return accepted
 }
 
-func (g *Grid) answerTokens(q *journalpb.Query, answer *journalpb.Answer) {
-	c := &g.tokenChanges
-	answer.TokensMark = c.mark
-	if q.TokenId != "" {
-		if t, known := g.tokens.Get(q.TokenId); known {
-			answer.Tokens = []*journalpb.Token{t}
+func (g *Grid) revokeToken(id string) {
+	if g.tokens.Revoke(id) {
+		g.out.tokensChanged = true
+	}
+}
+
+// stepLogin does not announce its change, which would hold up every gateway's requests. They read it within a second.
+func (g *Grid) stepLogin(step *journalpb.LoginStep) reprisev1.Reason {
+	token, person := step.Token, step.Person
+	if !wholeToken(token) || token.Expires == 0 || person != nil && person.User != token.User {
+		return reprisev1.Reason_REASON_MALFORMED
+	}
+	known, _ := g.tokens.People.Get(token.User)
+	if person != nil && known != nil && known.Issuer == person.Issuer && known.Subject != person.Subject {
+		return reprisev1.Reason_REASON_DOMAIN_BREACH
+	} else if !g.tokens.Step(token, int64(g.now())) {
+		return reprisev1.Reason_REASON_LATE
+	}
+	if person != nil {
+		if g.tokens.People.Set(person.User, person); !slices.Equal(known.GetProjects(), person.Projects) {
+			g.memberships, g.out.membersChanged = nil, true
 		}
-	} else if length, known := c.lengthAt[q.TokensSince]; known {
-		answer.Tokens, answer.TokensPartial = slices.Clip(c.log[length:]), true
-	} else {
-		answer.Tokens = g.tokens.Values()
+	}
+	return accepted
+}
+
+func (g *Grid) forgetUser(name string) {
+	if _, known := g.tokens.People.Delete(name); known {
+		g.memberships, g.out.membersChanged = nil, true
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/reprise-grid/reprise/internal/core/bearer"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -97,10 +98,11 @@ func Forget(files disk.FS) error {
 
 func (b *Book) add(tokens []*journalpb.Token) {
 	for _, token := range tokens {
-		if token.Operator && !b.tokens[token.Id].GetRevoked() {
+		if old := b.tokens[token.Id]; token.Operator && !old.GetRevoked() && (token.Revoked || token.Login.GetRevision() >= old.GetLogin().GetRevision()) {
 			b.tokens[token.Id] = token
 		}
 	}
+	maps.DeleteFunc(b.tokens, func(_ string, token *journalpb.Token) bool { return bearer.Lapsed(token, time.Now().UnixNano()) })
 }
 
 // message is empty, without even a format, if the node is not informed.

@@ -63,6 +63,9 @@ type Cluster struct {
 
 	OperatorTokenHash string `toml:"operator_token_hash" comment:"The SHA-256 of the first operator's token."`
 
+	// SignOn is nil unless people log in at an identity provider.
+	SignOn *SignOn `toml:"sign_on,omitempty"`
+
 	Zones map[string][]string `toml:"zones,omitempty" comment:"The zones that the cluster is founded with. Afterwards, change them with reprise cluster zone."`
 
 	Journals []Journal `toml:"journal"`
@@ -173,7 +176,7 @@ func (c *Cluster) validate() error {
 		seen[name] = true
 		return nil
 	}
-	errs := []error{c.checkZones()}
+	errs := []error{c.checkZones(), c.SignOn.check()}
 	if _, _, err := net.SplitHostPort(c.Metrics); c.Metrics != "" && err != nil {
 		errs = append(errs, fmt.Errorf(`metrics must be like ":7402" or "10.0.0.5:7402": %w`, err))
 	}

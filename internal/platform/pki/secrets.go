@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"encoding/pem"
 	"errors"
+	"regexp"
 	"strings"
 )
 
@@ -18,6 +19,25 @@ type TokenHash [sha256.Size]byte
 
 // NewToken returns a bearer token with 130 random bits. The prefix helps secret scanners.
 func NewToken() string { return "rps_" + rand.Text() }
+
+const renewalPrefix = "renew_"
+
+// NewRenewalKey returns the secret with which a client has its login renewed.
+func NewRenewalKey() string { return renewalPrefix + rand.Text() }
+
+var renewalKey = regexp.MustCompile(`^` + renewalPrefix + `[\w-]{26,100}$`)
+
+// IsRenewalKey reports whether a text has the form of one.
+func IsRenewalKey(text string) bool { return renewalKey.MatchString(text) }
+
+// SplitBearer returns the token in what a client presents, and the renewal key after it, if any.
+func SplitBearer(presented string) (token, key string) {
+	presented = strings.TrimSpace(presented)
+	if at := strings.Index(presented, "+"+renewalPrefix); at >= 0 {
+		return presented[:at], presented[at+1:]
+	}
+	return presented, ""
+}
 
 // HashToken returns the hash by which a token is known.
 func HashToken(token string) TokenHash { return sha256.Sum256([]byte(token)) }

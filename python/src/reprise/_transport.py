@@ -79,7 +79,7 @@ class Transport(PerProcess, Portable):
             tls.load_verify_locations(cadata=config.ca)
         except (ssl.SSLError, ValueError, TypeError) as error:
             raise ConfigError(f'"ca" is not a PEM certificate ({error}); copy client.json again') from error
-        headers = {b"Authorization": f"Bearer {config.token}".encode(), b"Accept-Encoding": b"identity"}
+        headers = {b"Authorization": f"Bearer {config.bearer}".encode(), b"Accept-Encoding": b"identity"}
         if user is not None:
             headers[b"Reprise-User"] = user.encode()
         self._tls, self._headers = tls, headers

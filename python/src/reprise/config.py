@@ -1,4 +1,4 @@
-"""Reads the client.json that ``reprise up`` and ``reprise token`` write."""
+"""Reads the client.json that ``reprise up``, ``reprise token`` and ``reprise login`` write."""
 
 import json
 import os
@@ -9,7 +9,7 @@ from ._text import read_text
 from .errors import ConfigError
 
 _DEFAULT_PATH = ".reprise/client.json"
-_ADVICE = "set REPRISE_CONFIG to the client.json that `reprise up` wrote"
+_ADVICE = "set REPRISE_CONFIG to the client.json that `reprise up` wrote, or run `reprise login`"
 
 
 @dataclass(frozen=True)
@@ -22,22 +22,29 @@ class Config:
     growth: str = field(default="", repr=False)
     """The cluster's word that it has grown, which keeps an old copy of a founder from taking inputs."""
     cluster_key: str | None = field(default=None, repr=False)
+    renewal: str = field(default="", repr=False)
+    """Is set by ``reprise login``. A client presents it with the token, and so has that renewed when it is due."""
 
     def __post_init__(self) -> None:
         if not self.endpoints or not all(str(endpoint).startswith("https://") for endpoint in self.endpoints):
             raise ConfigError('"endpoints" must list the journal nodes, each like "https://host:7400"')
-        if not (isinstance(self.token, str) and self.token.isascii() and self.token.isprintable() and self.token):
-            raise ConfigError('"token" must be one line, as `reprise token` printed it')
-        if not (isinstance(self.growth, str) and self.growth.isascii() and self.growth.isprintable()):
+        if not (_is_line(self.token) and _is_line(self.renewal) and self.token):
+            raise ConfigError('"token" must be one line, as `reprise token` printed it; or run `reprise login`')
+        if not _is_line(self.growth):
             raise ConfigError('"growth" must be as the cluster gave it; delete it')
+
+    @property
+    def bearer(self) -> str:
+        """What follows ``Bearer`` in a request's Authorization."""
+        return f"{self.token}+{self.renewal}" if self.renewal else self.token
 
     @classmethod
     def load(cls, path: str | os.PathLike[str] | None = None) -> "Config":
-        """Reads ``path``, or else ``$REPRISE_CONFIG``, or else ``.reprise/client.json``."""
-        file = Path(path or os.environ.get("REPRISE_CONFIG") or _DEFAULT_PATH)
+        """Reads ``path``, or else ``$REPRISE_CONFIG``, or else ``.reprise/client.json``, or else the user's login."""
+        file = Path(path or os.environ.get("REPRISE_CONFIG") or _usual_path())
         try:
             content = json.loads(read_text(file))
-            optional = content.get("growth", ""), content.get("cluster_key")
+            optional = content.get("growth", ""), content.get("cluster_key"), content.get("renewal", "")
             return cls(tuple(content["endpoints"]), content["ca"], content["token"], *optional)
         except OSError as error:
             raise ConfigError(f"cannot read {file}: {error.strerror}; {_ADVICE}") from error
@@ -45,3 +52,12 @@ class Config:
             raise ConfigError(f"{file} has no {error}; {_ADVICE}") from error
         except (ValueError, TypeError) as error:
             raise ConfigError(f"{file} is not a client configuration: {error}; {_ADVICE}") from error
+
+
+def _is_line(text: object) -> bool:
+    return isinstance(text, str) and text.isascii() and text.isprintable()
+
+
+def _usual_path() -> str:
+    login = os.path.join(os.environ.get("XDG_CONFIG_HOME") or os.path.expanduser("~/.config"), "reprise", "client.json")
+    return login if os.path.exists(login) and not os.path.exists(_DEFAULT_PATH) else _DEFAULT_PATH

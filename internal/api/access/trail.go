@@ -1,0 +1,114 @@
+package access
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
+)
+
+const (
+	// repeatAfter is how long an event stands for its repeats, and how often the events that were left out are counted up.
+	repeatAfter = 10 * time.Minute
+	// Each user has ownLines at once, and then one every ownGap. Callers without a known token count as one user.
+	ownLines, ownGap = 1000, 10 * time.Second
+	// All together have allLines at once, and then one every allGap.
+	allLines, allGap = 20_000, time.Second
+
+	trailMemory = 1 << 15
+)
+
+// Event is a read of others' jobs, or a refusal.
+type Event struct {
+	What                     string
+	User, TokenID, ActingFor string
+	Method, From             string
+	// Job is 0 for a read of many, and Owner is empty if they may be anyone's.
+	Job   uint64
+	Owner string
+
+	cause string
+}
+
+// Trail writes events to a node's log, at a pace that no caller can raise. It is safe for concurrent use.
+type Trail struct {
+	log *slog.Logger
+
+	mu      sync.Mutex
+	written *simplelru.LRU[Event, time.Time]
+	paces   *simplelru.LRU[string, *rate.Limiter]
+	pace    *rate.Limiter
+	// omitted counts, by What and User, the events that had no line.
+	omitted map[[2]string]int
+}
+
+// NewTrail returns a trail that runs until ctx ends.
+func NewTrail(ctx context.Context, log *slog.Logger) *Trail {
+	t := &Trail{log: log, pace: rate.NewLimiter(rate.Every(allGap), allLines), omitted: map[[2]string]int{}}
+	t.written, _ = simplelru.NewLRU[Event, time.Time](trailMemory, nil) // The size is positive.
+	t.paces, _ = simplelru.NewLRU[string, *rate.Limiter](trailMemory, nil)
+	go func() {
+		for ticks := time.Tick(repeatAfter); ctx.Err() == nil; t.countUp() {
+			select {
+			case <-ticks:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return t
+}
+
+// Note logs an event, with its cause if it is a refusal. A refusal that is repeated is counted, and a read is not.
+func (t *Trail) Note(e Event, cause error) {
+	if cause != nil {
+		e.cause, e.Method = fmt.Sprintf("%.200s", cause), fmt.Sprintf("%.40s", e.Method)
+	}
+	now := time.Now()
+	if !t.admit(e, now) {
+		return
+	}
+	attrs := []slog.Attr{
+		slog.String("user", e.User), slog.String("token_id", e.TokenID), slog.String("acting_for", e.ActingFor), slog.String("method", e.Method),
+		slog.String("from", e.From), slog.String("owner", e.Owner), slog.String("error", e.cause),
+	}
+	if attrs = slices.DeleteFunc(attrs, func(a slog.Attr) bool { return a.Value.String() == "" }); e.Job != 0 {
+		attrs = append(attrs, slog.Uint64("job", e.Job))
+	}
+	t.log.LogAttrs(context.Background(), slog.LevelInfo, "access: "+e.What, attrs...)
+}
+
+func (t *Trail) admit(e Event, now time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	at, seen := t.written.Peek(e)
+	repeated := seen && now.Sub(at) < repeatAfter
+	if repeated && e.cause == "" {
+		return false
+	}
+	own, known := t.paces.Get(e.User)
+	if !known {
+		own = rate.NewLimiter(rate.Every(ownGap), ownLines)
+		t.paces.Add(e.User, own)
+	}
+	if repeated || !own.AllowN(now, 1) || !t.pace.AllowN(now, 1) {
+		t.omitted[[2]string{e.What, e.User}]++
+		return false
+	}
+	t.written.Add(e, now)
+	return true
+}
+
+func (t *Trail) countUp() {
+	t.mu.Lock()
+	omitted := t.omitted
+	t.omitted = map[[2]string]int{}
+	t.mu.Unlock()
+	for of, count := range omitted {
+		t.log.Info("access: "+of[0], "user", of[1], "more_times", count)
+	}
+}

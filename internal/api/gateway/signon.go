@@ -1,0 +1,145 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/api/signon"
+	"github.com/reprise-grid/reprise/internal/core/bearer"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
+)
+
+const (
+	maxLoginBytes, maxRefreshTokenBytes = 128 << 10, 8 << 10
+	renewalPoll                         = 50 * time.Millisecond
+)
+
+// logins implements reprisev1connect.SignOnServiceHandler. Its provider is nil in a cluster that has none.
+type logins struct {
+	g        *Gateway
+	provider *signon.Provider
+}
+
+// ServeLogins lets people log in at a provider, which may be nil. Call it before Serve.
+func (g *Gateway) ServeLogins(provider *signon.Provider) {
+	l := logins{g, provider}
+	g.mux.Handle(reprisev1connect.NewSignOnServiceHandler(l,
+		connect.WithReadMaxBytes(maxLoginBytes), connect.WithInterceptors(trailing{}, g.metrics, errorCodes{g.explain})))
+	if provider != nil {
+		g.tokens.RenewBy(l.renew)
+	}
+}
+
+func noProvider() error {
+	return refuse(connect.CodeFailedPrecondition, "this cluster has no identity provider; ask an operator for a token, or to add [sign_on] to reprise.toml")
+}
+
+func (l logins) GetProvider(context.Context, *connect.Request[reprisev1.GetProviderRequest]) (*connect.Response[reprisev1.GetProviderResponse], error) {
+	if l.provider == nil {
+		return nil, noProvider()
+	}
+	return respond(l.provider.Describe(), nil)
+}
+
+func (l logins) LogIn(ctx context.Context, r *connect.Request[reprisev1.LogInRequest]) (*connect.Response[reprisev1.LogInResponse], error) {
+	req := r.Msg
+	if l.provider == nil {
+		return nil, noProvider()
+	} else if req.IdToken == "" || len(req.Hash) != len(pki.TokenHash{}) || !pki.IsRenewalKey(req.Renewal) {
+		return nil, invalid(`a login needs an id_token, the hash of a new token, and as its renewal "renew_" and 26 random characters`)
+	} else if err := firstInvalid(atMost("the size of refresh_token", len(req.RefreshToken), maxRefreshTokenBytes)); err != nil {
+		return nil, err
+	}
+	step, err := l.provider.LogIn(ctx, req)
+	if errors.Is(err, signon.ErrRefused) {
+		return nil, connect.NewError(connect.CodePermissionDenied, err)
+	} else if err != nil {
+		return nil, refuse(connect.CodeUnauthenticated, "the identity cannot be verified: %.300s", err)
+	}
+	held, err := l.g.heldToken(ctx, step.Token.Id)
+	if err == nil && held == nil && step.Token.Id != l.g.tokens.Bootstrap().GetId() {
+		if err = l.g.door.spend(access.Caller{User: step.Token.User}, controls, 1, proto.Size(step)); err == nil {
+			held, err = l.save(ctx, step)
+		}
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case held == nil:
+		return nil, refuse(connect.CodePermissionDenied, "%s has %d logins that have yet to expire, or the name is another identity's; "+
+			"an operator can free it with `reprise token revoke --user`", step.Token.User, bearer.MaxLogins)
+	case held.Revoked || held.Login.GetSubject() != step.Token.Login.Subject:
+		return nil, refuse(connect.CodeAlreadyExists, "token %s is taken; make a new one", held.Id)
+	case held.Operator:
+		l.g.tokens.Spread(ctx)
+	}
+	return respond(&reprisev1.LogInResponse{Info: l.g.tokenInfo(held), Projects: step.Person.Projects}, nil)
+}
+
+func (l logins) LogOut(ctx context.Context, r *connect.Request[reprisev1.LogOutRequest]) (*connect.Response[reprisev1.LogOutResponse], error) {
+	hash := pki.HashToken(r.Msg.Token)
+	held, err := l.g.heldToken(ctx, hash.ID())
+	if err != nil || !bytes.Equal(held.GetHash(), hash[:]) {
+		return respond(&reprisev1.LogOutResponse{}, err)
+	} else if held.Login == nil {
+		return nil, refuse(connect.CodeFailedPrecondition, "the token is not a login's; an operator can end it with `reprise token revoke %s`", held.Id)
+	}
+	if ctx, held = context.WithoutCancel(ctx), bearer.Listed(held); !held.Revoked {
+		err = l.g.revoke(access.AsHolder(ctx, held), held)
+	} else {
+		l.g.tokens.Revoked(ctx, held) // The attempt that revoked it may not have come this far.
+	}
+	return respond(&reprisev1.LogOutResponse{}, err)
+}
+
+// save returns the token as it stands after a step, which the grid may have rejected.
+func (l logins) save(ctx context.Context, step *journalpb.LoginStep) (*journalpb.Token, error) {
+	if err := l.g.control(access.AsHolder(ctx, step.Token), &journalpb.Control{Kind: &journalpb.Control_Login{Login: step}}); err != nil {
+		return nil, err
+	}
+	return l.g.heldToken(ctx, step.Token.Id)
+}
+
+// renew implements access.Renew.
+func (l logins) renew(ctx context.Context, id, key string) (_ *journalpb.Token, err error) {
+	defer func() { err = public(ctx, l.g.explain(err)) }()
+	for ; ; history.Sleep(ctx, renewalPoll) {
+		held, err := l.g.heldToken(ctx, id)
+		if err != nil || held == nil || l.provider.Unseal(held, key) == "" {
+			return held, err
+		}
+		if now := time.Now().UnixNano(); now >= held.Login.RenewAt {
+			claim := signon.Claim(held)
+			if held, err = l.save(ctx, claim); err != nil {
+				return nil, err
+			} else if proto.Equal(held, claim.Token) {
+				return l.finishRenewal(ctx, held, key)
+			}
+		} else if held.Login.Ticket == 0 || !bearer.Expired(held, now) {
+			return held, nil
+		}
+	}
+}
+
+func (l logins) finishRenewal(ctx context.Context, claimed *journalpb.Token, key string) (*journalpb.Token, error) {
+	step, err := l.provider.Renew(ctx, claimed, key)
+	if err != nil {
+		l.g.trail.Note(access.Event{What: "a login was not renewed", User: claimed.User, TokenID: claimed.Id}, err)
+	}
+	// The step may hold the only refresh token that is still good.
+	for ; ; history.Sleep(ctx, renewalPoll) {
+		if held, err := l.save(ctx, step); err == nil || ctx.Err() != nil {
+			return held, err
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package signon
+
+import (
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
+)
+
+const (
+	// claimLasts is how long other gateways leave a renewal to the one that has claimed it. It is below the clients' time for retries.
+	claimLasts = Patience + 5*time.Second
+	// askAgain paces the renewals of a token that an outage has outlasted.
+	askAgain = 10 * time.Second
+)
+
+// sealer encrypts with a client's renewal key. The key is random, so a slow hash would add nothing.
+func sealer(key string) cipher.AEAD {
+	sum := sha256.Sum256([]byte(key))
+	block, _ := aes.NewCipher(sum[:])              // The size is right.
+	aead, _ := cipher.NewGCMWithRandomNonce(block) // The block is AES.
+	return aead
+}
+
+// sealedFor keeps a refresh token from being sent to another provider than issued it.
+func (p *Provider) sealedFor(t *journalpb.Token) []byte { return []byte(t.Id + p.settings.Issuer) }
+
+func (p *Provider) seal(t *journalpb.Token, key, refreshToken string) {
+	if t.Login.Sealed = nil; refreshToken == "" {
+		t.Login.RenewAt = 0
+	} else {
+		t.Login.Sealed = sealer(key).Seal(nil, nil, []byte(refreshToken), p.sealedFor(t))
+	}
+}
+
+// Unseal returns a token's refresh token, or nothing if it has none or the key is not its own.
+func (p *Provider) Unseal(t *journalpb.Token, key string) string {
+	refreshToken, _ := sealer(key).Open(nil, nil, t.GetLogin().GetSealed(), p.sealedFor(t))
+	return string(refreshToken)
+}
+
+// vouch completes a step by what the provider has just said.
+func (p *Provider) vouch(step *journalpb.LoginStep, said claims) error {
+	token, now := step.Token, time.Now()
+	if token.Login.Subject == "" || said["sub"] != token.Login.Subject {
+		return fmt.Errorf("%w: the provider names another person, or none", ErrRefused)
+	} else if !p.settings.entitle(step, said) {
+		return fmt.Errorf("%w: %s is in no group that may use this cluster, by the claim %q; ask an operator", ErrRefused, token.User, p.settings.groupsClaim())
+	}
+	token.Expires, token.Login.RenewAt, token.Login.Confirmed = now.Add(p.lifetime).UnixNano(), now.Add(p.lifetime/2).UnixNano(), now.UnixNano()
+	return nil
+}
+
+// LogIn returns the first step of a login. The request must have an ID token and a whole hash.
+func (p *Provider) LogIn(ctx context.Context, req *reprisev1.LogInRequest) (*journalpb.LoginStep, error) {
+	said, err := p.identify(oidc.ClientContext(ctx, p.http), req.IdToken, req.AccessToken)
+	if err != nil {
+		return nil, err
+	}
+	name, err := p.settings.nameOf(said)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	subject, _ := said["sub"].(string)
+	token := &journalpb.Token{Id: pki.TokenHash(req.Hash).ID(), User: name, Hash: req.Hash, Login: &journalpb.Login{Revision: 1, Subject: subject}}
+	step := &journalpb.LoginStep{Token: token}
+	err = p.vouch(step, said)
+	p.seal(token, req.Renewal, req.RefreshToken)
+	return step, err
+}
+
+func stepAfter(t *journalpb.Token) *journalpb.LoginStep {
+	t = proto.CloneOf(t)
+	t.Login.Revision, t.Login.Ticket = t.Login.Revision+1, 0
+	return &journalpb.LoginStep{Token: t}
+}
+
+// Claim returns the step that gives one gateway a token's next renewal. A provider may end a login whose refresh token is used twice.
+func Claim(t *journalpb.Token) *journalpb.LoginStep {
+	step := stepAfter(t)
+	step.Token.Login.Ticket, step.Token.Login.RenewAt = rand.Uint64()|1, time.Now().Add(claimLasts).UnixNano()
+	return step
+}
+
+// Renew returns the step that follows a claim, also with an error. A refusal ends the token now.
+// If the provider cannot be asked, the token goes on as it is, until its grace is over.
+func (p *Provider) Renew(ctx context.Context, claimed *journalpb.Token, key string) (*journalpb.LoginStep, error) {
+	ctx, cancel := context.WithTimeout(oidc.ClientContext(ctx, p.http), Patience)
+	defer cancel()
+	step := stepAfter(claimed)
+	said, refreshToken, err := p.refresh(ctx, p.Unseal(claimed, key))
+	if err == nil {
+		err = p.vouch(step, said)
+	}
+	token, now := step.Token, time.Now().UnixNano()
+	switch last := token.Login.Confirmed + int64(p.lifetime+p.grace); {
+	case errors.Is(err, ErrRefused):
+		token.Expires, refreshToken = min(token.Expires, now), ""
+	case err != nil && now < last:
+		token.Expires, token.Login.RenewAt = min(now+int64(p.lifetime), last), min(now+int64(p.lifetime/2), last)
+	case err != nil:
+		token.Login.RenewAt = now + int64(min(askAgain, p.lifetime))
+	}
+	p.seal(token, key, refreshToken)
+	return step, err
+}

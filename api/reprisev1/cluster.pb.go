@@ -71,7 +71,12 @@ type NodeStatus struct {
 	// The lanes of a worker's copies.
 	Lanes []uint32 `protobuf:"varint,51,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`
 	// Of a worker that is down, in words: the lanes that it served, and whether their copies have moved.
-	Handover      string `protobuf:"bytes,52,opt,name=handover,proto3" json:"handover,omitempty"`
+	Handover string `protobuf:"bytes,52,opt,name=handover,proto3" json:"handover,omitempty"`
+	// Of a node that joined by token: the SHA-256 of its public key, and of the one that a renewal would give it.
+	JoinedKey []byte `protobuf:"bytes,70,opt,name=joined_key,json=joinedKey,proto3" json:"joined_key,omitempty"`
+	NextKey   []byte `protobuf:"bytes,71,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	// Of a journal node: its disk holds the keys that clients trust only in a form that takes another member to open.
+	KeysSealed    bool `protobuf:"varint,72,opt,name=keys_sealed,json=keysSealed,proto3" json:"keys_sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +307,27 @@ func (x *NodeStatus) GetHandover() string {
 	return ""
 }
 
+func (x *NodeStatus) GetJoinedKey() []byte {
+	if x != nil {
+		return x.JoinedKey
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetNextKey() []byte {
+	if x != nil {
+		return x.NextKey
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetKeysSealed() bool {
+	if x != nil {
+		return x.KeysSealed
+	}
+	return false
+}
+
 // One replica of a lane, as its own node sees it.
 type LocalReplica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -463,6 +489,7 @@ type ChangeTopologyRequest struct {
 	//	*ChangeTopologyRequest_LeaseStop
 	//	*ChangeTopologyRequest_Zone
 	//	*ChangeTopologyRequest_LeaderZone
+	//	*ChangeTopologyRequest_RenewKeys
 	Change        isChangeTopologyRequest_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -631,6 +658,15 @@ func (x *ChangeTopologyRequest) GetLeaderZone() string {
 	return ""
 }
 
+func (x *ChangeTopologyRequest) GetRenewKeys() *RenewKeys {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeTopologyRequest_RenewKeys); ok {
+			return x.RenewKeys
+		}
+	}
+	return nil
+}
+
 type isChangeTopologyRequest_Change interface {
 	isChangeTopologyRequest_Change()
 }
@@ -698,6 +734,10 @@ type ChangeTopologyRequest_LeaderZone struct {
 	LeaderZone string `protobuf:"bytes,51,opt,name=leader_zone,json=leaderZone,proto3,oneof"`
 }
 
+type ChangeTopologyRequest_RenewKeys struct {
+	RenewKeys *RenewKeys `protobuf:"bytes,70,opt,name=renew_keys,json=renewKeys,proto3,oneof"`
+}
+
 func (*ChangeTopologyRequest_Lanes) isChangeTopologyRequest_Change() {}
 
 func (*ChangeTopologyRequest_Replicas) isChangeTopologyRequest_Change() {}
@@ -725,6 +765,8 @@ func (*ChangeTopologyRequest_LeaseStop) isChangeTopologyRequest_Change() {}
 func (*ChangeTopologyRequest_Zone) isChangeTopologyRequest_Change() {}
 
 func (*ChangeTopologyRequest_LeaderZone) isChangeTopologyRequest_Change() {}
+
+func (*ChangeTopologyRequest_RenewKeys) isChangeTopologyRequest_Change() {}
 
 // Asks for the right to stop a node, or a zone's journal nodes and workers. It is granted once the cluster can do without them.
 // Until they have restarted and caught up, they are not replaced, and no node that stands in for them may stop.
@@ -1021,6 +1063,52 @@ func (x *RevokeCertificates) GetEndingBefore() *timestamppb.Timestamp {
 	return nil
 }
 
+// Has nodes that joined by token take new keys, and ends their old ones.
+type RenewKeys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The next_key of each node's status, by its name.
+	NextKeys      map[string][]byte `protobuf:"bytes,1,rep,name=next_keys,json=nextKeys,proto3" json:"next_keys,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewKeys) Reset() {
+	*x = RenewKeys{}
+	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewKeys) ProtoMessage() {}
+
+func (x *RenewKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewKeys.ProtoReflect.Descriptor instead.
+func (*RenewKeys) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RenewKeys) GetNextKeys() map[string][]byte {
+	if x != nil {
+		return x.NextKeys
+	}
+	return nil
+}
+
 type SetReplicas struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lane  uint32                 `protobuf:"varint,1,opt,name=lane,proto3" json:"lane,omitempty"`
@@ -1032,7 +1120,7 @@ type SetReplicas struct {
 
 func (x *SetReplicas) Reset() {
 	*x = SetReplicas{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1132,7 @@ func (x *SetReplicas) String() string {
 func (*SetReplicas) ProtoMessage() {}
 
 func (x *SetReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1145,7 @@ func (x *SetReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicas.ProtoReflect.Descriptor instead.
 func (*SetReplicas) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetReplicas) GetLane() uint32 {
@@ -1086,7 +1174,7 @@ type AddJournal struct {
 
 func (x *AddJournal) Reset() {
 	*x = AddJournal{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1186,7 @@ func (x *AddJournal) String() string {
 func (*AddJournal) ProtoMessage() {}
 
 func (x *AddJournal) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1199,7 @@ func (x *AddJournal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddJournal.ProtoReflect.Descriptor instead.
 func (*AddJournal) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AddJournal) GetNode() string {
@@ -1153,7 +1241,7 @@ type SetZone struct {
 
 func (x *SetZone) Reset() {
 	*x = SetZone{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1253,7 @@ func (x *SetZone) String() string {
 func (*SetZone) ProtoMessage() {}
 
 func (x *SetZone) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1266,7 @@ func (x *SetZone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetZone.ProtoReflect.Descriptor instead.
 func (*SetZone) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetZone) GetZone() string {
@@ -1212,7 +1300,7 @@ type Tolerance struct {
 
 func (x *Tolerance) Reset() {
 	*x = Tolerance{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[11]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1312,7 @@ func (x *Tolerance) String() string {
 func (*Tolerance) ProtoMessage() {}
 
 func (x *Tolerance) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[11]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1325,7 @@ func (x *Tolerance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tolerance.ProtoReflect.Descriptor instead.
 func (*Tolerance) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Tolerance) GetJournals() int32 {
@@ -1287,7 +1375,7 @@ type ZoneStatus struct {
 
 func (x *ZoneStatus) Reset() {
 	*x = ZoneStatus{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[12]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1387,7 @@ func (x *ZoneStatus) String() string {
 func (*ZoneStatus) ProtoMessage() {}
 
 func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[12]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1400,7 @@ func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneStatus.ProtoReflect.Descriptor instead.
 func (*ZoneStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ZoneStatus) GetZone() string {
@@ -1348,7 +1436,7 @@ type ProblemGroup struct {
 
 func (x *ProblemGroup) Reset() {
 	*x = ProblemGroup{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[13]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1448,7 @@ func (x *ProblemGroup) String() string {
 func (*ProblemGroup) ProtoMessage() {}
 
 func (x *ProblemGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[13]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1461,7 @@ func (x *ProblemGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProblemGroup.ProtoReflect.Descriptor instead.
 func (*ProblemGroup) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProblemGroup) GetCause() string {
@@ -1402,7 +1490,7 @@ type DrainNode struct {
 
 func (x *DrainNode) Reset() {
 	*x = DrainNode{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[14]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1502,7 @@ func (x *DrainNode) String() string {
 func (*DrainNode) ProtoMessage() {}
 
 func (x *DrainNode) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[14]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1515,7 @@ func (x *DrainNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNode.ProtoReflect.Descriptor instead.
 func (*DrainNode) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DrainNode) GetNode() string {
@@ -1452,7 +1540,7 @@ type BalanceReplicas struct {
 
 func (x *BalanceReplicas) Reset() {
 	*x = BalanceReplicas{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[15]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1552,7 @@ func (x *BalanceReplicas) String() string {
 func (*BalanceReplicas) ProtoMessage() {}
 
 func (x *BalanceReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[15]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1565,7 @@ func (x *BalanceReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceReplicas.ProtoReflect.Descriptor instead.
 func (*BalanceReplicas) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 type ChangeTopologyResponse struct {
@@ -1492,7 +1580,7 @@ type ChangeTopologyResponse struct {
 
 func (x *ChangeTopologyResponse) Reset() {
 	*x = ChangeTopologyResponse{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[16]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1592,7 @@ func (x *ChangeTopologyResponse) String() string {
 func (*ChangeTopologyResponse) ProtoMessage() {}
 
 func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[16]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1605,7 @@ func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangeTopologyResponse) GetTopologyVersion() uint64 {
@@ -1544,7 +1632,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[17]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1644,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[17]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1657,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeclareLostRequest) GetNodes() []string {
@@ -1589,7 +1677,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[18]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1689,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[18]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1702,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeclareLostResponse) GetPending() string {
@@ -1629,7 +1717,7 @@ var File_reprise_v1_cluster_proto protoreflect.FileDescriptor
 const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18reprise/v1/cluster.proto\x12\n" +
-	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfc\a\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd7\b\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -1663,7 +1751,12 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\x10files_awaited_by\x18q \x03(\tR\x0efilesAwaitedBy\x12\x12\n" +
 	"\x04zone\x182 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05lanes\x183 \x03(\rR\x05lanes\x12\x1a\n" +
-	"\bhandover\x184 \x01(\tR\bhandover\"\xfa\x02\n" +
+	"\bhandover\x184 \x01(\tR\bhandover\x12\x1d\n" +
+	"\n" +
+	"joined_key\x18F \x01(\fR\tjoinedKey\x12\x19\n" +
+	"\bnext_key\x18G \x01(\fR\anextKey\x12\x1f\n" +
+	"\vkeys_sealed\x18H \x01(\bR\n" +
+	"keysSealed\"\xfa\x02\n" +
 	"\fLocalReplica\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -1679,7 +1772,7 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"grid_epoch\x18\n" +
 	" \x01(\x04R\tgridEpoch\x12#\n" +
 	"\rlacks_history\x18\v \x01(\bR\flacksHistory\x12$\n" +
-	"\rirreplaceable\x18\f \x01(\bR\rirreplaceable\"\xb8\x05\n" +
+	"\rirreplaceable\x18\f \x01(\bR\rirreplaceable\"\xf0\x05\n" +
 	"\x15ChangeTopologyRequest\x12\x16\n" +
 	"\x05lanes\x18\x01 \x01(\rH\x00R\x05lanes\x125\n" +
 	"\breplicas\x18\x02 \x01(\v2\x17.reprise.v1.SetReplicasH\x00R\breplicas\x129\n" +
@@ -1697,7 +1790,9 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"lease_stop\x18= \x01(\v2\x15.reprise.v1.LeaseStopH\x00R\tleaseStop\x12)\n" +
 	"\x04zone\x182 \x01(\v2\x13.reprise.v1.SetZoneH\x00R\x04zone\x12!\n" +
 	"\vleader_zone\x183 \x01(\tH\x00R\n" +
-	"leaderZoneB\b\n" +
+	"leaderZone\x126\n" +
+	"\n" +
+	"renew_keys\x18F \x01(\v2\x15.reprise.v1.RenewKeysH\x00R\trenewKeysB\b\n" +
 	"\x06changeJ\x04\b\b\x10\t\"\x85\x01\n" +
 	"\tLeaseStop\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
@@ -1718,7 +1813,12 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\bprovider\x18\x02 \x01(\tR\bprovider\"i\n" +
 	"\x12RevokeCertificates\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12?\n" +
-	"\rending_before\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\fendingBefore\"7\n" +
+	"\rending_before\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\fendingBefore\"\x8a\x01\n" +
+	"\tRenewKeys\x12@\n" +
+	"\tnext_keys\x18\x01 \x03(\v2#.reprise.v1.RenewKeys.NextKeysEntryR\bnextKeys\x1a;\n" +
+	"\rNextKeysEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"7\n" +
 	"\vSetReplicas\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"x\n" +
@@ -1770,7 +1870,7 @@ func file_reprise_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_cluster_proto_rawDescData
 }
 
-var file_reprise_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_reprise_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_reprise_v1_cluster_proto_goTypes = []any{
 	(*NodeStatus)(nil),             // 0: reprise.v1.NodeStatus
 	(*LocalReplica)(nil),           // 1: reprise.v1.LocalReplica
@@ -1780,44 +1880,48 @@ var file_reprise_v1_cluster_proto_goTypes = []any{
 	(*NodeNames)(nil),              // 5: reprise.v1.NodeNames
 	(*ProviderAgent)(nil),          // 6: reprise.v1.ProviderAgent
 	(*RevokeCertificates)(nil),     // 7: reprise.v1.RevokeCertificates
-	(*SetReplicas)(nil),            // 8: reprise.v1.SetReplicas
-	(*AddJournal)(nil),             // 9: reprise.v1.AddJournal
-	(*SetZone)(nil),                // 10: reprise.v1.SetZone
-	(*Tolerance)(nil),              // 11: reprise.v1.Tolerance
-	(*ZoneStatus)(nil),             // 12: reprise.v1.ZoneStatus
-	(*ProblemGroup)(nil),           // 13: reprise.v1.ProblemGroup
-	(*DrainNode)(nil),              // 14: reprise.v1.DrainNode
-	(*BalanceReplicas)(nil),        // 15: reprise.v1.BalanceReplicas
-	(*ChangeTopologyResponse)(nil), // 16: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostRequest)(nil),     // 17: reprise.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),    // 18: reprise.v1.DeclareLostResponse
-	(*timestamppb.Timestamp)(nil),  // 19: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 20: google.protobuf.Duration
+	(*RenewKeys)(nil),              // 8: reprise.v1.RenewKeys
+	(*SetReplicas)(nil),            // 9: reprise.v1.SetReplicas
+	(*AddJournal)(nil),             // 10: reprise.v1.AddJournal
+	(*SetZone)(nil),                // 11: reprise.v1.SetZone
+	(*Tolerance)(nil),              // 12: reprise.v1.Tolerance
+	(*ZoneStatus)(nil),             // 13: reprise.v1.ZoneStatus
+	(*ProblemGroup)(nil),           // 14: reprise.v1.ProblemGroup
+	(*DrainNode)(nil),              // 15: reprise.v1.DrainNode
+	(*BalanceReplicas)(nil),        // 16: reprise.v1.BalanceReplicas
+	(*ChangeTopologyResponse)(nil), // 17: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostRequest)(nil),     // 18: reprise.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),    // 19: reprise.v1.DeclareLostResponse
+	nil,                            // 20: reprise.v1.RenewKeys.NextKeysEntry
+	(*timestamppb.Timestamp)(nil),  // 21: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 22: google.protobuf.Duration
 }
 var file_reprise_v1_cluster_proto_depIdxs = []int32{
-	19, // 0: reprise.v1.NodeStatus.started_at:type_name -> google.protobuf.Timestamp
+	21, // 0: reprise.v1.NodeStatus.started_at:type_name -> google.protobuf.Timestamp
 	1,  // 1: reprise.v1.NodeStatus.replicas:type_name -> reprise.v1.LocalReplica
-	19, // 2: reprise.v1.NodeStatus.credentials_expire_at:type_name -> google.protobuf.Timestamp
-	19, // 3: reprise.v1.NodeStatus.certificate_ends_at:type_name -> google.protobuf.Timestamp
-	8,  // 4: reprise.v1.ChangeTopologyRequest.replicas:type_name -> reprise.v1.SetReplicas
-	9,  // 5: reprise.v1.ChangeTopologyRequest.add_journal:type_name -> reprise.v1.AddJournal
-	14, // 6: reprise.v1.ChangeTopologyRequest.drain:type_name -> reprise.v1.DrainNode
-	15, // 7: reprise.v1.ChangeTopologyRequest.balance:type_name -> reprise.v1.BalanceReplicas
+	21, // 2: reprise.v1.NodeStatus.credentials_expire_at:type_name -> google.protobuf.Timestamp
+	21, // 3: reprise.v1.NodeStatus.certificate_ends_at:type_name -> google.protobuf.Timestamp
+	9,  // 4: reprise.v1.ChangeTopologyRequest.replicas:type_name -> reprise.v1.SetReplicas
+	10, // 5: reprise.v1.ChangeTopologyRequest.add_journal:type_name -> reprise.v1.AddJournal
+	15, // 6: reprise.v1.ChangeTopologyRequest.drain:type_name -> reprise.v1.DrainNode
+	16, // 7: reprise.v1.ChangeTopologyRequest.balance:type_name -> reprise.v1.BalanceReplicas
 	7,  // 8: reprise.v1.ChangeTopologyRequest.revoke:type_name -> reprise.v1.RevokeCertificates
-	19, // 9: reprise.v1.ChangeTopologyRequest.true_time:type_name -> google.protobuf.Timestamp
+	21, // 9: reprise.v1.ChangeTopologyRequest.true_time:type_name -> google.protobuf.Timestamp
 	4,  // 10: reprise.v1.ChangeTopologyRequest.claim:type_name -> reprise.v1.ClaimNames
-	20, // 11: reprise.v1.ChangeTopologyRequest.pause_repair:type_name -> google.protobuf.Duration
+	22, // 11: reprise.v1.ChangeTopologyRequest.pause_repair:type_name -> google.protobuf.Duration
 	3,  // 12: reprise.v1.ChangeTopologyRequest.lease_stop:type_name -> reprise.v1.LeaseStop
-	10, // 13: reprise.v1.ChangeTopologyRequest.zone:type_name -> reprise.v1.SetZone
-	20, // 14: reprise.v1.LeaseStop.lasts:type_name -> google.protobuf.Duration
-	6,  // 15: reprise.v1.NodeNames.agents:type_name -> reprise.v1.ProviderAgent
-	19, // 16: reprise.v1.RevokeCertificates.ending_before:type_name -> google.protobuf.Timestamp
-	12, // 17: reprise.v1.Tolerance.zones:type_name -> reprise.v1.ZoneStatus
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 13: reprise.v1.ChangeTopologyRequest.zone:type_name -> reprise.v1.SetZone
+	8,  // 14: reprise.v1.ChangeTopologyRequest.renew_keys:type_name -> reprise.v1.RenewKeys
+	22, // 15: reprise.v1.LeaseStop.lasts:type_name -> google.protobuf.Duration
+	6,  // 16: reprise.v1.NodeNames.agents:type_name -> reprise.v1.ProviderAgent
+	21, // 17: reprise.v1.RevokeCertificates.ending_before:type_name -> google.protobuf.Timestamp
+	20, // 18: reprise.v1.RenewKeys.next_keys:type_name -> reprise.v1.RenewKeys.NextKeysEntry
+	13, // 19: reprise.v1.Tolerance.zones:type_name -> reprise.v1.ZoneStatus
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_cluster_proto_init() }
@@ -1840,6 +1944,7 @@ func file_reprise_v1_cluster_proto_init() {
 		(*ChangeTopologyRequest_LeaseStop)(nil),
 		(*ChangeTopologyRequest_Zone)(nil),
 		(*ChangeTopologyRequest_LeaderZone)(nil),
+		(*ChangeTopologyRequest_RenewKeys)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1847,7 +1952,7 @@ func file_reprise_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_cluster_proto_rawDesc), len(file_reprise_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,7 +54,9 @@ type Topology struct {
 	// In the order of their names.
 	Zones []*Zone `protobuf:"bytes,50,rep,name=zones,proto3" json:"zones,omitempty"`
 	// The zone that should lead each lane that has a replica there, if any.
-	LeaderZone    string `protobuf:"bytes,51,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"`
+	LeaderZone string `protobuf:"bytes,51,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"`
+	// The workers and runners that joined by token. Removed ones stay, so that they can be told to stop.
+	Joined        []*JoinedNode `protobuf:"bytes,70,rep,name=joined,proto3" json:"joined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +217,67 @@ func (x *Topology) GetLeaderZone() string {
 	return ""
 }
 
+func (x *Topology) GetJoined() []*JoinedNode {
+	if x != nil {
+		return x.Joined
+	}
+	return nil
+}
+
+// A node that no authority vouches for.
+type JoinedNode struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The SHA-256 of its public key, and during a renewal, of the next.
+	Keys          [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JoinedNode) Reset() {
+	*x = JoinedNode{}
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinedNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinedNode) ProtoMessage() {}
+
+func (x *JoinedNode) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinedNode.ProtoReflect.Descriptor instead.
+func (*JoinedNode) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *JoinedNode) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *JoinedNode) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // Nodes that may fail together, in order.
 type Zone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -226,7 +289,7 @@ type Zone struct {
 
 func (x *Zone) Reset() {
 	*x = Zone{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +301,7 @@ func (x *Zone) String() string {
 func (*Zone) ProtoMessage() {}
 
 func (x *Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +314,7 @@ func (x *Zone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Zone.ProtoReflect.Descriptor instead.
 func (*Zone) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{1}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Zone) GetName() string {
@@ -282,7 +345,7 @@ type StopLease struct {
 
 func (x *StopLease) Reset() {
 	*x = StopLease{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +357,7 @@ func (x *StopLease) String() string {
 func (*StopLease) ProtoMessage() {}
 
 func (x *StopLease) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +370,7 @@ func (x *StopLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopLease.ProtoReflect.Descriptor instead.
 func (*StopLease) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StopLease) GetName() string {
@@ -346,7 +409,7 @@ type LeasedNode struct {
 
 func (x *LeasedNode) Reset() {
 	*x = LeasedNode{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +421,7 @@ func (x *LeasedNode) String() string {
 func (*LeasedNode) ProtoMessage() {}
 
 func (x *LeasedNode) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +434,7 @@ func (x *LeasedNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeasedNode.ProtoReflect.Descriptor instead.
 func (*LeasedNode) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LeasedNode) GetId() uint32 {
@@ -413,7 +476,7 @@ type Heeded struct {
 
 func (x *Heeded) Reset() {
 	*x = Heeded{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +488,7 @@ func (x *Heeded) String() string {
 func (*Heeded) ProtoMessage() {}
 
 func (x *Heeded) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +501,7 @@ func (x *Heeded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heeded.ProtoReflect.Descriptor instead.
 func (*Heeded) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Heeded) GetLineage() string {
@@ -465,7 +528,7 @@ type NameClaim struct {
 
 func (x *NameClaim) Reset() {
 	*x = NameClaim{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +540,7 @@ func (x *NameClaim) String() string {
 func (*NameClaim) ProtoMessage() {}
 
 func (x *NameClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +553,7 @@ func (x *NameClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameClaim.ProtoReflect.Descriptor instead.
 func (*NameClaim) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NameClaim) GetNode() uint32 {
@@ -518,7 +581,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +593,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +606,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Revocation) GetNode() uint32 {
@@ -575,7 +638,7 @@ type JournalNode struct {
 
 func (x *JournalNode) Reset() {
 	*x = JournalNode{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +650,7 @@ func (x *JournalNode) String() string {
 func (*JournalNode) ProtoMessage() {}
 
 func (x *JournalNode) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +663,7 @@ func (x *JournalNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalNode.ProtoReflect.Descriptor instead.
 func (*JournalNode) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JournalNode) GetId() uint32 {
@@ -662,7 +725,7 @@ type LaneConfig struct {
 
 func (x *LaneConfig) Reset() {
 	*x = LaneConfig{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +737,7 @@ func (x *LaneConfig) String() string {
 func (*LaneConfig) ProtoMessage() {}
 
 func (x *LaneConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +750,7 @@ func (x *LaneConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneConfig.ProtoReflect.Descriptor instead.
 func (*LaneConfig) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LaneConfig) GetReplicas() []uint32 {
@@ -759,7 +822,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +834,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +847,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Kept) GetTerm() uint64 {
@@ -827,7 +890,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +902,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +915,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Digests) GetFromEpoch() uint64 {
@@ -911,7 +974,7 @@ type StateDigest struct {
 
 func (x *StateDigest) Reset() {
 	*x = StateDigest{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +986,7 @@ func (x *StateDigest) String() string {
 func (*StateDigest) ProtoMessage() {}
 
 func (x *StateDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +999,7 @@ func (x *StateDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateDigest.ProtoReflect.Descriptor instead.
 func (*StateDigest) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StateDigest) GetShard() uint32 {
@@ -978,7 +1041,7 @@ type Hashes struct {
 
 func (x *Hashes) Reset() {
 	*x = Hashes{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1053,7 @@ func (x *Hashes) String() string {
 func (*Hashes) ProtoMessage() {}
 
 func (x *Hashes) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1066,7 @@ func (x *Hashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hashes.ProtoReflect.Descriptor instead.
 func (*Hashes) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Hashes) GetFromEpoch() uint64 {
@@ -1040,7 +1103,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1115,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1128,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Chunk) GetShard() uint32 {
@@ -1133,7 +1196,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1208,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1221,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Layout) GetPacks() []*Pack {
@@ -1204,7 +1267,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1279,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1292,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Pack) GetShard() uint32 {
@@ -1272,7 +1335,7 @@ type ShardCheckpoint struct {
 
 func (x *ShardCheckpoint) Reset() {
 	*x = ShardCheckpoint{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1347,7 @@ func (x *ShardCheckpoint) String() string {
 func (*ShardCheckpoint) ProtoMessage() {}
 
 func (x *ShardCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1360,7 @@ func (x *ShardCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCheckpoint.ProtoReflect.Descriptor instead.
 func (*ShardCheckpoint) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardCheckpoint) GetState() []byte {
@@ -1333,7 +1396,7 @@ type CheckpointRef struct {
 
 func (x *CheckpointRef) Reset() {
 	*x = CheckpointRef{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1408,7 @@ func (x *CheckpointRef) String() string {
 func (*CheckpointRef) ProtoMessage() {}
 
 func (x *CheckpointRef) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1421,7 @@ func (x *CheckpointRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRef.ProtoReflect.Descriptor instead.
 func (*CheckpointRef) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckpointRef) GetShard() uint32 {
@@ -1461,7 +1524,7 @@ type LaneState struct {
 
 func (x *LaneState) Reset() {
 	*x = LaneState{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1536,7 @@ func (x *LaneState) String() string {
 func (*LaneState) ProtoMessage() {}
 
 func (x *LaneState) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1549,7 @@ func (x *LaneState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneState.ProtoReflect.Descriptor instead.
 func (*LaneState) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LaneState) GetIndex() uint64 {
@@ -1677,7 +1740,7 @@ type Receipts struct {
 
 func (x *Receipts) Reset() {
 	*x = Receipts{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1752,7 @@ func (x *Receipts) String() string {
 func (*Receipts) ProtoMessage() {}
 
 func (x *Receipts) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1765,7 @@ func (x *Receipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
 func (*Receipts) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Receipts) GetCells() []uint64 {
@@ -1746,7 +1809,7 @@ type Audits struct {
 
 func (x *Audits) Reset() {
 	*x = Audits{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1821,7 @@ func (x *Audits) String() string {
 func (*Audits) ProtoMessage() {}
 
 func (x *Audits) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1834,7 @@ func (x *Audits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audits.ProtoReflect.Descriptor instead.
 func (*Audits) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{20}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Audits) GetBeforeIndex() uint64 {
@@ -1802,7 +1865,7 @@ type CellAgents struct {
 
 func (x *CellAgents) Reset() {
 	*x = CellAgents{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1877,7 @@ func (x *CellAgents) String() string {
 func (*CellAgents) ProtoMessage() {}
 
 func (x *CellAgents) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1890,7 @@ func (x *CellAgents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellAgents.ProtoReflect.Descriptor instead.
 func (*CellAgents) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{21}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CellAgents) GetSteps() []int64 {
@@ -1869,7 +1932,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1944,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_lane_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_lane_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +1957,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{22}
+	return file_reprise_journal_v1_lane_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Stream) GetKind() uint32 {
@@ -1943,7 +2006,7 @@ var File_reprise_journal_v1_lane_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/journal/v1/lane.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\"\xd2\x05\n" +
+	"\x1dreprise/journal/v1/lane.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\"\x8a\x06\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1f.reprise.journal.v1.JournalNodeR\x05nodes\x124\n" +
@@ -1964,7 +2027,12 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"stopLeases\x12.\n" +
 	"\x05zones\x182 \x03(\v2\x18.reprise.journal.v1.ZoneR\x05zones\x12\x1f\n" +
 	"\vleader_zone\x183 \x01(\tR\n" +
-	"leaderZoneJ\x04\b\x17\x10\x18\"0\n" +
+	"leaderZone\x126\n" +
+	"\x06joined\x18F \x03(\v2\x1e.reprise.journal.v1.JoinedNodeR\x06joinedJ\x04\b\x17\x10\x18\"4\n" +
+	"\n" +
+	"JoinedNode\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"0\n" +
 	"\x04Zone\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\"k\n" +
@@ -2125,61 +2193,63 @@ func file_reprise_journal_v1_lane_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_lane_proto_rawDescData
 }
 
-var file_reprise_journal_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_reprise_journal_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_reprise_journal_v1_lane_proto_goTypes = []any{
 	(*Topology)(nil),        // 0: reprise.journal.v1.Topology
-	(*Zone)(nil),            // 1: reprise.journal.v1.Zone
-	(*StopLease)(nil),       // 2: reprise.journal.v1.StopLease
-	(*LeasedNode)(nil),      // 3: reprise.journal.v1.LeasedNode
-	(*Heeded)(nil),          // 4: reprise.journal.v1.Heeded
-	(*NameClaim)(nil),       // 5: reprise.journal.v1.NameClaim
-	(*Revocation)(nil),      // 6: reprise.journal.v1.Revocation
-	(*JournalNode)(nil),     // 7: reprise.journal.v1.JournalNode
-	(*LaneConfig)(nil),      // 8: reprise.journal.v1.LaneConfig
-	(*Kept)(nil),            // 9: reprise.journal.v1.Kept
-	(*Digests)(nil),         // 10: reprise.journal.v1.Digests
-	(*StateDigest)(nil),     // 11: reprise.journal.v1.StateDigest
-	(*Hashes)(nil),          // 12: reprise.journal.v1.Hashes
-	(*Chunk)(nil),           // 13: reprise.journal.v1.Chunk
-	(*Layout)(nil),          // 14: reprise.journal.v1.Layout
-	(*Pack)(nil),            // 15: reprise.journal.v1.Pack
-	(*ShardCheckpoint)(nil), // 16: reprise.journal.v1.ShardCheckpoint
-	(*CheckpointRef)(nil),   // 17: reprise.journal.v1.CheckpointRef
-	(*LaneState)(nil),       // 18: reprise.journal.v1.LaneState
-	(*Receipts)(nil),        // 19: reprise.journal.v1.Receipts
-	(*Audits)(nil),          // 20: reprise.journal.v1.Audits
-	(*CellAgents)(nil),      // 21: reprise.journal.v1.CellAgents
-	(*Stream)(nil),          // 22: reprise.journal.v1.Stream
-	(*Divergence)(nil),      // 23: reprise.journal.v1.Divergence
+	(*JoinedNode)(nil),      // 1: reprise.journal.v1.JoinedNode
+	(*Zone)(nil),            // 2: reprise.journal.v1.Zone
+	(*StopLease)(nil),       // 3: reprise.journal.v1.StopLease
+	(*LeasedNode)(nil),      // 4: reprise.journal.v1.LeasedNode
+	(*Heeded)(nil),          // 5: reprise.journal.v1.Heeded
+	(*NameClaim)(nil),       // 6: reprise.journal.v1.NameClaim
+	(*Revocation)(nil),      // 7: reprise.journal.v1.Revocation
+	(*JournalNode)(nil),     // 8: reprise.journal.v1.JournalNode
+	(*LaneConfig)(nil),      // 9: reprise.journal.v1.LaneConfig
+	(*Kept)(nil),            // 10: reprise.journal.v1.Kept
+	(*Digests)(nil),         // 11: reprise.journal.v1.Digests
+	(*StateDigest)(nil),     // 12: reprise.journal.v1.StateDigest
+	(*Hashes)(nil),          // 13: reprise.journal.v1.Hashes
+	(*Chunk)(nil),           // 14: reprise.journal.v1.Chunk
+	(*Layout)(nil),          // 15: reprise.journal.v1.Layout
+	(*Pack)(nil),            // 16: reprise.journal.v1.Pack
+	(*ShardCheckpoint)(nil), // 17: reprise.journal.v1.ShardCheckpoint
+	(*CheckpointRef)(nil),   // 18: reprise.journal.v1.CheckpointRef
+	(*LaneState)(nil),       // 19: reprise.journal.v1.LaneState
+	(*Receipts)(nil),        // 20: reprise.journal.v1.Receipts
+	(*Audits)(nil),          // 21: reprise.journal.v1.Audits
+	(*CellAgents)(nil),      // 22: reprise.journal.v1.CellAgents
+	(*Stream)(nil),          // 23: reprise.journal.v1.Stream
+	(*Divergence)(nil),      // 24: reprise.journal.v1.Divergence
 }
 var file_reprise_journal_v1_lane_proto_depIdxs = []int32{
-	7,  // 0: reprise.journal.v1.Topology.nodes:type_name -> reprise.journal.v1.JournalNode
-	8,  // 1: reprise.journal.v1.Topology.lanes:type_name -> reprise.journal.v1.LaneConfig
-	6,  // 2: reprise.journal.v1.Topology.revoked:type_name -> reprise.journal.v1.Revocation
-	5,  // 3: reprise.journal.v1.Topology.claims:type_name -> reprise.journal.v1.NameClaim
-	4,  // 4: reprise.journal.v1.Topology.heeded:type_name -> reprise.journal.v1.Heeded
-	2,  // 5: reprise.journal.v1.Topology.stop_leases:type_name -> reprise.journal.v1.StopLease
-	1,  // 6: reprise.journal.v1.Topology.zones:type_name -> reprise.journal.v1.Zone
-	3,  // 7: reprise.journal.v1.StopLease.nodes:type_name -> reprise.journal.v1.LeasedNode
-	9,  // 8: reprise.journal.v1.LaneConfig.recoveries:type_name -> reprise.journal.v1.Kept
-	11, // 9: reprise.journal.v1.Digests.states:type_name -> reprise.journal.v1.StateDigest
-	14, // 10: reprise.journal.v1.Chunk.layout:type_name -> reprise.journal.v1.Layout
-	15, // 11: reprise.journal.v1.Layout.packs:type_name -> reprise.journal.v1.Pack
-	14, // 12: reprise.journal.v1.CheckpointRef.layout:type_name -> reprise.journal.v1.Layout
-	22, // 13: reprise.journal.v1.LaneState.streams:type_name -> reprise.journal.v1.Stream
-	17, // 14: reprise.journal.v1.LaneState.checkpoints:type_name -> reprise.journal.v1.CheckpointRef
-	17, // 15: reprise.journal.v1.LaneState.uploads:type_name -> reprise.journal.v1.CheckpointRef
-	23, // 16: reprise.journal.v1.LaneState.divergences:type_name -> reprise.journal.v1.Divergence
-	0,  // 17: reprise.journal.v1.LaneState.topology:type_name -> reprise.journal.v1.Topology
-	11, // 18: reprise.journal.v1.LaneState.states:type_name -> reprise.journal.v1.StateDigest
-	17, // 19: reprise.journal.v1.LaneState.lasting:type_name -> reprise.journal.v1.CheckpointRef
-	21, // 20: reprise.journal.v1.LaneState.cell_agents:type_name -> reprise.journal.v1.CellAgents
-	20, // 21: reprise.journal.v1.LaneState.audits:type_name -> reprise.journal.v1.Audits
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	8,  // 0: reprise.journal.v1.Topology.nodes:type_name -> reprise.journal.v1.JournalNode
+	9,  // 1: reprise.journal.v1.Topology.lanes:type_name -> reprise.journal.v1.LaneConfig
+	7,  // 2: reprise.journal.v1.Topology.revoked:type_name -> reprise.journal.v1.Revocation
+	6,  // 3: reprise.journal.v1.Topology.claims:type_name -> reprise.journal.v1.NameClaim
+	5,  // 4: reprise.journal.v1.Topology.heeded:type_name -> reprise.journal.v1.Heeded
+	3,  // 5: reprise.journal.v1.Topology.stop_leases:type_name -> reprise.journal.v1.StopLease
+	2,  // 6: reprise.journal.v1.Topology.zones:type_name -> reprise.journal.v1.Zone
+	1,  // 7: reprise.journal.v1.Topology.joined:type_name -> reprise.journal.v1.JoinedNode
+	4,  // 8: reprise.journal.v1.StopLease.nodes:type_name -> reprise.journal.v1.LeasedNode
+	10, // 9: reprise.journal.v1.LaneConfig.recoveries:type_name -> reprise.journal.v1.Kept
+	12, // 10: reprise.journal.v1.Digests.states:type_name -> reprise.journal.v1.StateDigest
+	15, // 11: reprise.journal.v1.Chunk.layout:type_name -> reprise.journal.v1.Layout
+	16, // 12: reprise.journal.v1.Layout.packs:type_name -> reprise.journal.v1.Pack
+	15, // 13: reprise.journal.v1.CheckpointRef.layout:type_name -> reprise.journal.v1.Layout
+	23, // 14: reprise.journal.v1.LaneState.streams:type_name -> reprise.journal.v1.Stream
+	18, // 15: reprise.journal.v1.LaneState.checkpoints:type_name -> reprise.journal.v1.CheckpointRef
+	18, // 16: reprise.journal.v1.LaneState.uploads:type_name -> reprise.journal.v1.CheckpointRef
+	24, // 17: reprise.journal.v1.LaneState.divergences:type_name -> reprise.journal.v1.Divergence
+	0,  // 18: reprise.journal.v1.LaneState.topology:type_name -> reprise.journal.v1.Topology
+	12, // 19: reprise.journal.v1.LaneState.states:type_name -> reprise.journal.v1.StateDigest
+	18, // 20: reprise.journal.v1.LaneState.lasting:type_name -> reprise.journal.v1.CheckpointRef
+	22, // 21: reprise.journal.v1.LaneState.cell_agents:type_name -> reprise.journal.v1.CellAgents
+	21, // 22: reprise.journal.v1.LaneState.audits:type_name -> reprise.journal.v1.Audits
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_lane_proto_init() }
@@ -2194,7 +2264,7 @@ func file_reprise_journal_v1_lane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_lane_proto_rawDesc), len(file_reprise_journal_v1_lane_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -165,7 +165,9 @@ type StatusNoted struct {
 	// Set if the sender's is older.
 	Topology *journalpb.Topology `protobuf:"bytes,1,opt,name=topology,proto3" json:"topology,omitempty"`
 	// The sender is no longer a member of the cluster.
-	Removed       bool `protobuf:"varint,2,opt,name=removed,proto3" json:"removed,omitempty"`
+	Removed bool `protobuf:"varint,2,opt,name=removed,proto3" json:"removed,omitempty"`
+	// The journal node's ca.crt, for a sender that joined by token and trusts other authorities.
+	Authorities   []byte `protobuf:"bytes,3,opt,name=authorities,proto3" json:"authorities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +216,13 @@ func (x *StatusNoted) GetRemoved() bool {
 	return false
 }
 
+func (x *StatusNoted) GetAuthorities() []byte {
+	if x != nil {
+		return x.Authorities
+	}
+	return nil
+}
+
 var File_reprise_mesh_v1_usage_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_usage_proto_rawDesc = "" +
@@ -224,10 +233,11 @@ const file_reprise_mesh_v1_usage_proto_rawDesc = "" +
 	"\x0fGetNodeStatuses\"h\n" +
 	"\fNodeStatuses\x12(\n" +
 	"\x03own\x18\x01 \x01(\v2\x16.reprise.v1.NodeStatusR\x03own\x12.\n" +
-	"\x06others\x18\x02 \x03(\v2\x16.reprise.v1.NodeStatusR\x06others\"a\n" +
+	"\x06others\x18\x02 \x03(\v2\x16.reprise.v1.NodeStatusR\x06others\"\x83\x01\n" +
 	"\vStatusNoted\x128\n" +
 	"\btopology\x18\x01 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x12\x18\n" +
-	"\aremoved\x18\x02 \x01(\bR\aremovedB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
+	"\aremoved\x18\x02 \x01(\bR\aremoved\x12 \n" +
+	"\vauthorities\x18\x03 \x01(\fR\vauthoritiesB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 
 var (
 	file_reprise_mesh_v1_usage_proto_rawDescOnce sync.Once

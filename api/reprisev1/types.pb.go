@@ -513,6 +513,8 @@ type JobSpec struct {
 	// Like shared_with, for those who may only read and replay it. Since semantics 4, like the next.
 	ReadableBy []string          `protobuf:"bytes,120,rep,name=readable_by,json=readableBy,proto3" json:"readable_by,omitempty"`
 	Tags       map[string]string `protobuf:"bytes,121,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Keep its history when the horizon passes its end.
+	Hold bool `protobuf:"varint,150,opt,name=hold,proto3" json:"hold,omitempty"`
 	// The job starts once these jobs or arrays have succeeded, with "results" and "sources" added to its arguments. Since semantics 4, like the next three.
 	After []uint64 `protobuf:"varint,140,rep,packed,name=after,proto3" json:"after,omitempty"`
 	// It starts however they end, with null for each missing result.
@@ -700,6 +702,13 @@ func (x *JobSpec) GetTags() map[string]string {
 		return x.Tags
 	}
 	return nil
+}
+
+func (x *JobSpec) GetHold() bool {
+	if x != nil {
+		return x.Hold
+	}
+	return false
 }
 
 func (x *JobSpec) GetAfter() []uint64 {
@@ -1192,6 +1201,8 @@ type Job struct {
 	ReleasedBy uint64 `protobuf:"varint,143,opt,name=released_by,json=releasedBy,proto3" json:"released_by,omitempty"`
 	// The array or schedule that has its script and inputs.
 	FilesOf uint64 `protobuf:"varint,144,opt,name=files_of,json=filesOf,proto3" json:"files_of,omitempty"`
+	// It ended before the horizon, and was not on hold. Only this description is left: no log, source, replay or files.
+	Expired bool `protobuf:"varint,150,opt,name=expired,proto3" json:"expired,omitempty"`
 	// Set for an array that waits no more, and for a schedule.
 	Members       *Tally `protobuf:"bytes,145,opt,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1478,6 +1489,13 @@ func (x *Job) GetFilesOf() uint64 {
 		return x.FilesOf
 	}
 	return 0
+}
+
+func (x *Job) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
 }
 
 func (x *Job) GetMembers() *Tally {
@@ -2444,7 +2462,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x03raw\x18\x01 \x01(\fH\x00R\x03raw\x12\x14\n" +
 	"\x04json\x18\x02 \x01(\tH\x00R\x04jsonB\a\n" +
-	"\x05value\"\xe1\x06\n" +
+	"\x05value\"\xf6\x06\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\targs_json\x18\x02 \x01(\tR\bargsJson\x12\x14\n" +
@@ -2473,7 +2491,8 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\ahosting\x18n \x01(\v2\x13.reprise.v1.HostingR\ahosting\x12\x1f\n" +
 	"\vreadable_by\x18x \x03(\tR\n" +
 	"readableBy\x121\n" +
-	"\x04tags\x18y \x03(\v2\x1d.reprise.v1.JobSpec.TagsEntryR\x04tags\x12\x15\n" +
+	"\x04tags\x18y \x03(\v2\x1d.reprise.v1.JobSpec.TagsEntryR\x04tags\x12\x13\n" +
+	"\x04hold\x18\x96\x01 \x01(\bR\x04hold\x12\x15\n" +
 	"\x05after\x18\x8c\x01 \x03(\x04R\x05after\x12\x1c\n" +
 	"\tafter_any\x18\x8d\x01 \x01(\bR\bafterAny\x12(\n" +
 	"\x05array\x18\x8e\x01 \x01(\v2\x11.reprise.v1.ArrayR\x05array\x122\n" +
@@ -2512,7 +2531,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"memory_mib\x18\x03 \x01(\rR\tmemoryMib\x12\x18\n" +
 	"\aseconds\x18\x04 \x01(\rR\aseconds\x12\x14\n" +
-	"\x05helps\x18\x05 \x01(\x04R\x05helps\"\xbf\n" +
+	"\x05helps\x18\x05 \x01(\x04R\x05helps\"\xda\n" +
 	"\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2557,7 +2576,8 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\x05index\x18\x8e\x01 \x01(\x04R\x05index\x12 \n" +
 	"\vreleased_by\x18\x8f\x01 \x01(\x04R\n" +
 	"releasedBy\x12\x1a\n" +
-	"\bfiles_of\x18\x90\x01 \x01(\x04R\afilesOf\x12,\n" +
+	"\bfiles_of\x18\x90\x01 \x01(\x04R\afilesOf\x12\x19\n" +
+	"\aexpired\x18\x96\x01 \x01(\bR\aexpired\x12,\n" +
 	"\amembers\x18\x91\x01 \x01(\v2\x11.reprise.v1.TallyR\amembers\"D\n" +
 	"\tDeviceUse\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x1f\n" +

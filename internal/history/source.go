@@ -41,6 +41,8 @@ type Source interface {
 type Head struct {
 	// Chained is the latest epoch whose hash is saved.
 	Chained model.Epoch
+	// Horizon is the checkpoint with which the history begins, or 0. Of earlier epochs, only the kept jobs' cells can be read.
+	Horizon model.Epoch
 	// Sealed is the latest epoch of a running cluster, and otherwise 0.
 	Sealed      model.Epoch
 	Topology    *journalpb.Topology

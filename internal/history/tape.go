@@ -18,20 +18,26 @@ type Tapes interface {
 // OwnTape is Tape for running a cell by itself: its start holds its program, and names no other job.
 func OwnTape(ctx context.Context, src Tapes, cell model.CellID, from, through model.Epoch, yield func(inputs []byte) error) error {
 	return src.Tape(ctx, cell, from, through, func(inputs []byte) error {
-		offset := 0
-		for in, packed := range model.Inputs(inputs) {
-			if start := starts.Of(in); start.GetKeepProgram() || start.GetProgramFrom() != nil {
-				program, err := programOf(ctx, src, start)
-				if err != nil {
-					return fmt.Errorf("read the program of %v: %w", cell, err)
-				}
-				own := AppendWithBody(inputs[:offset:offset], in, starts.Complete(in, program))
-				return yield(append(own, inputs[offset+len(packed):]...))
-			}
-			offset += len(packed)
+		own, err := WithProgram(ctx, src, inputs)
+		if err != nil {
+			return fmt.Errorf("read the program of %v: %w", cell, err)
 		}
-		return yield(inputs)
+		return yield(own)
 	})
+}
+
+// WithProgram returns some packed inputs of one cell, with any start among them as OwnTape has it.
+func WithProgram(ctx context.Context, src Tapes, inputs []byte) ([]byte, error) {
+	offset := 0
+	for in, packed := range model.Inputs(inputs) {
+		if start := starts.Of(in); start.GetKeepProgram() || start.GetProgramFrom() != nil {
+			program, err := programOf(ctx, src, start)
+			own := AppendWithBody(inputs[:offset:offset], in, starts.Complete(in, program))
+			return append(own, inputs[offset+len(packed):]...), err
+		}
+		offset += len(packed)
+	}
+	return inputs, nil
 }
 
 func programOf(ctx context.Context, src Tapes, start *journalpb.Start) (program *journalpb.Program, err error) {

@@ -74,7 +74,7 @@ type reader struct {
 	chunkBytes int
 }
 
-// newReader checks that a replay can start at from. A through of 0 means as far as hashes are saved.
+// newReader checks that a replay can start at from. A from of 0 means the horizon, and a through of 0, as far as hashes are saved.
 func newReader(ctx context.Context, src history.Source, from, through model.Epoch) (*reader, error) {
 	head, err := src.Head(ctx)
 	if err != nil {
@@ -83,7 +83,10 @@ func newReader(ctx context.Context, src history.Source, from, through model.Epoc
 	if through == 0 {
 		through = head.Chained
 	}
-	if through < from {
+	if from != 0 && from < head.Horizon || through < head.Horizon {
+		return nil, history.Expired(head.Horizon)
+	}
+	if from = max(from, head.Horizon); through < from {
 		return nil, fmt.Errorf("the replay would end at epoch %d, before its start at %d; choose an earlier checkpoint", through, from)
 	}
 	if from != 0 {

@@ -51,6 +51,13 @@ func Derive(ctx context.Context, src history.Source, lane model.LaneID, shardNum
 	if err != nil {
 		return err
 	}
+	if start == 0 && len(cells) > 1 {
+		if head, err := src.Head(ctx); err != nil {
+			return err
+		} else if head.Horizon != 0 {
+			return deriveApart(ctx, src, cells, from, through, yield)
+		}
+	}
 	p, err := newPlayer(state, new(cell.Programs), wanted, emit)
 	if err != nil {
 		return err

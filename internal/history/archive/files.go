@@ -13,7 +13,9 @@ import (
 )
 
 // Each piece of a job's file is one object, as it is. A claim is written after its pieces have been read back, and so is their receipt.
-func (a *Archive) pieceKey(name []byte) string { return a.key(fmt.Sprintf("files/pieces/%x", name)) }
+func (a *Archive) pieceKey(generation uint64, name []byte) string {
+	return a.key(fmt.Sprintf("%s%x", piecesFolder(generation), name))
+}
 
 func (a *Archive) claimKey(file string) string { return a.key("files/" + file) }
 
@@ -68,17 +70,23 @@ func (a *Archive) TakesFiles(ctx context.Context) error {
 	return err
 }
 
-// ReadPiece fills data with a sound piece, from this lineage or an ancestor.
-func (a *Archive) ReadPiece(ctx context.Context, name, data []byte, sound func([]byte) bool) error {
-	return a.inherit(func(from *Archive) error { return from.ReadOwnPiece(ctx, name, data, sound) })
+// ReadPiece fills data with a sound piece of a file, from this lineage or an ancestor.
+func (a *Archive) ReadPiece(ctx context.Context, file string, name, data []byte, sound func([]byte) bool) error {
+	return a.inherit(func(from *Archive) error {
+		claim, err := from.OwnClaim(ctx, file)
+		if err != nil && !errors.Is(err, ErrMissing) {
+			return err
+		}
+		return from.ReadOwnPiece(ctx, claim.Generation, name, data, sound)
+	})
 }
 
 // ReadOwnPiece is ReadPiece without the ancestors.
-func (a *Archive) ReadOwnPiece(ctx context.Context, name, data []byte, sound func([]byte) bool) error {
+func (a *Archive) ReadOwnPiece(ctx context.Context, generation uint64, name, data []byte, sound func([]byte) bool) error {
 	return a.readOwn(ctx, func(ctx context.Context) error {
 		object := bytes.NewBuffer(data[:0])
 		// The buffer's ReadFrom would outgrow data in looking for the end.
-		if err := a.store.Read(ctx, a.pieceKey(name), struct{ io.Writer }{object}); err != nil {
+		if err := a.store.Read(ctx, a.pieceKey(generation, name), struct{ io.Writer }{object}); err != nil {
 			return err
 		} else if object.Len() != len(data) || !sound(data) {
 			return errDamaged
@@ -88,18 +96,25 @@ func (a *Archive) ReadOwnPiece(ctx context.Context, name, data []byte, sound fun
 }
 
 // WritePiece adds a piece, or replaces a damaged one.
-func (a *Archive) WritePiece(ctx context.Context, name, data []byte) error {
+func (a *Archive) WritePiece(ctx context.Context, generation uint64, name, data []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return a.store.Write(ctx, a.pieceKey(name), store.Bytes(data))
+	return a.store.Write(ctx, a.pieceKey(generation, name), store.Bytes(data))
 }
 
 // FindClaim returns the claim on one file, from this lineage or an ancestor.
-func (a *Archive) FindClaim(ctx context.Context, file string) (*historypb.FileClaim, error) {
-	found := new(historypb.FileClaim)
-	return found, a.inherit(func(from *Archive) error {
-		return from.readOwn(ctx, func(ctx context.Context) error { return from.readMessage(ctx, from.claimKey(file), found) })
+func (a *Archive) FindClaim(ctx context.Context, file string) (found *historypb.FileClaim, _ error) {
+	err := a.inherit(func(from *Archive) (err error) {
+		found, err = from.OwnClaim(ctx, file)
+		return err
 	})
+	return found, err
+}
+
+// OwnClaim is FindClaim without the ancestors.
+func (a *Archive) OwnClaim(ctx context.Context, file string) (*historypb.FileClaim, error) {
+	found := new(historypb.FileClaim)
+	return found, a.readOwn(ctx, func(ctx context.Context) error { return a.readMessage(ctx, a.claimKey(file), found) })
 }
 
 // HasClaim reports whether the claim on a file can be read in this lineage.

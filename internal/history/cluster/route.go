@@ -53,6 +53,7 @@ type Source struct {
 	mu sync.Mutex
 	// control is the furthest status of the control lane seen so far.
 	control *historypb.Status
+	horizon model.Epoch
 	// reached holds for each lane an entry that the caller has been told about.
 	reached map[model.LaneID]uint64
 	failed  map[replica]time.Time
@@ -153,6 +154,12 @@ type archiveError struct{ error }
 
 func (e archiveError) Unwrap() []error { return []error{e.error, history.ErrNoArchive} }
 
+// expiredError is another node's history.ErrExpired.
+type expiredError string
+
+func (e expiredError) Error() string { return string(e) }
+func (expiredError) Unwrap() error   { return history.ErrExpired }
+
 // outageError is that of every replica of a lane.
 type outageError struct{ error }
 
@@ -194,6 +201,8 @@ func (s *Source) round(ctx context.Context, lane model.LaneID, try func(replica)
 		return false, errors.New("no journal node is known to hold it")
 	} else if !slices.ContainsFunc(failures, func(err error) bool { return !Damaged(err) }) {
 		return false, damageError{failures[0]}
+	} else if at := slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, history.ErrExpired) }); at >= 0 && !errors.Is(errors.Join(failures...), history.ErrBehind) {
+		return true, failures[at]
 	} else if !slices.ContainsFunc(failures, func(err error) bool { return !errors.Is(err, history.ErrNoArchive) }) {
 		return false, outageError{failures[0]}
 	}

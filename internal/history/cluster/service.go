@@ -93,6 +93,8 @@ func (s service) Read(ctx context.Context, request *connect.Request[historypb.Re
 		return nil
 	case errors.Is(err, history.ErrBehind):
 		return connect.NewError(connect.CodeOutOfRange, err)
+	case errors.Is(err, history.ErrExpired):
+		return connect.NewError(connect.CodeNotFound, err)
 	case errors.Is(err, history.ErrDamaged):
 		return connect.NewError(connect.CodeDataLoss, err)
 	case errors.Is(err, history.ErrNoArchive):
@@ -117,6 +119,8 @@ func readRemote(ctx context.Context, client connect.HTTPClient, url string, pati
 			err = errSilent
 		case connect.CodeOf(err) == connect.CodeOutOfRange:
 			err = history.ErrBehind
+		case connect.CodeOf(err) == connect.CodeNotFound:
+			err = expiredError(errors.Unwrap(err).Error())
 		case connect.CodeOf(err) == connect.CodeFailedPrecondition:
 			err = archiveError{err}
 		}

@@ -60,13 +60,14 @@ func (s *Source) learn(status *historypb.Status) history.Head {
 	if status != nil && status.GetPosition().GetIndex() >= s.control.GetPosition().GetIndex() {
 		s.control = status
 	}
+	s.horizon = max(s.horizon, model.Epoch(status.GetHorizonEpoch()))
 	return history.Head{
 		Chained: model.Epoch(s.control.GetPosition().GetChainedEpoch()), Sealed: model.Epoch(s.control.GetPosition().GetEpoch()),
-		Topology: s.control.GetTopology(), Divergences: s.control.GetDivergences(),
+		Topology: s.control.GetTopology(), Divergences: s.control.GetDivergences(), Horizon: s.horizon,
 	}
 }
 
-// Checkpoints implements history.Source. It lists none beyond the head.
+// Checkpoints implements history.Source. It lists none before the horizon, or beyond the head.
 func (s *Source) Checkpoints(ctx context.Context) ([]model.Epoch, error) {
 	head, err := s.Head(ctx)
 	if err != nil {
@@ -84,6 +85,8 @@ func (s *Source) Checkpoints(ctx context.Context) ([]model.Epoch, error) {
 		}
 		s.mu.Lock()
 		s.reached[model.LaneID(lane)] = max(s.reached[model.LaneID(lane)], status.GetPosition().GetIndex())
+		s.horizon = max(s.horizon, model.Epoch(status.HorizonEpoch))
+		head.Horizon = s.horizon
 		s.mu.Unlock()
 		if model.LaneID(lane) == model.ControlLane {
 			for _, epoch := range status.Checkpoints {
@@ -92,7 +95,7 @@ func (s *Source) Checkpoints(ctx context.Context) ([]model.Epoch, error) {
 		}
 		whole = slices.DeleteFunc(whole, func(epoch model.Epoch) bool {
 			_, saved := slices.BinarySearch(status.Checkpoints, uint64(epoch))
-			return epoch > head.Chained || (!saved && uint64(epoch) > config.AfterEpoch)
+			return epoch < head.Horizon || epoch > head.Chained || (!saved && uint64(epoch) > config.AfterEpoch)
 		})
 	}
 	return whole, nil

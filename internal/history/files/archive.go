@@ -73,6 +73,10 @@ func (s *Store) archiveFile(ctx context.Context, c *historypb.FileClaim, file *r
 	if err := kept.TakesFiles(ctx); err != nil {
 		return err
 	}
+	generation, err := s.generationFor(ctx, c, file)
+	if err != nil {
+		return err
+	}
 	seen := map[piece]bool{} // A file of zeros takes no time to send, and must not hold up its lane's archive.
 	for p := range piecesOf(file) {
 		if seen[p] {
@@ -83,20 +87,20 @@ func (s *Store) archiveFile(ctx context.Context, c *historypb.FileClaim, file *r
 			return err
 		}
 		scratch, giveBack := borrow(p.size)
-		err := kept.ReadOwnPiece(ctx, p.name[:], scratch, p.is)
+		err := kept.ReadOwnPiece(ctx, generation, p.name[:], scratch, p.is)
 		if errors.Is(err, archive.ErrMissing) {
 			write := func(data []byte) error {
-				return cmp.Or(s.writes.await(ctx, upkeep, p), kept.WritePiece(ctx, p.name[:], data))
+				return cmp.Or(s.writes.await(ctx, upkeep, p), kept.WritePiece(ctx, generation, p.name[:], data))
 			}
 			if err = s.usePiece(ctx, c, file, p, write); err == nil {
-				err = kept.ReadOwnPiece(ctx, p.name[:], scratch, p.is)
+				err = kept.ReadOwnPiece(ctx, generation, p.name[:], scratch, p.is)
 			}
 		}
 		if giveBack(); err != nil {
 			return err
 		}
 	}
-	alone := &historypb.FileClaim{Job: c.Job, Submitted: c.Submitted, Owner: c.Owner, Lane: c.Lane, Time: c.Time, Files: []*reprisev1.FileLayout{file}}
+	alone := &historypb.FileClaim{Job: c.Job, Submitted: c.Submitted, Owner: c.Owner, Lane: c.Lane, Time: c.Time, Generation: generation, Files: []*reprisev1.FileLayout{file}}
 	return kept.WriteClaim(ctx, keyOf(c, file), alone)
 }
 

@@ -146,7 +146,7 @@ func (s *Store) usePiece(ctx context.Context, c *historypb.FileClaim, file *repr
 			return errGarbled
 		}
 		return err
-	}, func() error { return s.config.Archive.ReadPiece(ctx, p.name[:], data, p.is) })
+	}, func() error { return s.config.Archive.ReadPiece(ctx, keyOf(c, file), p.name[:], data, p.is) })
 	if errors.Is(err, errAbsent) {
 		s.lost.Store(keyOf(c, file), true)
 		return refuse(connect.CodeDataLoss, "every copy of a part of job %d's file %x is damaged or lost; an operator can see more with `reprise cluster`", c.Job, file.Sha256)

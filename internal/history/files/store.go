@@ -3,14 +3,17 @@ package files
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive"
@@ -50,6 +53,9 @@ type Store struct {
 	adopting chan struct{}
 	// failedAt has the time at which each node last failed to answer, and lost has the key of each file that nothing holds whole.
 	failedAt, lost sync.Map
+	horizon        atomic.Pointer[historypb.Horizon]
+	// pinned is the claim that was last pinned, since its files are archived one by one.
+	pinned atomic.Pointer[pin]
 }
 
 // Open reads what the node has. Run must follow.
@@ -72,7 +78,7 @@ func (s *Store) Run(ctx context.Context) {
 	for _, tend := range []func() error{
 		func() error { return s.spread.step(ctx, &tasks) },
 		func() error { return s.shelf.collect(time.Now().Add(-looseLife)) },
-		func() error { return s.release(ctx) },
+		func() error { return errors.Join(s.dropExpired(), s.release(ctx)) },
 	} {
 		tasks.Go(func() {
 			for failing := false; ctx.Err() == nil; history.Sleep(ctx, history.UntilBeat(tendEvery)) {

@@ -122,6 +122,12 @@ func (s *Service) Stream(ctx context.Context, query Query, send func(*reprisev1.
 	if err != nil {
 		return err
 	}
+	if job == nil && from <= head.Horizon {
+		if request.GetFromEpoch() != 0 || last != 0 && last <= head.Horizon {
+			return history.Expired(head.Horizon)
+		}
+		from = head.Horizon + 1
+	}
 	r := newReader(ctx, s, query, kinds, send)
 	defer r.stopDeriving()
 	switch {

@@ -135,13 +135,15 @@ func (c *Carriers) crossings(ctx context.Context, wanted scope, epoch model.Epoc
 	if at := slices.IndexFunc(c.shared, func(b *bodies) bool { return b.scope == wanted && b.covers(epoch) }); at >= 0 {
 		return c.shared[at], nil
 	}
-	head, err := c.src.Head(ctx)
-	if err != nil {
-		return nil, err
-	}
 	checkpoints, err := c.src.Checkpoints(ctx)
 	if err != nil {
 		return nil, err
+	}
+	head, err := c.src.Head(ctx)
+	if err != nil {
+		return nil, err
+	} else if head.Horizon != 0 && epoch <= head.Horizon {
+		return c.inFlight(ctx, wanted, head)
 	}
 	bounds := slices.Concat([]model.Epoch{0}, checkpoints, []model.Epoch{max(epoch, head.Chained)})
 	next, _ := slices.BinarySearch(bounds, max(epoch, 1))

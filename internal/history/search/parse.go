@@ -181,14 +181,18 @@ func ParseTime(text string, now time.Time, zone *time.Location) (time.Time, erro
 			return at, nil
 		}
 	}
-	const century = 36_500
-	text = strings.TrimPrefix(text, "-")
-	if days, err := strconv.ParseFloat(strings.TrimSuffix(text, "d"), 64); err == nil && strings.HasSuffix(text, "d") {
-		text = fmt.Sprintf("%fh", 24*min(days, century))
-	}
-	age, err := time.ParseDuration(text)
+	age, err := ParseAge(strings.TrimPrefix(text, "-"))
 	if err != nil {
 		return now, errors.New("write a time as 2027-01-31 or 2027-01-31T09:00:00+01:00, or an age as -30d or -12h")
 	}
 	return now.Add(-age), nil
+}
+
+// ParseAge reads a duration, which may be in days, as in 30d.
+func ParseAge(text string) (time.Duration, error) {
+	const century = 36_500
+	if days, err := strconv.ParseFloat(strings.TrimSuffix(text, "d"), 64); err == nil && strings.HasSuffix(text, "d") {
+		text = fmt.Sprintf("%fh", 24*min(days, century))
+	}
+	return time.ParseDuration(text)
 }

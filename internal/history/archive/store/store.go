@@ -1,6 +1,6 @@
 // Package store keeps named objects in a folder, in an S3 bucket, or for a simulator, in memory.
 //
-// An object appears whole or not at all, and is durable once its write has returned. Nothing is ever deleted.
+// An object appears whole or not at all, and is durable once its write has returned.
 package store
 
 import (
@@ -40,6 +40,8 @@ type Store interface {
 	Walk(ctx context.Context, prefix, from string, visit Visit) error
 	// Width is how many small reads are worth making at once.
 	Width() int
+	// Delete removes an object, if it is there. After a crash it may be back.
+	Delete(ctx context.Context, key string) error
 	Close() error
 }
 

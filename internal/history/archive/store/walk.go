@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -61,16 +62,41 @@ func (f *folder) Walk(ctx context.Context, prefix, from string, visit Visit) err
 	}
 	defer func() { go opened.Close() }() // It waits for a read that hangs.
 	for {
-		files, err := ask(ctx, f.watchdog, func() ([]fs.DirEntry, error) { return opened.ReadDir(listedAtOnce) })
+		files, err := ask(ctx, f.watchdog, func() ([]fs.DirEntry, error) { return nextObjects(opened, listedAtOnce) })
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
 		for _, file := range files {
-			if rest, found := strings.CutPrefix(file.Name(), start); found && rest >= from && path.Ext(rest) != ".tmp" {
+			if rest, found := strings.CutPrefix(file.Name(), start); found && rest >= from {
 				visit(rest, func() int64 { return f.sizeOf(ctx, file) })
 			}
+		}
+	}
+}
+
+// nextObjects reads so many entries, and returns the objects and the folders that hold one.
+// A write makes its folder first, and a bucket would list nothing until the write has ended.
+func nextObjects(dir *os.File, entries int) ([]fs.DirEntry, error) {
+	files, err := dir.ReadDir(entries)
+	return slices.DeleteFunc(files, func(file fs.DirEntry) bool {
+		if file.IsDir() {
+			return holdsNothing(filepath.Join(dir.Name(), file.Name()))
+		}
+		return path.Ext(file.Name()) == ".tmp"
+	}), err
+}
+
+func holdsNothing(folder string) bool {
+	dir, err := os.Open(folder)
+	if err != nil {
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	defer dir.Close()
+	for {
+		if found, err := nextObjects(dir, 1); len(found) > 0 || err != nil {
+			return errors.Is(err, io.EOF)
 		}
 	}
 }

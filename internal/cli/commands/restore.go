@@ -53,9 +53,9 @@ func newRestoreCommand() *cobra.Command {
 	flags.StringVar(&r.data, "data", "", "the named node's data folder (default: as in the configuration)")
 	// For scripts, and off for people. Gain not measured (journal/cli.md).
 	flags.BoolVar(&r.asJSON, "json", false, "print the result as JSON")
-	// Restores an archive whose lanes end over three minutes apart. Off, as that may mean that objects are missing, and history would be
+	// Restores an archive that lacks segments, or whose lanes end over three minutes apart. Off, as history would be
 	// dropped: set it once you know that nothing more can be found. Gain not measured (journal/bugs/missing-receipt-cut-the-archive.md).
-	flags.BoolVar(&r.partial, "partial", false, "restore even if some lane's archive ends minutes before the others")
+	flags.BoolVar(&r.partial, "partial", false, "if the archive lacks segments, save all that is left, and say what is gone")
 	flags.AddFlagSet(shapeFlags(&r.shape))
 	flags.IntVar(&r.shape.Runners, "runners", 1, "runners of Python scripts")
 	flags.Lookup("lanes").Usage = "data lanes (default: as many as the old cluster had)"
@@ -122,11 +122,18 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 	}
 	at, hash := end.Time.Format(time.RFC3339Nano), hex.EncodeToString(end.Hash[:])
 	if r.asJSON {
-		return json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"epoch": end.Epoch, "time": at, "hash": hash})
+		result := map[string]any{"epoch": end.Epoch, "time": at, "hash": hash}
+		if end.Losses != nil {
+			result["lost"] = end.Losses
+		}
+		return json.NewEncoder(command.OutOrStdout()).Encode(result)
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(),
 		"The restored history is verified through epoch %d, sealed at %s, whose hash is %s.\nWhat the old cluster did after that is not in it.\n",
 		end.Epoch, at, hash)
+	if err == nil && end.Losses != nil {
+		_, err = fmt.Fprint(command.OutOrStdout(), end.Losses)
+	}
 	return err
 }
 
@@ -145,7 +152,7 @@ func (r *restoreCommand) cluster(command *cobra.Command) (*config.Cluster, error
 	if !errors.Is(err, fs.ErrNotExist) {
 		return cluster, err
 	}
-	old, err := restore.Describe(command.Context(), r.from, r.lineage)
+	old, err := restore.Describe(command.Context(), r.from, r.lineage, r.partial)
 	if err != nil {
 		return nil, err
 	}

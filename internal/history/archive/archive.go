@@ -58,6 +58,8 @@ type Archive struct {
 	lineage string
 	// pin, if set, says which earlier state of the lineage is read.
 	pin *historypb.Origin
+	// lost has the segments whose loss the operator has accepted.
+	lost []*historypb.Hole
 	// heirs has the lineages whose origins have led to this one, each after its location.
 	heirs []string
 

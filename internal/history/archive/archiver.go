@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,10 +24,8 @@ const (
 
 	// LowDiskBytes is the free space below which a log keeps nothing that it can let go.
 	LowDiskBytes = 4 << 30
-	// turnLength is how long each replica leaves a segment to the one before it in the topology.
-	turnLength = 15 * time.Second
-	pollEvery  = 250 * time.Millisecond
-	retryAfter = 2 * time.Second
+	pollEvery    = 250 * time.Millisecond
+	retryAfter   = 2 * time.Second
 )
 
 // Archiver archives one replica of a lane, and compacts its log. It runs beside
@@ -55,6 +52,8 @@ type Archiver struct {
 	Cluster Cluster
 	// FirstToken, if set, is the hash of the first operator's token.
 	FirstToken []byte
+	// Peer, if set, returns another replica's Archived, or an error if that does not answer.
+	Peer func(context.Context, model.NodeID) (uint64, error)
 	// OnOtherRun, if set, is called when the cluster's own archive turns out to hold another run of the lane.
 	OnOtherRun func()
 
@@ -74,7 +73,10 @@ type Archiver struct {
 	checked   uint64
 	checkedAt time.Time
 	// spared has the packs of the latest lasting checkpoints that have been read back from the archive.
-	spared map[packs.ID]bool
+	spared  map[packs.ID]bool
+	rolling rolling
+	// expired counts the segments that are known to have been deleted on purpose.
+	expired uint64
 
 	// segments is the most that archived has been.
 	segments atomic.Uint64
@@ -83,7 +85,7 @@ type Archiver struct {
 	mu                    sync.Mutex
 	problem, unrestorable error
 	// lost has the segments that the last patrol missed, until the next step.
-	lost  []uint64
+	lost  index.Holes
 	epoch model.Epoch
 }
 
@@ -93,6 +95,9 @@ func (a *Archiver) Epoch() model.Epoch {
 	defer a.mu.Unlock()
 	return a.epoch
 }
+
+// Archived returns how many segments the replica has found in the archive, or put there.
+func (a *Archiver) Archived() uint64 { return a.segments.Load() }
 
 // CaughtUp reports whether the archive has held every closed segment at some time since it last failed to take one.
 func (a *Archiver) CaughtUp() bool { return a.caughtUp.Load() }
@@ -147,6 +152,8 @@ func (a *Archiver) Step(ctx context.Context) (busy bool, err error) {
 	behind := a.noteReleased(ctx)
 	a.segments.Store(max(a.segments.Load(), a.archived))
 	a.retake()
+	a.expired = max(a.expired, lane.First())
+	a.archived = max(a.archived, a.expired)
 	// An index that is behind may be waiting for a new archive to say where the earlier segments are.
 	if !a.owned {
 		if err := a.checkOwner(ctx); errors.Is(err, history.ErrBehind) {
@@ -163,15 +170,37 @@ func (a *Archiver) Step(ctx context.Context) (busy bool, err error) {
 	if err := a.noteFirstToken(ctx, false); err != nil {
 		return false, err
 	}
+	if err := lane.Expire(a.expired); err != nil {
+		return false, err
+	}
 	if busy = a.archived < lane.Closed(); busy {
-		if err = a.archive(ctx, a.archived); err == nil {
+		if err = a.archive(ctx, a.archived); errors.Is(err, history.ErrExpired) && a.archived < a.expired {
+			return true, nil
+		} else if err == nil {
 			a.archived++
 			err = a.nameOwn(ctx)
 		}
 	}
 	a.caughtUp.Store(err == nil && (a.CaughtUp() || a.archived >= lane.Closed()))
 	confirmed := busy && err == nil
-	return busy, errors.Join(err, a.noteOrigin(confirmed), a.noteFirstToken(ctx, confirmed), a.noteEpoch(), a.compact(ctx))
+	return busy, errors.Join(err, a.noteOrigin(confirmed), a.noteFirstToken(ctx, confirmed), a.noteEpoch(), a.compact(ctx), unlessBehind(a.roll(ctx)))
+}
+
+// unlessBehind keeps what can wait from hiding the failures that it is joined with.
+func unlessBehind(err error) error {
+	if errors.Is(err, history.ErrBehind) {
+		return nil
+	}
+	return err
+}
+
+// checkUnexpired comes before a segment is written, since a replica that has been down may still hold one that has since been deleted.
+func (a *Archiver) checkUnexpired(ctx context.Context, number uint64) error {
+	holes, err := a.Archive.ownHoles(ctx, a.Index.Lane)
+	if a.expired = max(a.expired, holes.Skip(0)); err == nil && holes.At(number) != nil {
+		return index.Gone(holes.At(number))
+	}
+	return err
 }
 
 // noteReleased counts the segments that the log has let go. It also shrinks when the leader sends a snapshot, and may have before a restart.
@@ -225,11 +254,11 @@ func (a *Archiver) archive(ctx context.Context, number uint64) error {
 			return err
 		}
 	}
-	for turn := a.turnAt(segment); ; history.Sleep(ctx, 2*pollEvery) {
+	for closed := closedAt(segment); ; history.Sleep(ctx, 2*pollEvery) {
 		if err = a.Archive.confirm(ctx, segment); !errors.Is(err, ErrMissing) && !errors.Is(err, errDamaged) {
 			return err
 		}
-		if time.Now().After(turn) || ctx.Err() != nil {
+		if a.hasTurn(ctx, number, closed) || ctx.Err() != nil {
 			break
 		}
 	}
@@ -237,19 +266,4 @@ func (a *Archiver) archive(ctx context.Context, number uint64) error {
 		return err
 	}
 	return a.Archive.confirm(ctx, segment)
-}
-
-// turnAt says when this replica uploads a segment if no other has. Turns count from
-// the segment's own time, so that a dead replica delays a backlog only once.
-func (a *Archiver) turnAt(segment *historypb.Summary) time.Time {
-	rank := 1
-	if lanes := a.Index.Journal.Topology().GetLanes(); int(segment.Lane) < len(lanes) {
-		replicas := lanes[segment.Lane].Replicas
-		if at := slices.Index(replicas, uint32(a.Self)); at >= 0 {
-			rank = (at + int(segment.Lane)) % len(replicas)
-		}
-	}
-	// This keeps the monotonic reading, so a clock that steps back does not prolong the wait.
-	now := time.Now()
-	return now.Add(min(0, time.Unix(0, segment.End.Time).Sub(now)) + time.Duration(rank)*turnLength)
 }

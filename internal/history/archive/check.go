@@ -39,7 +39,11 @@ func (a *Archive) Check(ctx context.Context, extent []uint64) error {
 	checking, ctx := errgroup.WithContext(ctx)
 	checking.SetLimit(checkedAtOnce)
 	for lane, count := range extent {
-		for number := range count {
+		holes, err := a.Holes(ctx, model.LaneID(lane))
+		if err != nil {
+			return errors.Join(checking.Wait(), err)
+		}
+		for number := holes.Skip(0); number < count; number = holes.Skip(number + 1) {
 			checking.Go(func() error {
 				err := a.checkSegment(ctx, segmentID{model.LaneID(lane), number}, &checked)
 				if !errors.Is(err, errDamaged) && !errors.Is(err, ErrMissing) && !errors.Is(err, packs.ErrLost) {

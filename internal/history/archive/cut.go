@@ -89,7 +89,7 @@ func (a *Archive) lag(ctx context.Context, extent []uint64, lane model.LaneID, r
 // would begin from now. If that names no lineage either, the archive must hold only one history.
 func OpenAt(ctx context.Context, location string, at *historypb.Origin) (_ *Archive, _ *historypb.Origin, err error) {
 	if len(at.GetExtent()) == 0 {
-		if at, err = latestIn(ctx, location, at.GetLineage()); err != nil {
+		if at, err = latestIn(ctx, location, at); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -101,16 +101,25 @@ func OpenAt(ctx context.Context, location string, at *historypb.Origin) (_ *Arch
 	return a, at, nil
 }
 
-func latestIn(ctx context.Context, location, lineage string) (*historypb.Origin, error) {
-	a, err := Open(location)
+func latestIn(ctx context.Context, location string, of *historypb.Origin) (*historypb.Origin, error) {
+	a, err := openChosen(ctx, location, of.GetLineage())
 	if err != nil {
 		return nil, err
 	}
 	defer a.Close()
-	if a.lineage, err = a.choose(ctx, lineage); err != nil {
+	a.lost = of.GetLost()
+	return a.latest(ctx)
+}
+
+func openChosen(ctx context.Context, location, lineage string) (*Archive, error) {
+	a, err := Open(location)
+	if err != nil {
 		return nil, err
 	}
-	return a.latest(ctx)
+	if a.lineage, err = a.choose(ctx, lineage); err != nil {
+		return nil, errors.Join(err, a.Close())
+	}
+	return a, nil
 }
 
 // latest says what a restore would begin from now.
@@ -124,7 +133,7 @@ func (a *Archive) latest(ctx context.Context) (*historypb.Origin, error) {
 		return nil, err
 	}
 	origin, _ := a.descent()
-	latest := &historypb.Origin{Lineage: a.Lineage()}
+	latest := &historypb.Origin{Lineage: a.Lineage(), Lost: a.lost}
 	if latest.Extent, err = a.Extent(ctx); err == nil {
 		var cut Cut
 		cut, err = a.CutAt(ctx, latest.Extent)
@@ -133,11 +142,13 @@ func (a *Archive) latest(ctx context.Context) (*historypb.Origin, error) {
 	// After a recovery or a restore each lane inherits only the segments that its log lacks, and takes a while to archive the rest again.
 	if max(returned.GetEpoch(), origin.GetEpoch()) > latest.Epoch && (err == nil || errors.Is(err, ErrEmpty)) {
 		began := cmp.Or(returned, origin)
-		return &historypb.Origin{Lineage: a.Lineage(), Epoch: began.Epoch, Extent: began.Extent, Forks: returned.GetForks(), AsBegun: returned == nil}, nil
+		return &historypb.Origin{Lineage: a.Lineage(), Epoch: began.Epoch, Extent: began.Extent, Forks: returned.GetForks(), AsBegun: returned == nil, Lost: a.lost}, nil
 	}
-	for lane := 0; lane < len(latest.Extent) && err == nil; lane++ {
-		var forks []*historypb.Fork
-		forks, err = a.forksOf(ctx, model.LaneID(lane))
+	for lane := range latest.Extent {
+		forks, err := a.forksOf(ctx, model.LaneID(lane))
+		if err != nil {
+			return nil, err
+		}
 		latest.Forks = append(latest.Forks, uint32(len(forks)))
 	}
 	return latest, err

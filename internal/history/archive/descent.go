@@ -105,7 +105,7 @@ func (a *Archive) leadingTo(ctx context.Context, lane model.LaneID, cut *history
 // endingAt returns how many segments lead to a cut, or 0 if none ends there. It looks back from the lane's end,
 // so that it needs no older segment, which may be lost or in an archive that is down.
 func (a *Archive) endingAt(ctx context.Context, lane model.LaneID, cut *historypb.Position) (uint64, error) {
-	listed, err := a.listLane(ctx, lane)
+	listed, err := a.listEnd(ctx, lane)
 	if err != nil {
 		return 0, err
 	}

@@ -19,7 +19,7 @@ func forkKey(lane model.LaneID, number int) string {
 
 // Pin makes the lineage read as it did at an origin. Nothing else may be using it.
 func (a *Archive) Pin(at *historypb.Origin) {
-	a.pin = at
+	a.pin, a.lost = at, at.GetLost()
 	clear(a.forks)
 }
 

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/index"
 )
 
 // A restore needs every segment, and a running cluster reads few. So each replica lists its lane's now and then, or an
@@ -41,7 +43,7 @@ func (a *Archiver) Unrestorable() error {
 }
 
 func (a *Archiver) takeStock(ctx context.Context) error {
-	lost, err := a.Archive.lostSegments(ctx, a.Index.Lane, a.segments.Load())
+	lost, err := a.Archive.lostSegments(ctx, a.Index.Lane, a.segments.Load(), nil)
 	// Archiving reports an archive that is down or not mounted, but it may be waiting for one that hangs.
 	if errors.Is(err, ErrHung) {
 		a.report(err)
@@ -65,43 +67,59 @@ func (a *Archiver) takeStock(ctx context.Context) error {
 func (a *Archiver) retake() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, number := range a.lost {
-		if number >= a.released {
-			a.archived = min(a.archived, number)
+	for _, h := range a.lost {
+		// What took a segment may have taken old packs that the latest checkpoints still use.
+		if a.spared = nil; h.To > a.released {
+			a.archived = min(a.archived, max(h.From, a.released))
 		}
 	}
 	a.lost = nil
 }
 
-// lostSegments lists the lineage's own among a lane's first count segments that lack a receipt or an object. Its error names one, or one of an ancestor.
-func (a *Archive) lostSegments(ctx context.Context, lane model.LaneID, count uint64) (lost []uint64, _ error) {
-	if count == 0 {
+// lackError says that all has been listed, and that some segments are missing.
+type lackError struct{ error }
+
+// lostSegments returns those of a lane's first count segments that lack a receipt or an object, and are in no hole of the
+// lineage or of an heir. Its error names one.
+func (a *Archive) lostSegments(ctx context.Context, lane model.LaneID, count uint64, excused index.Holes) (index.Holes, error) {
+	if excused.Skip(0) >= count {
 		return nil, nil
 	}
-	listed, err := a.listLane(ctx, lane)
+	listed, err := a.listLane(ctx, lane, excused.Skip(0))
 	if err != nil {
 		return nil, err
 	}
-	for number := listed.inherited; number < count; number++ {
-		if !listed.receipts[number] || !listed.objects[number] {
-			lost = append(lost, number)
+	own, err := a.ownHoles(ctx, lane)
+	if err != nil {
+		return nil, err
+	}
+	excused = index.Merged(slices.Concat(excused, own)...)
+	lost := listed.lacking(lane, count, excused)
+	earlier, err := a.lostEarlier(ctx, lane, min(count, listed.inherited), excused)
+	if len(lost) > 0 && (err == nil || errors.As(err, new(lackError))) {
+		var sum uint64
+		for _, h := range lost {
+			sum += h.To - h.From
+		}
+		err = lackError{a.lacks(fmt.Sprintf("%d of the segments of lane %d, from %s*", sum, lane, a.key(segmentID{lane, lost[0].From}.stem())))}
+	}
+	return slices.Concat(earlier, lost), err
+}
+
+// lostEarlier is lostSegments for the ancestors.
+func (a *Archive) lostEarlier(ctx context.Context, lane model.LaneID, count uint64, excused index.Holes) (index.Holes, error) {
+	origin, parent := a.descent()
+	if origin != nil {
+		if still, err := a.originOf(ctx, a.Lineage()); still == nil || err != nil {
+			return nil, cmp.Or(err, a.lacks(a.key(originKey)))
 		}
 	}
-	lacks := func(key string) error {
-		return fmt.Errorf("%s lacks %s; put back what was deleted, and let no rule of the store expire objects", a.location, key)
-	}
-	if len(lost) > 0 {
-		return lost, lacks(fmt.Sprintf("%d of the segments of lane %d, from %s*", len(lost), lane, a.key(segmentID{lane, lost[0]}.stem())))
-	}
-	origin, parent := a.descent()
-	if origin == nil {
+	if parent == nil {
 		return nil, nil
 	}
-	if still, err := a.originOf(ctx, a.Lineage()); still == nil || err != nil {
-		return nil, cmp.Or(err, lacks(a.key(originKey)))
-	}
-	if parent != nil {
-		_, err = parent.lostSegments(ctx, lane, min(count, listed.inherited))
-	}
-	return nil, err
+	return parent.lostSegments(ctx, lane, count, excused)
+}
+
+func (a *Archive) lacks(what string) error {
+	return fmt.Errorf("%s lacks %s; put back what was deleted, and let no rule of the store expire objects", a.location, what)
 }

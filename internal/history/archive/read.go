@@ -225,21 +225,26 @@ func (a *Archive) Topology(ctx context.Context, segment uint64) (*journalpb.Topo
 	return books.Topology, nil
 }
 
+// controlEnd returns how many segments the control lane has, and the topology after them.
+func (a *Archive) controlEnd(ctx context.Context) (uint64, *journalpb.Topology, error) {
+	count, err := a.count(ctx, model.ControlLane)
+	if err != nil {
+		return 0, nil, err
+	} else if count == 0 {
+		return 0, nil, fmt.Errorf("archive %s %w; check its location", a.location, ErrEmpty)
+	}
+	topology, err := a.Topology(ctx, count-1)
+	return count, topology, err
+}
+
 // Extent returns how many segments the archive holds of each lane, from the control lane.
 func (a *Archive) Extent(ctx context.Context) ([]uint64, error) {
-	control, err := a.Last(ctx, model.ControlLane)
-	if err != nil {
-		return nil, err
-	}
-	if control == nil {
-		return nil, fmt.Errorf("archive %s %w; check its location", a.location, ErrEmpty)
-	}
-	topology, err := a.Topology(ctx, control.Number)
+	control, topology, err := a.controlEnd(ctx)
 	if err != nil {
 		return nil, err
 	}
 	extent := make([]uint64, max(len(topology.GetLanes()), 1))
-	extent[model.ControlLane] = control.Number + 1
+	extent[model.ControlLane] = control
 	for lane := 1; lane < len(extent); lane++ {
 		if extent[lane], err = a.count(ctx, model.LaneID(lane)); err != nil {
 			return nil, err

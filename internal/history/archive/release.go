@@ -40,16 +40,21 @@ func (a *Archiver) compact(ctx context.Context) error {
 		last    *historypb.Summary
 		failure error
 	)
-	for number := a.released; number < min(a.archived, lane.Closed(), a.released+releasedAtOnce); number++ {
+	oldest := max(a.released, a.expired)
+	for number := oldest; number < min(a.archived, lane.Closed(), oldest+releasedAtOnce); number++ {
 		segment, err := lane.Summary(number)
 		if err != nil {
 			return err
 		}
-		if segment.End.Time > horizon || segment.End.Index >= needed {
+		// What has expired goes at once, with the segment whose state the log can begin from.
+		overdue := a.released < a.expired && number == a.expired
+		if segment.End.Time > horizon && !overdue || segment.End.Index >= needed {
 			break
 		}
 		if number >= a.checked {
-			if failure = a.secure(ctx, segment); failure != nil {
+			if failure = a.secure(ctx, segment); number < a.expired {
+				return nil
+			} else if failure != nil {
 				break
 			}
 			a.checked = number + 1
@@ -179,6 +184,9 @@ func (a *Archiver) upload(ctx context.Context, segment *historypb.Summary, head 
 	if err := a.checkOwner(ctx); err != nil {
 		return err
 	}
+	if err := a.checkUnexpired(ctx, segment.Number); err != nil {
+		return err
+	}
 	if err := a.mendBefore(ctx, segment, head); err != nil {
 		return err
 	}
@@ -209,7 +217,7 @@ func (a *Archiver) upload(ctx context.Context, segment *historypb.Summary, head 
 
 // mendBefore writes the segment before one again, if the archive has lost its end and the log still holds it. The next goes on from there.
 func (a *Archiver) mendBefore(ctx context.Context, segment *historypb.Summary, head history.Head) error {
-	if segment.Number <= a.released {
+	if segment.Number <= max(a.released, a.expired) {
 		return nil
 	}
 	before, err := a.Index.Summary(segment.Number - 1)

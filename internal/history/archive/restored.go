@@ -83,7 +83,15 @@ func (a *Archive) UnfinishedRestore(ctx context.Context, from, lineage string, n
 
 // checkSource returns an ErrUsed unless a restore that began now would have an origin's history, and at most so much more.
 func (a *Archive) checkSource(ctx context.Context, origin *historypb.Origin, from, lineage string, mostGrowth time.Duration) error {
-	old, now, err := OpenAt(ctx, from, &historypb.Origin{Lineage: lineage})
+	at := &historypb.Origin{Lineage: lineage, Lost: origin.Lost}
+	// A restore that had to stop short of a loss would do so again, however much the archive holds after it.
+	if slices.ContainsFunc(origin.Lost, func(h *historypb.Hole) bool {
+		return int(h.Lane) < len(origin.Extent) && h.From >= origin.Extent[h.Lane]
+	}) {
+		at = proto.CloneOf(origin)
+		at.Lineage = cmp.Or(lineage, at.Lineage)
+	}
+	old, now, err := OpenAt(ctx, from, at)
 	if err != nil {
 		return err
 	}

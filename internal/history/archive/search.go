@@ -3,12 +3,14 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/history/index"
 )
 
 // find returns the first of a lane's count segments that ends with reach at want or beyond, or else the last.
@@ -19,6 +21,13 @@ func (a *Archive) find(ctx context.Context, lane model.LaneID, count uint64, rea
 	for back := uint64(0); ; back = 2*back + 1 {
 		number := high - min(back, (high-low)/2)
 		segment, err := a.Summary(ctx, lane, number)
+		if errors.Is(err, ErrMissing) {
+			if holes, _ := a.Holes(ctx, lane); holes.At(number) != nil {
+				if low, high, err = a.beside(ctx, holes.At(number), low, high, func(at *historypb.Position) bool { return reach(at) >= want }); err == nil {
+					continue
+				}
+			}
+		}
 		switch {
 		case err != nil:
 			return nil, err
@@ -30,6 +39,21 @@ func (a *Archive) find(ctx context.Context, lane model.LaneID, count uint64, rea
 			return segment, nil
 		}
 	}
+}
+
+// beside narrows a search to the side of a hole on which something is first reached. It fails if that is in the hole.
+func (a *Archive) beside(ctx context.Context, h *historypb.Hole, low, high uint64, reached func(*historypb.Position) bool) (_, _ uint64, _ error) {
+	if h.To <= high {
+		if after, err := a.Summary(ctx, model.LaneID(h.Lane), h.To); err != nil || !reached(after.Start) {
+			return h.To, high, err
+		}
+	}
+	if h.From > low {
+		if before, err := a.Summary(ctx, model.LaneID(h.Lane), h.From-1); err != nil || reached(before.End) {
+			return low, h.From - 1, err
+		}
+	}
+	return 0, 0, index.Gone(h)
 }
 
 func (a *Archive) timeline(ctx context.Context, segment *historypb.Summary) (*historypb.Timeline, error) {

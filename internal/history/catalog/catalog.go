@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -36,6 +35,8 @@ const (
 type Catalog struct {
 	// NoArchive says that the node has none. It is set before Run.
 	NoArchive bool
+	// Copies, if there are any, are set before Run too.
+	Copies *Copies
 
 	fs   disk.FS
 	src  history.Source
@@ -74,6 +75,12 @@ func (c *Catalog) Run(ctx context.Context) {
 		err := c.follow(ctx)
 		if errors.Is(err, runs.ErrDamaged) {
 			err = errors.Join(fmt.Errorf("it is being built again: %w", err), Delete(c.fs))
+		} else if errors.Is(err, errCopyDue) {
+			c.lookForCopy(ctx)
+			continue
+		}
+		if c.Copies != nil {
+			c.Copies.nextLook = time.Time{}
 		}
 		c.mu.Lock()
 		c.progress.failure = err
@@ -130,11 +137,7 @@ type timedSource interface {
 // resume returns the first epoch to derive. Unless its seal shows the files to be of this history, that is their own, which checks
 // them. To derive it takes the checkpoint before it, which only the archive may have.
 func (c *Catalog) resume(ctx context.Context, opened model.Seal) model.Epoch {
-	src, timed := c.src.(timedSource)
-	if opened.Epoch == 0 || !timed {
-		return opened.Epoch
-	}
-	if times, err := src.Times(ctx, opened.Epoch, opened.Epoch); err != nil || !slices.Equal(times, []model.Time{opened.Time}) {
+	if has, err := hasSeal(ctx, c.src, opened); err != nil || !has {
 		return opened.Epoch
 	}
 	c.mu.Lock()
@@ -162,9 +165,14 @@ func (c *Catalog) keepUp(ctx context.Context) error {
 
 func (c *Catalog) derive(ctx context.Context, from, through model.Epoch) error {
 	if through >= max(from, 1) {
+		if c.Copies.due(from) {
+			return errCopyDue
+		}
 		if err := c.deriveAround(ctx, from, through, func(seal model.Seal, outcome *grid.Outcome) error {
 			if err := c.derived(seal, outcome); err != nil {
 				return err
+			} else if c.Copies.overdue(seal.Epoch + 1) {
+				return errCopyDue
 			}
 			return c.store.Tidy(ctx)
 		}); err != nil {

@@ -7,21 +7,32 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
-// Seed builds a catalog for a node that has yet to start, through an epoch or as far as it gets before the context ends.
-func Seed(ctx context.Context, fs disk.FS, src history.Source, through model.Epoch) error {
+// mostSeeding bounds how long a history without copies keeps a cluster from starting. The node derives the rest.
+const mostSeeding = time.Minute
+
+// Seed builds a catalog for a node that has yet to start, through an epoch that lies in the control lane's first so many segments.
+// It returns the catalog's gap, if it has one.
+func Seed(ctx context.Context, fs disk.FS, src history.Source, copies runs.Shelf, segments uint64, through model.Epoch) (*historypb.Gap, error) {
+	if err := adopt(ctx, fs, src, copies, segments, through); err != nil {
+		return nil, err
+	}
 	s, err := openStore(fs)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	c := New(fs, src, new(history.Changes), slog.New(slog.DiscardHandler))
 	c.store, c.savedAt = s, time.Now()
+	limited, cancel := context.WithTimeout(ctx, mostSeeding)
+	defer cancel()
 	// The node goes on from there, and reports whatever has stopped this.
-	if stopped := c.derive(ctx, 0, through); stopped != nil && c.seal.Epoch > 0 {
+	if stopped := c.derive(limited, s.opened.Epoch+1, through); stopped != nil && c.seal.Epoch > 0 {
 		err = s.save(c.seal)
 	}
-	return errors.Join(err, s.Close())
+	return s.gap, errors.Join(err, s.Close(), ctx.Err())
 }

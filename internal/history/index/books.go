@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
@@ -103,16 +105,39 @@ func (l *Lane) timesSpan(ctx context.Context, from, through model.Epoch, out *an
 	return through, nil
 }
 
+// listedCheckpoints has the answer of Checkpoints for the first so many segments, so that only the first call reads every summary.
+type listedCheckpoints struct {
+	stale atomic.Bool
+
+	mu       sync.Mutex
+	segments uint64
+	epochs   []uint64
+}
+
 // Checkpoints lists the epochs at which every shard of the lane has a checkpoint.
 func (l *Lane) Checkpoints() ([]uint64, error) {
-	var epochs []uint64
-	for number := uint64(0); ; number++ {
-		s, err := l.segment(number)
-		if err != nil {
+	listed := &l.listed
+	listed.mu.Lock()
+	defer listed.mu.Unlock()
+	if listed.stale.Swap(false) || listed.segments > l.Closed() {
+		listed.segments, listed.epochs = 0, nil
+	}
+	add := func(s *historypb.Summary) {
+		listed.segments, listed.epochs = s.Number+1, append(listed.epochs, s.Checkpoints...)
+	}
+	for {
+		const rowsAtOnce = readBytes / RowBytes
+		next := l.Holes().Skip(listed.segments)
+		if next+rowsAtOnce <= l.Closed() && l.Gap() == nil {
+			if _, err := l.scanRows(next, rowsAtOnce, add); err != nil {
+				return nil, err
+			}
+		} else if s, err := l.segment(next); err != nil {
 			return nil, err
-		}
-		if epochs = append(epochs, s.Checkpoints...); s.builder != nil {
-			return epochs, nil
+		} else if s.builder != nil {
+			return slices.Concat(listed.epochs, s.Checkpoints), nil
+		} else {
+			add(s.Summary)
 		}
 	}
 }
@@ -121,19 +146,26 @@ func (l *Lane) Checkpoints() ([]uint64, error) {
 func (l *Lane) FindCheckpoint(ctx context.Context, shard int, at model.Epoch) (*journalpb.CheckpointRef, error) {
 	// Once every shard has a checkpoint at that epoch or later, no older one is added.
 	s, err := l.find((*historypb.Position).GetCheckpointEpoch, uint64(at))
-	for ; err == nil; s, err = l.segment(s.Number - 1) {
-		t, err := s.timeline(ctx)
-		if err != nil {
-			return nil, err
+	for err == nil {
+		var t *historypb.Timeline
+		if s.WithoutCheckpoint&(1<<shard) == 0 {
+			if t, err = s.timeline(ctx); err != nil {
+				return nil, err
+			}
 		}
-		for _, ref := range slices.Backward(t.Checkpoints) {
+		for _, ref := range slices.Backward(t.GetCheckpoints()) {
 			if int(ref.Shard) == shard && ref.Epoch <= uint64(at) {
 				return ref, nil
 			}
 		}
-		if s.Number == 0 {
+		searched := s.Number
+		if h := l.Holes().At(searched); h != nil {
+			searched = h.From
+		}
+		if searched == 0 {
 			break
 		}
+		s, err = l.segment(searched - 1)
 	}
 	return nil, err
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
@@ -19,6 +20,10 @@ import (
 const (
 	segmentBytes = 128 << 20
 	segmentAge   = model.Time(time.Minute)
+	// A segment ends stirredAge after the first sign that some lane has had an input, which bounds what a disaster loses. A restore
+	// needs that epoch in every lane, so the signs are those that all see: an epoch too short for an idle cluster, or a leap of the chain.
+	stirredAge, shortEpoch = model.Time(5 * time.Second), model.Time(375 * time.Millisecond)
+	leapEpochs             = 4
 	// maxListedCheckpoints keeps a summary within its row. A segment ends at each
 	// checkpoint, so it seldom completes more than one.
 	maxListedCheckpoints = 8
@@ -71,8 +76,9 @@ type builder struct {
 	cells       map[model.CellID]*cellIndex
 	checkpoints []uint64
 	bytes       int
-	openedAt    model.Time
-	digests     model.DigestReader
+	// endsAt is the time from which a seal begins the next segment.
+	endsAt  model.Time
+	digests model.DigestReader
 }
 
 func newBuilder(number uint64, books *ledger.Ledger, unmatched []uint64) *builder {
@@ -104,7 +110,7 @@ func (b *builder) endsBefore(entry []byte) bool {
 	if b.books.Lane == model.ControlLane {
 		resumes = seal.Checkpoint
 	}
-	return err == nil && (resumes || b.bytes >= segmentBytes || seal.Time-b.openedAt >= segmentAge)
+	return err == nil && (resumes || b.bytes >= segmentBytes || seal.Time >= b.endsAt)
 }
 
 func isSeal(in *model.Input) bool { return in.Kind == model.KindSeal || in.Kind == model.KindMarker }
@@ -147,14 +153,19 @@ func (b *builder) cell(id model.CellID) *cellIndex {
 func (b *builder) addBookkeeping(in *model.Input, packed []byte) error {
 	var before [model.ShardsPerLane]*journalpb.CheckpointRef
 	copy(before[:], b.books.Lasting)
+	previous := b.books.Seal
 	if err := b.books.Apply(b.books.Index, packed); err != nil {
 		return err
 	}
 	t := b.timeline
 	switch in.Kind {
 	case model.KindSeal, model.KindMarker:
+		seal := b.books.Seal
 		if len(t.Seals) == 0 {
-			b.openedAt = b.books.Seal.Time
+			b.endsAt = seal.Time + segmentAge
+		}
+		if rules.Of(seal).ArchivesSoon() && (seal.Time-previous.Time < shortEpoch || seal.Chained > previous.Chained+leapEpochs) {
+			b.endsAt = min(b.endsAt, seal.Time+stirredAge)
 		}
 		t.Seals, t.SealEntries = append(t.Seals, slices.Clone(packed)), append(t.SealEntries, b.books.Index)
 	case model.KindDigests:

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 )
 
@@ -53,6 +54,12 @@ func (b *builder) encode() []byte {
 	}
 	summary := b.summary()
 	summary.Jobs = jobRanges(ids)
+	if rules.Of(b.books.Seal).ArchivesSoon() {
+		summary.WithoutCheckpoint = 1<<b.books.Lane.Shards() - 1
+		for _, ref := range b.timeline.Checkpoints {
+			summary.WithoutCheckpoint &^= 1 << ref.Shard
+		}
+	}
 	summary.Timeline = section(model.Marshal(b.timeline))
 	summary.Resume = section(model.Marshal(&historypb.Resume{Ledger: b.books.Save(), Unmatched: b.unmatched}))
 	summary.Cells = section(table)

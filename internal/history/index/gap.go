@@ -1,14 +1,12 @@
 package index
 
 import (
-	"math"
-
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 )
 
 // skipGap lets a node without an archive index what its log holds. One segment stands for all that the log has
-// let go. It may hold any job, and no file has its sections, so a read of it fails as of any that only the archive has.
+// let go. A read of it fails as of any that only the archive has.
 func (l *Lane) skipGap(first uint64) error {
 	if l.Snapshot == nil {
 		return unsetArchive(first)
@@ -19,11 +17,8 @@ func (l *Lane) skipGap(first uint64) error {
 	} else if books.Index+1 < first {
 		return unsetArchive(first)
 	}
-	next, nowhere := newBuilder(l.open.number+1, books, nil), &historypb.Section{Offset: math.MaxUint32, Size: 1}
-	gap := &historypb.Summary{
-		Format: format, Lane: uint32(l.Lane), Number: l.open.number, Start: l.open.start, End: next.start,
-		Jobs: []uint64{0, math.MaxUint64}, Timeline: nowhere, Resume: nowhere, Cells: nowhere,
-	}
+	next := newBuilder(l.open.number+1, books, nil)
+	gap := l.unreadable(l.open.number, l.open.start, next.start)
 	l.update(func() { l.open, l.unfiled, l.failure = next, append(l.unfiled, gap), nil })
 	return nil
 }

@@ -40,6 +40,10 @@ type Archive interface {
 	Foreign(ctx context.Context) error
 	// Summary describes a segment, perhaps as it was when last read.
 	Summary(ctx context.Context, lane model.LaneID, segment uint64) (*historypb.Summary, error)
+	// Holes returns the segments that are gone for good.
+	Holes(ctx context.Context, lane model.LaneID) (Holes, error)
+	// ReadRows returns the summaries' rows of one or more segments from one on, afresh.
+	ReadRows(ctx context.Context, lane model.LaneID, from uint64) ([]byte, error)
 	// ReadIndex returns a range of a segment's index file.
 	ReadIndex(ctx context.Context, lane model.LaneID, segment, offset, size uint64) ([]byte, error)
 	// ReadEntries returns one or more of a segment's entries, from lo up to but not
@@ -62,6 +66,8 @@ type Config struct {
 	Packs Packs
 	// Archive is nil if the cluster has none.
 	Archive Archive
+	// Copies, if set, are those of the map of cells.
+	Copies runs.Shelf
 	// NewCarrier starts deriving the bodies for one cell of a lane, or with
 	// model.Grid, for all of them. It is needed only with an archive.
 	NewCarrier func(model.LaneID, model.CellID) Carrier
@@ -82,6 +88,10 @@ type Lane struct {
 	imported atomic.Uint64
 	// fetched belongs to Run.
 	fetched fetched
+	listed  listedCheckpoints
+	// holes is replaced, never changed.
+	holes         atomic.Pointer[Holes]
+	changingHoles sync.Mutex
 
 	mu sync.RWMutex
 	// rows has a summary for each segment before the open one, but for those in unfiled.
@@ -115,7 +125,15 @@ func New(config Config) *Lane {
 	l.timelines, _ = lru.New[uint64, *historypb.Timeline](cachedSegments)
 	l.tables, _ = lru.New[uint64, []byte](cachedSegments)
 	l.summaries, _ = lru.New[uint64, *historypb.Summary](cachedSummaries)
+	l.holes.Store(new(Holes))
 	return l
+}
+
+func (l *Lane) forgetCached() {
+	l.timelines.Purge()
+	l.tables.Purge()
+	l.summaries.Purge()
+	l.listed.stale.Store(true)
 }
 
 // Run follows the lane until the context ends. It retries after any failure,
@@ -211,12 +229,16 @@ func (l *Lane) resume(ctx context.Context, keep uint64) error {
 			return err
 		}
 		l.rows = rows
+		l.loadHoles()
 	}
 	size, err := l.rows.Size()
 	if err != nil {
 		return err
 	}
-	for count := min(uint64(size)/RowBytes, keep); ; count-- {
+	for count := min(uint64(size)/RowBytes, keep, l.provenRows()); ; count-- {
+		if h := l.Holes().At(count - 1); h != nil {
+			count = h.From
+		}
 		next, err := l.builderAfter(ctx, count)
 		if errors.Is(err, errOtherHistory) {
 			count = 0
@@ -229,11 +251,9 @@ func (l *Lane) resume(ctx context.Context, keep uint64) error {
 			return err
 		}
 		l.presence.use(nil, nil)
-		l.timelines.Purge()
-		l.tables.Purge()
-		l.summaries.Purge()
+		l.forgetCached()
 		l.update(func() { l.open, l.unfiled = next, nil })
-		return l.rows.Truncate(int64(count) * RowBytes)
+		return errors.Join(l.dropRows(count), l.changeHoles(func(holes Holes) Holes { return holes.Before(count) }))
 	}
 }
 

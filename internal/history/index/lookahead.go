@@ -73,7 +73,7 @@ func (l *Lane) lookAhead(ctx context.Context, cell model.CellID, reach Measure, 
 	}
 	for at := range l.presence.places(cell, first.Number) {
 		s, err := l.segment(at.segment)
-		if err != nil || s.builder != nil || reach(s.End) >= uint64(last) {
+		if err != nil || s.builder != nil || reach(s.End) >= uint64(last) || at.segment >= l.Holes().wholeUntil(first.Number) {
 			break // What follows meets the error again, in its place.
 		}
 		start := max(from, model.Epoch(reach(s.Start))+1)

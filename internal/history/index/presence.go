@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
@@ -21,6 +24,8 @@ const (
 	mappedAtLeast = 8
 	mappedRows    = 1 << 17
 	mapEvery      = time.Second
+	// One write covers up to mappedSegments, which are read mappedAtOnce. A map that is farBehind looks for a copy first.
+	mappedSegments, mappedAtOnce, farBehind = 4096, 8, 64
 )
 
 // presence is a table of the segments in which each cell has inputs or digests. Its mark is how many
@@ -62,7 +67,15 @@ func (l *Lane) keepMapping(ctx context.Context) error {
 	ctx, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
 	defer l.presence.use(nil, nil)
-	for ctx.Err() == nil {
+	for looked := false; ctx.Err() == nil; {
+		if behind := l.Closed() > table.Mark()[0]+farBehind; !behind || l.Copies == nil {
+			looked = false
+		} else if !looked {
+			if err := l.adoptMap(ctx, table); err != nil {
+				return err
+			}
+			looked = true
+		}
 		mark := table.Mark()
 		if mark[0] > 0 {
 			last, err := l.Summary(mark[0] - 1)
@@ -89,22 +102,55 @@ func (p *presence) use(table *runs.Table, abandon context.CancelCauseFunc) {
 	p.table, p.abandon = table, abandon
 }
 
+// adoptMap takes the latest copy that describes this history.
+func (l *Lane) adoptMap(ctx context.Context, table *runs.Table) error {
+	l.presence.use(nil, nil)
+	return table.Adopt(ctx, l.Copies, l.Closed(), func(mark runs.Mark) (bool, error) {
+		if mark[0] > l.Closed() {
+			return false, nil
+		}
+		last, err := l.Summary(mark[0] - 1)
+		return err == nil && markAfter(last) == mark, err
+	})
+}
+
+// FreezeMap returns the map of cells once it lacks no more of the first so many segments than it may, or history.ErrBehind.
+func (l *Lane) FreezeMap(_ context.Context, segments uint64) (*runs.Frozen, error) {
+	l.presence.mu.RLock()
+	defer l.presence.mu.RUnlock()
+	if table := l.presence.table; table != nil && table.Mark()[0]+mappedAtLeast > segments {
+		return table.Freeze()
+	}
+	return nil, history.ErrBehind
+}
+
 func (l *Lane) mapMore(ctx context.Context, table *runs.Table) error {
 	var rows []runs.Row
-	mark := table.Mark()
-	for mark[0] < l.Closed() && len(rows) < mappedRows {
-		s, err := l.segment(mark[0])
-		if err != nil || s.builder != nil {
+	mark, holes := table.Mark(), l.Holes()
+	for until := min(l.Closed(), holes.Skip(mark[0])+mappedSegments); holes.Skip(mark[0]) < until && len(rows) < mappedRows; {
+		from := holes.Skip(mark[0])
+		tables := make([][]byte, min(until, holes.wholeUntil(from), from+mappedAtOnce)-from)
+		var reading errgroup.Group
+		for i := range tables {
+			reading.Go(func() error {
+				s, err := l.segment(from + uint64(i))
+				if err != nil || s.builder != nil {
+					return cmp.Or(err, history.ErrBehind)
+				}
+				if tables[i], err = l.readSection(ctx, s.Summary, s.Cells); i == len(tables)-1 {
+					mark = markAfter(s.Summary)
+				}
+				return l.repair(s.Number, err)
+			})
+		}
+		if err := reading.Wait(); err != nil {
 			return err
 		}
-		cells, err := l.readSection(ctx, s.Summary, s.Cells)
-		if err != nil {
-			return l.repair(s.Number, err)
+		for i, cells := range tables {
+			for row := range slices.Chunk(cells, cellRowBytes) {
+				rows = append(rows, runs.Row{Key: presenceKey(model.CellID(binary.LittleEndian.Uint64(row)), from+uint64(i)), Value: row[cellIDBytes:]})
+			}
 		}
-		for row := range slices.Chunk(cells, cellRowBytes) {
-			rows = append(rows, runs.Row{Key: presenceKey(model.CellID(binary.LittleEndian.Uint64(row)), s.Number), Value: row[cellIDBytes:]})
-		}
-		mark = markAfter(s.Summary)
 	}
 	if err := table.Write(rows, mark); err != nil {
 		return err
@@ -172,7 +218,7 @@ func (l *Lane) idleThrough(ctx context.Context, cell model.CellID, reach Measure
 		return 0, err
 	}
 	number, sure := l.presence.next(cell, s.Number)
-	for s, err = l.segment(min(number, l.Closed())); err == nil && !sure && s.builder == nil && !mayHold(s.Jobs, cell.Job()); {
+	for s, err = l.segment(min(number, l.Closed(), l.Holes().wholeUntil(s.Number))); err == nil && !sure && s.builder == nil && !mayHold(s.Jobs, cell.Job()); {
 		s, err = l.segment(s.Number + 1)
 	}
 	if err != nil {

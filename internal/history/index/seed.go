@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
@@ -14,11 +17,18 @@ func (l *Lane) Seed(ctx context.Context, files disk.FS, count uint64) error {
 	if count == 0 {
 		return nil
 	}
-	rows := make([]byte, count*RowBytes)
-	if _, err := l.rows.ReadAt(rows, 0); err != nil {
+	if holes := l.Holes().Before(count); len(holes) > 0 {
+		if err := disk.WriteChecked(files, l.holesName(), model.Marshal(&historypb.Holes{Holes: holes})); err != nil {
+			return err
+		}
+	}
+	rows, err := files.Create(l.rowsName())
+	if err != nil {
 		return err
 	}
-	if err := disk.WriteFile(files, l.rowsName(), rows); err != nil {
+	start := int64(min(l.First(), count)) * RowBytes
+	_, err = io.CopyBuffer(io.NewOffsetWriter(rows, start), io.NewSectionReader(l.rows, start, int64(count)*RowBytes-start), make([]byte, readBytes))
+	if err := errors.Join(err, rows.Sync(), rows.Close()); err != nil {
 		return err
 	}
 	return l.fetchFile(ctx, files, count-1)

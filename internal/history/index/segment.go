@@ -81,7 +81,9 @@ func (l *Lane) segment(number uint64) (segment, error) {
 	case number > open:
 		err = history.ErrBehind
 	case number < open:
-		if s.Summary, _ = l.summaries.Get(number); s.Summary == nil {
+		if h := l.Holes().At(number); h != nil {
+			s.Summary, err = l.standIn(h, number)
+		} else if s.Summary, _ = l.summaries.Get(number); s.Summary == nil {
 			if s.Summary, err = l.readRow(number); err == nil {
 				l.summaries.Add(number, s.Summary)
 			}
@@ -94,13 +96,48 @@ func (l *Lane) readRow(number uint64) (*historypb.Summary, error) {
 	if summary := l.unfiledSummary(number); summary != nil {
 		return summary, nil
 	}
-	row := make([]byte, RowBytes)
-	if _, err := l.rows.ReadAt(row, int64(number)*RowBytes); errors.Is(err, fs.ErrClosed) {
+	row, err := l.readRows(number, 1)
+	if err != nil {
+		return nil, err
+	}
+	return ReadSummary(row, l.Lane, number)
+}
+
+func (l *Lane) readRows(from, count uint64) ([]byte, error) {
+	rows := make([]byte, count*RowBytes)
+	if _, err := l.rows.ReadAt(rows, int64(from)*RowBytes); errors.Is(err, fs.ErrClosed) {
 		return nil, fmt.Errorf("%w: it has stopped", history.ErrBehind)
 	} else if err != nil {
 		return nil, errDamaged
 	}
-	return ReadSummary(row, l.Lane, number)
+	return rows, nil
+}
+
+// Rows returns those of some closed segments. One that is gone has zeros.
+func (l *Lane) Rows(from, count uint64) ([]byte, error) {
+	return l.scanRows(from, count, func(*historypb.Summary) {})
+}
+
+// scanRows is Rows, and visits those that are not gone.
+func (l *Lane) scanRows(from, count uint64, visit func(*historypb.Summary)) ([]byte, error) {
+	if from+count > l.Closed() {
+		return nil, history.ErrBehind
+	}
+	rows, err := l.readRows(from, count)
+	if err != nil {
+		return nil, l.repair(from, err)
+	}
+	holes := l.Holes()
+	for i := range count {
+		if row := rows[i*RowBytes:][:RowBytes]; holes.At(from+i) != nil {
+			clear(row)
+		} else if summary, err := ReadSummary(row, l.Lane, from+i); err != nil {
+			return nil, l.repair(from+i, err)
+		} else {
+			visit(summary)
+		}
+	}
+	return rows, nil
 }
 
 func (l *Lane) find(reach Measure, want uint64) (segment, error) {
@@ -142,6 +179,9 @@ func (l *Lane) holding(ctx context.Context, reach Measure, want uint64) (segment
 
 // readSection reads part of a closed segment's index, from this node or from the archive.
 func (l *Lane) readSection(ctx context.Context, s *historypb.Summary, section *historypb.Section) ([]byte, error) {
+	if err := l.checkKept(s.Number); err != nil {
+		return nil, err
+	}
 	data := make([]byte, section.GetSize())
 	if file, err := l.FS.Open(l.fileName(s.Number)); err == nil {
 		_, err = file.ReadAt(data, int64(section.GetOffset()))

@@ -42,7 +42,7 @@ func (k *Keeper) watchArchive(ctx context.Context, r *replica) {
 		if !k.isOnlyReplica(lane) {
 			continue
 		}
-		if _, err := k.archive.ReadIndex(ctx, lane, 0, 0, index.RowBytes); err != nil {
+		if _, err := k.archive.ReadIndex(ctx, lane, r.index.First(), 0, index.RowBytes); err != nil {
 			continue
 		}
 		if begun, _ := k.archive.Begun(ctx); begun {

@@ -101,8 +101,9 @@ type replica struct {
 	index *index.Lane
 	// catalog is set for the control lane.
 	catalog *catalog.Catalog
-	// archiver is set if there is an archive.
+	// archiver and copier are set if there is an archive.
 	archiver *archive.Archiver
+	copier   *archive.Copier
 	// archiveRead is when a lane's only replica last read the archive, in nanoseconds since 1970.
 	archiveRead atomic.Int64
 	stop        context.CancelFunc
@@ -276,7 +277,7 @@ func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 	ctx, stop := context.WithCancel(ctx)
 	config := index.Config{Lane: id, Journal: k.config.Journal, FS: k.dir, Log: k.config.Log, Packs: lanePacks{k, id}, Snapshot: k.config.Snapshot}
 	if k.archive != nil {
-		config.Archive, config.NewCarrier = k.archive, k.carriers.For
+		config.Archive, config.Copies, config.NewCarrier = k.archive, k.archive.Copies(id), k.carriers.For
 	}
 	r := &replica{index: index.New(config), stop: stop}
 	r.running.Go(func() { r.index.Run(ctx) })
@@ -288,7 +289,9 @@ func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 	}
 	if id == model.ControlLane {
 		r.catalog = catalog.New(k.dir, k.source, k.config.Changes, k.config.Log)
-		r.catalog.NoArchive = k.archive == nil
+		if r.catalog.NoArchive = k.archive == nil; k.archive != nil {
+			r.catalog.Copies = &catalog.Copies{Shelf: config.Copies, Released: k.released}
+		}
 		r.running.Go(func() { r.catalog.Run(ctx) })
 	} else {
 		r.running.Go(func() { r.index.MapCells(ctx) })
@@ -298,6 +301,10 @@ func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 			OnOtherRun: func() { k.otherRun.Store(true) },
 			Archive:    k.archive, Self: k.config.Self, Index: r.index, Await: k.source.Await, Term: k.config.Term, Cluster: k.config.Cluster,
 			KeepLocal: cmp.Or(k.config.KeepLocal, archive.DefaultKeepLocal), FirstToken: k.config.FirstToken, SecureFiles: k.config.SecureFiles, Snapshot: k.config.Snapshot,
+			Peer: func(ctx context.Context, node model.NodeID) (uint64, error) {
+				status, err := k.source.StatusOn(ctx, node, id)
+				return status.GetArchived(), err
+			},
 			Spoiled: func(ref *journalpb.CheckpointRef) {
 				k.config.Mesh.Post(actor.Addr{Node: k.config.Self, Port: actor.LanePort(id)}, lane.Spoiled{By: model.SourceNode(ref.Source)})
 			},
@@ -308,7 +315,9 @@ func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 				k.config.Mesh.Post(actor.Addr{Node: k.config.Self, Port: actor.LanePort(id)}, lane.Compact{Index: index, State: state})
 			},
 		}
+		r.copier = &archive.Copier{Archiver: r.archiver, Freeze: r.freeze}
 		r.running.Go(func() { r.archiver.Run(ctx) })
+		r.running.Go(func() { r.copier.Run(ctx) })
 		r.running.Go(func() { k.watchArchive(ctx, r) })
 	}
 	return r

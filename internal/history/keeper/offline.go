@@ -57,7 +57,7 @@ func openArchive(ctx context.Context, config Config, at *historypb.Origin) (*Arc
 	journal.topology = proto.CloneOf(topology)
 	journal.topology.Nodes = nil
 	journal.topology.Lanes = slices.DeleteFunc(journal.topology.Lanes, func(l *journalpb.LaneConfig) bool { return l.AfterEpoch >= end })
-	config.Journal, at = journal, &historypb.Origin{Lineage: kept.Lineage(), Epoch: end, Extent: at.Extent, Forks: at.Forks, AsBegun: at.AsBegun}
+	config.Journal, at = journal, &historypb.Origin{Lineage: kept.Lineage(), Epoch: end, Extent: at.Extent, Forks: at.Forks, AsBegun: at.AsBegun, Lost: at.Lost}
 	k, err := start(config, at)
 	if err != nil {
 		return nil, err

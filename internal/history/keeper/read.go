@@ -115,6 +115,9 @@ func (k *Keeper) status(ctx context.Context, lane *index.Lane, request *historyp
 	if status.Committed, err = k.config.Journal.Await(ctx, lane.Lane, 0); err != nil {
 		return nil, err
 	}
+	if r := k.replica(lane.Lane); r != nil && r.archiver != nil {
+		status.Archived = r.archiver.Archived()
+	}
 	if own := k.config.Journal.Topology(); own.GetVersion() >= status.Topology.GetVersion() {
 		status.Topology = own
 	}

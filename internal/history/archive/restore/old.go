@@ -9,6 +9,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/history/rederive"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
 // Old is what a new cluster's configuration must fit.
@@ -20,7 +21,7 @@ type Old struct {
 }
 
 // Describe reads that from the old cluster's archive.
-func Describe(ctx context.Context, location, lineage string) (Old, error) {
+func Describe(ctx context.Context, location, lineage string, partial bool) (Old, error) {
 	if err := archive.CheckLocation(location); err != nil {
 		return Old{}, err
 	}
@@ -29,7 +30,22 @@ func Describe(ctx context.Context, location, lineage string) (Old, error) {
 		return Old{}, err
 	}
 	defer os.RemoveAll(indexes)
-	archived, err := keeper.OpenArchiveAt(ctx, location, indexes, &historypb.Origin{Lineage: lineage})
+	files, err := disk.OpenDir(indexes)
+	if err != nil {
+		return Old{}, err
+	}
+	defer files.Close()
+	at := &historypb.Origin{Lineage: lineage}
+	if partial {
+		from, err := salvage(ctx, location, lineage, files)
+		if err != nil {
+			return Old{}, err
+		}
+		if at, err = from.At, from.Close(); err != nil {
+			return Old{}, err
+		}
+	}
+	archived, err := keeper.OpenArchiveOn(ctx, location, disk.Sub(files, sourceIndexes), at)
 	if err != nil {
 		return Old{}, err
 	}

@@ -1,11 +1,9 @@
 package restore
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -107,13 +105,10 @@ func (r *rebuilder) writeLog(ctx context.Context, log *wal.Log) (err error) {
 	return err
 }
 
-// mostCataloguing bounds how long a long history keeps a cluster from starting. The node catalogues the rest.
-const mostCataloguing = time.Minute
-
-// writeHistory gives the node its indexes and its catalog, so that new work does not depend on the old archive.
-func (r *rebuilder) writeHistory(ctx context.Context) error {
+// writeHistory gives the node its indexes and its catalog, so that new work does not depend on the old archive. It returns the catalog's gap, if any.
+func (r *rebuilder) writeHistory(ctx context.Context) (*historypb.Gap, error) {
 	if err := disk.WriteFile(r.files, seeding, nil); err != nil {
-		return err
+		return nil, err
 	}
 	err, folder := r.files.RemoveAll(keeper.Folder), disk.Sub(r.files, keeper.Folder)
 	for _, lane := range r.lanes {
@@ -122,9 +117,7 @@ func (r *rebuilder) writeHistory(ctx context.Context) error {
 		}
 	}
 	if err != nil || !r.replicates(model.ControlLane) {
-		return err
+		return nil, err
 	}
-	limited, cancel := context.WithTimeout(ctx, mostCataloguing)
-	defer cancel()
-	return cmp.Or(catalog.Seed(limited, folder, r.Source(), r.End), ctx.Err())
+	return catalog.Seed(ctx, folder, r.Source(), r.Archive().Copies(model.ControlLane), r.At.Extent[model.ControlLane], r.End)
 }

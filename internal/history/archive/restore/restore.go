@@ -52,7 +52,7 @@ type Options struct {
 	// AuthoritySince is when the new cluster's authority was made. One from before the history's end may have issued
 	// the old cluster's certificates, so what that cluster refused stays refused.
 	AuthoritySince time.Time
-	// Partial allows an archive that lacks the end of some lane.
+	// Partial allows an archive that lacks segments.
 	Partial bool
 }
 
@@ -61,6 +61,8 @@ type End struct {
 	Epoch model.Epoch
 	Time  time.Time
 	Hash  model.Hash
+	// Losses is nil if the history is whole up to there.
+	Losses *Losses
 }
 
 // Node restores one journal node.
@@ -110,8 +112,7 @@ func Node(ctx context.Context, o Options) (End, error) {
 
 // prepare leaves the node's log ready for Finish. begun is the plan of the nodes that came before, if any did.
 func (o Options) prepare(ctx context.Context, own *archive.Archive, begun *historypb.RecoveryPlan) (End, error) {
-	// The old archive may still be growing, so later nodes read only what the first one saw.
-	from, err := openSource(ctx, o.From, cmp.Or(begun.GetOrigin(), &historypb.Origin{Lineage: o.Lineage}), o.FS)
+	from, err := o.open(ctx, begun.GetOrigin())
 	if err != nil {
 		return End{}, err
 	}
@@ -129,10 +130,20 @@ func (o Options) prepare(ctx context.Context, own *archive.Archive, begun *histo
 		return End{}, err
 	}
 	builder := from.rebuilder(plan, o.Node)
-	if err := builder.writeHistory(ctx); err != nil {
+	gap, err := builder.writeHistory(ctx)
+	if err != nil {
 		return End{}, err
 	}
+	end.Losses = from.losses(ctx, gap)
 	return end, stage(o.FS, plan, func(log *wal.Log) (bool, error) { return false, builder.writeLog(ctx, log) })
+}
+
+// open reads the old archive as the first node saw it, if this is a later one, since it may still be growing.
+func (o Options) open(ctx context.Context, seen *historypb.Origin) (*source, error) {
+	if seen == nil && o.Partial {
+		return salvage(ctx, o.From, o.Lineage, o.FS)
+	}
+	return openSource(ctx, o.From, cmp.Or(seen, &historypb.Origin{Lineage: o.Lineage}), o.FS)
 }
 
 func (o Options) plan(ctx context.Context, from *source, begun *historypb.RecoveryPlan, endTime time.Time) (*historypb.RecoveryPlan, error) {

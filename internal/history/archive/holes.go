@@ -1,0 +1,88 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/index"
+	"github.com/reprise-grid/reprise/internal/journal/packs"
+)
+
+// Holes implements index.Archive. They are read afresh.
+func (a *Archive) Holes(ctx context.Context, lane model.LaneID) (index.Holes, error) {
+	if err := a.connect(ctx); err != nil {
+		return nil, err
+	}
+	holes, err := a.ownHoles(ctx, lane)
+	// Once all that a lineage has inherited is gone, its parent need not be there.
+	if _, parent := a.descent(); err == nil && holes.Skip(0) < a.inherited(lane) {
+		var earlier index.Holes
+		earlier, err = parent.Holes(ctx, lane)
+		holes = index.Merged(append(holes, earlier.Before(a.inherited(lane))...)...)
+	}
+	return holes, err
+}
+
+// ownHoles returns those that no ancestor need know of.
+func (a *Archive) ownHoles(ctx context.Context, lane model.LaneID) (index.Holes, error) {
+	holes := slices.DeleteFunc(slices.Clone(a.lost), func(h *historypb.Hole) bool { return h.Lane != uint32(lane) })
+	return index.Merged(holes...), ctx.Err()
+}
+
+// Remains is what OpenAt would begin from now, if it accepted the loss of every segment that is missing. It lists them all.
+// A loss near the end may leave no cut, so only a restore can tell whether the extent will do.
+func Remains(ctx context.Context, location, lineage string) (*historypb.Origin, error) {
+	a, err := openChosen(ctx, location, lineage)
+	if err != nil {
+		return nil, err
+	}
+	defer a.Close()
+	for lane, lanes := model.ControlLane, 1; int(lane) < lanes; lane++ {
+		if err := a.acceptLosses(ctx, lane); err != nil {
+			return nil, err
+		}
+		if lane == model.ControlLane {
+			_, topology, err := a.controlEnd(ctx)
+			if lanes = len(topology.GetLanes()); err != nil {
+				return nil, err
+			}
+		}
+	}
+	at, err := a.latest(ctx)
+	if len(a.lost) > 0 && len(at.GetExtent()) > 0 && IsLoss(err) {
+		return at, nil
+	}
+	return at, err
+}
+
+// IsLoss reports whether a read failed for what an archive lacks, and would fail again.
+func IsLoss(err error) bool {
+	return errors.Is(err, ErrMissing) || errors.Is(err, errDamaged) || errors.Is(err, packs.ErrLost) || errors.Is(err, history.ErrExpired)
+}
+
+func (a *Archive) acceptLosses(ctx context.Context, lane model.LaneID) error {
+	listed, err := a.listEnd(ctx, lane)
+	if err != nil {
+		return err
+	}
+	lost, err := a.lostSegments(ctx, lane, listed.count, nil)
+	if !errors.As(err, new(lackError)) {
+		return err
+	}
+	for _, h := range lost {
+		// A listing may pass a name just before it is written.
+		for ; h.From < h.To; h.From++ {
+			if _, err := a.State(ctx, lane, h.From); IsLoss(err) {
+				a.lost = append(a.lost, h)
+				break
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

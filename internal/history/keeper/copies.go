@@ -1,0 +1,49 @@
+package keeper
+
+import (
+	"context"
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+)
+
+// released returns the last epoch that the log of the control lane has let go.
+func (k *Keeper) released() model.Epoch {
+	if k.config.Snapshot == nil {
+		return 0
+	}
+	books, err := ledger.Load(model.ControlLane, k.config.Snapshot(model.ControlLane).Data)
+	if err != nil {
+		return 0
+	}
+	return books.Seal.Epoch
+}
+
+// freeze returns the replica's table, once it covers so many segments.
+func (r *replica) freeze(ctx context.Context, segments uint64) (*runs.Frozen, error) {
+	if r.catalog == nil {
+		return r.index.FreezeMap(ctx, segments)
+	} else if segments > r.index.Closed() {
+		return nil, history.ErrBehind
+	}
+	last, err := r.index.Summary(segments - 1)
+	if err != nil {
+		return nil, err
+	}
+	return r.catalog.Freeze(ctx, model.Epoch(last.End.Epoch), slices.ContainsFunc(r.index.Holes(), func(h *historypb.Hole) bool { return !h.Expired }))
+}
+
+// SecureCatalog has the cluster's own lineage hold a copy of the catalog that covers the control lane through a
+// segment. It returns the copy's epoch. A restore can use the copy once the archive's cut has reached that.
+func (k *Keeper) SecureCatalog(ctx context.Context, segment uint64) (model.Epoch, error) {
+	r := k.replica(model.ControlLane)
+	if r == nil || r.copier == nil {
+		return 0, history.ErrBehind
+	}
+	mark, err := r.copier.Copy(ctx, segment+1)
+	return model.Epoch(mark[0]), err
+}

@@ -18,6 +18,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 	"github.com/reprise-grid/reprise/provider"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 func must[T any](value T, err error) T {
@@ -105,9 +106,7 @@ func TestAModuleOfItsOwnServesADevice(t *testing.T) {
 }
 
 func TestEachCommandHasASeedOfItsOwn(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it runs a cluster")
-	}
+	tier.RealClock(t)
 	c := newCluster(t)
 	c.Start(c.Nodes()...)
 	served := make(chan error)

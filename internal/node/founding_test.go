@@ -24,13 +24,12 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
 	"github.com/reprise-grid/reprise/test/knownbug"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // unfounded returns a cluster that only the test can found. No node runs.
 func unfounded(t *testing.T, archive string) *nodetest.Cluster {
-	if testing.Short() {
-		t.Skip("it runs a cluster on the real clock")
-	}
+	tier.RealClock(t)
 	t.Parallel()
 	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2, Archive: archive})
 	c.Unfounded = true
@@ -179,9 +178,7 @@ func TestACopyOfTheRightThatHasMetTheClusterFoundsNothing(t *testing.T) {
 }
 
 func TestAnAccountFoundsAClusterOnce(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it runs a cluster on the real clock")
-	}
+	tier.RealClock(t)
 	t.Setenv("HOME", t.TempDir())
 	t.Setenv("XDG_CONFIG_HOME", "")
 	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2})

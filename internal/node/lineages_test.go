@@ -24,6 +24,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
 	"github.com/reprise-grid/reprise/internal/replay"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // saga is a cluster that goes through several lineages.
@@ -36,9 +37,7 @@ type saga struct {
 }
 
 func newSaga(t *testing.T, location string) *saga {
-	if testing.Short() {
-		t.Skip("it runs on a real clock")
-	}
+	tier.RealClock(t)
 	t.Parallel()
 	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2, Archive: location, CheckpointEvery: 300 * time.Millisecond})
 	s := &saga{Cluster: c, t: t, journals: nodes(model.Journal, 1, 2, 3), workers: nodes(model.Worker, 1, 2)}

@@ -12,12 +12,11 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 func TestTheClusterEndsLeasesAndReplacesSilentNodesByItself(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it waits on a real clock")
-	}
+	tier.RealClock(t)
 	t.Parallel()
 	c := nodetest.New(t, local.Shape{Journals: 4, Replicas: 3, Lanes: 1, Workers: 2})
 	c.ReplaceAfter.Duration = 2 * time.Second

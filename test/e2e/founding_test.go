@@ -7,13 +7,12 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/platform/ports"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // initialised returns a user who has run `reprise init` for this machine.
 func initialised(t *testing.T) user {
-	if testing.Short() {
-		t.Skip("it runs a cluster on the real clock")
-	}
+	tier.RealClock(t)
 	u := newUser(t)
 	t.Cleanup(func() { u.ok("down") })
 	u.ok("init", "--dir", ".reprise", "--archive", "archive", "127.0.0.1:1", "127.0.0.1:3", "127.0.0.1:5")

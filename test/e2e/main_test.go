@@ -17,6 +17,7 @@ import (
 
 	_ "github.com/reprise-grid/reprise/internal/cli/commands" // so that a change to the binary voids cached results
 	"github.com/reprise-grid/reprise/test/atonce"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // commandLimit turns a hang into a failure. It is no measure of speed.
@@ -54,6 +55,7 @@ type user struct {
 }
 
 func newUser(t *testing.T) user {
+	tier.RealClock(t)
 	return user{T: t, dir: t.TempDir(), env: []string{"REPRISE_CONFIG=", "TZ=Asia/Kolkata", "XDG_CONFIG_HOME=" + reprise + "-config"}}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/node/local"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 const (
@@ -45,6 +46,7 @@ type cappedCluster struct {
 }
 
 func newCappedCluster(t *testing.T) *cappedCluster {
+	tier.RealClock(t)
 	c := &cappedCluster{Cluster: must(local.Create(t.TempDir(), local.Shape{}))(t), t: t}
 	c.Binary, c.NodeMemoryMiB = reprise, budgetMiB
 	must(0, c.Save())(t)

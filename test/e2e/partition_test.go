@@ -11,13 +11,12 @@ import (
 	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
 	"github.com/reprise-grid/reprise/internal/lab/nodefault"
 	"github.com/reprise-grid/reprise/internal/node/local"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // startApart starts a cluster whose links can be cut.
 func startApart(t *testing.T, shape local.Shape) (user, *local.Cluster, *nodefault.Injector) {
-	if testing.Short() {
-		t.Skip("it needs a real clock")
-	}
+	tier.RealClock(t)
 	u := newUser(t)
 	c, err := local.Create(u.dir, shape)
 	if err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // release is a commit that was released. The first also wrote version 1 of every stored format.
@@ -46,9 +47,7 @@ func newRelease(commit string, semantics int) release {
 
 // users returns one with the release, and the same user with this source.
 func (r release) users(t *testing.T) (old, upgraded user) {
-	if testing.Short() {
-		t.Skip("it builds and runs a release")
-	}
+	tier.RealClock(t)
 	if output, err := exec.Command("git", "cat-file", "-e", r.commit+"^{commit}").CombinedOutput(); err != nil {
 		t.Skipf("this needs commit %s, from a clone with the whole history: %v: %s", r.commit, err, output)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/lab/audit/trace"
 	"github.com/reprise-grid/reprise/internal/lab/audit/trials"
 	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // underSemantics builds this source as a release whose newest semantics is another.
@@ -64,9 +65,7 @@ func TestAnUpgradeToTheNextSemanticsUnderLoad(t *testing.T) {
 
 // The trial's agent is of this source, so the cluster of semantics 2 is too.
 func TestNoCommandRunsTwiceThroughALossFromBeforeLeases(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it runs clusters on the real clock")
-	}
+	tier.RealClock(t)
 	t.Parallel()
 	before, recorder := newUser(t).underSemantics(2), trace.NewRecorder("", 0)
 	for _, restore := range []bool{false, true} {

@@ -5,12 +5,11 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 func TestARunningClusterIsGivenZonesAndOutlivesOne(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it runs a cluster on a real clock")
-	}
+	tier.RealClock(t)
 	t.Parallel()
 	u := newUser(t)
 	t.Cleanup(func() { u.ok("down") })

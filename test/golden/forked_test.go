@@ -25,6 +25,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/replay"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // Release 09fbddb7 recorded this with testdata/recorder/forked. No later one can.
@@ -111,9 +112,7 @@ func TestAForkedArchiveIsRestored(t *testing.T) {
 
 // The logs end with segments that the archive lacks. A recovery from them begins a lineage whose parent is the last fork.
 func TestAForkedArchiveIsContinued(t *testing.T) {
-	if testing.Short() {
-		t.Skip("waits on the real clock")
-	}
+	tier.RealClock(t)
 	for _, lineage := range []string{archive.Root, "0123456789abcdef"} {
 		t.Run(lineage, func(t *testing.T) {
 			c, node := openForked(t, "recovered"), model.NodeOf(model.Journal, 1)

@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/ahead"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // damagedPast is a history that has lost all inputs before an epoch, and one job's log.
@@ -46,9 +47,7 @@ func (c *testCluster) readReplies(node int, job, after, through uint64) (replies
 }
 
 func TestDamageFailsAReadingOfRepliesOnlyIfItCouldHideOne(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it runs a cluster on the real clock")
-	}
+	tier.RealClock(t)
 	t.Parallel()
 	c := startCluster(t)
 	address := must(sessionAddress(c.asOperator(c.gateways[0]), "s"))

@@ -6,12 +6,11 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 func TestTheServicesOfAJobThatEndedUnderAnEarlierReleaseAreHeard(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it runs a cluster on the real clock")
-	}
+	tier.RealClock(t)
 	t.Parallel()
 	c := startCluster(t)
 	service := must(c.operator.Submit(t.Context(), &reprisev1.SubmitRequest{

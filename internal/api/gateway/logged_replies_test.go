@@ -7,12 +7,11 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 func TestRepliesAreReadThroughNowOrNotAtAll(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it runs a cluster on the real clock")
-	}
+	tier.RealClock(t)
 	t.Parallel()
 	c := startCluster(t)
 	running, ended := submit(t, c.operator, echoProgram), submit(t, c.operator, "def main(args): reply(recv().origin, 1)")

@@ -26,6 +26,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/signon/signontest"
 	"github.com/reprise-grid/reprise/internal/cli/login"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // campus is a cluster with an identity provider.
@@ -36,9 +37,7 @@ type campus struct {
 }
 
 func startCampus(t *testing.T, lifetime time.Duration) campus {
-	if testing.Short() {
-		t.Skip("runs on a real clock")
-	}
+	tier.RealClock(t)
 	t.Parallel()
 	idp, log := signontest.Start(t), must(os.Create(filepath.Join(t.TempDir(), "log")))
 	t.Cleanup(func() { _ = log.Close() })

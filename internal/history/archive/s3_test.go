@@ -20,10 +20,12 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/platform/ports"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // startSeaweed runs SeaweedFS on loopback, and returns the address of its S3 API.
 func startSeaweed(t *testing.T) string {
+	tier.RealClock(t)
 	binary, err := exec.LookPath("weed")
 	if err != nil {
 		t.Skip("SeaweedFS is not installed: put weed on the PATH")

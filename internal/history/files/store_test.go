@@ -19,6 +19,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 var small, large = noise(1, 1000), noise(2, client.PieceBytes+1000)
@@ -47,9 +48,7 @@ func TestAFileIsAcknowledgedOnceAMajorityWouldKeepItThroughAPowerCut(t *testing.
 }
 
 func TestASilentHolderDelaysNoUploadForLong(t *testing.T) {
-	if testing.Short() {
-		t.Skip("waits on a real clock")
-	}
+	tier.RealClock(t)
 	c := newCluster(t, Config{})
 	c.nodes[2].serving.Store(new(http.Handler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))))
 	began := time.Now()

@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // Its state is larger than a ration.
@@ -31,9 +32,7 @@ def main(args):
 `
 
 func TestFullDisksRecoverUnaidedOnceTheArchiveIsBack(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it waits on a real clock")
-	}
+	tier.RealClock(t)
 	t.Parallel()
 	c := nodetest.New(t, local.Shape{Lanes: 1})
 	c.Archive = filepath.Join(t.TempDir(), "archive")

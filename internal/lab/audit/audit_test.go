@@ -20,6 +20,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/lab/audit/trace"
 	"github.com/reprise-grid/reprise/internal/lab/audit/trials"
 	"github.com/reprise-grid/reprise/internal/node/local"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // small has something of every scenario but that of full disks, which needs root.
@@ -39,6 +40,7 @@ var small = Scenario{
 // TestAudit audits a cluster of real processes. It then plants one bug after another
 // in what the cluster showed, and demands that the right check fires.
 func TestAudit(t *testing.T) {
+	tier.RealClock(t)
 	r := &run{Options: &Options{
 		Scenario: small, Seed: uint64(rand.Uint32()), Shape: local.Shape{CheckpointEvery: 5 * time.Second},
 		Dir: t.TempDir(), Binary: os.Args[0], WhatIfs: 2, Progress: t.Output(),

@@ -9,12 +9,11 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/lab/audit/trace"
 	"github.com/reprise-grid/reprise/internal/lab/audit/trials"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 func TestAFloodAndADeadLaneHurtOnlyTheirOwnJobs(t *testing.T) {
-	if testing.Short() {
-		t.Skip("runs on a real clock")
-	}
+	tier.RealClock(t)
 	t.Parallel()
 	recorder := trace.NewRecorder("", 0)
 	seen := trials.TryDoor(t.Context(), recorder, t.TempDir(), os.Args[0])

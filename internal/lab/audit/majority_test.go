@@ -6,9 +6,11 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/lab/audit/trace"
 	"github.com/reprise-grid/reprise/internal/lab/audit/trials"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 func TestALostMajorityLosesNothingThatWasArchived(t *testing.T) {
+	tier.RealClock(t)
 	t.Parallel()
 	recorder := trace.NewRecorder("", 0)
 	trials.LostMajority(t.Context(), recorder, t.TempDir(), os.Args[0])
@@ -16,6 +18,7 @@ func TestALostMajorityLosesNothingThatWasArchived(t *testing.T) {
 }
 
 func TestNoCommandRunsTwiceThroughALoss(t *testing.T) {
+	tier.RealClock(t)
 	t.Parallel()
 	recorder := trace.NewRecorder("", 0)
 	for _, restore := range []bool{false, true} {

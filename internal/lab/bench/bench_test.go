@@ -18,11 +18,13 @@ import (
 	"github.com/reprise-grid/reprise/internal/lab/bench/load"
 	"github.com/reprise-grid/reprise/internal/lab/bench/traffic"
 	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // TestSmallWorkload runs small.json with its node faults on real processes. It
 // then falsifies the evidence in one way after another, and demands that the right check fails.
 func TestSmallWorkload(t *testing.T) {
+	tier.RealClock(t)
 	w, err := workload.Load("../../../workloads/small.json", 1)
 	if err != nil {
 		t.Fatal(err)

@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/lab/bench/loops"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // TestLoops runs the benchmark's program on real processes, and then programs with a planted fault, which must be found in every job.
 func TestLoops(t *testing.T) {
+	tier.RealClock(t)
 	options := &Options{Binary: os.Args[0], Dir: t.TempDir(), Progress: t.Output()}
 	plan := loops.Plan{Seed: 1, Jobs: 5, Duration: time.Second, DeviceTime: time.Millisecond}
 	err := onCluster(t.Context(), options, func(r *run) (bool, error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/lab/bench/check"
 	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // withholder keeps from a driver the first reply that comes after a second of replies.
@@ -44,9 +45,7 @@ func (w *withholder) Reply(now model.Time, reply agent.Reply) {
 }
 
 func TestAWithheldReplyFailsTheRunWhetherLateToldOrLost(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it runs a cluster on the real clock")
-	}
+	tier.RealClock(t)
 	w, err := workload.Load("testdata/replies.json", 1)
 	if err != nil {
 		t.Fatal(err)

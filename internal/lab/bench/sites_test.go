@@ -14,9 +14,11 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 func TestProvidersOnOtherSites(t *testing.T) {
+	tier.RealClock(t)
 	// With this many journal nodes, some gateways hear of jobs from other gateways.
 	c := nodetest.New(t, local.Shape{Journals: 7, Lanes: 1})
 	c.Start(c.Nodes()...)

@@ -20,6 +20,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/node/founding"
 	"github.com/reprise-grid/reprise/internal/node/local"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // Cluster is a cluster that stops when its test ends.
@@ -43,6 +44,7 @@ type Cluster struct {
 // New makes a cluster's folder and starts nothing, so its settings can still be changed.
 func New(t testing.TB, shape local.Shape) *Cluster {
 	t.Helper()
+	tier.RealClock(t)
 	shape.Lanes = cmp.Or(shape.Lanes, 2) // so that crossings pass between lanes
 	created, err := local.Create(t.TempDir(), shape)
 	if err != nil {

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // served returns a bucket whose requests all go to a handler.
@@ -91,9 +93,7 @@ func TestACreationThatMeetsAnotherIsRepeated(t *testing.T) {
 }
 
 func TestAThrottledStoreIsNotSilent(t *testing.T) {
-	if testing.Short() {
-		t.Skip("waits on the real clock")
-	}
+	tier.RealClock(t)
 	// The SDK's three attempts together take longer than one may.
 	s := served(t, func(w http.ResponseWriter, _ *http.Request) {
 		time.Sleep(answerWithin / 3)
@@ -105,9 +105,7 @@ func TestAThrottledStoreIsNotSilent(t *testing.T) {
 }
 
 func TestEveryReadOfASilentStoreIsSoonGivenUp(t *testing.T) {
-	if testing.Short() {
-		t.Skip("waits on the real clock")
-	}
+	tier.RealClock(t)
 	s := served(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
 	ctx, cancel := context.WithTimeout(t.Context(), 2*answerWithin)
 	defer cancel()

@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/lab/audit/trials"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // meddled is a sound catalog, but for what meddle does to its answer about one job.
@@ -31,9 +32,7 @@ func (m meddled) Catalog(ctx context.Context, query *journalpb.Query, atLeast mo
 }
 
 func TestACatalogIsBlamedForItsAnswersButNotForAnInterruption(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it runs a cluster on the real clock")
-	}
+	tier.RealClock(t)
 	c := nodetest.New(t, local.Shape{})
 	c.Start(c.Nodes()...)
 	var jobs []*trace.Job

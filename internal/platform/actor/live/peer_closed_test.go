@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 func TestLanesHearThatAPeersConnectionHasEnded(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it uses real sockets")
-	}
+	tier.RealClock(t)
 	journal, worker := connected(t)
 	heard := make(chan any, 1)
 	sink(journal, actor.LanePort(1), func(msg any) { offer(heard, msg) })

@@ -50,7 +50,7 @@ func (t *Tokens) Identify(ctx context.Context, header http.Header, lastKnown boo
 func (t *Tokens) identify(ctx context.Context, header http.Header, lastKnown, forStatus bool) (_ context.Context, done func(), _ error) {
 	scheme, token, _ := strings.Cut(header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
-		return nil, nil, connect.NewError(connect.CodeUnauthenticated, errors.New(`no token; send "Authorization: Bearer TOKEN", with the token from client.json`))
+		return nil, nil, connect.NewError(connect.CodeUnauthenticated, errors.New("no token; run `reprise login`, or send \"Authorization: Bearer TOKEN\", with the token from client.json"))
 	}
 	if job, secret := pki.ParseJobToken(token); job != 0 && t.jobs != nil {
 		return t.jobs.identify(ctx, header, job, secret)
@@ -105,7 +105,7 @@ func callerOf(g *grant, header http.Header) (Caller, error) {
 	user, acting := header[UserHeader]
 	switch {
 	case g == nil:
-		return refuse(connect.CodeUnauthenticated, errors.New("this cluster does not know the token; check client.json, or ask an operator for one"))
+		return refuse(connect.CodeUnauthenticated, errors.New("this cluster does not know the token; check client.json, run `reprise login`, or ask an operator for one"))
 	case errors.Is(context.Cause(g.valid), ErrRevoked):
 		return refuse(connect.CodeUnauthenticated, ErrRevoked)
 	case !acting:

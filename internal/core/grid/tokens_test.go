@@ -44,3 +44,29 @@ func TestTokenQueriesGiveOnlyChanges(t *testing.T) {
 	want(second, "", "partial=true")
 	want(first, "", "partial=false a:false b:true")
 }
+
+func TestALoginsProjectsOutlastItsToken(t *testing.T) {
+	d := newDriver()
+	change := func(c *journalpb.Control, want string) {
+		t.Helper()
+		d.apply(control(model.SourceOf(model.NodeOf(model.Journal, 1), 0), c))
+		d.seal(1)
+		for range 2 {
+			if got := fmt.Sprint(d.Query(&journalpb.Query{Viewer: "ada"}).Projects); got != want {
+				t.Errorf("after %v the projects are %s, want %s", c, got, want)
+			}
+			d.reload(t)
+		}
+	}
+	logIn := func(id, subject string, projects ...string) *journalpb.Control {
+		return &journalpb.Control{Kind: &journalpb.Control_Login{Login: &journalpb.LoginStep{
+			Token:  &journalpb.Token{Id: id, User: "ada", Hash: make([]byte, sha256.Size), Expires: 1 << 62, Login: &journalpb.Login{Revision: 1}},
+			Person: &journalpb.Person{User: "ada", Subject: subject, Projects: projects},
+		}}}
+	}
+	change(logIn("a", "1", "chemistry", "optics"), "[chemistry optics]")
+	change(logIn("b", "1", "optics"), "[optics]")
+	change(logIn("c", "someone else", "secrets"), "[optics]")
+	change(&journalpb.Control{Kind: &journalpb.Control_RevokeToken{RevokeToken: "b"}}, "[optics]")
+	change(&journalpb.Control{Kind: &journalpb.Control_ForgetUser{ForgetUser: "ada"}}, "[]")
+}

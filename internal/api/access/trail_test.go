@@ -1,0 +1,32 @@
+package access
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/synctest"
+)
+
+func TestAFloodIsCountedAndHidesNobodyElse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flood = 50_000
+		var log bytes.Buffer
+		ctx, stop := context.WithCancel(t.Context())
+		trail := NewTrail(ctx, slog.New(slog.NewTextHandler(&log, nil)))
+		long := errors.New(strings.Repeat("x", 1<<16))
+		for i := range flood {
+			trail.Note(Event{What: "refused", From: fmt.Sprint(i)}, long)
+			trail.Note(Event{What: "read", User: "olga", Job: uint64(1 + i/(flood-1))}, nil)
+		}
+		stop()
+		synctest.Wait()
+		text := log.String()
+		if len(text) > 400*ownLines || !strings.Contains(text, fmt.Sprint("more_times=", flood-ownLines)) || strings.Count(text, "olga") != 2 {
+			t.Errorf("the log has %d bytes, and ends %s", len(text), text[len(text)-500:])
+		}
+	})
+}

@@ -1,0 +1,66 @@
+package signon_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/api/signon"
+	"github.com/reprise-grid/reprise/internal/api/signon/signontest"
+	"github.com/reprise-grid/reprise/internal/cli/login"
+	"github.com/reprise-grid/reprise/internal/core/bearer"
+)
+
+func TestRenewalsThroughAnOutageAndALostGroup(t *testing.T) {
+	// The groups come from the provider's UserInfo, or with their scope, from the ID token.
+	for _, scopes := range [][]string{nil, {"groups", "offline_access"}} {
+		idp, ctx := signontest.Start(t), t.Context()
+		idp.Set(signontest.Person{Subject: "1", Name: "ada", Groups: []string{"chem"}})
+		p := signon.New(signon.Settings{Issuer: idp.Issuer, ClientID: signontest.ClientID, Scopes: scopes, Projects: map[string][]string{"chemistry": {"chem"}}}, 0, 0)
+		request, err := login.Identity(ctx, p.Describe(), login.Options{Browser: true, Tell: t.Logf, Open: func(link string) { signontest.Visit(ctx, link, "1") }})
+		if err != nil {
+			t.Fatal(err)
+		}
+		request.Hash, request.Renewal = make([]byte, 32), "key"
+		if scopes != nil {
+			request.AccessToken = ""
+		}
+		step, err := p.LogIn(ctx, request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		renew := func(after time.Duration, wantValid bool) error {
+			t.Helper()
+			step.Token.Expires -= int64(after)
+			step.Token.Login.Confirmed -= int64(after)
+			if step, err = p.Renew(ctx, signon.Claim(step.Token).Token, "key"); bearer.Expired(step.Token, time.Now().UnixNano()) == wantValid {
+				t.Fatalf("after %v more: %v, %v", after, step, err)
+			}
+			return err
+		}
+		idp.Down.Store(true)
+		if renew(24*time.Hour, true) == nil || renew(2*time.Hour, false) == nil || step.Person != nil {
+			t.Error("an outage passes for the provider's word")
+		}
+		idp.Down.Store(false)
+		if err := renew(0, true); err != nil || len(step.Person.Projects) != 1 {
+			t.Errorf("after the outage: %v, %v", step, err)
+		}
+		idp.Set(signontest.Person{Subject: "1", Name: "ada", Groups: []string{"alumni"}})
+		if err := renew(0, false); !errors.Is(err, signon.ErrRefused) || len(step.Person.Projects) > 0 || p.Unseal(step.Token, "key") != "" {
+			t.Errorf("without a group: %v, %v", step, err)
+		}
+	}
+}
+
+func TestUnsafeSettingsAreRefused(t *testing.T) {
+	all := []string{"*"}
+	for _, s := range []signon.Settings{
+		{Issuer: "http://login.example.edu", ClientID: "c", Researchers: all}, {Issuer: "login.example.edu", ClientID: "c", Researchers: all},
+		{Issuer: "https://login.example.edu", Researchers: all}, {Issuer: "https://login.example.edu", ClientID: "c"},
+	} {
+		if s.Check() == nil {
+			t.Errorf("%+v passes", s)
+		}
+	}
+}

@@ -144,6 +144,20 @@ def test_transpile_targets_the_device_and_its_circuit_runs_unchanged(client, lab
     assert estimated.data.evs == pytest.approx([-1, 1, 1], abs=0.25)
 
 
+def test_a_providers_compiler_keeps_folded_gates_on_their_qubits(client, lab):
+    backend, pair = get_backend("lab/line", client=client), QuantumCircuit(2)
+    pair.x(0)
+    pair.cx(0, 1)
+    options = {"resilience_level": 2, "default_shots": 2000, "twirling": {"num_randomizations": 2}}
+    estimator = Estimator(backend, options | {"resilience": {"measure_noise_learning": {"num_randomizations": 2}}})
+    with pytest.raises(ValueError, match="has no layout"):
+        estimator.run([(pair, "ZI")])
+    placed = transpile(pair, backend, initial_layout=[2, 3])
+    (result,) = estimator.run([(placed, SparsePauliOp("ZI").apply_layout(placed.layout))]).result(120)
+    assert result.data.evs == pytest.approx(-1, abs=0.25)
+    assert all(f"('ecr', {n})" in run for n, run in zip([1, 1, 3, 3, 5, 5], lab.runs()[-6:], strict=True))
+
+
 def test_work_for_any_device_goes_to_one_that_can_run_it(client, lab):
     assert "ecr" in client.device("lab/line").gates and "h" not in client.device("lab/line").gates
     wide = QuantumCircuit(12)

@@ -53,7 +53,7 @@ def test_an_estimators_job_is_found_again(backend):
     assert (result[1].data.evs, result[1].data.stds) == (1, 0)
     assert np.array_equal(again[0].data.evs, result[0].data.evs)
     asked = {"target_precision": 0.01, "shots": 10_000, "circuit_metadata": {"molecule": "none"}}
-    assert again[0].metadata == asked | provenance_of(job)
+    assert again[0].metadata == asked | provenance_of(job) | {"commands": {job.job_id(): [0, 1, 2]}}
 
 
 def test_error_bars_are_the_real_spread(backend):

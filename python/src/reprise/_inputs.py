@@ -8,6 +8,8 @@ from typing import Any
 Inputs = Mapping[str, float | Collection[float]]
 """A number for each input, or in a sweep a list or array, with a number for each row."""
 
+# A provider gets a text that ends so with numbers for its angles. provider/angles.go has the form that they must have.
+TEMPLATE_MARK = "// Each row has numbers for these inputs.\n"
 MAX_ROWS = 100_000
 # No more can fit a command, however short they are.
 _MAX_NUMBERS = 1 << 20

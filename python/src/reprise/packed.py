@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from functools import cache
 from itertools import accumulate, pairwise
-from typing import overload
+from typing import Any, overload
 
 
 class PackedShots(Sequence[str]):
@@ -45,6 +45,13 @@ class PackedShots(Sequence[str]):
 
     def counts(self) -> dict[str, int]:
         return {self._bits(number): count for number, count in sorted(Counter(self._numbers()).items())}
+
+    def _array(self) -> Any:
+        """Has a line for each shot, with four bits for each digit. It needs NumPy."""
+        import numpy as np
+
+        packed = np.frombuffer(bytes.fromhex(self.text + "0" * (len(self.text) % 2)), np.uint8)
+        return np.unpackbits(packed, count=4 * len(self.text)).reshape(len(self), -1)
 
     def _numbers(self) -> Iterator[str]:
         return map("".join, zip(*[iter(self.text)] * self.digits, strict=True))

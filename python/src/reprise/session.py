@@ -303,6 +303,16 @@ class Session(Portable):
             raise ValueError("there is nothing to run; give at least one program")
         return self._queue(_messages(encoded, rules), deadline or Deadline(None))
 
+    def _submit_alone(self, commands: Iterable[Command], shots: int, rules: Json) -> Batch:
+        """Submits the only batch of a session that was opened for it, and closes the session."""
+        try:
+            batch = self._submit(commands, shots, rules | {"alone": True})
+        except BaseException as error:
+            self.__exit__(type(error), error)
+            raise
+        self.close()
+        return batch
+
     def _queue(self, messages: list[Json], deadline: Deadline) -> Batch:
         self._check_sizes(messages)
         most_free, patience = -1, Deadline(None)

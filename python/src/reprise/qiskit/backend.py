@@ -109,6 +109,10 @@ class RepriseBackend(BackendV2):
             return self._target_for_aer().build_coupling_map() or CouplingMap()
         return super().coupling_map
 
+    def _may_place_qubits(self) -> bool:
+        """Whether a device may have to choose the physical qubits of a circuit that has no layout."""
+        return self.target.build_coupling_map() is not None or self._description is UNRESTRICTED
+
     def _target_for_aer(self) -> Target:
         qubits = self.target.num_qubits  # That reads the description.
         return aer.spelled_out(self._description, qubits)
@@ -214,16 +218,10 @@ class RepriseBackend(BackendV2):
                 rules |= {"then": seconds_of(self._seconds), "queue": self._queue} | named
             return RepriseJob(self, shared._submit(commands, self.options.shots, rules), metadata)
         session = self.client.session(self._device, self._seconds, expire=60, move=self._move, **self._session_options)
-        try:
-            batch = session._submit(commands, self.options.shots, rules | {"alone": True})
-        except BaseException as error:
-            session.__exit__(type(error), error)
-            raise
-        session.close()
-        return RepriseJob(self, batch, metadata, alone=True)
+        return RepriseJob(self, session._submit_alone(commands, self.options.shots, rules), metadata, alone=True)
 
-    def _spread(self, devices: int | Sequence[str]) -> list[Self]:
-        """Returns a backend for each share of a batch. Shares for any device may move, as each row names its own."""
+    def _spread(self, devices: int | Sequence[str], move: bool = True) -> list[Self]:
+        """Returns a backend for each share of a batch. Shares for any device may ``move``."""
         if isinstance(devices, Integral):
             if devices < 1:
                 raise CannotRun(f"devices is {devices}; give 1 or more, or a list of names")
@@ -239,7 +237,7 @@ class RepriseBackend(BackendV2):
             return [self._only(name) for name in devices]
         shares = [copy.copy(self) for _ in range(min(devices, len(self._devices)))]
         for share in shares:
-            share._move, share._may_join = True, share is shares[0]
+            share._move, share._may_join = move, share is shares[0]
         return shares
 
     def _only(self, name: str) -> Self:

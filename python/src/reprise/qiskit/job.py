@@ -119,6 +119,18 @@ def provenance(outcomes: Sequence[Outcome]) -> Json:
     }
 
 
+def provenance_of_rows(outcomes: Sequence[Outcome]) -> Json:
+    return provenance([row for outcome in outcomes for row in outcome.rows or [outcome]])
+
+
+def origin(outcomes: Sequence[Outcome]) -> Json:
+    """The provenance of a primitive's outcomes, with their ``commands``: their positions in each batch, by its id."""
+    commands: dict[str, list[int]] = {}
+    for batch, position in (each.label["source"] for each in outcomes):
+        commands.setdefault(batch, []).append(position)
+    return provenance_of_rows(outcomes) | {"commands": commands}
+
+
 def _true_name(name: str, outcomes: list[Outcome]) -> str:
     """A job may be retrieved through the backend of another device."""
     used = {f"reprise:{outcome.device}" for outcome in outcomes if outcome.device}

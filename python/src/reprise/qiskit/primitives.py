@@ -1,16 +1,11 @@
 """Primitives whose jobs outlive their client. The circuits' labels hold all that is needed to read the result."""
 
-import math
-from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
-from functools import partial
 from itertools import chain, starmap
 from typing import Any
 
-import numpy as np
-from qiskit import ClassicalRegister, QuantumCircuit
 from qiskit.exceptions import QiskitError
 from qiskit.primitives import (
     BaseEstimatorV2,
@@ -24,23 +19,22 @@ from qiskit.primitives import (
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.primitives.containers.sampler_pub import SamplerPub
 from qiskit.providers import JobError, JobStatus
-from qiskit.quantum_info import Pauli, PauliList, SparseObservable, SparsePauliOp
 
 from .._amending import Tags
 from .._wire import Deadline, Json
 from ..outcomes import Outcome
-from ..session import Command
-from .backend import RepriseBackend
+from ..session import Command, Session
+from .backend import RepriseBackend, get_backend
+from .calibration import Calibration
 from .errors import CannotRun
 from .export import metadata_of, plain_metadata
-from .job import RepriseJob, checked, provenance
-from .readout import estimated, sampled
-from .sweeps import Points, dealt, pipelined
+from .job import RepriseJob, checked
+from .measuring import Planner
+from .options import EstimatorOptions, Mitigation, PrimitiveOptions, SamplerOptions
+from .results import Analysis, EstimatorResult
+from .sweeps import Points, dealt, dealt_by_point, pipelined
 
-_MAX_PROJECTORS = 10
 _ID_SEPARATOR = "+"
-# It is in each command's label, so a random name would make equal runs differ.
-_REGISTER = "reprise_estimate_5f1c9e"
 
 _Planned = tuple[SamplerPub | EstimatorPub, Json, list[Command]]
 
@@ -51,6 +45,8 @@ class PrimitiveJob(BasePrimitiveJob):
     def __init__(self, shares: Sequence[RepriseJob], metadata: Sequence[Json] = ()) -> None:
         super().__init__(_ID_SEPARATOR.join(each.job_id() for each in shares))
         self._circuit_metadata = metadata
+        self._calibration: Calibration | None = None
+        """Another job's, if the run uses that."""
         self.shares = shares
 
     @property
@@ -62,18 +58,22 @@ class PrimitiveJob(BasePrimitiveJob):
 
     def result(self, timeout: float | None = None) -> PrimitiveResult:
         """Waits for every pub. Raises QiskitError if a circuit failed. A timeout cancels nothing."""
-        outcomes, of_pub = self._outcomes(timeout), defaultdict(list)
-        for outcome in outcomes:
-            of_pub[outcome.label["pub"]].append(outcome)
-        whole = _provenance(outcomes)
-        by_row = "share" in outcomes[0].label or "," in whole["device"]
-        results = []
-        for n, plan in enumerate(outcomes[0].label["pubs"]):
-            results.append((sampled if "registers" in plan else estimated)(plan, of_pub[n], by_row))
-            results[n].metadata.update(_provenance(of_pub[n]))
-        for each, metadata in zip(results, self._circuit_metadata, strict=False):
-            each.metadata["circuit_metadata"] = metadata
-        return PrimitiveResult(results, metadata={"version": 2} | whole)
+        return self._analysis(timeout).result()
+
+    def reanalyse(
+        self, timeout: float | None = None, *, calibration: EstimatorResult | None = None, **options: Any
+    ) -> PrimitiveResult:
+        """Is ``result().reanalyse(...)``, and works even if the run's own mitigation fails."""
+        return self._analysis(timeout).changed(calibration, options).result()
+
+    def _analysis(self, timeout: float | None) -> Analysis:
+        outcomes = self._outcomes(timeout)
+        plan = outcomes[0].label["pubs"][0]
+        if not self._calibration and "calibration" in plan:
+            self._calibration = _found(self.shares[0].backend(), plan["calibration"])._analysis(timeout).calibration
+        calibration = self._calibration or Calibration(self.job_id(), outcomes)
+        mitigation = Mitigation(**plan.get("mitigation", {}))
+        return Analysis(self.job_id(), outcomes, self._circuit_metadata, calibration, mitigation)
 
     def _outcomes(self, timeout: float | None) -> list[Outcome]:
         deadline = Deadline(timeout)
@@ -85,7 +85,11 @@ class PrimitiveJob(BasePrimitiveJob):
             raise JobError(f"{self.job_id()} is not the whole id of a job; give all of its job_id()")
         if "pubs" not in shares[0][0].label:
             raise JobError(f"job {self.job_id()} is not a primitive's; use the backend's retrieve_job")
-        return list(chain(*shares))
+        return [
+            replace(outcome, label=outcome.label | {"source": (share.job_id(), n)})
+            for share, outcomes in zip(self.shares, shares, strict=True)
+            for n, outcome in enumerate(outcomes)
+        ]
 
     def status(self) -> JobStatus:
         """It is final once that of every share is."""
@@ -117,60 +121,93 @@ def _status_of(share: RepriseJob) -> JobStatus:
     return JobStatus.ERROR if failed else status
 
 
-def _provenance(outcomes: list[Outcome]) -> Json:
-    return provenance([row for outcome in outcomes for row in outcome.rows or [outcome]])
+def _found(backend: RepriseBackend, job_id: str) -> PrimitiveJob:
+    return PrimitiveJob([backend.retrieve_job(each) for each in job_id.split(_ID_SEPARATOR)])
+
+
+def _gathered(pubs: Iterable[_Planned]) -> tuple[list[Json], list[Command], list[Json]]:
+    """Finishes with each pub before it takes the next, for which a generator may change its arrays."""
+    plans, commands, metadata = [], [], []
+    for pub, plan, of_pub in pubs:
+        plan["shape"] = list(pub.shape)
+        plan["metadata"]["circuit_metadata"] = plain_metadata(pub.circuit)
+        plans.append(plan)
+        commands += of_pub
+        metadata.append(metadata_of(pub.circuit))
+    if not commands:
+        raise CannotRun("there is nothing to run; give at least one pub with a point")
+    return plans, commands, metadata
+
+
+def _option(name: str) -> Any:
+    """An attribute that stands for one of the options."""
+    return property(lambda self: getattr(self.options, name), lambda self, value: setattr(self.options, name, value))
 
 
 class _Primitive:
-    def __init__(self, backend: RepriseBackend, devices: int | Sequence[str]) -> None:
-        backend._spread(devices)  # That checks them.
-        self.backend, self.devices = backend, devices
+    options: PrimitiveOptions
+
+    def __init__(
+        self, backend: RepriseBackend | None, mode: RepriseBackend | Session | None, devices: int | Sequence[str]
+    ) -> None:
+        given = mode if backend is None else backend if mode is None else None
+        if not isinstance(given, RepriseBackend | Session):
+            raise TypeError("a primitive needs one backend from get_backend, or as its mode, a backend or a session")
+        self.backend, self.devices = get_backend(given) if isinstance(given, Session) else given, devices
+        self.backend._spread(devices)  # That checks them.
 
     def retrieve_job(self, job_id: str) -> PrimitiveJob:
         """Finds a job again by its ``job_id()``, from any process."""
-        return PrimitiveJob([self.backend.retrieve_job(each) for each in job_id.split(_ID_SEPARATOR)])
+        return _found(self.backend, job_id)
 
-    def _start(self, pubs: Iterable[_Planned], stream: bool, tags: Tags) -> PrimitiveJob:
-        """Finishes with each pub before it takes the next, for which a generator may change its arrays."""
-        plans, commands, metadata = [], [], []
-        for pub, plan, of_pub in pubs:
-            plan["shape"] = list(pub.shape)
-            plan["metadata"]["circuit_metadata"] = plain_metadata(pub.circuit)
-            plans.append(plan)
-            commands += of_pub
-            metadata.append(metadata_of(pub.circuit))
-        if not commands:
-            raise CannotRun("there is nothing to run; give at least one pub with a point")
-        backends = self.backend._spread(self.devices)
-        hands = [each for each in zip(backends, dealt(commands, len(backends)), strict=True) if each[1]]
-        shares = []
+    def _start(
+        self, dealt: Iterable[tuple[RepriseBackend, list[Command]]], plans: list[Json], stream: bool, tags: Tags
+    ) -> list[RepriseJob]:
+        hands, shares = [each for each in dealt if each[1]], []
         try:
             for n, (backend, whole) in enumerate(hands):
                 # A run that may move keeps each row on one device, unless it was asked to use several.
                 hand = whole if backend._move and self.devices == 1 else pipelined(whole)
-                if n == 0:
-                    hand[0].label["pubs"] = plans
+                heading: Json = {"pubs": plans} if n == 0 else {}
                 if self.devices != 1:
-                    hand[0].label["share"] = [n, len(hands)]
-                shares.append(backend._tagged(tags).start(hand, stream))
+                    heading["share"] = [n, len(hands)]
+                hand[0] = replace(hand[0], label=hand[0].label | heading)
+                tagged = backend._tagged(self.options.environment.job_tags or ())._tagged(tags)
+                shares.append(tagged.start(hand, stream))
         except BaseException:
             for share in shares:
                 with suppress(QiskitError):  # The first error is the one to show.
                     share.cancel()
             raise
-        return PrimitiveJob(shares, metadata)
+        return shares
 
 
 class Sampler(_Primitive, BaseSamplerV2):
-    """Samples circuits' classical registers. ``devices`` is as for the :class:`Estimator`."""
+    """Samples circuits' classical registers. ``mode`` and ``devices`` are as for the :class:`Estimator`."""
 
-    def __init__(self, backend: RepriseBackend, *, default_shots: int = 1024, devices: int | Sequence[str] = 1) -> None:
-        super().__init__(backend, devices)
-        self.default_shots = default_shots
+    options: SamplerOptions
+    default_shots: int = _option("default_shots")
+
+    def __init__(
+        self,
+        backend: RepriseBackend | None = None,
+        options: SamplerOptions | Mapping[str, Any] | None = None,
+        *,
+        mode: RepriseBackend | Session | None = None,
+        default_shots: int | None = None,
+        devices: int | Sequence[str] = 1,
+    ) -> None:
+        super().__init__(backend, mode, devices)
+        self.options = SamplerOptions.of(options)
+        if default_shots is not None:
+            self.default_shots = default_shots
 
     def run(self, pubs: Iterable[SamplerPubLike], *, shots: int | None = None, tags: Tags = ()) -> PrimitiveJob:
         coerced = (SamplerPub.coerce(pub, self.default_shots if shots is None else shots) for pub in pubs)
-        return self._start(starmap(_plan_sampling, enumerate(coerced)), stream=True, tags=tags)
+        plans, commands, metadata = _gathered(starmap(_plan_sampling, enumerate(coerced)))
+        backends = self.backend._spread(self.devices)
+        hands = zip(backends, dealt(commands, len(backends)), strict=True)
+        return PrimitiveJob(self._start(hands, plans, stream=True, tags=tags), metadata)
 
 
 def _plan_sampling(n: int, pub: SamplerPub) -> _Planned:
@@ -181,7 +218,7 @@ def _plan_sampling(n: int, pub: SamplerPub) -> _Planned:
         except (TypeError, ValueError) as error:
             raise CannotRun(f"a sampler's result cannot hold a register named {register.name!r}; rename it") from error
     registers = [[each.name, [circuit.find_bit(bit).index for bit in each]] for each in circuit.cregs]
-    points = Points(n, pub, pub.shots)
+    points = Points(n, circuit, pub.parameter_values, pub.shots)
     every = list(range(points.count))
     commands = [replace(each, packed=True) for each in points.commands(every, every)] if every else []
     return pub, {"registers": registers, "metadata": {"shots": pub.shots}}, commands
@@ -190,84 +227,70 @@ def _plan_sampling(n: int, pub: SamplerPub) -> _Planned:
 class Estimator(_Primitive, BaseEstimatorV2):
     """Estimates observables, with 1 / precision² shots for each group of terms that can be measured together.
 
+    ``mode`` and ``options`` are as for IBM's. With the id of an earlier job as its ``calibration``, it corrects readout
+    by what that job measured, and measures none itself.
     A run is spread over up to so many ``devices``, or over those of a list. Each pub's metadata then names them.
     """
 
+    options: EstimatorOptions
+    default_precision: float = _option("default_precision")
+
     def __init__(
         self,
-        backend: RepriseBackend,
+        backend: RepriseBackend | None = None,
+        options: EstimatorOptions | Mapping[str, Any] | None = None,
         *,
-        default_precision: float = 1 / 64,
+        mode: RepriseBackend | Session | None = None,
+        default_precision: float | None = None,
+        calibration: str | None = None,
         # Divides a large run's time by about that number. It is 1, as devices differ in their errors: raise it if
         # points need not be compared more finely than that (journal/sweeps.md).
         devices: int | Sequence[str] = 1,
     ) -> None:
-        super().__init__(backend, devices)
-        self.default_precision = default_precision
+        super().__init__(backend, mode, devices)
+        self.options = EstimatorOptions.of(options)
+        if default_precision is not None:
+            self.default_precision = default_precision
+        self._calibration: Calibration | None = None
+        if calibration is not None:
+            if not isinstance(calibration, str):
+                raise TypeError(f"calibration is a {type(calibration).__name__}; give an estimator's job_id()")
+            self._calibration = self.retrieve_job(calibration)._analysis(None).calibration
+            if self.options.resilience.measure_mitigation is None:
+                self.options.resilience.measure_mitigation = True
 
     def run(self, pubs: Iterable[EstimatorPubLike], *, precision: float | None = None, tags: Tags = ()) -> PrimitiveJob:
-        coerced = (EstimatorPub.coerce(pub, self.default_precision if precision is None else precision) for pub in pubs)
-        return self._start(starmap(_plan_estimation, enumerate(coerced)), stream=False, tags=tags)
+        planner = Planner(self.options)
+        if planner.mitigates and self.backend._move:
+            raise CannotRun("mitigation needs one device for all of an estimate's shots; use a backend without move")
+        coerced = (EstimatorPub.coerce(pub, precision) for pub in pubs)
+        plans, commands, metadata = _gathered(self._plan(planner, n, pub) for n, pub in enumerate(coerced))
+        backends = self.backend._spread(self.devices, move=not planner.mitigates)
+        if "twirls" in plans[0]:
+            hands = dealt_by_point(commands, len(backends), [plan["twirls"] for plan in plans])
+        else:
+            hands = dealt(commands, len(backends))
+        if self._calibration:
+            _check_covers(self._calibration, planner, backends)
+            plans[0]["calibration"] = self._calibration.job_id
+        elif planner.mitigation.measure_mitigation:
+            (calibrations,) = dealt(list(planner.calibrations()), 1)
+            hands = [hand and calibrations + hand for hand in hands]
+        job = PrimitiveJob(self._start(zip(backends, hands, strict=True), plans, stream=False, tags=tags), metadata)
+        job._calibration = self._calibration
+        return job
+
+    def _plan(self, planner: Planner, n: int, pub: EstimatorPub) -> _Planned:
+        if planner.mitigates and pub.circuit.layout is None and self.backend._may_place_qubits():
+            problem = f"circuit {pub.circuit.name!r} has no layout, so mitigation's circuits could get different qubits"
+            raise CannotRun(f"{problem}; transpile it for one device, or with an initial_layout")
+        return pub, *planner.plan(n, pub)
 
 
-def _plan_estimation(n: int, pub: EstimatorPub) -> _Planned:
-    if pub.precision <= 0:
-        raise CannotRun(f"pub {n} has a precision of {pub.precision}; a device needs one above 0")
-    shots = math.ceil(pub.precision**-2)
-    commands = list(_measurements(pub, Points(n, pub, shots))) if pub.size else []
-    return pub, {"metadata": {"target_precision": float(pub.precision), "shots": shots}}, commands
-
-
-def _measurements(pub: EstimatorPub, points: Points) -> Iterator[Command]:
-    """A command's ``terms`` are masks of bits, each with its weights in the estimates at offsets from a row's place."""
-    numbers = np.broadcast_to(np.arange(points.count).reshape(pub.parameter_values.shape), pub.shape)
-    places = np.argsort(numbers, axis=None, kind="stable").reshape(points.count, -1)
-    offsets = places[0].tolist()  # Broadcasting gives every point the same.
-    for observables, alike in _by_observables(pub, places).items():
-        uses = defaultdict(list)
-        for offset, observable in zip(offsets, observables, strict=True):
-            for pauli, weight in _pauli_terms(dict(observable)).items():
-                uses[pauli].append([offset, weight])
-        for group in PauliList(sorted(uses)).group_commuting(qubit_wise=True):
-            basis = Pauli((group.z.any(axis=0), group.x.any(axis=0)))
-            qubits = np.flatnonzero(basis.x | basis.z).tolist() or [0]
-            masks = [sum(1 << int(n) for n in np.flatnonzero(row[qubits])) for row in group.x | group.z]
-            labelled = zip(masks, group.to_labels(), strict=True)
-            terms = [[hex(mask << pub.circuit.num_clbits), uses[pauli]] for mask, pauli in labelled]
-            measured = partial(_measured, basis, qubits)
-            yield from points.commands(alike, places[alike, 0].tolist(), basis, measured, terms=terms)
-
-
-def _by_observables(pub: EstimatorPub, places: Any) -> dict[tuple[Any, ...], list[int]]:
-    """Groups the points that have equal observables at their places, and so can share a sweep."""
-    kinds: dict[tuple[Any, ...], int] = {}
-    given = np.asarray(pub.observables)
-    kind_of = np.reshape([kinds.setdefault(tuple(each.items()), len(kinds)) for each in given.flat], given.shape)
-    groups = defaultdict(list)
-    for point, its_kinds in enumerate(np.broadcast_to(kind_of, pub.shape).ravel()[places].tolist()):
-        groups[tuple(its_kinds)].append(point)
-    observables = list(kinds)
-    return {tuple(observables[kind] for kind in key): points for key, points in groups.items()}
-
-
-def _measured(basis: Pauli, qubits: list[int], bare: QuantumCircuit) -> QuantumCircuit:
-    circuit, register = bare.copy(), ClassicalRegister(len(qubits), _REGISTER)
-    circuit.add_register(register)
-    for qubit, bit in zip(qubits, register, strict=True):
-        if basis.x[qubit] and basis.z[qubit]:
-            circuit.sdg(qubit)
-        if basis.x[qubit]:
-            circuit.h(qubit)
-        circuit.measure(qubit, bit)
-    return circuit
-
-
-def _pauli_terms(observable: Mapping[str, float]) -> dict[str, float]:
-    """Writes each projector as a sum of two Paulis. Qiskit would read a leading +, - or 1 as a phase."""
-    terms: dict[str, float] = defaultdict(float)
-    for label, weight in observable.items():
-        if sum(letter not in "IXYZ" for letter in label) > _MAX_PROJECTORS:
-            raise CannotRun(f"a term of an observable may have up to {_MAX_PROJECTORS} projectors; use the Sampler")
-        for pauli, share in SparsePauliOp.from_sparse_observable(SparseObservable(label)).to_list():
-            terms[pauli] += float(weight * share.real)
-    return terms
+def _check_covers(calibration: Calibration, planner: Planner, backends: Sequence[RepriseBackend]) -> None:
+    """Refuses a run that the calibration may not fit. A session's device is checked only with the result."""
+    if not planner.mitigation.measure_mitigation:
+        raise CannotRun("a calibration has no effect without measure_mitigation")
+    for device in (each for backend in backends if not backend.held for each in backend._devices):
+        for physical, (_, qubits) in planner.measured.items():
+            calibration.readout(device.name, physical, qubits)

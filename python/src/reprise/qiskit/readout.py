@@ -1,22 +1,22 @@
-"""Turns the outcomes of a pub's commands into its result.
+"""Turns the outcomes of a sampler's pub into its result.
 
 A label's ``places`` say where each row belongs in the flat result. An earlier release's have none: a sampler's circuits
 were then in order, and an estimator's terms counted from place 0.
 """
 
 import math
-from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from itertools import chain, pairwise
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
 from qiskit.exceptions import QiskitError
-from qiskit.primitives import BitArray, DataBin, PubResult, SamplerPubResult
+from qiskit.primitives import BitArray, DataBin, SamplerPubResult
 
 from .._wire import Json
 from ..outcomes import Outcome, bits_of
 from ..packed import PackedShots
+from .job import provenance_of_rows
 
 _Bits = NDArray[np.uint8]
 """A line for each shot or outcome, and a column for each of the circuit's classical bits."""
@@ -31,7 +31,7 @@ def _in_circuit_order(printed: _Bits, label: Json) -> _Bits:
     return bits[:, np.argsort(label["declared"])] if "declared" in label else bits
 
 
-def _of_texts(texts: Iterable[str], label: Json) -> _Bits:
+def bits_of_texts(texts: Iterable[str], label: Json) -> _Bits:
     width = max(label["memory_slots"], 1)
     joined = "".join([text.replace(" ", "").zfill(width)[-width:] for text in texts])
     printed = np.frombuffer(joined.encode("ascii", "replace"), np.uint8).reshape(-1, width) - np.uint8(ord("0"))
@@ -42,12 +42,11 @@ def _of_texts(texts: Iterable[str], label: Json) -> _Bits:
 
 def _of_shots(shots: Sequence[object], label: Json) -> _Bits:
     if not isinstance(shots, PackedShots):
-        return _of_texts(bits_of(shots), label)
-    packed = np.frombuffer(bytes.fromhex(shots.text + "0" * (len(shots.text) % 2)), np.uint8)
-    return _in_circuit_order(np.unpackbits(packed, count=4 * len(shots.text)).reshape(len(shots), -1), label)
+        return bits_of_texts(bits_of(shots), label)
+    return _in_circuit_order(shots._array(), label)
 
 
-def _named(devices: Sequence[Iterable[str | None]], shape: Sequence[int]) -> NDArray[np.str_]:
+def device_names(devices: Sequence[Iterable[str | None]], shape: Sequence[int]) -> NDArray[np.str_]:
     return np.array([", ".join(map(str, dict.fromkeys(each))) for each in devices], str).reshape(shape)
 
 
@@ -70,7 +69,9 @@ def sampled(plan: Json, outcomes: list[Outcome], by_row: bool) -> SamplerPubResu
         name: BitArray(array.reshape(*shape, *array.shape[1:]), len(registers[name])) for name, array in arrays.items()
     }
     where = _sources(starts, shape, shots) if by_row else {}
-    return SamplerPubResult(DataBin(**data, shape=shape), metadata=plan["metadata"] | where)
+    return SamplerPubResult(
+        DataBin(**data, shape=shape), metadata=plan["metadata"] | where | provenance_of_rows(outcomes)
+    )
 
 
 def _sources(starts: list[list[tuple[int, str | None]]], shape: tuple[int, ...], shots: int) -> Json:
@@ -81,7 +82,7 @@ def _sources(starts: list[list[tuple[int, str | None]]], shape: tuple[int, ...],
         if len(of_row) > 1
         for (first, device), (end, _) in pairwise([*of_row, (shots, None)])
     ]
-    return {"devices": _named([[device for _, device in of_row] for of_row in starts], shape), "spans": spans}
+    return {"devices": device_names([[device for _, device in of_row] for of_row in starts], shape), "spans": spans}
 
 
 def _big_endian(bits: _Bits, cells: list[int]) -> _Bits:
@@ -91,42 +92,3 @@ def _big_endian(bits: _Bits, cells: list[int]) -> _Bits:
     is_run = bool(cells) and cells == list(range(cells[0], cells[-1] + 1))
     padded[:, padding:] = (bits[:, cells[0] : cells[-1] + 1] if is_run else bits[:, cells])[:, ::-1]
     return np.packbits(padded.ravel()).reshape(len(bits), padded.shape[1] // 8)
-
-
-def estimated(plan: Json, outcomes: list[Outcome], by_row: bool) -> PubResult:
-    """Each shot gives a value of the terms that its circuit measures. Circuits are independent, so variances add."""
-    shape = tuple(plan["shape"])
-    evs, variances = np.zeros(shape), np.zeros(shape)
-    devices: list[list[str | None]] = [[] for _ in range(evs.size * by_row)]
-    for outcome in outcomes:
-        label, rows = outcome.label, outcome.rows or [outcome]
-        counted = [row.counts for row in rows]
-        lengths = [len(each) for each in counted]
-        starts = np.cumsum([0, *lengths[:-1]])
-        bits = _of_texts(chain.from_iterable(counted), label)
-        counts = np.fromiter(chain.from_iterable(each.values() for each in counted), float)
-        shots = np.add.reduceat(counts, starts)  # A device may discard some.
-        for offset, weighted in _terms(label, bits).items():
-            values = sum((weight * signs.astype(float) for weight, signs in weighted), np.zeros(len(counts)))
-            means = np.add.reduceat(counts * values, starts) / shots
-            squares = np.add.reduceat(counts * (values - np.repeat(means, lengths)) ** 2, starts)
-            places = np.add(label.get("places", [0]), offset)
-            evs.flat[places] += means
-            variances.flat[places] += squares / np.maximum(shots - 1, 1) / shots
-            for place, row in zip(places, rows, strict=True) if by_row else ():
-                devices[place].append(row.device)
-    where = {"devices": _named(devices, shape)} if by_row else {}
-    data = DataBin(evs=evs, stds=np.asarray(np.sqrt(variances)), shape=shape)
-    return PubResult(data, metadata=plan["metadata"] | where)
-
-
-def _terms(label: Json, bits: _Bits) -> dict[int, list[tuple[float, NDArray[np.int8]]]]:
-    """For each offset from a row's place, the weights of its terms, with their signs in each outcome."""
-    terms = defaultdict(list)
-    for text, uses in label["terms"]:
-        mask = int(text, 16)
-        parities = np.bitwise_xor.reduce(bits[:, [n for n in range(mask.bit_length()) if mask >> n & 1]], axis=1)
-        signs = 1 - 2 * parities.astype(np.int8)
-        for offset, weight in uses:
-            terms[offset].append((float(weight), signs))
-    return terms

@@ -6,7 +6,7 @@ such gates are written out, and each angle is a bare slot, which is filled in af
 
 import math
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 
@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from qiskit import QuantumCircuit
 from qiskit.circuit import Clbit, Parameter, ParameterExpression, Qubit
 
+from .._inputs import TEMPLATE_MARK
 from ..session import Command
 from .export import command_of
 from .names import SLOT
@@ -22,9 +23,25 @@ from .names import SLOT
 Floats = NDArray[np.float64]
 
 _DECLARATIONS = re.compile(rf"(?:^input float\[64\] {SLOT}\d+;\n)+", re.MULTILINE)
-# As in provider/angles.go, which also knows the form of a linear angle.
-_MARK = "// Each row has numbers for these inputs.\n"
 _USE = re.compile(rf"{SLOT}(\d+)")
+
+
+class Slots(dict[str, Parameter]):
+    """The parameter that stands for each angle, by the angle's text."""
+
+    def of(self, text: str) -> Parameter:
+        if text not in self:
+            self[text] = Parameter(f"{SLOT}{len(self)}")
+        return self[text]
+
+    def command(self, circuit: QuantumCircuit, inputs: Iterable[str]) -> Command:
+        """Exports a circuit with these slots. The command still needs its inputs' values."""
+        if not self:
+            return command_of(circuit)
+        command, angles = command_of(circuit, has_slots=True), list(self)
+        declared = "".join(f"input float[64] {name};\n" for name in inputs)
+        text = _DECLARATIONS.sub(declared, str(command.program), count=1)
+        return replace(command, program=_USE.sub(lambda use: angles[int(use[1])], text) + TEMPLATE_MARK)
 
 
 class Template:
@@ -33,7 +50,7 @@ class Template:
     def __init__(self, circuit: QuantumCircuit, values: Floats) -> None:
         self._values = values
         self._numbers = {parameter: n for n, parameter in enumerate(circuit.parameters)}
-        self._slots: dict[str, Parameter] = {}
+        self.slots = Slots()
         self.columns: dict[str, Floats] = {}
         self.circuit = circuit.copy_empty_like()
         self.circuit.global_phase = 0
@@ -51,13 +68,6 @@ class Template:
         only_slots = all(each.name.startswith(SLOT) for each in template.circuit.parameters)
         return template if only_slots and template.columns else None
 
-    def command(self, circuit: QuantumCircuit) -> Command:
-        """Exports this template's circuit, or a copy with measurements. The command still needs its inputs."""
-        command, angles = command_of(circuit, has_slots=True), list(self._slots)
-        declared = "".join(f"input float[64] {name};\n" for name in self.columns)
-        text = _DECLARATIONS.sub(declared, str(command.program), count=1)
-        return replace(command, program=_USE.sub(lambda use: angles[int(use[1])], text) + _MARK)
-
     def _add(self, block: QuantumCircuit, qubits: Sequence[Qubit], clbits: Sequence[Clbit]) -> None:
         bits = dict(zip([*block.qubits, *block.clbits], [*qubits, *clbits], strict=True))
         for each in block.data:
@@ -73,9 +83,7 @@ class Template:
         if not isinstance(angle, ParameterExpression) or not angle.parameters:
             return float(angle)
         text = self._input(angle) if isinstance(angle, Parameter) else self._linear(angle) or self._computed(angle)
-        if text not in self._slots:
-            self._slots[text] = Parameter(f"{SLOT}{len(self._slots)}")
-        return self._slots[text]
+        return self.slots.of(text)
 
     def _input(self, parameter: Parameter) -> str:
         number = self._numbers[parameter]
@@ -94,7 +102,7 @@ class Template:
         return None
 
     def _computed(self, angle: ParameterExpression) -> str:
-        name = f"e{len(self._slots)}"
+        name = f"e{len(self.slots)}"
         self.columns[name] = self._at(angle, self._values)
         return name
 

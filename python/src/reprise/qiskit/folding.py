@@ -1,0 +1,64 @@
+"""Amplifies the noise of gates on several qubits, by running each as itself, its inverse and itself again."""
+
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+from qiskit import QuantumCircuit
+from qiskit.circuit import CircuitInstruction
+
+from .errors import CannotRun
+
+# As many as a circuit may have operations.
+_MAX_GATES = 500_000
+
+
+def is_entangling(each: CircuitInstruction) -> bool:
+    return len(each.qubits) > 1 and each.is_standard_gate()
+
+
+def written_out(instructions: Iterable[CircuitInstruction]) -> Iterator[CircuitInstruction]:
+    """Replaces the gates on several qubits that are not standard with their definitions."""
+    for each in instructions:
+        if each.is_control_flow():
+            if any(is_entangling(inner) for block in each.operation.blocks for inner in written_out(block.data)):
+                raise CannotRun(f"gates on several qubits inside {each.name} can be neither folded nor twirled")
+            yield each
+        elif len(each.qubits) < 2 or each.is_standard_gate() or each.is_directive():
+            yield each
+        else:
+            yield from written_out(_definition(each))
+
+
+def _definition(each: CircuitInstruction) -> Iterator[CircuitInstruction]:
+    try:
+        inner = each.operation.definition
+        bits = dict(zip([*inner.qubits, *inner.clbits], [*each.qubits, *each.clbits], strict=True))
+    except Exception as error:  # It may have none, or its own code may need numbers.
+        raise CannotRun(f"{each.name} can be neither folded nor twirled as it is; transpile the circuit") from error
+    for step in inner.data:
+        yield step.replace(qubits=[bits[bit] for bit in step.qubits], clbits=[bits[bit] for bit in step.clbits])
+
+
+def folded(
+    circuit: QuantumCircuit, factor: float, amplifier: str, random: np.random.Generator
+) -> tuple[QuantumCircuit, float]:
+    """Also returns the factor that it has reached, which is the nearest that whole folds allow."""
+    instructions = list(written_out(circuit.data))
+    gates = [n for n, each in enumerate(instructions) if is_entangling(each)]
+    if not gates:  # Any multiple of no noise is none.
+        return circuit, factor
+    if factor * len(gates) > _MAX_GATES:
+        raise CannotRun(f"a noise factor of {factor:g} gives circuit {circuit.name!r} over {_MAX_GATES:,} gates")
+    folds = round((factor - 1) * len(gates) / 2)
+    of_all, further = divmod(folds, len(gates))
+    if amplifier == "gate_folding":
+        random.shuffle(gates)
+    once_more = set((gates[::-1] if amplifier == "gate_folding_back" else gates)[:further])
+    longer = circuit.copy_empty_like()
+    for n, each in enumerate(instructions):
+        longer._append(each)
+        if is_entangling(each) and (times := of_all + (n in once_more)):
+            for gate in [each.operation.inverse(), each.operation] * times:
+                longer.barrier(each.qubits)  # A provider's compiler would cancel the pair.
+                longer._append(CircuitInstruction(gate, each.qubits))
+    return longer, 1 + 2 * folds / len(gates)

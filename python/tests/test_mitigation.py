@@ -72,7 +72,8 @@ def test_each_level_removes_its_bias_and_can_be_undone_later(noisy, cluster, cli
 
     with reprise.connect(cluster.config, user=user) as other:
         found = Estimator(get_backend(client=other)).retrieve_job(result.metadata["job_id"]).result(60)
-    assert cluster.config.token.encode() not in (pickled := pickle.dumps(found))
+    pickled = pickle.dumps(found)
+    assert cluster.config.token.encode() not in pickled
     later = pickle.loads(pickled)
     assert agrees(later.reanalyse(zne_mitigation=False)[0].data, 3 + gates * (EXACT - 3), 0.01)
     bare = later.reanalyse(resilience_level=0)

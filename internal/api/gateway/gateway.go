@@ -83,6 +83,7 @@ type Gateway struct {
 	heard    *heardJobs
 	laneNews laneNews
 	scripts  *scriptStates
+	owed     *owedAnswers
 	files    *files.Store
 	// unfit, if set, reports whether new requests are refused or held, as this node's history may not be the cluster's.
 	unfit func() bool
@@ -106,7 +107,7 @@ func Start(config Config) *Gateway {
 	g := &Gateway{
 		node: config.Node, history: config.History, problems: config.Problems, stuck: config.Stuck, signer: config.SigningKey,
 		removed: config.Removed, log: cmp.Or(config.Log, slog.Default()), metrics: newCallMetrics(),
-		door: newDoor(), programs: newPrograms(), known: newKnownJobs(), scripts: newScriptStates(), effects: newEffects(), heard: newHeardJobs(),
+		door: newDoor(), programs: newPrograms(), known: newKnownJobs(), scripts: newScriptStates(), owed: newOwedAnswers(), effects: newEffects(), heard: newHeardJobs(),
 		largestPartMiB: uint32(min(cmp.Or(config.LargestPart>>20, cell.MaxMemoryMiB), cell.MaxMemoryMiB)),
 		records:        newRecordReaders(config.History, config.ReplayRoom), mux: http.NewServeMux(), stop: stop, foundingWorkers: config.Workers,
 		memberships: newMemberships(),

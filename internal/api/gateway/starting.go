@@ -66,7 +66,7 @@ func (w *laneWord) awaitedBy(job *reprisev1.Job) string {
 	return ""
 }
 
-// statesAtOnce jobs of a list have their scripts looked at.
+// statesAtOnce jobs of a list have their scripts or calls looked at.
 const statesAtOnce = 64
 
 // showStates replaces each job whose state or error would mislead with a copy that says what is so.
@@ -80,18 +80,11 @@ func (g *Gateway) showStates(ctx context.Context, jobs []*reprisev1.Job) {
 	var looks errgroup.Group
 	looks.SetLimit(statesAtOnce)
 	for i, job := range jobs {
-		if job.GetState() != reprisev1.JobState_JOB_STATE_RUNNING || job.ShownState != "" || !g.scripts.mayHave(job) {
+		if job.GetState() != reprisev1.JobState_JOB_STATE_RUNNING || job.ShownState != "" || !g.scripts.mayHave(job) && len(job.Spec.GetLinks()) == 0 {
 			continue
 		}
 		looks.Go(func() error {
-			state, awaited := record.Interrupted, g.interruption(ctx, job)
-			if awaited == "" {
-				state = "starting"
-			}
-			if strings.HasPrefix(job.WaitingFor, hosting.Awaited) {
-				awaited = job.WaitingFor
-			}
-			if awaited != "" {
+			if state, awaited := g.awaitedWithin(ctx, job); awaited != "" {
 				jobs[i] = proto.CloneOf(job)
 				jobs[i].ShownState, jobs[i].WaitingFor = state, awaited
 			}
@@ -99,6 +92,22 @@ func (g *Gateway) showStates(ctx context.Context, jobs []*reprisev1.Job) {
 		})
 	}
 	_ = looks.Wait() // None fails.
+}
+
+// awaitedWithin says what a running job waits for, if its own log or state has to tell, and any state to show in place of running.
+func (g *Gateway) awaitedWithin(ctx context.Context, job *reprisev1.Job) (state, awaited string) {
+	if g.scripts.mayHave(job) {
+		if state, awaited = record.Interrupted, g.interruption(ctx, job); awaited == "" {
+			state = "starting"
+		}
+		if strings.HasPrefix(job.WaitingFor, hosting.Awaited) {
+			awaited = job.WaitingFor
+		}
+	}
+	if awaited == "" && job.WaitingFor == "" && len(job.Spec.GetLinks()) > 0 {
+		return "", g.awaitedAnswer(ctx, proto.CloneOf(job)) // The look may outlast the caller, who changes the job.
+	}
+	return state, awaited
 }
 
 func (g *Gateway) showState(ctx context.Context, job *reprisev1.Job) *reprisev1.Job {

@@ -45,14 +45,24 @@ func TestAFaultStaysOverWhenItsDevicesFailAgain(t *testing.T) {
 
 func TestAJobSaysWhichServiceItWaitsFor(t *testing.T) {
 	c := startCluster(t)
-	service, err := c.Client.Submit(t.Context(), &reprisev1.SubmitRequest{Source: "def main(args): recv(kind = 'finish')", Spec: &reprisev1.JobSpec{Serves: "decoder"}})
-	must(t, err)
-	job, err := c.Client.Submit(t.Context(), &reprisev1.SubmitRequest{Source: "def main(args): call('decoder', 1), recv(kind = 'finish')", Spec: &reprisev1.JobSpec{Links: []string{"decoder"}}})
-	must(t, err)
-	b := browse(t, c, fmt.Sprint("jobs/", job.Id))
-	b.sees(".verdict.warn", "process 0 had no answer yet from decoder")
-	_, err = client.Call(t.Context(), c.Client, client.API.Cancel, &reprisev1.CancelRequest{Job: service.Id})
-	must(t, err)
-	b.until(`!document.querySelector(".verdict.warn")`)
+	start := func(body string, spec *reprisev1.JobSpec) uint64 {
+		job, err := c.Client.Submit(t.Context(), &reprisev1.SubmitRequest{Source: "def main(args): " + body + ", recv(kind = 'finish')", Spec: spec})
+		must(t, err)
+		return job.Id
+	}
+	cancel := func(job uint64) {
+		_, err := client.Call(t.Context(), c.Client, client.API.Cancel, &reprisev1.CancelRequest{Job: job})
+		must(t, err)
+	}
+	start("reply(recv().origin, 1)", &reprisev1.JobSpec{Serves: "echo"})
+	decoder, fitter := start("0", &reprisev1.JobSpec{Serves: "decoder"}), start("0", &reprisev1.JobSpec{Serves: "fitter"})
+	job := start("call('echo', 1), request('fitter', 1), call('decoder', 1)", &reprisev1.JobSpec{Links: []string{"decoder", "echo", "fitter"}})
+	b := browse(t, c, "jobs")
+	b.sees(".jobs", "waits for an answer from decoder and fitter")
+	cancel(decoder)
+	b.visit(fmt.Sprint("jobs/", job))
+	b.sees(".facts", "an answer from fitter")
+	cancel(fitter)
+	b.until(`!document.querySelector(".facts").textContent.includes("an answer")`)
 	b.sees(".title", "running")
 }

@@ -17,6 +17,8 @@ type View struct {
 	Globals      []vm.Variable
 	Processes    []ProcessView
 	Reservations []ReservationView
+	// Unanswered names the links on which a call or request is open.
+	Unanswered []string
 }
 
 // ProcessView is one process of a View.
@@ -72,6 +74,11 @@ func (c *Cell) Inspect() *View {
 			shown.State, shown.Stack = "failed", c.wreck
 		}
 		view.Processes = append(view.Processes, shown)
+	}
+	for _, l := range c.links {
+		if l.calls.len() > 0 {
+			view.Unanswered = append(view.Unanswered, l.name)
+		}
 	}
 	for id, r := range c.reservations.entries {
 		if id == r.id && r.held() {

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
@@ -43,9 +41,7 @@ func (s *Session) Script(ctx context.Context, job *reprisev1.Job) (*reprisev1.Sc
 
 // ScriptState returns the last state that a script's job logged in some verified epochs, or nil.
 func (s *Session) ScriptState(ctx context.Context, job *reprisev1.Job, after, through model.Epoch) (*script.State, error) {
-	rest := proto.CloneOf(job)
-	rest.StartEpoch = max(job.StartEpoch, uint64(after)+1)
-	found, err := s.findLast(ctx, rest, nil, through, named(script.StateName))
+	found, err := s.findLastAfter(ctx, job, after, through, named(script.StateName))
 	if found == nil {
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 // One job: its facts, replay, timeline, telemetry and records. The last three share a span and a process.
 
 import { call, stream } from "./api.js";
-import { callNotice } from "./calls.js";
 import {
   button,
   card,
@@ -169,8 +168,6 @@ function pastOf({ id, query, signal }, meeting) {
   /** @type {api.Timeline} */
   let latest = {};
   let live = false;
-  /** @type {string[]} */
-  let links = [];
   // The whole of a live job has no fixed end.
   let wholeJob = false;
   /** @type {string | undefined} Where the records start, if the first span was only the end of a large job. */
@@ -183,7 +180,6 @@ function pastOf({ id, query, signal }, meeting) {
   const chart = lanes({ label: "Timeline", rowHeight: 26, signal, onZoom: zoom });
   const telemetry = plots(signal, zoom);
   const records = eventList(signal);
-  const calls = callNotice(id, signal);
   const [status, problem, chips, isolated] = [h("span", "tools"), h("div", "reading"), h("span", "tools"), h("span")];
   const kind = choice("Kind of record", KINDS, query.get("kind") ?? ALL_KINDS, listRecords);
   const start = worker(problem, signal);
@@ -275,7 +271,6 @@ function pastOf({ id, query, signal }, meeting) {
       const whole = await stream("ViewService/GetTimeline", request, signal, again ? () => {} : show);
       if (again) show(whole);
       fill(problem);
-      calls.refresh(links, span || onlyProcess ? undefined : latest.records);
       const small = number(latest.records) < FEW_RECORDS;
       if (!small) opening = undefined;
       const working =
@@ -310,10 +305,8 @@ function pastOf({ id, query, signal }, meeting) {
       card("Timeline", [isolated, status, chart.controls], problem, chart.element, h("div", "bar", legend(keys), hint)),
       h("div", "pair", card("Telemetry", null, telemetry.element), card("Records", [chips, kind], records.element)),
     ),
-    notice: calls.element,
     refresh(/** @type {api.Job} */ job) {
       live = isLive(job);
-      links = (live && job.spec?.links) || [];
       refresh();
     },
   };
@@ -392,7 +385,6 @@ export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
         ),
     ),
     notice,
-    past?.notice,
     verdict,
     h(
       "div",

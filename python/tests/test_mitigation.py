@@ -252,7 +252,9 @@ def test_options_that_cannot_be_honoured_are_refused_before_any_job(client):
     assert not list(client.jobs())
 
 
-def test_mitigation_and_cirq_repeat_in_a_script(scripts, client):
+def test_mitigation_and_cirq_repeat_in_a_script(scripts, client, cluster, monkeypatch):
+    monkeypatch.setenv("PATH", cluster.environment["PATH"])
+    monkeypatch.setenv("NOTES", str(scripts.notes))
     source = """
         import cirq, sympy, reprise.cirq
         from qiskit import QuantumCircuit
@@ -271,6 +273,7 @@ def test_mitigation_and_cirq_repeat_in_a_script(scripts, client):
     first, _ = scripts.to_the_end(source)
     job = client.job(first.job)
     assert len(first.lines) == 3 and job.output().splitlines() == first.lines
-    assert len([each for each in job.commands() if not each.error]) == 7
+    rows = [max(map(len, each.request["inputs"].values())) for each in job.commands() if not each.error]
+    assert sum(rows) <= 6 * 32 + 2  # The resume ran none again.
     again = job.rerun()
     assert (again.state, again.output.splitlines()) == ("succeeded", first.lines) and not again.differs

@@ -5269,9 +5269,13 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05share\x18\x04 \x01(\v2\x1b.reprise.v1.SetShareRequestH\x00R\x05shareB\b\n" +
 	"\x06change\".\n" +
 	"\x12GetVersionResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\tR\aversion2\x94\x1c\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion2\xae\x1d\n" +
 	"\x0eRepriseService\x12?\n" +
-	"\x06Submit\x12\x19.reprise.v1.SubmitRequest\x1a\x1a.reprise.v1.SubmitResponse\x12?\n" +
+	"\x06Submit\x12\x19.reprise.v1.SubmitRequest\x1a\x1a.reprise.v1.SubmitResponse\x12K\n" +
+	"\n" +
+	"RetryArray\x12\x1d.reprise.v1.RetryArrayRequest\x1a\x1e.reprise.v1.RetryArrayResponse\x12K\n" +
+	"\n" +
+	"ReleaseJob\x12\x1d.reprise.v1.ReleaseJobRequest\x1a\x1e.reprise.v1.ReleaseJobResponse\x12?\n" +
 	"\x06GetJob\x12\x19.reprise.v1.GetJobRequest\x1a\x1a.reprise.v1.GetJobResponse\x12E\n" +
 	"\bListJobs\x12\x1b.reprise.v1.ListJobsRequest\x1a\x1c.reprise.v1.ListJobsResponse\x12J\n" +
 	"\tWatchJobs\x12\x1c.reprise.v1.WatchJobsRequest\x1a\x1d.reprise.v1.WatchJobsResponse0\x01\x12?\n" +
@@ -5536,103 +5540,107 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	33,  // 58: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
 	93,  // 59: reprise.v1.GetVersionRequest.share:type_name -> reprise.v1.SetShareRequest
 	1,   // 60: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	7,   // 61: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
-	9,   // 62: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
-	11,  // 63: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
-	13,  // 64: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	15,  // 65: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
-	94,  // 66: reprise.v1.RepriseService.AmendJob:input_type -> reprise.v1.AmendJobRequest
-	17,  // 67: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
-	20,  // 68: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
-	24,  // 69: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
-	26,  // 70: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
-	28,  // 71: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
-	95,  // 72: reprise.v1.RepriseService.ReadMetric:input_type -> reprise.v1.ReadMetricRequest
-	96,  // 73: reprise.v1.RepriseService.GetSource:input_type -> reprise.v1.GetSourceRequest
-	31,  // 74: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
-	97,  // 75: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
-	33,  // 76: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
-	35,  // 77: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	37,  // 78: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
-	39,  // 79: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	42,  // 80: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
-	44,  // 81: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
-	98,  // 82: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
-	99,  // 83: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
-	100, // 84: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
-	101, // 85: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
-	102, // 86: reprise.v1.RepriseService.KeepFiles:input_type -> reprise.v1.KeepFilesRequest
-	103, // 87: reprise.v1.RepriseService.StartHelper:input_type -> reprise.v1.StartHelperRequest
-	104, // 88: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
-	105, // 89: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
-	106, // 90: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
-	107, // 91: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
-	46,  // 92: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	48,  // 93: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	108, // 94: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	109, // 95: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
-	51,  // 96: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	56,  // 97: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	59,  // 98: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	61,  // 99: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	63,  // 100: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	66,  // 101: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	69,  // 102: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	93,  // 103: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
-	110, // 104: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
-	111, // 105: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
-	71,  // 106: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	73,  // 107: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
-	2,   // 108: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	8,   // 109: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	10,  // 110: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	12,  // 111: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	14,  // 112: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	16,  // 113: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	112, // 114: reprise.v1.RepriseService.AmendJob:output_type -> reprise.v1.AmendJobResponse
-	18,  // 115: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	22,  // 116: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	27,  // 117: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	27,  // 118: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
-	30,  // 119: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	113, // 120: reprise.v1.RepriseService.ReadMetric:output_type -> reprise.v1.ReadMetricResponse
-	114, // 121: reprise.v1.RepriseService.GetSource:output_type -> reprise.v1.GetSourceResponse
-	32,  // 122: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	115, // 123: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
-	34,  // 124: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	36,  // 125: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	38,  // 126: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	41,  // 127: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	43,  // 128: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	45,  // 129: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
-	116, // 130: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	117, // 131: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	118, // 132: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	119, // 133: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
-	120, // 134: reprise.v1.RepriseService.KeepFiles:output_type -> reprise.v1.KeepFilesResponse
-	121, // 135: reprise.v1.RepriseService.StartHelper:output_type -> reprise.v1.StartHelperResponse
-	122, // 136: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	123, // 137: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
-	124, // 138: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
-	125, // 139: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
-	47,  // 140: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	49,  // 141: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	126, // 142: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	127, // 143: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
-	52,  // 144: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	57,  // 145: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	60,  // 146: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	62,  // 147: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	64,  // 148: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	67,  // 149: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	70,  // 150: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	128, // 151: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
-	129, // 152: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
-	130, // 153: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
-	72,  // 154: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	74,  // 155: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
-	108, // [108:156] is the sub-list for method output_type
-	60,  // [60:108] is the sub-list for method input_type
+	3,   // 61: reprise.v1.RepriseService.RetryArray:input_type -> reprise.v1.RetryArrayRequest
+	5,   // 62: reprise.v1.RepriseService.ReleaseJob:input_type -> reprise.v1.ReleaseJobRequest
+	7,   // 63: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
+	9,   // 64: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
+	11,  // 65: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
+	13,  // 66: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	15,  // 67: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
+	94,  // 68: reprise.v1.RepriseService.AmendJob:input_type -> reprise.v1.AmendJobRequest
+	17,  // 69: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
+	20,  // 70: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
+	24,  // 71: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
+	26,  // 72: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
+	28,  // 73: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
+	95,  // 74: reprise.v1.RepriseService.ReadMetric:input_type -> reprise.v1.ReadMetricRequest
+	96,  // 75: reprise.v1.RepriseService.GetSource:input_type -> reprise.v1.GetSourceRequest
+	31,  // 76: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
+	97,  // 77: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
+	33,  // 78: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
+	35,  // 79: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	37,  // 80: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
+	39,  // 81: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
+	42,  // 82: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
+	44,  // 83: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
+	98,  // 84: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
+	99,  // 85: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
+	100, // 86: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
+	101, // 87: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
+	102, // 88: reprise.v1.RepriseService.KeepFiles:input_type -> reprise.v1.KeepFilesRequest
+	103, // 89: reprise.v1.RepriseService.StartHelper:input_type -> reprise.v1.StartHelperRequest
+	104, // 90: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	105, // 91: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
+	106, // 92: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
+	107, // 93: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
+	46,  // 94: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	48,  // 95: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	108, // 96: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	109, // 97: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
+	51,  // 98: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	56,  // 99: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	59,  // 100: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	61,  // 101: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	63,  // 102: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	66,  // 103: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	69,  // 104: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	93,  // 105: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
+	110, // 106: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
+	111, // 107: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
+	71,  // 108: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	73,  // 109: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
+	2,   // 110: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	4,   // 111: reprise.v1.RepriseService.RetryArray:output_type -> reprise.v1.RetryArrayResponse
+	6,   // 112: reprise.v1.RepriseService.ReleaseJob:output_type -> reprise.v1.ReleaseJobResponse
+	8,   // 113: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	10,  // 114: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	12,  // 115: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	14,  // 116: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	16,  // 117: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	112, // 118: reprise.v1.RepriseService.AmendJob:output_type -> reprise.v1.AmendJobResponse
+	18,  // 119: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	22,  // 120: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	27,  // 121: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	27,  // 122: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
+	30,  // 123: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	113, // 124: reprise.v1.RepriseService.ReadMetric:output_type -> reprise.v1.ReadMetricResponse
+	114, // 125: reprise.v1.RepriseService.GetSource:output_type -> reprise.v1.GetSourceResponse
+	32,  // 126: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	115, // 127: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
+	34,  // 128: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	36,  // 129: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	38,  // 130: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	41,  // 131: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	43,  // 132: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	45,  // 133: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	116, // 134: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	117, // 135: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	118, // 136: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	119, // 137: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
+	120, // 138: reprise.v1.RepriseService.KeepFiles:output_type -> reprise.v1.KeepFilesResponse
+	121, // 139: reprise.v1.RepriseService.StartHelper:output_type -> reprise.v1.StartHelperResponse
+	122, // 140: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	123, // 141: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
+	124, // 142: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
+	125, // 143: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
+	47,  // 144: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	49,  // 145: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	126, // 146: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	127, // 147: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
+	52,  // 148: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	57,  // 149: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	60,  // 150: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	62,  // 151: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	64,  // 152: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	67,  // 153: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	70,  // 154: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	128, // 155: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
+	129, // 156: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
+	130, // 157: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
+	72,  // 158: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	74,  // 159: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
+	110, // [110:160] is the sub-list for method output_type
+	60,  // [60:110] is the sub-list for method input_type
 	60,  // [60:60] is the sub-list for extension type_name
 	60,  // [60:60] is the sub-list for extension extendee
 	0,   // [0:60] is the sub-list for field type_name

@@ -33,11 +33,12 @@ type Batch struct {
 	// No change of a job follows one of its Amendments, as the grid has forgotten it.
 	Amendments []*journalpb.Amendment
 	Settings   []grid.Settings
+	LateHeirs  []*reprisev1.ScopeChange
 }
 
 // BatchOf returns the changes of one epoch.
 func BatchOf(seal model.Seal, outcome *grid.Outcome) Batch {
-	return Batch{seal, outcome.Jobs, outcome.Faults, outcome.Amendments, outcome.Settings}
+	return Batch{seal, outcome.Jobs, outcome.Faults, outcome.Amendments, outcome.Settings, outcome.LateHeirs}
 }
 
 // Restart says that the grid goes on from a checkpoint.
@@ -51,7 +52,7 @@ func (c *Changes) Restart(epoch model.Epoch) {
 func (c *Changes) Add(b Batch) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.held.Jobs)+len(c.held.Faults)+len(c.held.Amendments) > maxChanges || c.bulk > maxBulk {
+	if len(c.held.Jobs)+len(c.held.Faults)+len(c.held.Amendments)+len(c.held.LateHeirs) > maxChanges || c.bulk > maxBulk {
 		c.since, c.held, c.bulk = c.held.Seal.Epoch, Batch{}, 0
 	}
 	for _, job := range b.Jobs {
@@ -62,7 +63,7 @@ func (c *Changes) Add(b Batch) {
 	}
 	c.held = Batch{
 		b.Seal, append(c.held.Jobs, b.Jobs...), append(c.held.Faults, b.Faults...),
-		append(c.held.Amendments, b.Amendments...), append(c.held.Settings, b.Settings...),
+		append(c.held.Amendments, b.Amendments...), append(c.held.Settings, b.Settings...), append(c.held.LateHeirs, b.LateHeirs...),
 	}
 	if c.grown != nil {
 		close(c.grown)

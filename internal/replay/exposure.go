@@ -118,6 +118,29 @@ func (e *exposure) noteJob(job *reprisev1.Job) {
 	if spec.Replaces != 0 {
 		e.reads = append(e.reads, contact{id, successorChannel(spec.Replaces)})
 	}
+	for _, earlier := range spec.After {
+		e.reads = append(e.reads, contact{id, successorChannel(earlier)})
+	}
+	if job.Unstarted {
+		e.reads = append(e.reads, contact{id, membersChannel(job.Id)})
+	} else if job.Parent != 0 {
+		e.writes = append(e.writes, contact{id, membersChannel(job.Parent)})
+	}
+}
+
+func membersChannel(parent uint64) channel {
+	return channel{kind: "members", name: strconv.FormatUint(parent, 10)}
+}
+
+// noteMembers takes the jobs that have changed in an epoch, in either run. When a member starts, and for a schedule
+// whether it does, depends on the ends of earlier members.
+func (e *exposure) noteMembers(epoch model.Epoch, changed []*reprisev1.Job) {
+	for _, job := range changed {
+		if job.Parent != 0 && model.Epoch(job.StartEpoch) == epoch {
+			e.noteJob(job)
+			e.asked = append(e.asked, contact{model.JobID(job.Id), successorChannel(job.Parent)})
+		}
+	}
 }
 
 // notePayers takes the jobs that have changed in an epoch, in either run.

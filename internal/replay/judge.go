@@ -117,8 +117,14 @@ func (j *judge) endEpoch(epoch model.Epoch, actual, imagined *grid.Outcome, chan
 			return err
 		}
 	}
+	for _, late := range actual.LateHeirs {
+		if late.Fault == j.faultID {
+			j.excuse(late.Job, "heir")
+		}
+	}
 	if j.exposure != nil {
 		j.exposure.noteCrowded(slices.Concat(actual.Crowded, imagined.Crowded))
+		j.exposure.noteMembers(epoch, slices.Concat(actual.Jobs, imagined.Jobs))
 		j.exposure.notePayers(slices.Concat(actual.Jobs, imagined.Jobs))
 		j.exposure.spread(slices.Concat(runs[0], runs[1]))
 	}

@@ -55,6 +55,7 @@ const (
 	opFetch  = "fetch"
 	opMap    = "map"
 	opHelped = "helped"
+	opGiven  = "given"
 )
 
 // request is what python/src/reprise/_script/host.py sends.
@@ -221,6 +222,8 @@ func (h *host) respond(ctx context.Context, asked *request) (given response, err
 		return given, h.fetch(ctx, asked)
 	case opMap:
 		return h.beginMap(asked)
+	case opGiven:
+		return response{Answer: encode(h.record.Manifest.Given)}, nil
 	case opHelped:
 		return given, errHelped
 	}

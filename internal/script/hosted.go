@@ -79,6 +79,9 @@ func (h Hosted) unpack(ctx context.Context, b *Bundle) (site, error) {
 
 // Upload gives a job that was submitted for a runner its files, and returns once it knows of them. A repeat does no harm.
 func Upload(ctx context.Context, api *client.Client, job uint64, b *Bundle, o Options) error {
+	if b.Manifest.Planned { // It has no part to tell.
+		return b.upload(ctx, api, job, "", o)
+	}
 	session, err := api.OpenSession(ctx, nil)
 	if err != nil {
 		return err

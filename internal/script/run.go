@@ -91,7 +91,7 @@ func checkNotSetBack(ctx context.Context, api *client.Client, job *reprisev1.Job
 			return err
 		}
 		for _, fault := range page.Faults {
-			if before = fault.Id; fault.Reason == reprisev1.Reason_REASON_OUTCOME_UNKNOWN {
+			if before = fault.Id; fault.Reason == reprisev1.Reason_REASON_OUTCOME_UNKNOWN && !slices.Contains(fault.Heirs, job.Id) {
 				return fmt.Errorf("a recovery or restore has set job %d back (fault %d), so its record may lack commands that have run; "+
 					"if those may run again, go on with `reprise rerun %d --continue`", job.Id, fault.Id, job.Id)
 			}

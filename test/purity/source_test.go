@@ -37,6 +37,7 @@ var excused = map[string]string{
 	"cell/program.go: sync.Mutex.Lock":             "the same",
 	"cell/program.go: sync.Mutex.Unlock":           "the same",
 	"vm/library.go: a write to a package variable": "init builds the library through these functions",
+	"study/times.go: time.Time.Date":               "it is called only on a time in UTC",
 	"grid/agenda.go: time.Time.Format":             "the answer to a query is neither hashed nor saved",
 }
 

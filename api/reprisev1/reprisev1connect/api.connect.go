@@ -35,6 +35,12 @@ const (
 const (
 	// RepriseServiceSubmitProcedure is the fully-qualified name of the RepriseService's Submit RPC.
 	RepriseServiceSubmitProcedure = "/reprise.v1.RepriseService/Submit"
+	// RepriseServiceRetryArrayProcedure is the fully-qualified name of the RepriseService's RetryArray
+	// RPC.
+	RepriseServiceRetryArrayProcedure = "/reprise.v1.RepriseService/RetryArray"
+	// RepriseServiceReleaseJobProcedure is the fully-qualified name of the RepriseService's ReleaseJob
+	// RPC.
+	RepriseServiceReleaseJobProcedure = "/reprise.v1.RepriseService/ReleaseJob"
 	// RepriseServiceGetJobProcedure is the fully-qualified name of the RepriseService's GetJob RPC.
 	RepriseServiceGetJobProcedure = "/reprise.v1.RepriseService/GetJob"
 	// RepriseServiceListJobsProcedure is the fully-qualified name of the RepriseService's ListJobs RPC.
@@ -164,6 +170,10 @@ const (
 type RepriseServiceClient interface {
 	// Returns once the job is saved and admitted. A retry with the same request_id returns the same job.
 	Submit(context.Context, *connect.Request[reprisev1.SubmitRequest]) (*connect.Response[reprisev1.SubmitResponse], error)
+	// Submits an array that keeps the results of one that has ended, and runs its other items again.
+	RetryArray(context.Context, *connect.Request[reprisev1.RetryArrayRequest]) (*connect.Response[reprisev1.RetryArrayResponse], error)
+	// Says that a script's array, schedule or waiting job has its files. Until then, it starts nothing.
+	ReleaseJob(context.Context, *connect.Request[reprisev1.ReleaseJobRequest]) (*connect.Response[reprisev1.ReleaseJobResponse], error)
 	GetJob(context.Context, *connect.Request[reprisev1.GetJobRequest]) (*connect.Response[reprisev1.GetJobResponse], error)
 	ListJobs(context.Context, *connect.Request[reprisev1.ListJobsRequest]) (*connect.Response[reprisev1.ListJobsResponse], error)
 	// Reports the caller's jobs as their states change.
@@ -266,6 +276,18 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+RepriseServiceSubmitProcedure,
 			connect.WithSchema(repriseServiceMethods.ByName("Submit")),
+			connect.WithClientOptions(opts...),
+		),
+		retryArray: connect.NewClient[reprisev1.RetryArrayRequest, reprisev1.RetryArrayResponse](
+			httpClient,
+			baseURL+RepriseServiceRetryArrayProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("RetryArray")),
+			connect.WithClientOptions(opts...),
+		),
+		releaseJob: connect.NewClient[reprisev1.ReleaseJobRequest, reprisev1.ReleaseJobResponse](
+			httpClient,
+			baseURL+RepriseServiceReleaseJobProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("ReleaseJob")),
 			connect.WithClientOptions(opts...),
 		),
 		getJob: connect.NewClient[reprisev1.GetJobRequest, reprisev1.GetJobResponse](
@@ -556,6 +578,8 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 // repriseServiceClient implements RepriseServiceClient.
 type repriseServiceClient struct {
 	submit           *connect.Client[reprisev1.SubmitRequest, reprisev1.SubmitResponse]
+	retryArray       *connect.Client[reprisev1.RetryArrayRequest, reprisev1.RetryArrayResponse]
+	releaseJob       *connect.Client[reprisev1.ReleaseJobRequest, reprisev1.ReleaseJobResponse]
 	getJob           *connect.Client[reprisev1.GetJobRequest, reprisev1.GetJobResponse]
 	listJobs         *connect.Client[reprisev1.ListJobsRequest, reprisev1.ListJobsResponse]
 	watchJobs        *connect.Client[reprisev1.WatchJobsRequest, reprisev1.WatchJobsResponse]
@@ -608,6 +632,16 @@ type repriseServiceClient struct {
 // Submit calls reprise.v1.RepriseService.Submit.
 func (c *repriseServiceClient) Submit(ctx context.Context, req *connect.Request[reprisev1.SubmitRequest]) (*connect.Response[reprisev1.SubmitResponse], error) {
 	return c.submit.CallUnary(ctx, req)
+}
+
+// RetryArray calls reprise.v1.RepriseService.RetryArray.
+func (c *repriseServiceClient) RetryArray(ctx context.Context, req *connect.Request[reprisev1.RetryArrayRequest]) (*connect.Response[reprisev1.RetryArrayResponse], error) {
+	return c.retryArray.CallUnary(ctx, req)
+}
+
+// ReleaseJob calls reprise.v1.RepriseService.ReleaseJob.
+func (c *repriseServiceClient) ReleaseJob(ctx context.Context, req *connect.Request[reprisev1.ReleaseJobRequest]) (*connect.Response[reprisev1.ReleaseJobResponse], error) {
+	return c.releaseJob.CallUnary(ctx, req)
 }
 
 // GetJob calls reprise.v1.RepriseService.GetJob.
@@ -849,6 +883,10 @@ func (c *repriseServiceClient) GetVersion(ctx context.Context, req *connect.Requ
 type RepriseServiceHandler interface {
 	// Returns once the job is saved and admitted. A retry with the same request_id returns the same job.
 	Submit(context.Context, *connect.Request[reprisev1.SubmitRequest]) (*connect.Response[reprisev1.SubmitResponse], error)
+	// Submits an array that keeps the results of one that has ended, and runs its other items again.
+	RetryArray(context.Context, *connect.Request[reprisev1.RetryArrayRequest]) (*connect.Response[reprisev1.RetryArrayResponse], error)
+	// Says that a script's array, schedule or waiting job has its files. Until then, it starts nothing.
+	ReleaseJob(context.Context, *connect.Request[reprisev1.ReleaseJobRequest]) (*connect.Response[reprisev1.ReleaseJobResponse], error)
 	GetJob(context.Context, *connect.Request[reprisev1.GetJobRequest]) (*connect.Response[reprisev1.GetJobResponse], error)
 	ListJobs(context.Context, *connect.Request[reprisev1.ListJobsRequest]) (*connect.Response[reprisev1.ListJobsResponse], error)
 	// Reports the caller's jobs as their states change.
@@ -947,6 +985,18 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		RepriseServiceSubmitProcedure,
 		svc.Submit,
 		connect.WithSchema(repriseServiceMethods.ByName("Submit")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceRetryArrayHandler := connect.NewUnaryHandler(
+		RepriseServiceRetryArrayProcedure,
+		svc.RetryArray,
+		connect.WithSchema(repriseServiceMethods.ByName("RetryArray")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceReleaseJobHandler := connect.NewUnaryHandler(
+		RepriseServiceReleaseJobProcedure,
+		svc.ReleaseJob,
+		connect.WithSchema(repriseServiceMethods.ByName("ReleaseJob")),
 		connect.WithHandlerOptions(opts...),
 	)
 	repriseServiceGetJobHandler := connect.NewUnaryHandler(
@@ -1235,6 +1285,10 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		switch r.URL.Path {
 		case RepriseServiceSubmitProcedure:
 			repriseServiceSubmitHandler.ServeHTTP(w, r)
+		case RepriseServiceRetryArrayProcedure:
+			repriseServiceRetryArrayHandler.ServeHTTP(w, r)
+		case RepriseServiceReleaseJobProcedure:
+			repriseServiceReleaseJobHandler.ServeHTTP(w, r)
 		case RepriseServiceGetJobProcedure:
 			repriseServiceGetJobHandler.ServeHTTP(w, r)
 		case RepriseServiceListJobsProcedure:
@@ -1340,6 +1394,14 @@ type UnimplementedRepriseServiceHandler struct{}
 
 func (UnimplementedRepriseServiceHandler) Submit(context.Context, *connect.Request[reprisev1.SubmitRequest]) (*connect.Response[reprisev1.SubmitResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.Submit is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) RetryArray(context.Context, *connect.Request[reprisev1.RetryArrayRequest]) (*connect.Response[reprisev1.RetryArrayResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.RetryArray is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) ReleaseJob(context.Context, *connect.Request[reprisev1.ReleaseJobRequest]) (*connect.Response[reprisev1.ReleaseJobResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.ReleaseJob is not implemented"))
 }
 
 func (UnimplementedRepriseServiceHandler) GetJob(context.Context, *connect.Request[reprisev1.GetJobRequest]) (*connect.Response[reprisev1.GetJobResponse], error) {

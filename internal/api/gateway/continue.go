@@ -58,7 +58,7 @@ func (g *Gateway) Continue(ctx context.Context, r *connect.Request[reprisev1.Con
 		}
 	}
 	submission := &reprisev1.SubmitRequest{RequestId: r.Msg.RequestId, Filename: program.Filename, Source: program.Source, Spec: spec}
-	submitted, err := g.submit(ctx, submission, r.Header().Get(NewSinceHeader), loan.Submitted)
+	submitted, err := g.submit(ctx, submission, r.Header().Get(NewSinceHeader), func(s *journalpb.Submit) { s.Loan = loan.Submitted })
 	if err != nil {
 		return err
 	}

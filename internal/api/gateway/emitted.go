@@ -51,7 +51,7 @@ func (g *Gateway) readMetric(ctx context.Context, id uint64, name string, send f
 		return ctx.Err()
 	}
 	job, err := g.job(ctx, id)
-	if err != nil || job.State == reprisev1.JobState_JOB_STATE_REFUSED {
+	if err != nil || job.State == reprisev1.JobState_JOB_STATE_REFUSED || job.Unstarted {
 		return err
 	}
 	piece := &reprisev1.ReadMetricResponse{Job: id}

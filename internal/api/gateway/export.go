@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"context"
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/history/records"
 	"github.com/reprise-grid/reprise/internal/replay/evidence"
@@ -28,20 +30,37 @@ func (g *Gateway) ExportJob(ctx context.Context, r *connect.Request[reprisev1.Ex
 	switch {
 	case err != nil:
 		return err
-	case job.State == reprisev1.JobState_JOB_STATE_REFUSED:
-		return refuse(connect.CodeFailedPrecondition, "job %d was refused, so there is nothing to export; `reprise status` says why", job.Id)
+	case job.Spec.GetArray() != nil && !final(job):
+		return refuse(connect.CodeFailedPrecondition, "job %d is an array, which can be exported once it has ended", job.Id)
+	case mustHaveRun(job) != nil && (job.Spec.GetArray() == nil || job.Members == nil):
+		return mustHaveRun(job)
 	case g.signer == nil:
 		return refuse(connect.CodeFailedPrecondition, "%s has no signing key; ask an operator", g.node.ID())
 	}
 	out := bufio.NewWriterSize(&pieceWriter{send: func(offset uint64, data []byte) error {
 		return stream.Send(&reprisev1.ExportJobResponse{Offset: offset, Data: data})
 	}}, exportPieceBytes)
-	if err := evidence.Write(ctx, out, g.history, job, g.signer(), g.neededFiles(ctx, job)); cluster.Damaged(err) {
+	if err := evidence.WriteLinked(ctx, out, g.history, job, g.signer(), g.earlierJobs(ctx), g.neededFiles(ctx, job)); cluster.Damaged(err) {
 		return connect.NewError(connect.CodeDataLoss, err)
 	} else if err != nil {
 		return err
 	}
 	return out.Flush()
+}
+
+// earlierJobs leaves out those that the caller may not see. There may be thousands, so it asks the grid only once.
+func (g *Gateway) earlierJobs(ctx context.Context) evidence.Earlier {
+	present := sync.OnceValues(func() (*journalpb.Answer, error) { return g.query(ctx, &journalpb.Query{}) })
+	return func(id uint64) (*reprisev1.Job, evidence.Files, error) {
+		answer, err := present()
+		if err == nil {
+			answer, err = g.catalog(ctx, &journalpb.Query{Kind: &journalpb.Query_Job{Job: id}}, answer)
+		}
+		if err != nil || len(answer.Jobs) == 0 {
+			return nil, nil, err
+		}
+		return answer.Jobs[0], g.neededFiles(ctx, answer.Jobs[0]), nil
+	}
 }
 
 // ExportTelemetry streams a job's telemetry as Parquet, which a client reads far faster than it parses records.

@@ -13,7 +13,8 @@ import (
 
 // checkKnownFields keeps out of the journal what only a later release could read.
 func checkKnownFields(spec *reprisev1.JobSpec) error {
-	if unknown := slices.Concat(spec.ProtoReflect().GetUnknown(), spec.Hosting.ProtoReflect().GetUnknown()); len(unknown) > 0 {
+	if unknown := slices.Concat(spec.ProtoReflect().GetUnknown(), spec.Hosting.ProtoReflect().GetUnknown(),
+		spec.Array.ProtoReflect().GetUnknown(), spec.Schedule.ProtoReflect().GetUnknown()); len(unknown) > 0 {
 		number, _, _ := protowire.ConsumeTag(unknown)
 		return invalid("the spec has a field with the number %d, which this release does not know; leave it out, or ask an operator to upgrade", number)
 	}

@@ -97,7 +97,10 @@ func (g *Gateway) runsAlone(ctx context.Context, id uint64) bool {
 }
 
 func (g *Gateway) findFile(ctx context.Context, id uint64, sha256 string) (files.File, error) {
-	job, _, err := g.filesOf(ctx, id)
+	job, known, err := g.filesOf(ctx, id)
+	if err == nil && known.filesOf != 0 {
+		job, err = g.keeperOf(ctx, job, sha256)
+	}
 	if err != nil {
 		return files.File{}, err
 	}
@@ -106,6 +109,15 @@ func (g *Gateway) findFile(ctx context.Context, id uint64, sha256 string) (files
 		return files.File{}, invalid("sha256 must be 64 hexadecimal digits; `reprise files %d` lists them", id)
 	}
 	return g.files.Find(ctx, job, sum)
+}
+
+// keeperOf returns the array or schedule that has a member's script and inputs, if a file is one of those, and otherwise the member.
+func (g *Gateway) keeperOf(ctx context.Context, member files.Job, sha256 string) (files.Job, error) {
+	job, err := g.wholeJob(ctx, member.ID)
+	if script := record.ManifestOf(job.GetSpec()); script != nil && slices.ContainsFunc(script.Files, func(f record.File) bool { return f.SHA256 == sha256 }) {
+		member, _, err = g.filesOf(access.SeeingAll(ctx), job.FilesOf)
+	}
+	return member, err
 }
 
 func (g *Gateway) getFile(w http.ResponseWriter, r *http.Request, id uint64) error {
@@ -171,6 +183,8 @@ func (g *Gateway) neededFiles(ctx context.Context, job *reprisev1.Job) evidence.
 			to, err := add(sha256)
 			if err != nil {
 				return err
+			} else if to == nil {
+				continue
 			} else if err := file.Copy(ctx, 0, to); err != nil {
 				return err
 			}

@@ -40,6 +40,9 @@ type outline struct {
 	services       []uint64
 	// mayBeScript is also set if the arguments were left out.
 	mayBeScript bool
+	// unstarted and filesOf are as in a Job.
+	unstarted bool
+	filesOf   uint64
 }
 
 // takesFrom reports whether a job is known to take a caller's messages.
@@ -59,6 +62,7 @@ func (k *knownJobs) note(job *reprisev1.Job) *outline {
 		start: model.Epoch(job.StartEpoch), end: job.EndEpoch, refused: job.State == reprisev1.JobState_JOB_STATE_REFUSED,
 		submitted: job.SubmittedAt.AsTime(), ended: final(job), serves: job.Spec.GetServes() != "", links: len(job.Spec.GetLinks()) > 0, services: job.Services,
 		mayBeScript: job.ArgsOmitted || record.ManifestOf(job.Spec) != nil, readableBy: job.Spec.GetReadableBy(), revision: job.Revision,
+		unstarted: job.Unstarted, filesOf: job.FilesOf,
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -67,7 +71,7 @@ func (k *knownJobs) note(job *reprisev1.Job) *outline {
 		k.ended.Put(job.Id, o)
 	} else if later, ended := k.ended.Get(job.Id); ended {
 		o.ended = later.ended
-	} else if later, live := k.live.Get(job.Id); !live || later.revision <= o.revision {
+	} else if later, live := k.live.Get(job.Id); !live || later.revision <= o.revision && (later.unstarted || !o.unstarted) {
 		k.live.Put(job.Id, o)
 	}
 	return o
@@ -87,7 +91,7 @@ func (k *knownJobs) peek(id uint64) *outline {
 // current returns a job if the caller's right can be judged by it, or nil. The feed does not tell how an ended job's sharing changes.
 func (k *knownJobs) current(caller access.Caller, id uint64) *outline {
 	o := k.peek(id)
-	if o == nil || caller.Job != 0 && caller.Job != id || !caller.Operator && caller.User != o.owner && (o.ended || k.stalled.Load()) {
+	if o == nil || o.unstarted && !o.ended || caller.Job != 0 && caller.Job != id || !caller.Operator && caller.User != o.owner && (o.ended || k.stalled.Load()) {
 		return nil
 	}
 	return o

@@ -11,7 +11,7 @@ import (
 
 // servicesOf returns the jobs that one links to. If it ended before semantics 4, only its start in the journal names them.
 func (g *Gateway) servicesOf(ctx context.Context, id uint64, job *outline) (services []uint64, _ error) {
-	if !job.links || job.refused || len(job.services) > 0 {
+	if !job.links || job.refused || job.unstarted || len(job.services) > 0 {
 		return job.services, nil
 	}
 	err := g.history.Tape(ctx, model.CellOf(model.JobID(id), 0, job.lanes), job.start, job.start, func(inputs []byte) error {

@@ -75,7 +75,7 @@ func (g *Gateway) addWaits(ctx context.Context, jobs []*reprisev1.Job) error {
 	var ids []uint64
 	running := map[uint64]*reprisev1.Job{}
 	for _, job := range slices.Backward(jobs) {
-		if job.State == reprisev1.JobState_JOB_STATE_RUNNING && job.ShownState == "" {
+		if job.State == reprisev1.JobState_JOB_STATE_RUNNING && (job.ShownState == "" || job.Unstarted) {
 			ids, running[job.Id] = append(ids, job.Id), job
 		}
 	}

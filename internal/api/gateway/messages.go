@@ -196,6 +196,8 @@ func itemOf(m *reprisev1.ClientMessage, job *outline) (model.Item, error) {
 	switch {
 	case job.refused:
 		return item, errors.New("the job was refused, and never ran; `reprise status` says why")
+	case job.unstarted:
+		return item, errors.New("the job has not started, or is an array or a schedule, so it takes no messages")
 	case int(m.Part) >= job.parts:
 		return item, fmt.Errorf("there is no part %d; the job has parts 0 to %d", m.Part, job.parts-1)
 	case m.Seq <= m.Acknowledged:

@@ -95,8 +95,8 @@ func (g *Gateway) ReplayJob(ctx context.Context, r *connect.Request[reprisev1.Re
 	if err != nil {
 		return err
 	}
-	if job.State == reprisev1.JobState_JOB_STATE_REFUSED {
-		return refuse(connect.CodeFailedPrecondition, "job %d was refused, so there is nothing to replay; `reprise status` says why", job.Id)
+	if err := mustHaveRun(job); err != nil {
+		return err
 	}
 	var progress atomic.Pointer[reprisev1.ReplayJobResponse]
 	progress.Store(&reprisev1.ReplayJobResponse{})

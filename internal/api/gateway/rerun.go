@@ -39,8 +39,8 @@ func (g *Gateway) newRecorder(ctx context.Context, id uint64) (*recorder, error)
 	job, err := g.wholeJob(ctx, id)
 	if err != nil {
 		return nil, err
-	} else if job.State == reprisev1.JobState_JOB_STATE_REFUSED {
-		return nil, refuse(connect.CodeFailedPrecondition, "job %d was refused, so it has no results; `reprise status` says why", job.Id)
+	} else if err := mustHaveRun(job); err != nil {
+		return nil, err
 	}
 	return &recorder{g: g, job: job}, nil
 }

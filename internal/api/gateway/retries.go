@@ -20,6 +20,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/core/study"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/platform/gather"
@@ -148,6 +149,9 @@ func differingField(submit *journalpb.Submit, job *reprisev1.Job, compiledUnder 
 	has := specUnder(compiledUnder, plainSpec(job.Spec))
 	if asked.Project == "" || asked.Project == submit.Owner || asked.Project == job.AskedProject || asked.Continues != 0 {
 		asked.Project = has.Project
+	}
+	if len(asked.After) > 0 && study.Extends(job.Spec.ArgsJson, submit.Spec.ArgsJson) {
+		asked.ArgsJson = has.ArgsJson
 	}
 	// A continuation asks for the tags that the first job has by now.
 	if asked.Continues != 0 || grid.AskedHash(job) == grid.AskedHash(&reprisev1.Job{Spec: asked}) {

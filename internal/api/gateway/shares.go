@@ -53,7 +53,7 @@ const (
 var costs = map[string]cost{
 	"ListJobs": heavy, "ListFaults": heavy, "ListReservations": heavy, "ListDevices": heavy, "DescribeDevice": heavy, "Logs": heavy, "ExportTelemetry": heavy,
 	"ListShares": heavy, "SearchJobs": heavy, "GetCalendar": heavy, "ListEvents": heavy, "ReadReplies": heavy, "ReadMetric": heavy, "GetSource": heavy,
-	"Submit": control, "Cancel": control, "Finish": control, "Share": control, "AmendJob": control,
+	"Submit": control, "RetryArray": control, "ReleaseJob": control, "Cancel": control, "Finish": control, "Share": control, "AmendJob": control,
 	"Send": free, "ChangeJobs": free,
 }
 

@@ -29,11 +29,14 @@ func (g *Gateway) Submit(ctx context.Context, r *connect.Request[reprisev1.Submi
 		return nil, invalid("continues cannot be set in a submission; call Continue, or use `reprise rerun --continue`")
 	} else if r.Msg.GetSpec().GetHosting().GetHelps() != 0 {
 		return nil, invalid("helps cannot be set in a submission; call StartHelper, or use reprise.map")
+	} else if r.Msg.GetSpec().GetArray().GetRetryOf() != 0 {
+		return nil, invalid("retry_of cannot be set in a submission; call RetryArray, or use `reprise retry`")
 	}
 	return g.submit(ctx, r.Msg, r.Header().Get(NewSinceHeader), nil)
 }
 
-func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newSince string, loan *journalpb.Loan) (*connect.Response[reprisev1.SubmitResponse], error) {
+// submit lets amend, unless that is nil, add what no caller may.
+func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newSince string, amend func(*journalpb.Submit)) (*connect.Response[reprisev1.SubmitResponse], error) {
 	if req.RequestId == "" {
 		_, now := g.uplink.Jobs.Seal()
 		req.RequestId, newSince = rand.Text(), fmt.Sprint(now)
@@ -48,16 +51,22 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 		return nil, invalid("memory_mib is %d, and this cluster's workers can give one part %d; use more parts, or ask for a higher node_memory_mib",
 			req.Spec.MemoryMib, most)
 	}
-	if err := g.door.spend(access.CallerOf(ctx), controls, 1, proto.Size(req)+proto.Size(loan)); err != nil {
+	plan, err := g.planFor(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	submit := &journalpb.Submit{Owner: access.CallerOf(ctx).User, RequestId: req.RequestId, Spec: req.Spec, Plan: plan}
+	if amend != nil {
+		amend(submit)
+	}
+	if err := g.door.spend(access.CallerOf(ctx), controls, 1, proto.Size(req)-len(req.ItemsJson)+proto.Size(submit.Loan)+proto.Size(plan)); err != nil {
 		return nil, err
 	}
 	p, err := g.programs.compile(ctx, rules.Latest(), req.Filename, req.Source)
 	if err != nil {
 		return nil, err
 	}
-	submit := &journalpb.Submit{
-		Owner: access.CallerOf(ctx).User, RequestId: req.RequestId, Spec: req.Spec, ProgramHash: p.hash, Program: p.code, Loan: loan,
-	}
+	submit.ProgramHash, submit.Program = p.hash, p.code
 	if err := firstInvalid(atMost("the size of the compiled program with its spec", proto.Size(submit), grid.MaxSubmit)); err != nil {
 		return nil, err
 	}
@@ -91,7 +100,7 @@ func (g *Gateway) admitOnce(ctx context.Context, submit *journalpb.Submit, p *pr
 	}
 	var job *reprisev1.Job
 	var err error
-	if p.held() {
+	if p.held() && submit.Plan == nil { // A plan may start no job, so only its submission shows its program.
 		giveWay()
 		submit.Program = nil
 		job, err = g.admit(ctx, submit)

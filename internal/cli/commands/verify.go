@@ -58,6 +58,13 @@ func newVerifyCommand() *cobra.Command {
 		if len(verdict.Outputs) > 0 {
 			report = report.With("outputs", verdict.Outputs)
 		}
+		if verdict.Earlier+len(verdict.Missing) > 0 {
+			report = report.With("earlier_jobs", verdict.Earlier).With("missing_jobs", append([]uint64{}, verdict.Missing...))
+			text.detail("rests on", fmt.Sprintf("%d earlier jobs, which were replayed too, and returned what was taken from them", verdict.Earlier))
+		}
+		if len(verdict.Missing) > 0 {
+			text.detail("not proved", fmt.Sprintf("the results of %d jobs that the file lacks, first job %d", len(verdict.Missing), verdict.Missing[0]))
+		}
 		replayed := verdictOf("The replay", verdict.Report, began)
 		replayed.basis = record.ReplayBasis(verdict.Job)
 		err = out.showVerdict(report, text.String()+"\nThe signature is the cluster's.\n", replayed)

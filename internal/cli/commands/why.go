@@ -84,6 +84,9 @@ func describeExplanation(e *reprisev1.Explanation) string {
 	if first.Place != nil && e.Basis == nil {
 		text += fmt.Sprintf("The state at that moment:  reprise inspect %s\n", placeText(first.Place))
 	}
+	if len(e.After) > 0 && first.Place != nil {
+		text += fmt.Sprintf("The jobs that it waited for: reprise why %d start\n", first.Place.Job)
+	}
 	if last.Fault != 0 {
 		text += fmt.Sprintf("The run without the fault: reprise whatif %d\n", last.Fault)
 	}

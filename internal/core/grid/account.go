@@ -102,11 +102,11 @@ func priceOfNames(names []string) (bytes int64) {
 	return bytes
 }
 
-// checkRoom is for the job that has just been numbered.
-func (g *Grid) checkRoom(s *journalpb.Submit) *refusal {
-	if a := g.accounts.of(s.Owner); !g.findRoom(g.lastJob, a, priceOf(s.Spec)) {
+// checkRoom is for a job that has yet to be admitted.
+func (g *Grid) checkRoom(j *job, price int64) *refusal {
+	if !g.findRoom(j.id, g.accounts.of(j.info.Owner), price) {
 		return refuse(reprisev1.Reason_REASON_LIMIT, "the jobs and windows of %s fill their share of the grid's memory; "+
-			"submit again when some have ended, or ask for a higher node_memory_mib on the journal nodes", s.Owner)
+			"submit again when some have ended, or ask for a higher node_memory_mib on the journal nodes", j.info.Owner)
 	}
 	return nil
 }

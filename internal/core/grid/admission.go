@@ -69,14 +69,34 @@ func (g *Grid) submit(s *journalpb.Submit) {
 	if s.Spec == nil {
 		s.Spec = &reprisev1.JobSpec{}
 	}
-	id := g.nextJob(partCount(s.Spec))
-	j := &job{id: id, info: &reprisev1.Job{
+	if j := g.newJob(g.nextJob(partCount(s.Spec)), s); s.Plan != nil {
+		g.openPlan(j, s)
+	} else {
+		g.launch(j, s)
+	}
+}
+
+func (g *Grid) newJob(id model.JobID, s *journalpb.Submit) *job {
+	j := &job{id: id, made: g.Epoch(), info: &reprisev1.Job{
 		Id: uint64(id), StartEpoch: uint64(g.Epoch()), SubmittedAt: timestamp(g.now()), Lanes: uint32(g.seal.Lanes),
 		Owner: s.Owner, RequestId: s.RequestId, Spec: s.Spec, ProgramHash: s.ProgramHash, SubmittedBy: s.Author,
 	}}
 	g.jobs.Load(j.id, j)
 	g.rememberRequest(j)
+	return j
+}
 
+func (g *Grid) turnAway(j *job, r *refusal) {
+	// What was refused for its size is not worth keeping.
+	if r.reason == reprisev1.Reason_REASON_LIMIT {
+		j.info.Spec = &reprisev1.JobSpec{Name: shorten(j.info.Spec.Name, maxName)}
+	}
+	j.info.Reason, j.info.Error = r.reason, r.text
+	g.conclude(j, reprisev1.JobState_JOB_STATE_REFUSED)
+}
+
+// launch starts a job's parts, or refuses it.
+func (g *Grid) launch(j *job, s *journalpb.Submit) {
 	start := &journalpb.Start{
 		Owner: s.Owner, Spec: s.Spec, ProgramHash: s.ProgramHash, Lanes: j.info.Lanes, Semantics: g.seal.Semantics, Author: s.Author,
 	}
@@ -87,13 +107,8 @@ func (g *Grid) submit(s *journalpb.Submit) {
 		start.Loan = s.Loan
 	}
 	_, seenBefore := g.programs.Get(string(s.ProgramHash))
-	if r := g.admit(s, start); r != nil {
-		// What was refused for its size is not worth keeping.
-		if r.reason == reprisev1.Reason_REASON_LIMIT {
-			j.info.Spec = &reprisev1.JobSpec{Name: shorten(s.Spec.Name, maxName)}
-		}
-		j.info.Reason, j.info.Error = r.reason, r.text
-		g.conclude(j, reprisev1.JobState_JOB_STATE_REFUSED)
+	if r := g.admit(j, s, start); r != nil {
+		g.turnAway(j, r)
 		return
 	}
 	g.makeParts(j)
@@ -112,7 +127,7 @@ func (g *Grid) submit(s *journalpb.Submit) {
 	g.start(j, start, g.sharedProgram(start, seenBefore))
 	g.easeIn(j)
 	if s.Spec.Hosting != nil {
-		g.pool.Add(uint64(id), s.Owner, s.Spec.Hosting)
+		g.pool.Add(uint64(j.id), s.Owner, s.Spec.Hosting)
 	}
 }
 
@@ -151,7 +166,7 @@ func (g *Grid) mayBeForgotten(s *journalpb.Submit) bool {
 }
 
 // admit checks a submission, and fills in the program and the links of its start.
-func (g *Grid) admit(s *journalpb.Submit, start *journalpb.Start) (r *refusal) {
+func (g *Grid) admit(j *job, s *journalpb.Submit, start *journalpb.Start) (r *refusal) {
 	if r = checkSpec(s); r != nil {
 		return r
 	}
@@ -177,7 +192,7 @@ func (g *Grid) admit(s *journalpb.Submit, start *journalpb.Start) (r *refusal) {
 		return refuse(reprisev1.Reason_REASON_NAME_TAKEN,
 			"another job serves %q; choose another name, or if that job is yours, name it as the one that this replaces", s.Spec.Serves)
 	}
-	if r = g.checkRoom(s); r != nil {
+	if r = g.checkRoom(j, priceOf(s.Spec)); r != nil {
 		return r
 	}
 	start.Links, r = g.resolveLinks(s)

@@ -20,7 +20,9 @@ const maxDescribed = 256
 
 // describeWait adds to a description of a running job what that waits for.
 func (g *Grid) describeWait(j *job, info *reprisev1.Job) {
-	if w := j.firstWaiter(); w != nil {
+	if j.plan != nil {
+		info.WaitingFor = g.planWaitsFor(j.plan)
+	} else if w := j.firstWaiter(); w != nil {
 		info.Queue, info.WaitingFor = g.forecast(w)
 	} else if info.WaitingFor = g.pool.WaitingFor(uint64(j.id), hosted{g}); info.WaitingFor == "" {
 		info.WaitingFor = g.waitingFor(j)

@@ -46,11 +46,11 @@ func (g *Grid) amend(a *journalpb.Amendment) reprisev1.Reason {
 // respecify replaces a job's spec, if its owner has the room.
 func (g *Grid) respecify(j *job, spec *reprisev1.JobSpec, revision uint64) reprisev1.Reason {
 	charge := priceOf(spec) - priceOf(j.info.Spec)
-	if !namesFit(spec.SharedWith) || !namesFit(spec.ReadableBy) || charge > 0 && j.live() && !g.findRoom(j.id, j.account, charge) {
+	if !namesFit(spec.SharedWith) || !namesFit(spec.ReadableBy) || charge > 0 && j.open() && !g.findRoom(j.id, j.account, charge) {
 		return reprisev1.Reason_REASON_LIMIT
 	}
 	g.preserveJob(j)
-	if j.live() {
+	if j.open() {
 		j.account.add(charge)
 		g.drawFreed(j)
 	} else if g.Rules().CountsBytes() {

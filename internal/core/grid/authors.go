@@ -28,6 +28,8 @@ func describeAct(control *journalpb.Control) (name, subject string) {
 		return "cancel", fmt.Sprint("job ", kind.Cancel)
 	case *journalpb.Control_Finish:
 		return "finish", fmt.Sprint("job ", kind.Finish)
+	case *journalpb.Control_Release:
+		return "release", fmt.Sprint("job ", kind.Release)
 	case *journalpb.Control_Share:
 		return "share", fmt.Sprintf("job %d with %s", kind.Share.Job, strings.Join(kind.Share.With, ", "))
 	case *journalpb.Control_Amendment:

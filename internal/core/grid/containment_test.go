@@ -402,6 +402,11 @@ func leaks(t *testing.T, fault uint64, with, without []*grid.Outcome) (compared 
 				scope[a.Job] = true
 			}
 		}
+		for _, late := range with[i].LateHeirs {
+			if late.Fault == fault {
+				scope[late.Job] = true
+			}
+		}
 		a, b := views(t, with[i]), views(t, without[i])
 		for _, key := range slices.Concat(slices.Collect(maps.Keys(a)), slices.Collect(maps.Keys(b))) {
 			job := key.job

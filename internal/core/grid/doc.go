@@ -1,4 +1,4 @@
-// Package grid is the state machine of the control lane: it admits jobs, hands
+// Package grid is the state machine of the control lane: it admits and plans jobs, hands
 // out device time and runners, and decides how far each fault reaches. It is pure.
 //
 // The caller gives it the lane's committed inputs in order. Apply only buffers

@@ -59,6 +59,8 @@ type Grid struct {
 	// pool has the runners, and the scripts that were submitted for them.
 	pool hosting.Pool
 
+	plans plans
+
 	tokens bearer.Table
 
 	faults  btree.Map[uint64, *fault] // overlay
@@ -169,6 +171,8 @@ func (g *Grid) Decide(seal model.Seal) []model.Input {
 	g.restoreWindows()
 	g.closeGaps()
 	g.serveQueue()
+	g.keepSchedules()
+	g.startPlanned()
 	g.pool.EndEpoch(before, g.now(), hosted{g})
 	g.announceDue()
 	g.announceDrained()
@@ -236,6 +240,8 @@ func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 		return g.cancel(model.JobID(kind.Cancel), in.control.Author)
 	case *journalpb.Control_Finish:
 		return g.finish(model.JobID(kind.Finish), in.control.Author)
+	case *journalpb.Control_Release:
+		g.releasePlan(model.JobID(kind.Release))
 	case *journalpb.Control_Share:
 		return g.share(kind.Share)
 	case *journalpb.Control_Amendment:

@@ -22,6 +22,10 @@ type job struct {
 	changed     bool
 	// preserved is the job as the save that is under way needs it.
 	preserved *preservedJob
+	// made is the epoch in which this grid made it, or 0 if it was loaded.
+	made model.Epoch
+	// plan is set while it has no parts yet, or starts other jobs.
+	plan *plan
 
 	// parts is nil once all of them have ended.
 	parts []*part
@@ -112,6 +116,9 @@ func partCount(spec *reprisev1.JobSpec) int { return int(max(spec.GetParts(), 1)
 
 func (j *job) live() bool { return j.parts != nil }
 
+// open reports whether a job has yet to end.
+func (j *job) open() bool { return j.live() || j.plan != nil }
+
 func (j *job) groupKey() groupKey { return groupKey{j.info.Owner, j.info.Spec.Group} }
 
 func (g *Grid) makeParts(j *job) {
@@ -188,6 +195,7 @@ func (j *job) snapshot() *reprisev1.Job {
 		Lanes: i.Lanes, RequestId: i.RequestId, Faults: slices.Clip(i.Faults), ArgsOmitted: i.ArgsOmitted, Mismatch: i.Mismatch,
 		AskedProject: i.AskedProject, Services: i.Services, SubmittedBy: i.SubmittedBy, CancelledBy: i.CancelledBy, UnusedOutcomes: i.UnusedOutcomes,
 		Revision: i.Revision, AskedHash: i.AskedHash, Devices: slices.Clip(i.Devices), DevicesOmitted: i.DevicesOmitted,
+		Unstarted: i.Unstarted, Parent: i.Parent, Index: i.Index, ReleasedBy: i.ReleasedBy, FilesOf: i.FilesOf, Members: i.Members,
 	}
 }
 
@@ -208,10 +216,12 @@ func (g *Grid) setState(j *job, state reprisev1.JobState, fault uint64) {
 
 func (g *Grid) cancel(id model.JobID, author *reprisev1.Author) reprisev1.Reason {
 	j := g.job(id)
-	if j == nil || !j.live() {
+	if j == nil || !j.open() {
 		return reprisev1.Reason_REASON_JOB_ENDED
 	}
-	if !j.stopped {
+	if j.plan != nil {
+		g.closePlan(j.plan, author, true)
+	} else if !j.stopped {
 		g.preserveJob(j)
 		j.info.Reason, j.info.CancelledBy = reprisev1.Reason_REASON_CANCELLED, author
 		g.setState(j, reprisev1.JobState_JOB_STATE_CANCELLING, 0)
@@ -227,10 +237,12 @@ func (g *Grid) stop(j *job, state reprisev1.JobState) {
 
 func (g *Grid) finish(id model.JobID, author *reprisev1.Author) reprisev1.Reason {
 	j := g.job(id)
-	if j == nil || !j.live() {
+	if j == nil || !j.open() {
 		return reprisev1.Reason_REASON_JOB_ENDED
 	}
-	if !j.stopped && !j.finishing {
+	if j.plan != nil {
+		g.closePlan(j.plan, author, false)
+	} else if !j.stopped && !j.finishing {
 		g.preserveJob(j)
 		j.finishing = true
 		g.setState(j, reprisev1.JobState_JOB_STATE_FINISHING, 0)
@@ -345,6 +357,7 @@ func (g *Grid) conclude(j *job, state reprisev1.JobState) {
 	if j.info.RequestId != "" {
 		g.spentRequests = append(g.spentRequests, spentRequest{keyOf(j.info.Owner, j.info.RequestId), j.id, g.now() + retention})
 	}
+	g.passOn(j)
 }
 
 func (j *job) firstTerminator() uint64 {

@@ -107,7 +107,7 @@ func (g *Grid) load(state *journalpb.GridState) error {
 		g.ended = append(g.ended, j)
 		g.endedBytes += j.weight
 	}
-	return nil
+	return g.loadPlans(state.Plans)
 }
 
 // shareBills gives a device's past windows the bills that their parts keep.

@@ -27,6 +27,8 @@ type Outcome struct {
 	// Amendments are those of jobs that the grid has forgotten, and Settings those that a job has begun to name.
 	Amendments []*journalpb.Amendment
 	Settings   []Settings
+	// LateHeirs have entered the scopes of faults that the grid has forgotten.
+	LateHeirs []*reprisev1.ScopeChange
 	// Crowded are the jobs that were refused something for want of room.
 	Crowded []model.JobID
 	// Records is the grid's block. If it is empty, the epoch has no digest for the grid.
@@ -46,6 +48,7 @@ type output struct {
 	faults         []*fault
 	amendments     []*journalpb.Amendment
 	settings       []Settings
+	lateHeirs      []*reprisev1.ScopeChange
 	draining       []*job
 	suspects       []suspect
 	crowded        []model.JobID
@@ -214,6 +217,7 @@ func (g *Grid) Report() *Outcome {
 	out := &g.out
 	outcome := &Outcome{Decisions: out.decisions, Records: out.block(), TokensChanged: out.tokensChanged, Crowded: out.crowded}
 	outcome.Amendments, outcome.Settings, out.amendments, out.settings = out.amendments, out.settings, nil, nil
+	outcome.LateHeirs, out.lateHeirs = out.lateHeirs, nil
 	for _, a := range out.agents {
 		outcome.Schedules = append(outcome.Schedules, a.takeChanges())
 	}

@@ -44,7 +44,7 @@ func Abridge(job *reprisev1.Job) *reprisev1.Job {
 
 // dropArgs follows the report of a job, which takes them to the catalog. Its cells have their own copies.
 func (g *Grid) dropArgs(j *job) {
-	if j.live() && len(j.info.Spec.ArgsJson) > keptArgs && g.Rules().DropsLargeArguments() {
+	if j.open() && len(j.info.Spec.ArgsJson) > keptArgs && g.Rules().DropsLargeArguments() {
 		j.info.Spec = proto.CloneOf(j.info.Spec)
 		j.info.Spec.ArgsJson, j.info.ArgsOmitted = "", true
 	}

@@ -29,8 +29,8 @@ const (
 type pressure struct {
 	passes      []uint32
 	passesUntil model.Time
-	// The new jobs of slowed owners begin slowly, and backlogged ones get no new windows.
-	slowed, backlogged pressedOwners
+	// The new jobs of slowed owners begin slowly, backlogged ones get no new windows, and the plans of full ones start nothing.
+	slowed, backlogged, full pressedOwners
 }
 
 // pressedOwners are in order of name.
@@ -62,16 +62,17 @@ func (p *pressedOwners) renew(names []string, now model.Time, millicores uint32)
 }
 
 func (p *pressure) save() *journalpb.GridPressure {
-	if p.passesUntil == 0 && len(p.slowed)+len(p.backlogged) == 0 {
+	if p.passesUntil == 0 && len(p.slowed)+len(p.backlogged)+len(p.full) == 0 {
 		return nil
 	}
 	return &journalpb.GridPressure{
 		Passes: slices.Clone(p.passes), PassesUntil: int64(p.passesUntil), Slowed: slices.Clone(p.slowed), Backlogged: slices.Clone(p.backlogged),
+		Full: slices.Clone(p.full),
 	}
 }
 
 func loadPressure(saved *journalpb.GridPressure) pressure {
-	return pressure{saved.GetPasses(), model.Time(saved.GetPassesUntil()), saved.GetSlowed(), saved.GetBacklogged()}
+	return pressure{saved.GetPasses(), model.Time(saved.GetPassesUntil()), saved.GetSlowed(), saved.GetBacklogged(), saved.GetFull()}
 }
 
 func (g *Grid) steer(s *journalpb.Steer) reprisev1.Reason {
@@ -129,6 +130,7 @@ func (g *Grid) overload(worker model.NodeID, o *journalpb.Overload) {
 		g.slowRecentJobs(owner)
 	}
 	g.withholdWindows(o.Backlogged)
+	g.pressure.full.renew(o.Full, g.now(), 0)
 }
 
 func (g *Grid) slowRecentJobs(owner string) {

@@ -87,7 +87,11 @@ func (g *Grid) bring(program *journalpb.GridProgram, cell model.CellID) *journal
 		program.Brought = slices.Insert(program.Brought, at, &journalpb.StartRef{Cell: uint64(cell), Epoch: uint64(g.Epoch())})
 		return nil
 	}
-	// An epoch's decisions lie in order of cell, and cells are started in that order.
+	// An epoch's decisions lie in order of cell, and a plan may start a lower one later.
+	if ref := program.Brought[at]; model.Epoch(ref.Epoch) == g.Epoch() && model.CellID(ref.Cell) > cell {
+		program.Brought[at] = &journalpb.StartRef{Cell: uint64(cell), Epoch: ref.Epoch}
+		return nil
+	}
 	return program.Brought[at]
 }
 

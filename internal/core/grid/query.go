@@ -88,7 +88,7 @@ func (g *Grid) Query(q *journalpb.Query) *journalpb.Answer {
 	case *journalpb.Query_EndedAmong:
 		answer.Ended = &journalpb.JobList{Jobs: slices.DeleteFunc(slices.Clone(kind.EndedAmong.GetJobs()), func(id uint64) bool {
 			j := g.job(model.JobID(id))
-			return model.JobID(id) > g.lastJob || j != nil && j.live()
+			return model.JobID(id) > g.lastJob || j != nil && j.open()
 		})}
 	}
 	return answer
@@ -110,7 +110,7 @@ func (g *Grid) findRequest(owner, requestID string) []*reprisev1.Job {
 func (g *Grid) listJobs(viewer string, q *reprisev1.ListJobsRequest) []*reprisev1.Job {
 	var page Page[*reprisev1.Job]
 	g.jobs.Descend(model.JobID(newestBefore(q.GetBefore())), func(_ model.JobID, j *job) bool {
-		wanted := g.visible(j, viewer) && (q.GetOwner() == "" || q.GetOwner() == j.info.Owner) && (j.live() || !q.GetLiveOnly())
+		wanted := g.visible(j, viewer) && (q.GetOwner() == "" || q.GetOwner() == j.info.Owner) && (j.open() || !q.GetLiveOnly())
 		return !wanted || page.Add(g.describe(j), q.GetLimit())
 	})
 	return page.Items

@@ -26,10 +26,13 @@ type suspect struct {
 
 // lose logs a fault whose scope is every job that the lanes' loss has set back.
 func (g *Grid) lose(id uint64, loss *journalpb.Loss) {
+	all := slices.Contains(loss.Lanes, uint32(model.ControlLane))
+	if all {
+		g.losePlans()
+	}
 	if id == g.omitted {
 		return
 	}
-	all := slices.Contains(loss.Lanes, uint32(model.ControlLane))
 	setBack := func(p *part) bool { return all || slices.Contains(loss.Lanes, uint32(p.cell.Lane())) }
 	passed := map[model.JobID]bool{}
 	for _, d := range g.allDevices() {

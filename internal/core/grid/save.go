@@ -78,6 +78,9 @@ func (g *Grid) piecesButJobs() (pieces []func() []byte) {
 	g.saveQueue(tail)
 	g.pool.Save(tail)
 	now(tail)
+	for _, p := range g.savePlans() {
+		later(&journalpb.GridState{Plans: []*journalpb.GridPlan{p}})
+	}
 	return pieces
 }
 

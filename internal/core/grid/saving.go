@@ -17,7 +17,8 @@ const stepWeight, jobWeight = 2048, 16
 // Jobs and their windows are nearly all of it. They are encoded in order of id, unless one is about to change
 // before its turn. So whatever changes a job or a part, which includes its reservations, must preserve it first.
 type Saving struct {
-	grid *Grid
+	grid  *Grid
+	epoch model.Epoch
 	// pieces encode what comes before the jobs.
 	pieces []func() []byte
 	// jobs are the ones that there were. Those from next through last are still to be encoded.
@@ -47,7 +48,7 @@ func (g *Grid) BeginSave() *Saving {
 	if g.saving != nil {
 		panic("grid: a save is under way")
 	}
-	g.saving = &Saving{grid: g, pieces: g.piecesButJobs(), jobs: g.jobs.Copy(), last: g.lastJob, packer: reservationPacker{now: g.now()}}
+	g.saving = &Saving{grid: g, epoch: g.Epoch(), pieces: g.piecesButJobs(), jobs: g.jobs.Copy(), last: g.lastJob, packer: reservationPacker{now: g.now()}}
 	return g.saving
 }
 
@@ -94,18 +95,21 @@ func (s *Saving) stepPieces() (joined []byte) {
 	return joined
 }
 
-func (s *Saving) lacks(id model.JobID) bool { return s != nil && s.next <= id && id <= s.last }
+// lacks reports whether a job is still to be encoded. A member may be made later than a job with a higher id.
+func (s *Saving) lacks(j *job) bool {
+	return s != nil && s.next <= j.id && j.id <= s.last && j.made <= s.epoch
+}
 
 // preserveJob must come before a change to a job.
 func (g *Grid) preserveJob(j *job) {
-	if g.saving.lacks(j.id) {
+	if g.saving.lacks(j) {
 		g.saving.preserveJob(j)
 	}
 }
 
 // preserve must come before a change to a part or its reservations. It covers the job too. A part that has ended changes no more.
 func (g *Grid) preserve(p *part) {
-	if g.saving.lacks(p.cell.Job()) && !p.ended {
+	if g.saving.lacks(p.job) && !p.ended {
 		g.saving.preserve(p)
 	}
 }

@@ -75,11 +75,9 @@ func (f *fault) snapshot() *reprisev1.Fault {
 // enterScope puts a job in a fault's scope, and adds its project, the devices that it holds
 // or is queued for, and the jobs that it is linked with to the exposure.
 func (g *Grid) enterScope(f *fault, j *job) {
-	g.preserveJob(j)
 	f.scope[uint64(j.id)] = true
 	g.touchFault(f)
-	j.info.Faults = append(j.info.Faults[max(len(j.info.Faults)+1-maxJobFaults, 0):], f.info.Id)
-	g.touchJob(j)
+	g.nameFault(f.info.Id, j)
 
 	for _, p := range j.parts {
 		if g.Rules().FollowsOutages() {
@@ -101,6 +99,14 @@ func (g *Grid) enterScope(f *fault, j *job) {
 			}
 		}
 	}
+}
+
+// nameFault adds a fault to those that a job lists, and passes it on to the plans that depend on the job.
+func (g *Grid) nameFault(id uint64, j *job) {
+	g.preserveJob(j)
+	j.info.Faults = append(j.info.Faults[max(len(j.info.Faults)+1-maxJobFaults, 0):], id)
+	g.touchJob(j)
+	g.reachPlans(id, j)
 }
 
 func (g *Grid) exposeQueue(f *fault, j *job) {

@@ -166,6 +166,9 @@ func (h *Host) tick() {
 		h.toOwnLane(control.GridAt(h.seal.Epoch))
 		if h.leading() {
 			h.toOwnLane(control.LiveJobs(h.live.owners.Clone()))
+			if owners := h.grid.Starters(); len(owners) > 0 {
+				h.toOwnLane(control.Starters(owners))
+			}
 		}
 	}
 }

@@ -242,6 +242,7 @@ func (c *Catalog) note(batch history.Batch) {
 	for _, amendment := range batch.Amendments {
 		c.store.amend(amendment)
 	}
+	c.store.addHeirs(batch.LateHeirs)
 	c.seal = batch.Seal
 	c.progress.reach(c.seal.Epoch)
 	c.wake()

@@ -84,6 +84,11 @@ var plainFields = map[string]func(*reprisev1.Job, *sink){
 	"ended":     func(j *reprisev1.Job, s *sink) { s.time(j.EndedAt) },
 	faultField:  func(j *reprisev1.Job, s *sink) { s.ids(j.Faults...) },
 	readerField: func(j *reprisev1.Job, s *sink) { s.names(grid.Readers(j)...) },
+	"parent": func(j *reprisev1.Job, s *sink) {
+		if j.Parent != 0 {
+			s.ids(j.Parent)
+		}
+	},
 	deviceField: func(j *reprisev1.Job, s *sink) {
 		for _, use := range j.Devices {
 			s.put(append(binary.LittleEndian.AppendUint64(s.buffer[:0], use.SettingsId), use.Device...))

@@ -18,7 +18,7 @@ func ScriptArgs(job *reprisev1.Job) string {
 		return ""
 	}
 	args, option, position, ended := map[string]any{}, "", 0, false
-	for _, word := range gjson.Get(manifest, "script.args").Array() {
+	for _, word := range append(gjson.Get(manifest, "script.args").Array(), gjson.Get(manifest, "argv").Array()...) {
 		_, notNumber := strconv.ParseFloat(word.Str, 64)
 		switch {
 		case word.Str == "--" && !ended:

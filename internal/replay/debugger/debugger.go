@@ -15,6 +15,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/study"
 	"github.com/reprise-grid/reprise/internal/history/records"
 )
 
@@ -102,8 +103,8 @@ func checkEpoch(job *reprisev1.Job, epoch, last model.Epoch) error {
 }
 
 func checkRan(job *reprisev1.Job) error {
-	if job.State == reprisev1.JobState_JOB_STATE_REFUSED {
-		return refuse(ErrBadRequest, "job %d was refused, so it never ran; `reprise status %d` says why", job.Id, job.Id)
+	if why := study.NeverRan(job); why != "" {
+		return refuse(ErrBadRequest, "job %d %s", job.Id, why)
 	}
 	return nil
 }

@@ -59,7 +59,9 @@ var subjects = map[string]matcher{
 }
 
 // Subjects lists what Why can be asked about.
-func Subjects() []string { return append(slices.Sorted(maps.Keys(subjects)), subjectWait) }
+func Subjects() []string {
+	return append(slices.Sorted(maps.Keys(subjects)), subjectStart, subjectWait)
+}
 
 func isEnd(r *reprisev1.Record) bool {
 	return r.GetJob().GetState() >= reprisev1.JobState_JOB_STATE_SUCCEEDED

@@ -197,6 +197,10 @@ func (s *Session) programOf(ctx context.Context, job *reprisev1.Job) (listing, e
 
 // Program reads a job's program from the decision that started it.
 func (s *Session) Program(ctx context.Context, job *reprisev1.Job) (program *journalpb.Program, err error) {
+	if job.Unstarted {
+		submit, err := s.Submission(ctx, job)
+		return submit.GetProgram(), err
+	}
 	start := model.Epoch(job.StartEpoch)
 	err = history.OwnTape(ctx, s.src, cellOf(job, 0), start, start, func(inputs []byte) error {
 		for in := range model.Inputs(inputs) {

@@ -36,12 +36,14 @@ func (s *Session) Why(ctx context.Context, job *reprisev1.Job, request *reprisev
 	if err != nil {
 		return nil, err
 	}
-	next := w.submission(job)
-	if request.What == subjectWait {
+	next := w.fate(job)
+	if w.found.After = job.Spec.GetAfter(); request.What == subjectStart {
+		next = w.start(job)
+	} else if request.What == subjectWait {
 		if next, err = w.wait(job, request); err != nil {
 			return nil, err
 		}
-	} else if job.State != reprisev1.JobState_JOB_STATE_REFUSED {
+	} else if checkRan(job) == nil {
 		at, err := s.locate(ctx, job, request, last)
 		if err != nil {
 			return nil, err

@@ -82,7 +82,7 @@ func (w *walk) decision(in spot, body []byte, index int) (move, error) {
 	var wanted func(*gridInput) bool
 	switch d := all.Decisions[index].Kind.(type) {
 	case *journalpb.Decision_Start:
-		return w.submission(in.job), nil
+		return w.start(in.job), nil
 	case *journalpb.Decision_Fault:
 		return w.fault(d.Fault.Fault, in)
 	case *journalpb.Decision_Waiting:
@@ -167,17 +167,7 @@ func (w *walk) refusal(in spot, refused *journalpb.Refused) (move, error) {
 
 func (w *walk) linkDown(service model.JobID, epoch model.Epoch) (move, error) {
 	w.addText(epoch, "link_down", "the service, job %d, had ended", service)
-	job, err := w.visibleJob(w.ctx, service)
-	if err != nil {
-		return nil, err
-	} else if job == nil {
-		return w.end(rootPrivate, epoch, "private", "job %d is not shared with you", service)
-	}
-	found, err := w.findEnd(w.ctx, job, nil)
-	if found == nil {
-		return nil, cmp.Or(err, fmt.Errorf("job %d has no record of its end", service))
-	}
-	return w.record(*found, wholeRecord), nil
+	return w.across(uint64(service), uint64(epoch), w.fate)
 }
 
 // fault follows a program's fault into the job in which it arose, and ends at any other.

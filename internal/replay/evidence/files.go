@@ -20,10 +20,15 @@ import (
 func fileName(sha256 string) string { return "files/" + sha256 }
 
 // Files writes those that a rerun of a script's job needs as far as an epoch, each to the writer that add returns for its SHA-256.
+// That is nil for a file which the evidence has already.
 type Files func(through model.Epoch, add func(sha256 string) (io.Writer, error)) error
 
 // addFile does not compress, which would take a journal node half a minute for each gigabyte.
 func (w *writer) addFile(sha256 string) (io.Writer, error) {
+	if w.added[sha256] {
+		return nil, nil
+	}
+	w.added[sha256] = true
 	return w.archive.CreateHeader(&zip.FileHeader{Name: fileName(sha256), Method: zip.Store, Modified: w.job.SubmittedAt.AsTime()})
 }
 

@@ -27,8 +27,9 @@ type part struct {
 	// tape and saved have been read, and lie beyond the last range.
 	tape  []byte
 	saved []model.CellDigest
-	// program is that of the start on the tape.
+	// program and args are those of the start on the tape.
 	program *journalpb.Program
+	args    string
 }
 
 func openSource(members fs.FS, cells []model.CellID, through model.Epoch) (*source, error) {
@@ -63,7 +64,7 @@ func (s *source) Tape(_ context.Context, cell model.CellID, _, through model.Epo
 			} else if start := starts.Of(in); start.GetProgramFrom() != nil {
 				return errors.New("a start in it lacks its program")
 			} else if p.program == nil {
-				p.program = start.GetProgram()
+				p.program, p.args = start.GetProgram(), start.GetSpec().GetArgsJson()
 			}
 			if beyond = in.Kind == model.KindMarker && in.Epoch > through; beyond {
 				break

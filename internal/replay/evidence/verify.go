@@ -39,6 +39,9 @@ type Verdict struct {
 	*replay.Report
 	// Outputs has the last file that a script saved under each name.
 	Outputs map[string]script.File
+	// Earlier counts the jobs whose results it rests on, and that were replayed too. Missing are those that the file leaves out.
+	Earlier int
+	Missing []uint64
 	// logged has the blocks of a script's job, if the replay was watched.
 	logged [][]byte
 }
@@ -80,9 +83,25 @@ func Watch(ctx context.Context, file io.ReaderAt, size int64, key ed25519.Public
 	if err != nil {
 		return nil, err
 	}
-	job, program, through, err := readDescription(members)
+	verdict, err := replayFolder(ctx, members, progress, watch)
 	if err != nil {
 		return nil, err
+	} else if err := verdict.checkLinks(ctx, members); err != nil {
+		return nil, err
+	}
+	return verdict, nil
+}
+
+// replayFolder checks one job of a file.
+func replayFolder(ctx context.Context, members fs.FS, progress func(verified, total uint64), watch func(model.CellID) replay.Watcher) (*Verdict, error) {
+	job, program, through, err := readDescription(members)
+	switch {
+	case err != nil:
+		return nil, err
+	case job.Unstarted && watch != nil:
+		return nil, fmt.Errorf("job %d is an array, which runs nothing itself; export one of its members", job.Id)
+	case job.Unstarted:
+		return &Verdict{Job: job, Report: &replay.Report{From: model.Epoch(job.StartEpoch) - 1, Through: through}}, nil
 	}
 	cells := cellsOf(job)
 	src, err := openSource(members, cells, through)
@@ -109,6 +128,8 @@ func Watch(ctx context.Context, file io.ReaderAt, size int64, key ed25519.Public
 	case report.Divergence != nil:
 	case !proto.Equal(src.parts[cells[0]].program, program) || !bytes.Equal(starts.ProgramHash(program), job.ProgramHash):
 		return nil, errors.New("the program that it shows is not the one that ran")
+	case len(job.Spec.GetAfter()) > 0 && src.parts[cells[0]].args != job.Spec.ArgsJson:
+		return nil, errors.New("the results that it shows as given are not those that the job ran with")
 	case job.Mismatch != nil: // The file itself says that its result may be wrong.
 	case job.State == reprisev1.JobState_JOB_STATE_SUCCEEDED && !proto.Equal(result, job.Result):
 		return nil, errors.New("the result that it shows is not the one that the replay returns")

@@ -9,12 +9,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"path"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/starts"
+	"github.com/reprise-grid/reprise/internal/core/study"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 )
@@ -22,11 +24,46 @@ import (
 // Write writes the evidence of a job, through its end or, while it runs, through
 // the latest verified epoch. Its memory does not grow with the job.
 func Write(ctx context.Context, out io.Writer, src history.Source, job *reprisev1.Job, key ed25519.PrivateKey, files ...Files) error {
+	return WriteLinked(ctx, out, src, job, key, func(uint64) (*reprisev1.Job, Files, error) { return nil, nil, nil }, files...)
+}
+
+// WriteLinked is Write, and adds the jobs whose results that one rests on.
+func WriteLinked(ctx context.Context, out io.Writer, src history.Source, job *reprisev1.Job, key ed25519.PrivateKey, find Earlier, files ...Files) error {
 	sum := sha512.New()
 	signed := io.MultiWriter(out, sum)
-	w := &writer{archive: zip.NewWriter(signed), src: src, job: job, version: 1, through: model.Epoch(job.EndEpoch)}
+	w := &writer{archive: zip.NewWriter(signed), src: src, version: 1, added: map[string]bool{}}
+	if err := w.writeJob(ctx, ".", job, files...); err != nil {
+		return err
+	}
+	if err := eachSource(job, func(id uint64) ([]uint64, error) {
+		earlier, files, err := find(id)
+		if earlier == nil {
+			return nil, err
+		}
+		return study.Sources(earlier), w.writeJob(ctx, folderOf(id), earlier, files)
+	}); err != nil {
+		return err
+	}
+	if err := w.archive.Close(); err != nil {
+		return err
+	}
+	if _, err := io.WriteString(signed, label(w.version)); err != nil {
+		return err
+	}
+	signature, err := key.Sign(nil, sum.Sum(nil), signing)
+	if err == nil {
+		_, err = out.Write(signature)
+	}
+	return err
+}
+
+func (w *writer) writeJob(ctx context.Context, folder string, job *reprisev1.Job, files ...Files) error {
+	if w.folder, w.job, w.through, w.program = folder, job, model.Epoch(job.EndEpoch), nil; job.Unstarted {
+		w.program = new(journalpb.Program) // An array's is in its members.
+		return w.writeDescription()
+	}
 	if w.through == 0 {
-		head, err := src.Head(ctx)
+		head, err := w.src.Head(ctx)
 		if err != nil {
 			return err
 		}
@@ -45,17 +82,7 @@ func Write(ctx context.Context, out io.Writer, src history.Source, job *reprisev
 			return err
 		}
 	}
-	if err := w.archive.Close(); err != nil {
-		return err
-	}
-	if _, err := io.WriteString(signed, label(w.version)); err != nil {
-		return err
-	}
-	signature, err := key.Sign(nil, sum.Sum(nil), signing)
-	if err == nil {
-		_, err = out.Write(signature)
-	}
-	return err
+	return nil
 }
 
 func cellsOf(job *reprisev1.Job) []model.CellID {
@@ -69,15 +96,18 @@ func cellsOf(job *reprisev1.Job) []model.CellID {
 type writer struct {
 	archive *zip.Writer
 	src     history.Source
+	version int
+	added   map[string]bool
+	// The rest is of the job that is being written.
+	folder  string
 	job     *reprisev1.Job
 	through model.Epoch
-	version int
 	// program is taken from the first start on a tape.
 	program *journalpb.Program
 }
 
 func (w *writer) create(name string) (io.Writer, error) {
-	return w.archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, Modified: w.job.SubmittedAt.AsTime()})
+	return w.archive.CreateHeader(&zip.FileHeader{Name: path.Join(w.folder, name), Method: zip.Deflate, Modified: w.job.SubmittedAt.AsTime()})
 }
 
 func (w *writer) writePart(ctx context.Context, part int, cell model.CellID) error {

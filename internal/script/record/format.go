@@ -49,6 +49,10 @@ type Manifest struct {
 	Continues uint64 `json:"continues,omitempty"`
 	// Helps is set for a helper, which has no Files of its own.
 	Helps *Share `json:"helps,omitempty"`
+	// Planned says that the job starts only once the files have arrived.
+	Planned bool `json:"planned,omitempty"`
+	// Given is a JSON object with the results of the jobs that it waited for, or "". In the job's arguments, its members follow the manifest.
+	Given string `json:"-"`
 }
 
 // Share is a part of the steps that a job's script maps.
@@ -86,11 +90,30 @@ func ManifestOf(spec *reprisev1.JobSpec) *Manifest {
 	if !strings.HasPrefix(spec.GetArgsJson(), `{"script":`) {
 		return nil
 	}
-	var args Args
-	if json.Unmarshal([]byte(spec.GetArgsJson()), &args) != nil || args.Script == nil || args.Script.Format == 0 || args.Script.Main == "" {
+	var m Manifest
+	rest, found := cutMember(spec.ArgsJson, `{"script":`, &m)
+	if !found || m.Format == 0 || m.Main == "" {
 		return nil
 	}
-	return args.Script
+	var item []string
+	rest, _ = cutMember(rest, `,"`+ItemKey+`":`, &item)
+	if m.Args = append(m.Args, item...); strings.HasPrefix(rest, ",") {
+		m.Given = "{" + rest[1:]
+	}
+	return &m
+}
+
+// ItemKey is the one member of each item in a script's array. It has the words that follow the script's arguments.
+const ItemKey = "argv"
+
+// cutMember reads no further than the value that follows a head, since results may have megabytes, or NaN.
+func cutMember(text, head string, value any) (rest string, found bool) {
+	rest, found = strings.CutPrefix(text, head)
+	decoder := json.NewDecoder(strings.NewReader(rest))
+	if !found || decoder.Decode(value) != nil {
+		return text, false
+	}
+	return rest[decoder.InputOffset():], true
 }
 
 // SeedOf returns what seeds a script's unseeded generators.

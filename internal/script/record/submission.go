@@ -21,9 +21,14 @@ const (
 // programFiles make up the program of a script's job.
 var programFiles = []string{"script.star", "session.star", "windows.star", "sweeps.star"}
 
+// Planned reports whether a job is an array or a schedule, or waits for others.
+func Planned(spec *reprisev1.JobSpec) bool {
+	return spec.GetArray() != nil || spec.GetSchedule() != nil || len(spec.GetAfter()) > 0
+}
+
 // Submission returns the request for a script's job.
 func Submission(m Manifest, spec *reprisev1.JobSpec) (*reprisev1.SubmitRequest, error) {
-	m.Hosted = spec.GetHosting() != nil
+	m.Hosted, m.Planned = spec.GetHosting() != nil, Planned(spec)
 	var source strings.Builder
 	for _, name := range programFiles {
 		text, err := python.Source.ReadFile("src/reprise/" + name)
@@ -35,6 +40,8 @@ func Submission(m Manifest, spec *reprisev1.JobSpec) (*reprisev1.SubmitRequest, 
 	whole := &reprisev1.JobSpec{Name: strings.TrimSuffix(m.Main, ".py")}
 	proto.Merge(whole, spec)
 	args, err := json.Marshal(Args{Script: &m})
-	whole.ArgsJson = string(args)
+	if whole.ArgsJson = string(args); m.Given != "" {
+		whole.ArgsJson = strings.TrimSuffix(whole.ArgsJson, "}") + "," + m.Given[1:]
+	}
 	return &reprisev1.SubmitRequest{Filename: programFiles[0], Source: source.String(), Spec: whole}, err
 }

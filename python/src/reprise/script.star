@@ -162,7 +162,7 @@ def await_files():
 def main(args):
     script = dict(once = not args["script"].get("retry_unknown"), state = None, incarnation = 0, turn = 0, holder = None, origin = 0, serial = 0, silent = 0, beat = now() + BEAT, kept = [], sessions = {}, served = {}, booking = {})
     hosted = args["script"].get("hosted")
-    early = await_files() if hosted and "helps" not in args["script"] else []
+    early = await_files() if hosted and "helps" not in args["script"] and "planned" not in args["script"] else []
     while True:
         absent = script["state"] == "interrupted" or (hosted and not script["state"])
         before = now()

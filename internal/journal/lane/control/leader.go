@@ -105,6 +105,10 @@ func (c *Leader) receiveFromJournal(from actor.Addr, msg any) {
 		c.pilot.Hear(m)
 	case LiveJobs:
 		c.intake.live = fair.Tally(m)
+	case Starters:
+		if full := c.intake.full(m); len(full) > 0 {
+			c.journalCeilings(from.Node, &journalpb.Overload{Full: full})
+		}
 	case *meshpb.TakeCheckpoint:
 		c.wantCheckpoint = append(c.wantCheckpoint, from)
 		c.writer.KeepBusy()

@@ -74,6 +74,16 @@ func (in *intake) Charge(inputs []byte) *meshpb.OfferReply {
 	return nil
 }
 
+// Starters goes from the grid host to its own replica, with the owners for whom the grid may start jobs by itself.
+type Starters []string
+
+// full returns those whose submissions would have to wait. The grid is told, since its own starts pass no leader.
+func (in *intake) full(owners Starters) []string {
+	return slices.DeleteFunc(owners, func(owner string) bool {
+		return !in.standby.congested && in.noRoomToStart(&journalpb.Submit{Owner: owner}) == ""
+	})
+}
+
 func noRoom(reason string) *meshpb.OfferReply {
 	return &meshpb.OfferReply{Status: meshpb.OfferReply_STATUS_BUSY, NoRoom: true, Detail: reason}
 }

@@ -1,0 +1,68 @@
+// Package timetable turns a cron expression and a time zone into the times that the journal keeps. So neither the
+// parser nor a machine's zone data bears on a replay.
+package timetable
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+	_ "time/tzdata" // A node may have no zone data of its own.
+
+	cron "github.com/netresearch/go-cron"
+
+	"github.com/reprise-grid/reprise/internal/core/study"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+const (
+	// zoneYears is how far ahead a zone's changes are recorded.
+	zoneYears = 50
+	// starred is the bit by which the parser marks a field that is "*".
+	starred = 1 << 63
+)
+
+var parser = cron.MustNewParser(cron.SecondOptional | cron.Minute | cron.Hour | cron.Dom | cron.Month | cron.Dow | cron.Descriptor | cron.DowOrDom)
+
+// Compile returns the times of an expression from now on.
+func Compile(expression, zone string, now time.Time) (*journalpb.Times, error) {
+	location, err := time.LoadLocation(zone)
+	if err != nil || zone == "" || zone == "Local" {
+		return nil, fmt.Errorf("%.100q is not a time zone; name one such as Europe/Zurich or UTC", zone)
+	}
+	parsed, err := parser.Parse(expression)
+	fields, hasFields := parsed.(*cron.SpecSchedule)
+	if err == nil && (!hasFields || strings.Contains(expression, "TZ=")) {
+		err = errors.New("it may name only times")
+	}
+	if err != nil {
+		return nil, fmt.Errorf(`%.100q is not a cron expression such as "0 2 * * mon-fri": %w`, expression, err)
+	}
+	times := &journalpb.Times{
+		Seconds: fields.Second, Minutes: fields.Minute, Hours: fields.Hour, Days: fields.Dom, Months: fields.Month, Weekdays: fields.Dow,
+		EitherDay: (fields.Dom|fields.Dow)&starred == 0,
+	}
+	// The clocks may have gone back within the last day.
+	addOffsets(times, now.In(location).AddDate(0, 0, -1))
+	if study.Next(times, now.Unix()) == study.Never {
+		return nil, fmt.Errorf("%q names no date that exists", expression)
+	}
+	return times, nil
+}
+
+func addOffsets(times *journalpb.Times, from time.Time) {
+	_, offset := from.Zone()
+	times.Offsets = []int32{int32(offset)}
+	for at, end := from, from.AddDate(zoneYears, 0, 0); at.Before(end); {
+		_, next := at.ZoneBounds()
+		if next.IsZero() {
+			return
+		} else if !next.After(at) { // That happens on the last day of a leap year.
+			next = at.Add(time.Hour)
+		}
+		if _, later := next.Zone(); later != offset {
+			offset, times.Changes, times.Offsets = later, append(times.Changes, next.Unix()), append(times.Offsets, int32(later))
+		}
+		at = next
+	}
+}

@@ -1,0 +1,113 @@
+package grid
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/study"
+)
+
+// These are part of the semantics.
+const (
+	defaultGraceSeconds = 600
+	maxMisses           = 64
+	// After an outage, schedules go through passedPerEpoch of their past times in an epoch.
+	passedPerEpoch = 4096
+)
+
+// Why a time is missed.
+const (
+	missedDown    = "the cluster was down"
+	missedLost    = "a recovery or restore gave up that part of the journal"
+	missedRunning = "its last job was still running"
+	missedWaiting = "it was waiting for room, or for its files"
+)
+
+func (g *Grid) second() int64 { return int64(g.now()) / int64(time.Second) }
+
+func (p *plan) grace() int64 {
+	return int64(cmp.Or(p.spec().Schedule.GraceSeconds, defaultGraceSeconds))
+}
+
+func (g *Grid) setNext(p *plan, next int64) {
+	tally := g.tally(p)
+	p.Next, tally.Next, g.plans.wake = next, nil, min(g.plans.wake, next)
+	if next != study.Never {
+		tally.Next = &timestamppb.Timestamp{Seconds: next}
+	}
+}
+
+// keepSchedules gives each schedule whose time has come a job to start, or logs that it has missed that time.
+func (g *Grid) keepSchedules() {
+	now := g.second()
+	if now < g.plans.wake {
+		return
+	}
+	g.plans.wake = study.Never
+	budget := passedPerEpoch
+	for _, p := range g.plans.all.Scan {
+		if p.spec().Schedule == nil {
+			continue
+		}
+		if p.DueJob != 0 && (p.Next <= now || p.Due+p.grace() < now || p.Due <= p.Recovered) {
+			p.DueJob = 0
+			g.miss(p, p.Due, p.Due, 1, missedWaiting)
+		}
+		if p.Next <= now {
+			g.comeDue(p, &budget)
+		}
+		if g.plans.wake = min(g.plans.wake, p.Next); p.DueJob != 0 {
+			g.plans.wake = now
+		}
+	}
+}
+
+// comeDue starts only the latest of the times that have passed.
+func (g *Grid) comeDue(p *plan, budget *int) {
+	now, due, last, passed := g.second(), p.Next, int64(0), uint64(0)
+	next := study.Next(p.Plan.Times, due)
+	for ; next <= now && *budget > 0; *budget-- {
+		last, due, next, passed = due, next, study.Next(p.Plan.Times, next), passed+1
+	}
+	outage := missedDown
+	if p.Next <= p.Recovered {
+		outage = missedLost
+	}
+	if passed > 0 {
+		g.miss(p, p.Next, last, passed, outage)
+		g.setNext(p, due)
+	}
+	if next <= now {
+		return
+	}
+	// The id is taken whether or not it is used, since a fault can decide that.
+	id := g.nextJob(partCount(p.spec()))
+	switch {
+	case due+p.grace() < now || due <= p.Recovered:
+		g.miss(p, due, due, 1, outage)
+	case len(p.Running) > 0 && !p.spec().Schedule.Overlap:
+		g.miss(p, due, due, 1, missedRunning)
+	default:
+		p.Due, p.DueJob = due, uint64(id)
+		g.plans.ready.Set(p.job.id, p)
+	}
+	g.setNext(p, next)
+}
+
+func (g *Grid) miss(p *plan, first, last int64, count uint64, why string) {
+	subject := fmt.Sprintf("job %d, %d of its times from second %d to %d, as %s", p.Job, count, first, last, why)
+	g.record(&reprisev1.Record{Kind: &reprisev1.Record_Act{Act: &reprisev1.Act{Kind: "miss", Subject: subject}}})
+	tally := g.tally(p)
+	miss := &reprisev1.Miss{First: &timestamppb.Timestamp{Seconds: first}, Last: &timestamppb.Timestamp{Seconds: last}, Count: count, Why: why}
+	earlier := tally.Misses
+	if n := len(earlier); n > 0 && p.AfterMiss == first && earlier[n-1].Why == why {
+		miss.First, miss.Count, earlier = earlier[n-1].First, earlier[n-1].Count+count, earlier[:n-1]
+	}
+	tally.Missed, tally.Misses = tally.Missed+count, append(slices.Clip(earlier[max(len(earlier)+1-maxMisses, 0):]), miss)
+	p.AfterMiss = study.Next(p.Plan.Times, last)
+}

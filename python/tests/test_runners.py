@@ -387,3 +387,37 @@ def test_a_script_stops_waiting_for_a_helper_that_is_cancelled(grid, runner, tmp
             assert script.communicate(timeout=PATIENCE_S)[0].splitlines() == ["working on 0", "working on 1", "[0, 1]"]
         finally:
             script.kill()
+
+
+POINT = """
+import argparse, pathlib, reprise
+parser = argparse.ArgumentParser()
+parser.add_argument("file")
+parser.add_argument("--max-x", type=float)
+given = parser.parse_args()
+reprise.save("note", "mine")
+reprise.set_result(float(pathlib.Path(given.file).read_text()) / given.max_x)
+"""
+
+
+def test_scripts_run_as_arrays_dependents_and_schedules(grid, submit, tmp_path):
+    (point := tmp_path / "point.py").write_text(POINT)
+    (data := tmp_path / "data").write_text("6")
+    with researcher(grid, "planner") as client:
+        sweep = client.map(point, [{"max_x": x} for x in (-2, 0, "inf")], ["data"], inputs=[data])
+        fit = submit(
+            "import reprise\nreprise.set_result(reprise.results())", client=client, after=sweep, after_any=True
+        )
+        assert fit.result(PATIENCE_S) == fit.rerun().result == [-3, None, 0]
+        assert grid.cli_json("verify", fit.export(tmp_path / "fit.evidence"))["earlier_jobs"] == 2
+        first = client.job(sweep.runs()[0].id)
+        assert (first.source(), first.outputs["note"], sweep.runs()[0].args["max_x"]) == (POINT, "mine", -2)
+
+        again = sweep.retry_failed()
+        assert again.results(PATIENCE_S, check=False) == [-3, None, 0]
+        assert (again.runs()[1].parent, "ZeroDivisionError" in again.runs()[1].error) == (again.id, True)
+
+        often = client.schedule(point, ["data", "--max-x=3"], inputs=[data], cron="* * * * * *", tz="UTC")
+        assert eventually(lambda: client.runs(f"parent = {often.id}", state="succeeded"))[0].result == 2
+        often.cancel()
+        eventually(lambda: not list(client.jobs(live_only=True)))

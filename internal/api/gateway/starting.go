@@ -80,7 +80,7 @@ func (g *Gateway) showStates(ctx context.Context, jobs []*reprisev1.Job) {
 	var looks errgroup.Group
 	looks.SetLimit(statesAtOnce)
 	for i, job := range jobs {
-		if job.GetState() != reprisev1.JobState_JOB_STATE_RUNNING || job.ShownState != "" || !g.scripts.mayHave(job) && len(job.Spec.GetLinks()) == 0 {
+		if job.GetState() != reprisev1.JobState_JOB_STATE_RUNNING || job.ShownState != "" || job.Unstarted || !g.scripts.mayHave(job) && len(job.Spec.GetLinks()) == 0 {
 			continue
 		}
 		looks.Go(func() error {
@@ -130,7 +130,10 @@ func (g *Gateway) markStarting(ctx context.Context, jobs ...*reprisev1.Job) []*r
 		if job.GetState() != reprisev1.JobState_JOB_STATE_RUNNING {
 			continue
 		}
-		if awaited := word().awaitedBy(job); awaited != "" && job.StartEpoch > begun() {
+		if job.Unstarted {
+			jobs[i] = proto.CloneOf(job)
+			jobs[i].ShownState = shownPlan(job)
+		} else if awaited := word().awaitedBy(job); awaited != "" && job.StartEpoch > begun() {
 			jobs[i] = proto.CloneOf(job)
 			jobs[i].ShownState, jobs[i].WaitingFor = "starting", awaited
 		}

@@ -118,9 +118,13 @@ func (o *filesOptions) fetch(ctx context.Context, r remote, job uint64, files []
 
 // bar is progress for bytes that are being "saved", for example.
 func (p *printer) bar(what string) (report func(done, total uint64), end func()) {
-	const width = 30
 	return p.showProgress(func(done, total uint64) string {
 		total = max(total, done, 1)
-		return fmt.Sprintf("[%-*s] %d of %d MiB %s (%d%%)", width, strings.Repeat("#", int(width*done/total)), done>>20, total>>20, what, 100*done/total)
+		return fmt.Sprintf("%s %d of %d MiB %s (%d%%)", drawBar(done, total), done>>20, total>>20, what, 100*done/total)
 	})
+}
+
+func drawBar(done, total uint64) string {
+	const width = 30
+	return fmt.Sprintf("[%-*s]", width, strings.Repeat("#", int(width*done/total)))
 }

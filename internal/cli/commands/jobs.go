@@ -53,7 +53,7 @@ func gather[T any](before uint64, limit uint32, read func(before uint64, limit u
 }
 
 func noteOn(job *reprisev1.Job) string {
-	note := cmp.Or(format.Name(job.Reason), job.WaitingFor)
+	note := cmp.Or(describeMembers(job.Members), format.Name(job.Reason), job.WaitingFor)
 	if first := job.Spec.GetContinues(); note == "" && first != 0 {
 		note = fmt.Sprint("continues job ", first)
 	}
@@ -125,7 +125,14 @@ func newSourceCommand() *cobra.Command {
 // await returns the job once it has ended, and says meanwhile what holds it up.
 func (r remote) await(ctx context.Context, id uint64) (*reprisev1.Job, error) {
 	told := ""
+	report, end := r.showProgress(func(done, total uint64) string {
+		return fmt.Sprintf("%s %d of %d items", drawBar(done, total), done, total)
+	})
+	defer end()
 	job, err := r.api.Follow(ctx, id, func(job *reprisev1.Job) {
+		if size := job.Spec.GetArray().GetSize(); size > 0 && job.Members != nil {
+			report(job.Members.Succeeded+job.Members.Failed, uint64(size))
+		}
 		if job.WaitingFor != told && job.WaitingFor != "" {
 			r.note("Job %d is waiting for %s", id, format.Text(job.WaitingFor))
 		}
@@ -187,6 +194,7 @@ func describeJob(job *reprisev1.Job) *table {
 	t.detail("state", format.State(job))
 	t.detail("waiting for", job.WaitingFor)
 	describePlace(t, job.Queue)
+	describePlan(t, job)
 	t.detail("behind", job.Behind)
 	t.detail("submitted", job.SubmittedAt)
 	t.detail("submitted by", format.Author(job.SubmittedBy))

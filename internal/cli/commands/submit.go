@@ -31,11 +31,11 @@ type submitOptions struct {
 	requestID string
 	wait      bool
 	script    hostingOptions
+	after     []uint
 }
 
 func newSubmitCommand() *cobra.Command {
-	o := new(submitOptions)
-	command := connected(&cobra.Command{
+	return new(submitOptions).command(&cobra.Command{
 		Use:   "submit FILE [-- ARGS]",
 		Short: "Start a job from a Starlark program, or from a Python script on a runner",
 		Long: "Start a job from a Starlark program, or with -, from standard input. A FILE.py runs on a runner, and starts again after any crash.\n\n" +
@@ -43,8 +43,21 @@ func newSubmitCommand() *cobra.Command {
 		Example: "  reprise submit examples/vqe_h2.star --wait\n" +
 			"  reprise submit fit.py --input data.csv --memory 8G -- --rounds 20\n" +
 			"  reprise submit examples/maxcut.star --arg rounds=20 --arg 'edges=[[0,1],[1,2]]' --json",
-		Args: o.script.checkArguments,
-	}, o.run)
+	}, func(*cobra.Command, *reprisev1.SubmitRequest) error { return nil })
+}
+
+// command completes one that submits a file. complete adds to the request what only that command has.
+func (o *submitOptions) command(command *cobra.Command, complete func(*cobra.Command, *reprisev1.SubmitRequest) error) *cobra.Command {
+	command.Args = o.script.checkArguments
+	connected(command, func(ctx context.Context, r remote, args []string) error {
+		request, bundle, err := o.submission(command, args)
+		if err != nil {
+			return err
+		} else if err := complete(command, request); err != nil {
+			return err
+		}
+		return o.run(ctx, r, request, bundle)
+	})
 	o.script.addTo(command)
 	flags := command.Flags()
 	// Gives the result in the same command. Off, as a window may be days away: set it when the next step needs the result. Gain not
@@ -54,6 +67,10 @@ func newSubmitCommand() *cobra.Command {
 	flags.StringVar(&o.argsJSON, "args", "", "the arguments of main, as a `JSON` object or @FILE")
 	flags.StringVar(&o.requestID, "request-id", "", "submitting again with the same `ID` returns the same job")
 	flags.StringVar(&o.spec.Name, "name", "", "a name to show in lists (default: the file's)")
+	flags.UintSliceVar(&o.after, "after", nil, "start once these `jobs` or arrays have succeeded, and take their results")
+	// Runs an analysis on what there is. Off, so that none silently lacks points: set it if the program checks. It has no gain to
+	// measure (journal/studies.md).
+	flags.BoolVar(&o.spec.AfterAny, "after-any", false, "start however they end, with None for each missing result")
 	flags.Uint32Var(&o.spec.Parts, "parts", 1, "how many parts the job has, each of which can use a core")
 	flags.StringVar(&o.onFault, "on-fault", "retry", "what a fault does to the job: retry, abort or abort_owner")
 	flags.StringVar(&o.spec.Group, "group", "", "the group of your jobs that abort_owner terminates together")
@@ -76,11 +93,7 @@ func newSubmitCommand() *cobra.Command {
 	return command
 }
 
-func (o *submitOptions) run(ctx context.Context, r remote, args []string) error {
-	request, bundle, err := o.submission(r.command, args)
-	if err != nil {
-		return err
-	}
+func (o *submitOptions) run(ctx context.Context, r remote, request *reprisev1.SubmitRequest, bundle *script.Bundle) error {
 	job, err := o.script.submit(ctx, r, request, bundle)
 	if err != nil {
 		if code := connect.CodeOf(err); code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded || ctx.Err() != nil {
@@ -89,7 +102,7 @@ func (o *submitOptions) run(ctx context.Context, r remote, args []string) error 
 		return err
 	}
 	if o.wait && !client.Final(job.State) {
-		doing := "is running"
+		doing := "is " + cmp.Or(job.ShownState, "running")
 		if job.WaitingFor != "" && bundle != nil {
 			doing = "waits for " + format.Text(job.WaitingFor)
 		}
@@ -116,6 +129,9 @@ func (o *submitOptions) submission(command *cobra.Command, args []string) (reque
 		return nil, nil, fmt.Errorf("--on-fault %q is not retry, abort or abort_owner", o.onFault)
 	}
 	o.spec.OnFault = reprisev1.OnFault(policy)
+	for _, id := range o.after {
+		o.spec.After = append(o.spec.After, uint64(id))
+	}
 	if command.Flags().Changed("seed") && o.spec.Seed == 0 {
 		o.spec.Seed = zeroSeed
 	}
@@ -174,11 +190,7 @@ func (o *submitOptions) arguments(command *cobra.Command) (text string, err erro
 		if err != nil {
 			return "", fmt.Errorf("--arg %w", err)
 		}
-		field := format.Field{Key: name, Value: value}
-		if json.Valid([]byte(value)) {
-			field.Value = json.RawMessage(value)
-		}
-		given = append(given, field)
+		given = append(given, argument(name, value))
 	}
 	// As in a dict, a name keeps its first place and takes its last value.
 	var values format.Object
@@ -192,6 +204,14 @@ func (o *submitOptions) arguments(command *cobra.Command) (text string, err erro
 	}
 	joined, err := format.Marshal(values)
 	return string(joined), err
+}
+
+// argument takes a value that is not JSON for a string.
+func argument(name, value string) format.Field {
+	if json.Valid([]byte(value)) {
+		return format.Field{Key: name, Value: json.RawMessage(value)}
+	}
+	return format.Field{Key: name, Value: value}
 }
 
 // members lists those of a JSON object in their order, which a program can see.

@@ -77,6 +77,7 @@ func (o *hostingOptions) request(command *cobra.Command, args []string, spec *re
 		o.needs.Cores = uint32(o.threads)
 	}
 	o.needs.Seconds, spec.Hosting = uint32(math.Ceil(o.limit.Seconds())), &o.needs
+	bundle.Manifest.Planned = record.Planned(spec)
 	request, err := record.Submission(bundle.Manifest, spec)
 	return request, bundle, err
 }
@@ -105,6 +106,8 @@ func (o *hostingOptions) submit(ctx context.Context, r remote, request *reprisev
 	if script.RefusalOf(err) != nil {
 		_, failure := r.api.Cancel(ctx, job.Id)
 		return nil, errors.Join(fmt.Errorf("job %d is cancelled: %w", job.Id, err), failure)
+	} else if err == nil && job.Unstarted {
+		return r.api.Release(ctx, job.Id)
 	}
 	return job, err
 }

@@ -15,14 +15,16 @@ from .past import Comparison, Counterfactual, Explanation, Inspection, RecordedC
 from .queueing import Needs, QueuePlace, Share, Trial
 from .records import Record
 from .runs import DeviceUse, Run, Runs
-from .script import emit, map, now, save, set_result, sleep, step, tag
+from .script import emit, map, now, results, save, set_result, sleep, step, tag
 from .session import Batch, Command, Session, Together, Window
+from .studies import Array
 from .target import DeviceTarget, NativeInstruction, Qubit
-from .views import Author, Device, Divergence, Fault, Replay, Reservation, State, Status, Usage
+from .views import Author, Device, Divergence, Fault, Members, Miss, Replay, Reservation, State, Status, Usage
 
 __all__ = [
     "Admin",
     "ApiError",
+    "Array",
     "Author",
     "Batch",
     "Client",
@@ -44,6 +46,8 @@ __all__ = [
     "Job",
     "JobEnded",
     "JobFailed",
+    "Members",
+    "Miss",
     "NativeInstruction",
     "Needs",
     "NotFound",
@@ -75,6 +79,7 @@ __all__ = [
     "emit",
     "map",
     "now",
+    "results",
     "save",
     "set_result",
     "sleep",

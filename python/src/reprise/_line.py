@@ -76,4 +76,4 @@ class JobLine:
 
 
 def _birth(status: Status) -> tuple[object, ...]:
-    return status.owner, status.submitted_at, status.start_epoch, status.program_hash
+    return status.owner, status.submitted_at, status.program_hash

@@ -5,18 +5,34 @@ import json
 import os
 import subprocess
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import TypedDict
+from typing import Any, TypedDict
 
 from ._amending import Tags, texts_of
 from ._script import host
 from ._transport import Transport
 from ._wire import Seconds, seconds_of
 from .errors import RepriseError
+from .job import Job
 
 
-class ScriptOptions(TypedDict, total=False):
+class CommonOptions(TypedDict, total=False):
+    """Those of both a program and a script."""
+
+    name: str
+    project: str
+    seed: int
+    tags: Tags
+    after: Job | int | Sequence[Job | int]
+    after_any: bool
+
+
+def ids_of(jobs: Job | int | Sequence[Job | int]) -> list[int]:
+    return [job.id if isinstance(job, Job) else job for job in ([jobs] if isinstance(jobs, Job | int) else jobs)]
+
+
+class RunnerOptions(TypedDict, total=False):
     """The flags of ``reprise submit FILE.py``. ``memory`` is in MiB, or like ``"8G"``."""
 
     inputs: Sequence[str | os.PathLike[str]]
@@ -27,32 +43,37 @@ class ScriptOptions(TypedDict, total=False):
     time: Seconds
     retry_unknown: bool
     await_runner: bool
-    name: str
-    project: str
-    seed: int
+
+
+class ScriptOptions(CommonOptions, RunnerOptions, total=False):
     request_id: str
-    tags: Tags
 
 
-def _flags(options: ScriptOptions) -> list[str]:
+def _flags(options: Mapping[str, Any]) -> list[str]:
     if unknown := options.keys() - ScriptOptions.__optional_keys__:
         raise TypeError(f"submit_script() got an unexpected keyword argument {min(unknown)!r}")
     inputs: Sequence[object] = options.get("inputs", ())
-    named = {name: value for name, value in options.items() if name not in ("inputs", "tags")}
+    named = {name: value for name, value in options.items() if name not in ("inputs", "tags", "after")}
     if "time" in options:
         named["time"] = f"{seconds_of(options['time']):f}s"
     paths = [inputs] if isinstance(inputs, str | os.PathLike) else inputs
     return [
         *(f"--input={path}" for path in paths),
+        *(f"--after={job}" for job in ids_of(options.get("after", ()))),
         *(f"--tag={name}={text}" for name, text in texts_of(options.get("tags") or ()).items()),
         *(f"--{name.replace('_', '-')}={value}" for name, value in named.items()),
     ]
 
 
 def submit_script(
-    transport: Transport, path: str | os.PathLike[str], args: Sequence[object], options: ScriptOptions
+    transport: Transport,
+    path: str | os.PathLike[str],
+    args: Sequence[object],
+    options: Mapping[str, Any],
+    verb: Sequence[str] = ("submit",),
+    items: str = "",
 ) -> int:
-    """Returns the job's id."""
+    """Returns the job's id. The ``verb`` may have flags of its own."""
     if host.JOB:
         raise RepriseError("a script that is itself a job cannot submit another script")
     binary = os.environ.get("REPRISE_BINARY") or "reprise"
@@ -62,7 +83,7 @@ def submit_script(
         config.flush()
         command = [
             binary,
-            "submit",
+            *verb,
             str(Path(path).absolute()),
             "--json",
             f"--config={config.name}",
@@ -70,7 +91,9 @@ def submit_script(
             *_flags(options),
         ]
         try:
-            done = subprocess.run([*command, "--", *map(str, args)], capture_output=True, encoding="utf-8", check=False)
+            done = subprocess.run(
+                [*command, "--", *map(str, args)], input=items, capture_output=True, encoding="utf-8", check=False
+            )
         except OSError as error:
             advice = "put it on the PATH, or name it in REPRISE_BINARY"
             raise RepriseError(f"submitting a script needs the reprise command ({error}); {advice}") from error

@@ -4,21 +4,21 @@ import json
 import math
 import os
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack
 from datetime import datetime
 from importlib.resources import files
 from itertools import count
 from pathlib import Path
-from typing import Literal, Self, TypedDict, Unpack
+from typing import Any, Literal, Self, Unpack
 
-from ._amending import Tags, texts_of
+from ._amending import texts_of
 from ._bookings import OwnBookings, booking_rules
 from ._pickling import Portable, Recipe
 from ._replays import result_of
 from ._script import host
 from ._shapes import fill
-from ._submitting import ScriptOptions, submit_script
+from ._submitting import CommonOptions, RunnerOptions, ScriptOptions, ids_of, submit_script
 from ._text import read_program
 from ._transport import Transport
 from ._wire import Json, Seconds, encode_json, seconds_of
@@ -30,6 +30,7 @@ from .past import Counterfactual
 from .queueing import QueueOptions, Share, split_options
 from .runs import Filters, Runs, find_runs
 from .session import Batch, Session, Together
+from .studies import Array
 from .target import DeviceTarget
 from .views import Device, Fault, Reservation, State, Status, Usage
 
@@ -45,26 +46,30 @@ _PAGE = 1000
 _LARGEST_PAGE = 10_000
 
 
-class JobOptions(TypedDict, total=False):
+class JobOptions(CommonOptions, total=False):
     """The fields of the API's JobSpec."""
 
-    name: str
     parts: int
     on_fault: Literal["retry", "abort", "abort_owner"]
     group: str
-    project: str
     serves: str
     allow: Sequence[str]
     links: Sequence[str]
     replaces: int
     spare_time: bool
     no_freed_time: bool
-    seed: int
     shared_with: Sequence[str]
     readable_by: Sequence[str]
-    tags: Tags
     millicores: int
     memory_mib: int
+
+
+class FileOptions(JobOptions, RunnerOptions, total=False):
+    """Those of a program, or for a file whose name ends in .py, of a script."""
+
+
+Arguments = Mapping[str, object] | Sequence[object] | None
+"""A program's are a dict, and a script's are the words of its command line."""
 
 
 class SessionOptions(JobOptions, QueueOptions, total=False):
@@ -95,6 +100,7 @@ class Client(Portable):
     """
 
     _job_type: type[Job] = Job
+    _array_type: type[Array] = Array
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
@@ -117,34 +123,101 @@ class Client(Portable):
     def submit(
         self,
         path: str | os.PathLike[str] | None = None,
-        args: Mapping[str, object] | None = None,
+        args: Arguments = None,
         *,
         source: str | None = None,
         request_id: str | None = None,
-        **options: Unpack[JobOptions],
+        **options: Unpack[FileOptions],
     ) -> Job:
-        """Starts a job from a Starlark file, or from ``source``. Raises JobFailed if it is refused.
+        """Starts a job from a Starlark file or ``source``, or from a script. Raises JobFailed if it is refused.
 
         Retries make one job. To get that across restarts of this process too, pass a ``request_id``.
         """
-        filename, source = read_program(path, source)
-        return self._submit(filename, source, args or {}, request_id, options)
+        return self._start(path, source, args, request_id, options, ["submit"], {})
 
     def submit_script(
         self, path: str | os.PathLike[str], args: Sequence[object] = (), **options: Unpack[ScriptOptions]
     ) -> Job:
         """Starts a Python script on a runner, with ``args`` as its ``sys.argv[1:]``. It needs the reprise command."""
-        job = self.job(submit_script(self._transport, path, args, options))
-        if (status := job.status()).state == State.REFUSED:
-            raise JobFailed(status)
-        return job
+        return self._admitted("GetJob", {"job": submit_script(self._transport, path, args, options)})
+
+    def map(
+        self,
+        path: str | os.PathLike[str] | None = None,
+        items: Iterable[Mapping[str, object]] = (),
+        args: Arguments = None,
+        *,
+        at_once: int = 0,
+        retries: int = 0,
+        source: str | None = None,
+        request_id: str | None = None,
+        **options: Unpack[FileOptions],
+    ) -> Array:
+        """Starts a job for each item. A program finds it among its arguments, and a script gets ``--name=value``.
+
+        By default 256 run ``at_once``. One that fails is started again up to ``retries`` times.
+        """
+        verb = ["map", "--items=-", f"--at-once={at_once}", f"--retries={retries}"]
+        plan = {"array": {"at_once": at_once, "retries": retries}}
+        array = self._start(path, source, args, request_id, options, verb, plan, encode_json(list(items)))
+        assert isinstance(array, Array)
+        return array
+
+    def schedule(
+        self,
+        path: str | os.PathLike[str] | None = None,
+        args: Arguments = None,
+        *,
+        cron: str,
+        tz: str,
+        grace: Seconds = 600,
+        # Starts every job on time. Off, as jobs would pile up behind a dead device: set it if they are independent. It
+        # has no gain to measure (journal/studies.md).
+        overlap: bool = False,
+        source: str | None = None,
+        request_id: str | None = None,
+        **options: Unpack[FileOptions],
+    ) -> Job:
+        """Starts a job at each local time of ``cron``, or up to ``grace`` later, until the schedule is cancelled."""
+        seconds = max(math.ceil(seconds_of(grace)), 1)
+        verb = ["schedule", f"--cron={cron}", f"--tz={tz}", f"--grace={seconds}s", f"--overlap={overlap}"]
+        plan = {"schedule": {"cron": cron, "time_zone": str(tz), "grace_seconds": seconds, "overlap": overlap}}
+        return self._start(path, source, args, request_id, options, verb, plan)
+
+    def _start(
+        self,
+        path: str | os.PathLike[str] | None,
+        source: str | None,
+        args: Arguments,
+        request_id: str | None,
+        options: FileOptions,
+        verb: list[str],
+        plan: Json,
+        items: str = "",
+    ) -> Job:
+        """A script goes by the command's ``verb``, and a program has the ``plan`` added to its spec."""
+        if path is None or source is not None or Path(path).suffix.lower() != ".py":
+            return self._submit(*read_program(path, source), args or {}, request_id, options, plan, items)
+        if isinstance(args, Mapping | str):
+            raise TypeError("a script's args are a list of words, such as ['--rounds', 20]")
+        flags = {**options, "request_id": request_id or ""}
+        return self._admitted("GetJob", {"job": submit_script(self._transport, path, args or (), flags, verb, items)})
 
     def _submit(
-        self, filename: str, source: str, args: Mapping[str, object], request_id: str | None, options: JobOptions
+        self,
+        filename: str,
+        source: str,
+        args: Any,
+        request_id: str | None,
+        options: JobOptions,
+        plan: Json | None = None,
+        items: str = "",
     ) -> Job:
         if unknown := options.keys() - JobOptions.__optional_keys__:
             raise TypeError(f"{min(unknown)} is not an option; use {', '.join(JobOptions.__annotations__)}")
-        spec: Json = {"name": Path(filename).stem, **options, "args_json": encode_json(dict(args))}
+        spec: Json = {"name": Path(filename).stem, **options, "args_json": encode_json(dict(args))} | (plan or {})
+        if "after" in options:
+            spec["after"] = ids_of(options["after"])
         spec["on_fault"] = "ON_FAULT_" + options.get("on_fault", "retry").upper()
         if "tags" in options:
             spec["tags"] = texts_of(options["tags"] or ())
@@ -152,14 +225,22 @@ class Client(Portable):
             spec["seed"] = _ZERO_SEED
         headers = {} if request_id else {"Reprise-New-Since": self._transport.recently()[1]}
         request = {"requestId": request_id or host.new_id(16), "filename": filename, "source": source}
-        status = Status._parse(self._transport.call("Submit", request | {"spec": spec}, headers=headers)["job"])
+        if items:
+            request["itemsJson"] = items
+        return self._admitted("Submit", request | {"spec": spec}, headers)
+
+    def _admitted(self, method: str, request: Json, headers: dict[str, str] | None = None) -> Job:
+        status = Status._parse(self._transport.call(method, request, headers=headers)["job"])
         if status.state == State.REFUSED:
             raise JobFailed(status)
-        return self._job_type(self._transport, status)
+        return self._handle(status)
+
+    def _handle(self, status: Status) -> Job:
+        return (self._array_type if status.items else self._job_type)(self._transport, status)
 
     def job(self, id: int) -> Job:
-        """Finds a job again, running or long ended."""
-        return self._job_type(self._transport, Status._parse(self._transport.call("GetJob", {"job": id})["job"]))
+        """Finds a job again, running or long ended. An array's is an :class:`Array`."""
+        return self._handle(Status._parse(self._transport.call("GetJob", {"job": id})["job"]))
 
     # live_only leaves out jobs that have ended. Off, so that no result is hidden: set it to see what still runs. Gain
     # not measured, and no journal entry covers it.

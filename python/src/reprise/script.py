@@ -50,6 +50,12 @@ def set_result(value: object) -> None:
         host.tell("result", body=value)
 
 
+def results() -> list[Any]:
+    """Returns those of the jobs that this one was submitted after, in order. An array counts as its items."""
+    given = host.tell("given").get("answer") if host.SETTING else None
+    return list(decode_payload({"json": given})["results"]) if given else []
+
+
 def tag(tags: Tags = (), /, **more: object) -> None:
     """Tags the script's own job, as ``Job.tag`` does."""
     change = tagging(tags, more)

@@ -18,6 +18,8 @@ _SHOWN_KEYS = 20
 class State(StrEnum):
     """A job's state. It equals its name in lower case."""
 
+    WAITING = "waiting"
+    SCHEDULED = "scheduled"
     STARTING = "starting"
     RUNNING = "running"
     INTERRUPTED = "interrupted"
@@ -50,6 +52,28 @@ class Author:
         if author is None:
             return None
         return cls(author["user"], author.get("operator", False), author["tokenId"], author.get("actingFor"))
+
+
+@dataclass(frozen=True)
+class Miss:
+    """Consecutive times at which a schedule started nothing."""
+
+    first: datetime
+    last: datetime
+    count: int
+    why: str
+
+
+@dataclass(frozen=True)
+class Members:
+    """How far an array or a schedule has come. A schedule lists its last 64 ``misses``."""
+
+    running: int
+    succeeded: int
+    failed: int
+    next: datetime | None
+    missed: int
+    misses: list[Miss] = field(hash=False)
 
 
 @dataclass(frozen=True)
@@ -92,6 +116,14 @@ class Status:
     readable_by: tuple[str, ...] = ()
     revision: int = 0
     """How often its tags or its sharing have been changed."""
+    after: tuple[int, ...] = ()
+    parent: int | None = None
+    """The array or schedule that started it, in which it has the place ``index``."""
+    index: int | None = None
+    items: int = 0
+    """How many it has, if it is an array."""
+    retry_of: int | None = None
+    members: Members | None = None
 
     def _repr_html_(self) -> str:
         fields: dict[str, object] = {
@@ -141,6 +173,12 @@ class Status:
             shared_with=tuple(job.get("spec", {}).get("sharedWith", ())),
             readable_by=tuple(job.get("spec", {}).get("readableBy", ())),
             revision=int(job.get("revision", 0)),
+            after=tuple(map(int, job.get("spec", {}).get("after", ()))),
+            parent=int(job.get("parent", 0)) or None,
+            index=int(job.get("index", 0)) if "parent" in job else None,
+            items=job.get("spec", {}).get("array", {}).get("size", 0),
+            retry_of=int(job.get("spec", {}).get("array", {}).get("retryOf", 0)) or None,
+            members=fill(Members, job["members"]) if "members" in job else None,
             script=_script_of(job.get("spec", {}).get("argsJson", "")),
         )
 

@@ -12,6 +12,7 @@ from ..errors import DeviceError
 from ..job import Job
 from ..script import tag as tag_job
 from ..session import Session
+from ..studies import Array
 from . import host
 from .jobs import ScriptJob, ScriptTransport
 from .sessions import ScriptSession, SessionJob
@@ -37,8 +38,13 @@ class _ScriptBookings(OwnBookings):
         return None
 
 
+class _ScriptArray(Array, ScriptJob):
+    def _recipe(self) -> Recipe:
+        return _ScriptArray, super()._recipe()[1]
+
+
 class ScriptClient(Client):
-    _job_type = ScriptJob
+    _job_type, _array_type = ScriptJob, _ScriptArray
 
     def __init__(self, user: str | None = None) -> None:
         if user not in (None, host.SETTING["job"]["owner"]):

@@ -11,6 +11,9 @@ import numpy as np
 from .errors import CannotRun
 from .extrapolation import FACTORS_NEEDED
 
+# One twirl averages nothing, and has no spread from which to tell its error.
+_LEAST_TWIRLS = 2
+
 
 def _option(default: object, accepts: Callable[[Any], object], advice: str) -> Any:
     return field(default=default, metadata={"accepts": accepts, "advice": advice})
@@ -21,11 +24,11 @@ def _one_of(default: object, *others: object, why: str = "") -> Any:
     return _option(default, lambda value: value in allowed, why or f"give one of {', '.join(map(repr, allowed))}")
 
 
-def _count(default: object) -> Any:
+def _count(default: object, least: int = 1) -> Any:
     def accepts(value: object) -> bool:
-        return int(value) >= 1 if isinstance(value, Integral) else isinstance(value, str | None) and value == default
+        return int(value) >= least if isinstance(value, Integral) else isinstance(value, str | None) and value == default
 
-    return _option(default, accepts, "give a whole number of 1 or more")
+    return _option(default, accepts, f"give a whole number of {least} or more")
 
 
 def _are_numbers(values: object, least: float) -> bool:
@@ -98,7 +101,7 @@ class ZneOptions(_Group):
 
 @dataclass
 class MeasureNoiseLearningOptions(_Group):
-    num_randomizations: int = _count(32)
+    num_randomizations: int = _count(32, _LEAST_TWIRLS)
     shots_per_randomization: int | Literal["auto"] = _count("auto")
 
 
@@ -136,7 +139,7 @@ class TwirlingOptions(_Group):
 
     enable_gates: bool | None = _one_of(None, True, False)
     enable_measure: bool | None = _one_of(None, True, False)
-    num_randomizations: int | Literal["auto"] = _count("auto")
+    num_randomizations: int | Literal["auto"] = _count("auto", _LEAST_TWIRLS)
     shots_per_randomization: int | Literal["auto"] = _count("auto")
     strategy: str = _one_of("active", why="only a gate's own qubits are twirled, which is 'active'")
 

@@ -144,6 +144,11 @@ def _option(name: str) -> Any:
     return property(lambda self: getattr(self.options, name), lambda self, value: setattr(self.options, name, value))
 
 
+def _options(kind: type[PrimitiveOptions]) -> Any:
+    """An attribute that keeps a checked copy of the options that it is given."""
+    return property(lambda self: self._options, lambda self, given: setattr(self, "_options", kind.of(given)))
+
+
 class _Primitive:
     options: PrimitiveOptions
 
@@ -185,7 +190,7 @@ class _Primitive:
 class Sampler(_Primitive, BaseSamplerV2):
     """Samples circuits' classical registers. ``mode`` and ``devices`` are as for the :class:`Estimator`."""
 
-    options: SamplerOptions
+    options: SamplerOptions = _options(SamplerOptions)
     default_shots: int = _option("default_shots")
 
     def __init__(
@@ -198,7 +203,7 @@ class Sampler(_Primitive, BaseSamplerV2):
         devices: int | Sequence[str] = 1,
     ) -> None:
         super().__init__(backend, mode, devices)
-        self.options = SamplerOptions.of(options)
+        self._options = SamplerOptions.of(options)
         if default_shots is not None:
             self.default_shots = default_shots
 
@@ -232,7 +237,7 @@ class Estimator(_Primitive, BaseEstimatorV2):
     A run is spread over up to so many ``devices``, or over those of a list. Each pub's metadata then names them.
     """
 
-    options: EstimatorOptions
+    options: EstimatorOptions = _options(EstimatorOptions)
     default_precision: float = _option("default_precision")
 
     def __init__(
@@ -248,7 +253,7 @@ class Estimator(_Primitive, BaseEstimatorV2):
         devices: int | Sequence[str] = 1,
     ) -> None:
         super().__init__(backend, mode, devices)
-        self.options = EstimatorOptions.of(options)
+        self._options = EstimatorOptions.of(options)
         if default_precision is not None:
             self.default_precision = default_precision
         self._calibration: Calibration | None = None

@@ -59,6 +59,19 @@ silence, and the first three answers above taken out.
 - A `for_loop` may be written out pass by pass, so that its text grows, if its variable goes into a non-standard gate, a power or a quotient.
 - In an earlier release's booking, a circuit that outlasted it and ran elsewhere fails.
 - A command may have 4 MiB less 64 KiB, as the session writes it. A DEL byte takes six.
+- Your names are not sent, so a device's errors and `job.commands()` call qubits `q`, bits `c`, variables `v` and custom gates `g`. Results have your registers' names.
+- Qiskit 2.5 binds a non-standard gate inside a block in place, for all copies of the circuit. A copy that holds another's value is refused, so transpile before you bind, or give the values to a primitive.
+- A block must use the circuit's own registers, on the same bits.
+- Samplers and `memory=True` fail on a device that gives no single shots, and any circuit on one that gives no counts.
+- The `Estimator` takes projectors in observables, up to 10 in a term. Classical expressions of type `Uint` wrap at their Qiskit type.
+- `retrieve_job` brings back each circuit's `metadata`, except entries that are not plain JSON or are over 64 KiB. The result's `backend_name` is true of the device that ran it, whichever backend reads it.
+- `cancel` leaves a session or booking as it is. In a booking, the device still runs the circuits that it already has, up to 256.
+- When a command runs in pieces, whole-number `counts` add up, a list of `samples` is extended, and `phases` is the last. Any other entry,
+  or an outcome that is no dict, fails the command with `limit`; Qiskit's runs drop such entries.
+  So does one sample or shot of over 4 MB, or that much of an outcome beside its `counts` and `samples`. `job.commands()` still has it.
+- An interrupted `submit` leaves the whole batch to run, or cancels what was taken. If one of over 512 KiB raises `Unavailable`, part of it may have been taken. The error names that batch, and the session's next `submit`, `run`, `hold` or `close` cancels it.
+- `shots` is empty if the device reports none, and a shot with more keys than `bits` or `phases` is a dict. `counts` raises `DeviceError` if the device gave none.
+- A sampler's row that exceeds a share is cut, and `metadata["spans"]` has the index, shots and device of each piece.
 - A session takes a gap, or the last of a quota, down to a second, unless its next command has proved too long for that.
 - A command can be too long for the rest of a booking. The booking then goes on in a new window, a tenth of a second shorter, or more after a stall; or ends, refunded, if maintenance or a lower quota now forbids that.
 - A batch that is cancelled while its device is down gives its outcomes at once, and starts none of its commands.

@@ -1158,7 +1158,7 @@ type Job struct {
 	RequestId string `protobuf:"bytes,14,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The faults whose scope names this job.
 	Faults []uint64 `protobuf:"varint,15,rep,packed,name=faults,proto3" json:"faults,omitempty"`
-	// What the job is waiting for, if it waits for device time.
+	// What the job is waiting for, such as device time or the answer of a service.
 	WaitingFor string `protobuf:"bytes,16,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// Arguments over 1 KiB, or a result over 16 KiB, are left out here. GetJob has them.
 	ArgsOmitted   bool `protobuf:"varint,17,opt,name=args_omitted,json=argsOmitted,proto3" json:"args_omitted,omitempty"`

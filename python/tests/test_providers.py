@@ -12,8 +12,10 @@ from collections import Counter
 from contextlib import suppress
 from types import SimpleNamespace
 
+import cirq
 import psutil
 import pytest
+import sympy
 from cluster import Cluster, Provider, events, eventually
 from programs import DICE
 from qiskit import QuantumCircuit, transpile
@@ -23,6 +25,7 @@ from qiskit.providers.fake_provider import GenericBackendV2
 from qiskit.quantum_info import SparsePauliOp, Statevector
 
 import reprise
+import reprise.cirq
 from reprise.qiskit import Estimator, Sampler, get_backend
 from reprise.qiskit.agent import _awaited, serve
 
@@ -156,6 +159,15 @@ def test_a_providers_compiler_keeps_folded_gates_on_their_qubits(client, lab):
     (result,) = estimator.run([(placed, SparsePauliOp("ZI").apply_layout(placed.layout))]).result(120)
     assert result.data.evs == pytest.approx(-1, abs=0.25)
     assert all(f"('ecr', {n})" in run for n, run in zip([1, 1, 3, 3, 5, 5], lab.runs()[-6:], strict=True))
+
+
+def test_a_provider_runs_a_sweep_of_cirqs(client, lab):
+    a, b = cirq.LineQubit.range(2)
+    circuit = cirq.Circuit(cirq.X(a) ** sympy.Symbol("t"), cirq.measure(a, b, key="ab"), cirq.SWAP(a, b))
+    circuit.append(cirq.measure(b, key="b", invert_mask=(True,)))
+    results = reprise.cirq.Sampler("lab/line", client=client).run_sweep(circuit, cirq.Points("t", [0, 1]), 200)
+    commonest = [each.multi_measurement_histogram(keys=["ab", "b"]).most_common()[0][0] for each in results]
+    assert commonest == [(0, 1), (2, 0)]
 
 
 def test_work_for_any_device_goes_to_one_that_can_run_it(client, lab):

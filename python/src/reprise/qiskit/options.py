@@ -26,7 +26,9 @@ def _one_of(default: object, *others: object, why: str = "") -> Any:
 
 def _count(default: object, least: int = 1) -> Any:
     def accepts(value: object) -> bool:
-        return int(value) >= least if isinstance(value, Integral) else isinstance(value, str | None) and value == default
+        return (
+            int(value) >= least if isinstance(value, Integral) else isinstance(value, str | None) and value == default
+        )
 
     return _option(default, accepts, f"give a whole number of {least} or more")
 

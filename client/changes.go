@@ -28,6 +28,8 @@ func withVersion[Req any](ctx context.Context, c *Client, req *Req) (*Req, error
 		question.Change = &reprisev1.GetVersionRequest_Quota{Quota: asked}
 	case *reprisev1.SetShareRequest:
 		question.Change = &reprisev1.GetVersionRequest_Share{Share: asked}
+	case *reprisev1.SetRetentionRequest:
+		question.Change = &reprisev1.GetVersionRequest_Retention{Retention: asked}
 	case *reprisev1.SetMaintenanceRequest:
 		question.Change = &reprisev1.GetVersionRequest_Maintenance{Maintenance: asked}
 	case *reprisev1.ControlDeviceRequest:

@@ -4689,6 +4689,7 @@ type GetVersionRequest struct {
 	//	*GetVersionRequest_Maintenance
 	//	*GetVersionRequest_Device
 	//	*GetVersionRequest_Share
+	//	*GetVersionRequest_Retention
 	Change        isGetVersionRequest_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4767,6 +4768,15 @@ func (x *GetVersionRequest) GetShare() *SetShareRequest {
 	return nil
 }
 
+func (x *GetVersionRequest) GetRetention() *SetRetentionRequest {
+	if x != nil {
+		if x, ok := x.Change.(*GetVersionRequest_Retention); ok {
+			return x.Retention
+		}
+	}
+	return nil
+}
+
 type isGetVersionRequest_Change interface {
 	isGetVersionRequest_Change()
 }
@@ -4787,6 +4797,10 @@ type GetVersionRequest_Share struct {
 	Share *SetShareRequest `protobuf:"bytes,4,opt,name=share,proto3,oneof"`
 }
 
+type GetVersionRequest_Retention struct {
+	Retention *SetRetentionRequest `protobuf:"bytes,150,opt,name=retention,proto3,oneof"`
+}
+
 func (*GetVersionRequest_Quota) isGetVersionRequest_Change() {}
 
 func (*GetVersionRequest_Maintenance) isGetVersionRequest_Change() {}
@@ -4794,6 +4808,8 @@ func (*GetVersionRequest_Maintenance) isGetVersionRequest_Change() {}
 func (*GetVersionRequest_Device) isGetVersionRequest_Change() {}
 
 func (*GetVersionRequest_Share) isGetVersionRequest_Change() {}
+
+func (*GetVersionRequest_Retention) isGetVersionRequest_Change() {}
 
 type GetVersionResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4897,7 +4913,7 @@ var File_reprise_v1_api_proto protoreflect.FileDescriptor
 const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14reprise/v1/api.proto\x12\n" +
-	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18reprise/v1/cluster.proto\x1a\x16reprise/v1/debug.proto\x1a\x17reprise/v1/device.proto\x1a\x16reprise/v1/files.proto\x1a\x17reprise/v1/record.proto\x1a\x16reprise/v1/rerun.proto\x1a\x15reprise/v1/runs.proto\x1a\x17reprise/v1/script.proto\x1a\x17reprise/v1/shares.proto\x1a\x16reprise/v1/types.proto\"\xaa\x01\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18reprise/v1/cluster.proto\x1a\x16reprise/v1/debug.proto\x1a\x17reprise/v1/device.proto\x1a\x16reprise/v1/files.proto\x1a\x18reprise/v1/horizon.proto\x1a\x17reprise/v1/record.proto\x1a\x16reprise/v1/rerun.proto\x1a\x15reprise/v1/runs.proto\x1a\x17reprise/v1/script.proto\x1a\x17reprise/v1/shares.proto\x1a\x16reprise/v1/types.proto\"\xaa\x01\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
@@ -5261,15 +5277,16 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"overlapped\x18\x01 \x03(\v2\x17.reprise.v1.ReservationR\n" +
 	"overlapped\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\x8a\x02\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xcc\x02\n" +
 	"\x11GetVersionRequest\x123\n" +
 	"\x05quota\x18\x01 \x01(\v2\x1b.reprise.v1.SetQuotaRequestH\x00R\x05quota\x12E\n" +
 	"\vmaintenance\x18\x02 \x01(\v2!.reprise.v1.SetMaintenanceRequestH\x00R\vmaintenance\x12:\n" +
 	"\x06device\x18\x03 \x01(\v2 .reprise.v1.ControlDeviceRequestH\x00R\x06device\x123\n" +
-	"\x05share\x18\x04 \x01(\v2\x1b.reprise.v1.SetShareRequestH\x00R\x05shareB\b\n" +
+	"\x05share\x18\x04 \x01(\v2\x1b.reprise.v1.SetShareRequestH\x00R\x05share\x12@\n" +
+	"\tretention\x18\x96\x01 \x01(\v2\x1f.reprise.v1.SetRetentionRequestH\x00R\tretentionB\b\n" +
 	"\x06change\".\n" +
 	"\x12GetVersionResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\tR\aversion2\xae\x1d\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion2\x9e\x1f\n" +
 	"\x0eRepriseService\x12?\n" +
 	"\x06Submit\x12\x19.reprise.v1.SubmitRequest\x1a\x1a.reprise.v1.SubmitResponse\x12K\n" +
 	"\n" +
@@ -5311,6 +5328,10 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\bContinue\x12\x1b.reprise.v1.ContinueRequest\x1a\x1c.reprise.v1.ContinueResponse0\x01\x12K\n" +
 	"\n" +
 	"Checkpoint\x12\x1d.reprise.v1.CheckpointRequest\x1a\x1e.reprise.v1.CheckpointResponse\x12K\n" +
+	"\n" +
+	"GetHorizon\x12\x1d.reprise.v1.GetHorizonRequest\x1a\x1e.reprise.v1.GetHorizonResponse\x12N\n" +
+	"\vMoveHorizon\x12\x1e.reprise.v1.MoveHorizonRequest\x1a\x1f.reprise.v1.MoveHorizonResponse\x12Q\n" +
+	"\fSetRetention\x12\x1f.reprise.v1.SetRetentionRequest\x1a .reprise.v1.SetRetentionResponse\x12K\n" +
 	"\n" +
 	"GetCluster\x12\x1d.reprise.v1.GetClusterRequest\x1a\x1e.reprise.v1.GetClusterResponse\x12W\n" +
 	"\x0eChangeTopology\x12!.reprise.v1.ChangeTopologyRequest\x1a\".reprise.v1.ChangeTopologyResponse\x12N\n" +
@@ -5440,43 +5461,49 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*Tolerance)(nil),                // 91: reprise.v1.Tolerance
 	(*durationpb.Duration)(nil),      // 92: google.protobuf.Duration
 	(*SetShareRequest)(nil),          // 93: reprise.v1.SetShareRequest
-	(*AmendJobRequest)(nil),          // 94: reprise.v1.AmendJobRequest
-	(*ReadMetricRequest)(nil),        // 95: reprise.v1.ReadMetricRequest
-	(*GetSourceRequest)(nil),         // 96: reprise.v1.GetSourceRequest
-	(*DescribeDeviceRequest)(nil),    // 97: reprise.v1.DescribeDeviceRequest
-	(*InspectRequest)(nil),           // 98: reprise.v1.InspectRequest
-	(*WhyRequest)(nil),               // 99: reprise.v1.WhyRequest
-	(*DiffRequest)(nil),              // 100: reprise.v1.DiffRequest
-	(*GetScriptRequest)(nil),         // 101: reprise.v1.GetScriptRequest
-	(*KeepFilesRequest)(nil),         // 102: reprise.v1.KeepFilesRequest
-	(*StartHelperRequest)(nil),       // 103: reprise.v1.StartHelperRequest
-	(*WhatIfRequest)(nil),            // 104: reprise.v1.WhatIfRequest
-	(*ListCommandsRequest)(nil),      // 105: reprise.v1.ListCommandsRequest
-	(*RerunRequest)(nil),             // 106: reprise.v1.RerunRequest
-	(*ContinueRequest)(nil),          // 107: reprise.v1.ContinueRequest
-	(*ChangeTopologyRequest)(nil),    // 108: reprise.v1.ChangeTopologyRequest
-	(*DeclareLostRequest)(nil),       // 109: reprise.v1.DeclareLostRequest
-	(*ListSharesRequest)(nil),        // 110: reprise.v1.ListSharesRequest
-	(*TrySharesRequest)(nil),         // 111: reprise.v1.TrySharesRequest
-	(*AmendJobResponse)(nil),         // 112: reprise.v1.AmendJobResponse
-	(*ReadMetricResponse)(nil),       // 113: reprise.v1.ReadMetricResponse
-	(*GetSourceResponse)(nil),        // 114: reprise.v1.GetSourceResponse
-	(*DescribeDeviceResponse)(nil),   // 115: reprise.v1.DescribeDeviceResponse
-	(*InspectResponse)(nil),          // 116: reprise.v1.InspectResponse
-	(*WhyResponse)(nil),              // 117: reprise.v1.WhyResponse
-	(*DiffResponse)(nil),             // 118: reprise.v1.DiffResponse
-	(*GetScriptResponse)(nil),        // 119: reprise.v1.GetScriptResponse
-	(*KeepFilesResponse)(nil),        // 120: reprise.v1.KeepFilesResponse
-	(*StartHelperResponse)(nil),      // 121: reprise.v1.StartHelperResponse
-	(*WhatIfResponse)(nil),           // 122: reprise.v1.WhatIfResponse
-	(*ListCommandsResponse)(nil),     // 123: reprise.v1.ListCommandsResponse
-	(*RerunResponse)(nil),            // 124: reprise.v1.RerunResponse
-	(*ContinueResponse)(nil),         // 125: reprise.v1.ContinueResponse
-	(*ChangeTopologyResponse)(nil),   // 126: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostResponse)(nil),      // 127: reprise.v1.DeclareLostResponse
-	(*SetShareResponse)(nil),         // 128: reprise.v1.SetShareResponse
-	(*ListSharesResponse)(nil),       // 129: reprise.v1.ListSharesResponse
-	(*TrySharesResponse)(nil),        // 130: reprise.v1.TrySharesResponse
+	(*SetRetentionRequest)(nil),      // 94: reprise.v1.SetRetentionRequest
+	(*AmendJobRequest)(nil),          // 95: reprise.v1.AmendJobRequest
+	(*ReadMetricRequest)(nil),        // 96: reprise.v1.ReadMetricRequest
+	(*GetSourceRequest)(nil),         // 97: reprise.v1.GetSourceRequest
+	(*DescribeDeviceRequest)(nil),    // 98: reprise.v1.DescribeDeviceRequest
+	(*InspectRequest)(nil),           // 99: reprise.v1.InspectRequest
+	(*WhyRequest)(nil),               // 100: reprise.v1.WhyRequest
+	(*DiffRequest)(nil),              // 101: reprise.v1.DiffRequest
+	(*GetScriptRequest)(nil),         // 102: reprise.v1.GetScriptRequest
+	(*KeepFilesRequest)(nil),         // 103: reprise.v1.KeepFilesRequest
+	(*StartHelperRequest)(nil),       // 104: reprise.v1.StartHelperRequest
+	(*WhatIfRequest)(nil),            // 105: reprise.v1.WhatIfRequest
+	(*ListCommandsRequest)(nil),      // 106: reprise.v1.ListCommandsRequest
+	(*RerunRequest)(nil),             // 107: reprise.v1.RerunRequest
+	(*ContinueRequest)(nil),          // 108: reprise.v1.ContinueRequest
+	(*GetHorizonRequest)(nil),        // 109: reprise.v1.GetHorizonRequest
+	(*MoveHorizonRequest)(nil),       // 110: reprise.v1.MoveHorizonRequest
+	(*ChangeTopologyRequest)(nil),    // 111: reprise.v1.ChangeTopologyRequest
+	(*DeclareLostRequest)(nil),       // 112: reprise.v1.DeclareLostRequest
+	(*ListSharesRequest)(nil),        // 113: reprise.v1.ListSharesRequest
+	(*TrySharesRequest)(nil),         // 114: reprise.v1.TrySharesRequest
+	(*AmendJobResponse)(nil),         // 115: reprise.v1.AmendJobResponse
+	(*ReadMetricResponse)(nil),       // 116: reprise.v1.ReadMetricResponse
+	(*GetSourceResponse)(nil),        // 117: reprise.v1.GetSourceResponse
+	(*DescribeDeviceResponse)(nil),   // 118: reprise.v1.DescribeDeviceResponse
+	(*InspectResponse)(nil),          // 119: reprise.v1.InspectResponse
+	(*WhyResponse)(nil),              // 120: reprise.v1.WhyResponse
+	(*DiffResponse)(nil),             // 121: reprise.v1.DiffResponse
+	(*GetScriptResponse)(nil),        // 122: reprise.v1.GetScriptResponse
+	(*KeepFilesResponse)(nil),        // 123: reprise.v1.KeepFilesResponse
+	(*StartHelperResponse)(nil),      // 124: reprise.v1.StartHelperResponse
+	(*WhatIfResponse)(nil),           // 125: reprise.v1.WhatIfResponse
+	(*ListCommandsResponse)(nil),     // 126: reprise.v1.ListCommandsResponse
+	(*RerunResponse)(nil),            // 127: reprise.v1.RerunResponse
+	(*ContinueResponse)(nil),         // 128: reprise.v1.ContinueResponse
+	(*GetHorizonResponse)(nil),       // 129: reprise.v1.GetHorizonResponse
+	(*MoveHorizonResponse)(nil),      // 130: reprise.v1.MoveHorizonResponse
+	(*SetRetentionResponse)(nil),     // 131: reprise.v1.SetRetentionResponse
+	(*ChangeTopologyResponse)(nil),   // 132: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostResponse)(nil),      // 133: reprise.v1.DeclareLostResponse
+	(*SetShareResponse)(nil),         // 134: reprise.v1.SetShareResponse
+	(*ListSharesResponse)(nil),       // 135: reprise.v1.ListSharesResponse
+	(*TrySharesResponse)(nil),        // 136: reprise.v1.TrySharesResponse
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
 	79,  // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
@@ -5539,111 +5566,118 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	71,  // 57: reprise.v1.GetVersionRequest.maintenance:type_name -> reprise.v1.SetMaintenanceRequest
 	33,  // 58: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
 	93,  // 59: reprise.v1.GetVersionRequest.share:type_name -> reprise.v1.SetShareRequest
-	1,   // 60: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	3,   // 61: reprise.v1.RepriseService.RetryArray:input_type -> reprise.v1.RetryArrayRequest
-	5,   // 62: reprise.v1.RepriseService.ReleaseJob:input_type -> reprise.v1.ReleaseJobRequest
-	7,   // 63: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
-	9,   // 64: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
-	11,  // 65: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
-	13,  // 66: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	15,  // 67: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
-	94,  // 68: reprise.v1.RepriseService.AmendJob:input_type -> reprise.v1.AmendJobRequest
-	17,  // 69: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
-	20,  // 70: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
-	24,  // 71: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
-	26,  // 72: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
-	28,  // 73: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
-	95,  // 74: reprise.v1.RepriseService.ReadMetric:input_type -> reprise.v1.ReadMetricRequest
-	96,  // 75: reprise.v1.RepriseService.GetSource:input_type -> reprise.v1.GetSourceRequest
-	31,  // 76: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
-	97,  // 77: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
-	33,  // 78: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
-	35,  // 79: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	37,  // 80: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
-	39,  // 81: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	42,  // 82: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
-	44,  // 83: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
-	98,  // 84: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
-	99,  // 85: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
-	100, // 86: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
-	101, // 87: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
-	102, // 88: reprise.v1.RepriseService.KeepFiles:input_type -> reprise.v1.KeepFilesRequest
-	103, // 89: reprise.v1.RepriseService.StartHelper:input_type -> reprise.v1.StartHelperRequest
-	104, // 90: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
-	105, // 91: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
-	106, // 92: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
-	107, // 93: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
-	46,  // 94: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	48,  // 95: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	108, // 96: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	109, // 97: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
-	51,  // 98: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	56,  // 99: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	59,  // 100: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	61,  // 101: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	63,  // 102: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	66,  // 103: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	69,  // 104: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	93,  // 105: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
-	110, // 106: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
-	111, // 107: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
-	71,  // 108: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	73,  // 109: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
-	2,   // 110: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	4,   // 111: reprise.v1.RepriseService.RetryArray:output_type -> reprise.v1.RetryArrayResponse
-	6,   // 112: reprise.v1.RepriseService.ReleaseJob:output_type -> reprise.v1.ReleaseJobResponse
-	8,   // 113: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	10,  // 114: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	12,  // 115: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	14,  // 116: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	16,  // 117: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	112, // 118: reprise.v1.RepriseService.AmendJob:output_type -> reprise.v1.AmendJobResponse
-	18,  // 119: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	22,  // 120: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	27,  // 121: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	27,  // 122: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
-	30,  // 123: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	113, // 124: reprise.v1.RepriseService.ReadMetric:output_type -> reprise.v1.ReadMetricResponse
-	114, // 125: reprise.v1.RepriseService.GetSource:output_type -> reprise.v1.GetSourceResponse
-	32,  // 126: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	115, // 127: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
-	34,  // 128: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	36,  // 129: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	38,  // 130: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	41,  // 131: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	43,  // 132: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	45,  // 133: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
-	116, // 134: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	117, // 135: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	118, // 136: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	119, // 137: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
-	120, // 138: reprise.v1.RepriseService.KeepFiles:output_type -> reprise.v1.KeepFilesResponse
-	121, // 139: reprise.v1.RepriseService.StartHelper:output_type -> reprise.v1.StartHelperResponse
-	122, // 140: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	123, // 141: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
-	124, // 142: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
-	125, // 143: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
-	47,  // 144: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	49,  // 145: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	126, // 146: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	127, // 147: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
-	52,  // 148: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	57,  // 149: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	60,  // 150: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	62,  // 151: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	64,  // 152: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	67,  // 153: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	70,  // 154: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	128, // 155: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
-	129, // 156: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
-	130, // 157: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
-	72,  // 158: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	74,  // 159: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
-	110, // [110:160] is the sub-list for method output_type
-	60,  // [60:110] is the sub-list for method input_type
-	60,  // [60:60] is the sub-list for extension type_name
-	60,  // [60:60] is the sub-list for extension extendee
-	0,   // [0:60] is the sub-list for field type_name
+	94,  // 60: reprise.v1.GetVersionRequest.retention:type_name -> reprise.v1.SetRetentionRequest
+	1,   // 61: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	3,   // 62: reprise.v1.RepriseService.RetryArray:input_type -> reprise.v1.RetryArrayRequest
+	5,   // 63: reprise.v1.RepriseService.ReleaseJob:input_type -> reprise.v1.ReleaseJobRequest
+	7,   // 64: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
+	9,   // 65: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
+	11,  // 66: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
+	13,  // 67: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	15,  // 68: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
+	95,  // 69: reprise.v1.RepriseService.AmendJob:input_type -> reprise.v1.AmendJobRequest
+	17,  // 70: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
+	20,  // 71: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
+	24,  // 72: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
+	26,  // 73: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
+	28,  // 74: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
+	96,  // 75: reprise.v1.RepriseService.ReadMetric:input_type -> reprise.v1.ReadMetricRequest
+	97,  // 76: reprise.v1.RepriseService.GetSource:input_type -> reprise.v1.GetSourceRequest
+	31,  // 77: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
+	98,  // 78: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
+	33,  // 79: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
+	35,  // 80: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	37,  // 81: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
+	39,  // 82: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
+	42,  // 83: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
+	44,  // 84: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
+	99,  // 85: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
+	100, // 86: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
+	101, // 87: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
+	102, // 88: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
+	103, // 89: reprise.v1.RepriseService.KeepFiles:input_type -> reprise.v1.KeepFilesRequest
+	104, // 90: reprise.v1.RepriseService.StartHelper:input_type -> reprise.v1.StartHelperRequest
+	105, // 91: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	106, // 92: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
+	107, // 93: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
+	108, // 94: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
+	46,  // 95: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	109, // 96: reprise.v1.RepriseService.GetHorizon:input_type -> reprise.v1.GetHorizonRequest
+	110, // 97: reprise.v1.RepriseService.MoveHorizon:input_type -> reprise.v1.MoveHorizonRequest
+	94,  // 98: reprise.v1.RepriseService.SetRetention:input_type -> reprise.v1.SetRetentionRequest
+	48,  // 99: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	111, // 100: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	112, // 101: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
+	51,  // 102: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	56,  // 103: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	59,  // 104: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	61,  // 105: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	63,  // 106: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	66,  // 107: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	69,  // 108: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	93,  // 109: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
+	113, // 110: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
+	114, // 111: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
+	71,  // 112: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	73,  // 113: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
+	2,   // 114: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	4,   // 115: reprise.v1.RepriseService.RetryArray:output_type -> reprise.v1.RetryArrayResponse
+	6,   // 116: reprise.v1.RepriseService.ReleaseJob:output_type -> reprise.v1.ReleaseJobResponse
+	8,   // 117: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	10,  // 118: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	12,  // 119: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	14,  // 120: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	16,  // 121: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	115, // 122: reprise.v1.RepriseService.AmendJob:output_type -> reprise.v1.AmendJobResponse
+	18,  // 123: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	22,  // 124: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	27,  // 125: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	27,  // 126: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
+	30,  // 127: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	116, // 128: reprise.v1.RepriseService.ReadMetric:output_type -> reprise.v1.ReadMetricResponse
+	117, // 129: reprise.v1.RepriseService.GetSource:output_type -> reprise.v1.GetSourceResponse
+	32,  // 130: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	118, // 131: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
+	34,  // 132: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	36,  // 133: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	38,  // 134: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	41,  // 135: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	43,  // 136: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	45,  // 137: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	119, // 138: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	120, // 139: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	121, // 140: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	122, // 141: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
+	123, // 142: reprise.v1.RepriseService.KeepFiles:output_type -> reprise.v1.KeepFilesResponse
+	124, // 143: reprise.v1.RepriseService.StartHelper:output_type -> reprise.v1.StartHelperResponse
+	125, // 144: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	126, // 145: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
+	127, // 146: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
+	128, // 147: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
+	47,  // 148: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	129, // 149: reprise.v1.RepriseService.GetHorizon:output_type -> reprise.v1.GetHorizonResponse
+	130, // 150: reprise.v1.RepriseService.MoveHorizon:output_type -> reprise.v1.MoveHorizonResponse
+	131, // 151: reprise.v1.RepriseService.SetRetention:output_type -> reprise.v1.SetRetentionResponse
+	49,  // 152: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	132, // 153: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	133, // 154: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
+	52,  // 155: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	57,  // 156: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	60,  // 157: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	62,  // 158: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	64,  // 159: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	67,  // 160: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	70,  // 161: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	134, // 162: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
+	135, // 163: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
+	136, // 164: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
+	72,  // 165: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	74,  // 166: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
+	114, // [114:167] is the sub-list for method output_type
+	61,  // [61:114] is the sub-list for method input_type
+	61,  // [61:61] is the sub-list for extension type_name
+	61,  // [61:61] is the sub-list for extension extendee
+	0,   // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }
@@ -5655,6 +5689,7 @@ func file_reprise_v1_api_proto_init() {
 	file_reprise_v1_debug_proto_init()
 	file_reprise_v1_device_proto_init()
 	file_reprise_v1_files_proto_init()
+	file_reprise_v1_horizon_proto_init()
 	file_reprise_v1_record_proto_init()
 	file_reprise_v1_rerun_proto_init()
 	file_reprise_v1_runs_proto_init()
@@ -5666,6 +5701,7 @@ func file_reprise_v1_api_proto_init() {
 		(*GetVersionRequest_Maintenance)(nil),
 		(*GetVersionRequest_Device)(nil),
 		(*GetVersionRequest_Share)(nil),
+		(*GetVersionRequest_Retention)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -122,6 +122,15 @@ const (
 	// RepriseServiceCheckpointProcedure is the fully-qualified name of the RepriseService's Checkpoint
 	// RPC.
 	RepriseServiceCheckpointProcedure = "/reprise.v1.RepriseService/Checkpoint"
+	// RepriseServiceGetHorizonProcedure is the fully-qualified name of the RepriseService's GetHorizon
+	// RPC.
+	RepriseServiceGetHorizonProcedure = "/reprise.v1.RepriseService/GetHorizon"
+	// RepriseServiceMoveHorizonProcedure is the fully-qualified name of the RepriseService's
+	// MoveHorizon RPC.
+	RepriseServiceMoveHorizonProcedure = "/reprise.v1.RepriseService/MoveHorizon"
+	// RepriseServiceSetRetentionProcedure is the fully-qualified name of the RepriseService's
+	// SetRetention RPC.
+	RepriseServiceSetRetentionProcedure = "/reprise.v1.RepriseService/SetRetention"
 	// RepriseServiceGetClusterProcedure is the fully-qualified name of the RepriseService's GetCluster
 	// RPC.
 	RepriseServiceGetClusterProcedure = "/reprise.v1.RepriseService/GetCluster"
@@ -231,6 +240,12 @@ type RepriseServiceClient interface {
 	Continue(context.Context, *connect.Request[reprisev1.ContinueRequest]) (*connect.ServerStreamForClient[reprisev1.ContinueResponse], error)
 	// Takes a checkpoint of the whole grid now. Operators only.
 	Checkpoint(context.Context, *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error)
+	// Says where the history begins, and how long it is kept.
+	GetHorizon(context.Context, *connect.Request[reprisev1.GetHorizonRequest]) (*connect.Response[reprisev1.GetHorizonResponse], error)
+	// Deletes old history for good. It returns once the move is saved. Operators only.
+	MoveHorizon(context.Context, *connect.Request[reprisev1.MoveHorizonRequest]) (*connect.Response[reprisev1.MoveHorizonResponse], error)
+	// Has the cluster move the horizon by itself. Operators only.
+	SetRetention(context.Context, *connect.Request[reprisev1.SetRetentionRequest]) (*connect.Response[reprisev1.SetRetentionResponse], error)
 	GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error)
 	// Adds, drains or removes nodes, moves replicas, adds lanes or switches semantics. Operators only.
 	ChangeTopology(context.Context, *connect.Request[reprisev1.ChangeTopologyRequest]) (*connect.Response[reprisev1.ChangeTopologyResponse], error)
@@ -482,6 +497,24 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(repriseServiceMethods.ByName("Checkpoint")),
 			connect.WithClientOptions(opts...),
 		),
+		getHorizon: connect.NewClient[reprisev1.GetHorizonRequest, reprisev1.GetHorizonResponse](
+			httpClient,
+			baseURL+RepriseServiceGetHorizonProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("GetHorizon")),
+			connect.WithClientOptions(opts...),
+		),
+		moveHorizon: connect.NewClient[reprisev1.MoveHorizonRequest, reprisev1.MoveHorizonResponse](
+			httpClient,
+			baseURL+RepriseServiceMoveHorizonProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("MoveHorizon")),
+			connect.WithClientOptions(opts...),
+		),
+		setRetention: connect.NewClient[reprisev1.SetRetentionRequest, reprisev1.SetRetentionResponse](
+			httpClient,
+			baseURL+RepriseServiceSetRetentionProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("SetRetention")),
+			connect.WithClientOptions(opts...),
+		),
 		getCluster: connect.NewClient[reprisev1.GetClusterRequest, reprisev1.GetClusterResponse](
 			httpClient,
 			baseURL+RepriseServiceGetClusterProcedure,
@@ -612,6 +645,9 @@ type repriseServiceClient struct {
 	rerun            *connect.Client[reprisev1.RerunRequest, reprisev1.RerunResponse]
 	_continue        *connect.Client[reprisev1.ContinueRequest, reprisev1.ContinueResponse]
 	checkpoint       *connect.Client[reprisev1.CheckpointRequest, reprisev1.CheckpointResponse]
+	getHorizon       *connect.Client[reprisev1.GetHorizonRequest, reprisev1.GetHorizonResponse]
+	moveHorizon      *connect.Client[reprisev1.MoveHorizonRequest, reprisev1.MoveHorizonResponse]
+	setRetention     *connect.Client[reprisev1.SetRetentionRequest, reprisev1.SetRetentionResponse]
 	getCluster       *connect.Client[reprisev1.GetClusterRequest, reprisev1.GetClusterResponse]
 	changeTopology   *connect.Client[reprisev1.ChangeTopologyRequest, reprisev1.ChangeTopologyResponse]
 	declareLost      *connect.Client[reprisev1.DeclareLostRequest, reprisev1.DeclareLostResponse]
@@ -804,6 +840,21 @@ func (c *repriseServiceClient) Checkpoint(ctx context.Context, req *connect.Requ
 	return c.checkpoint.CallUnary(ctx, req)
 }
 
+// GetHorizon calls reprise.v1.RepriseService.GetHorizon.
+func (c *repriseServiceClient) GetHorizon(ctx context.Context, req *connect.Request[reprisev1.GetHorizonRequest]) (*connect.Response[reprisev1.GetHorizonResponse], error) {
+	return c.getHorizon.CallUnary(ctx, req)
+}
+
+// MoveHorizon calls reprise.v1.RepriseService.MoveHorizon.
+func (c *repriseServiceClient) MoveHorizon(ctx context.Context, req *connect.Request[reprisev1.MoveHorizonRequest]) (*connect.Response[reprisev1.MoveHorizonResponse], error) {
+	return c.moveHorizon.CallUnary(ctx, req)
+}
+
+// SetRetention calls reprise.v1.RepriseService.SetRetention.
+func (c *repriseServiceClient) SetRetention(ctx context.Context, req *connect.Request[reprisev1.SetRetentionRequest]) (*connect.Response[reprisev1.SetRetentionResponse], error) {
+	return c.setRetention.CallUnary(ctx, req)
+}
+
 // GetCluster calls reprise.v1.RepriseService.GetCluster.
 func (c *repriseServiceClient) GetCluster(ctx context.Context, req *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error) {
 	return c.getCluster.CallUnary(ctx, req)
@@ -944,6 +995,12 @@ type RepriseServiceHandler interface {
 	Continue(context.Context, *connect.Request[reprisev1.ContinueRequest], *connect.ServerStream[reprisev1.ContinueResponse]) error
 	// Takes a checkpoint of the whole grid now. Operators only.
 	Checkpoint(context.Context, *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error)
+	// Says where the history begins, and how long it is kept.
+	GetHorizon(context.Context, *connect.Request[reprisev1.GetHorizonRequest]) (*connect.Response[reprisev1.GetHorizonResponse], error)
+	// Deletes old history for good. It returns once the move is saved. Operators only.
+	MoveHorizon(context.Context, *connect.Request[reprisev1.MoveHorizonRequest]) (*connect.Response[reprisev1.MoveHorizonResponse], error)
+	// Has the cluster move the horizon by itself. Operators only.
+	SetRetention(context.Context, *connect.Request[reprisev1.SetRetentionRequest]) (*connect.Response[reprisev1.SetRetentionResponse], error)
 	GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error)
 	// Adds, drains or removes nodes, moves replicas, adds lanes or switches semantics. Operators only.
 	ChangeTopology(context.Context, *connect.Request[reprisev1.ChangeTopologyRequest]) (*connect.Response[reprisev1.ChangeTopologyResponse], error)
@@ -1191,6 +1248,24 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		connect.WithSchema(repriseServiceMethods.ByName("Checkpoint")),
 		connect.WithHandlerOptions(opts...),
 	)
+	repriseServiceGetHorizonHandler := connect.NewUnaryHandler(
+		RepriseServiceGetHorizonProcedure,
+		svc.GetHorizon,
+		connect.WithSchema(repriseServiceMethods.ByName("GetHorizon")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceMoveHorizonHandler := connect.NewUnaryHandler(
+		RepriseServiceMoveHorizonProcedure,
+		svc.MoveHorizon,
+		connect.WithSchema(repriseServiceMethods.ByName("MoveHorizon")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceSetRetentionHandler := connect.NewUnaryHandler(
+		RepriseServiceSetRetentionProcedure,
+		svc.SetRetention,
+		connect.WithSchema(repriseServiceMethods.ByName("SetRetention")),
+		connect.WithHandlerOptions(opts...),
+	)
 	repriseServiceGetClusterHandler := connect.NewUnaryHandler(
 		RepriseServiceGetClusterProcedure,
 		svc.GetCluster,
@@ -1353,6 +1428,12 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 			repriseServiceContinueHandler.ServeHTTP(w, r)
 		case RepriseServiceCheckpointProcedure:
 			repriseServiceCheckpointHandler.ServeHTTP(w, r)
+		case RepriseServiceGetHorizonProcedure:
+			repriseServiceGetHorizonHandler.ServeHTTP(w, r)
+		case RepriseServiceMoveHorizonProcedure:
+			repriseServiceMoveHorizonHandler.ServeHTTP(w, r)
+		case RepriseServiceSetRetentionProcedure:
+			repriseServiceSetRetentionHandler.ServeHTTP(w, r)
 		case RepriseServiceGetClusterProcedure:
 			repriseServiceGetClusterHandler.ServeHTTP(w, r)
 		case RepriseServiceChangeTopologyProcedure:
@@ -1530,6 +1611,18 @@ func (UnimplementedRepriseServiceHandler) Continue(context.Context, *connect.Req
 
 func (UnimplementedRepriseServiceHandler) Checkpoint(context.Context, *connect.Request[reprisev1.CheckpointRequest]) (*connect.Response[reprisev1.CheckpointResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.Checkpoint is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) GetHorizon(context.Context, *connect.Request[reprisev1.GetHorizonRequest]) (*connect.Response[reprisev1.GetHorizonResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.GetHorizon is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) MoveHorizon(context.Context, *connect.Request[reprisev1.MoveHorizonRequest]) (*connect.Response[reprisev1.MoveHorizonResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.MoveHorizon is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) SetRetention(context.Context, *connect.Request[reprisev1.SetRetentionRequest]) (*connect.Response[reprisev1.SetRetentionResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.SetRetention is not implemented"))
 }
 
 func (UnimplementedRepriseServiceHandler) GetCluster(context.Context, *connect.Request[reprisev1.GetClusterRequest]) (*connect.Response[reprisev1.GetClusterResponse], error) {

@@ -46,7 +46,7 @@ func (g *Gateway) Share(ctx context.Context, r *connect.Request[reprisev1.ShareR
 	return respond(&reprisev1.ShareResponse{Job: amended.GetJob()}, err)
 }
 
-// AmendJob changes a job's tags, or whom it is shared with.
+// AmendJob changes a job's tags, its hold, or whom it is shared with.
 func (g *Gateway) AmendJob(ctx context.Context, r *connect.Request[reprisev1.AmendJobRequest]) (*connect.Response[reprisev1.AmendJobResponse], error) {
 	return respond(g.amend(ctx, r.Msg))
 }
@@ -58,6 +58,10 @@ func (g *Gateway) amend(ctx context.Context, req *reprisev1.AmendJobRequest) (*r
 		return nil, err
 	} else if caller.Job != 0 && named > 0 {
 		return nil, access.RefuseToJob("Share")
+	} else if caller.Job != 0 && req.Hold != nil && !*req.Hold {
+		return nil, access.RefuseToJob("Unhold")
+	} else if err := g.needHorizonRules(); err != nil && req.GetHold() {
+		return nil, err
 	} else if err := g.door.spend(caller, controls, max(named, 1), 0); err != nil {
 		return nil, err
 	}
@@ -68,6 +72,10 @@ func (g *Gateway) amend(ctx context.Context, req *reprisev1.AmendJobRequest) (*r
 			return nil, err
 		} else if named > 0 && !caller.Operator && job.Owner != caller.User {
 			return nil, refuse(connect.CodePermissionDenied, "only its owner may share job %d, or undo that; ask %s", job.Id, job.Owner)
+		} else if req.Hold != nil && !caller.Operator && job.Owner != caller.User {
+			return nil, refuse(connect.CodePermissionDenied, "only its owner may put job %d on hold, or undo that; ask %s", job.Id, job.Owner)
+		} else if _, err := unlessExpired(job, nil); err != nil && req.GetHold() {
+			return nil, err
 		} else if err := g.mustControl(ctx, job.Id, g.known.note(job)); err != nil {
 			return nil, err
 		}
@@ -101,8 +109,12 @@ func amendmentOf(job *reprisev1.Job, req *reprisev1.AmendJobRequest) *journalpb.
 	for _, name := range req.RemoveTags {
 		delete(tags, name)
 	}
+	hold, endsFrom := spec.GetHold(), uint64(0)
+	if req.Hold != nil && *req.Hold != hold {
+		hold, endsFrom = !hold, max(job.StartEpoch, job.EndEpoch, 1)
+	}
 	return &journalpb.Amendment{
-		Job: job.Id, Revision: job.Revision + 1, Tags: tags,
+		Job: job.Id, Revision: job.Revision + 1, Tags: tags, Hold: hold, EndsFrom: endsFrom,
 		SharedWith: without(slices.Concat(spec.GetSharedWith(), req.SharedWith), req.ReadableBy, req.Unshare),
 		ReadableBy: without(slices.Concat(without(spec.GetReadableBy(), req.SharedWith), req.ReadableBy), req.Unshare),
 	}

@@ -28,6 +28,8 @@ func (g *Gateway) GetVersion(ctx context.Context, r *connect.Request[reprisev1.G
 		standing, err = g.standing(ctx, "", change.Quota.GetQuota().GetProject())
 	case *reprisev1.GetVersionRequest_Share:
 		standing, err = g.standing(ctx, "", grid.AllotmentName(change.Share.GetName()))
+	case *reprisev1.GetVersionRequest_Retention:
+		standing, err = g.standing(ctx, "", grid.RetentionName)
 	case *reprisev1.GetVersionRequest_Maintenance:
 		standing, err = g.standing(ctx, change.Maintenance.GetDevice(), change.Maintenance.GetRequestId())
 	case *reprisev1.GetVersionRequest_Device:

@@ -13,7 +13,7 @@ import (
 
 func (g *Gateway) debugger() *debugger.Session {
 	return debugger.NewSession(g.history, g.records.logs, func(ctx context.Context, id uint64) (*reprisev1.Job, error) {
-		job, err := g.wholeJob(ctx, id)
+		job, err := unlessExpired(g.wholeJob(ctx, id))
 		if connect.CodeOf(err) == connect.CodeNotFound {
 			return nil, nil
 		}
@@ -23,7 +23,7 @@ func (g *Gateway) debugger() *debugger.Session {
 
 // Inspect shows a job's processes at a past moment.
 func (g *Gateway) Inspect(ctx context.Context, r *connect.Request[reprisev1.InspectRequest], stream *connect.ServerStream[reprisev1.InspectResponse]) error {
-	job, err := g.job(ctx, r.Msg.Job)
+	job, err := unlessExpired(g.job(ctx, r.Msg.Job))
 	if err != nil {
 		return err
 	}
@@ -37,7 +37,7 @@ func (g *Gateway) Inspect(ctx context.Context, r *connect.Request[reprisev1.Insp
 
 // Why follows a record back to its cause, through the jobs that the caller may see.
 func (g *Gateway) Why(ctx context.Context, r *connect.Request[reprisev1.WhyRequest], stream *connect.ServerStream[reprisev1.WhyResponse]) error {
-	job, err := g.wholeJob(ctx, r.Msg.Job)
+	job, err := unlessExpired(g.wholeJob(ctx, r.Msg.Job))
 	if err != nil {
 		return err
 	}
@@ -56,11 +56,11 @@ func (g *Gateway) Why(ctx context.Context, r *connect.Request[reprisev1.WhyReque
 
 // Diff compares two jobs.
 func (g *Gateway) Diff(ctx context.Context, r *connect.Request[reprisev1.DiffRequest], stream *connect.ServerStream[reprisev1.DiffResponse]) error {
-	job, err := g.wholeJob(ctx, r.Msg.Job)
+	job, err := unlessExpired(g.wholeJob(ctx, r.Msg.Job))
 	if err != nil {
 		return err
 	}
-	other, err := g.wholeJob(ctx, r.Msg.OtherJob)
+	other, err := unlessExpired(g.wholeJob(ctx, r.Msg.OtherJob))
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway/tail"
+	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 )
@@ -88,7 +89,7 @@ func public(ctx context.Context, err error) error {
 		return ctx.Err()
 	case coded:
 		return err
-	case errors.Is(err, cluster.ErrArchiveDown): // Every node would fail in the same way.
+	case errors.Is(err, cluster.ErrArchiveDown), errors.Is(err, history.ErrExpired): // Every node would fail in the same way.
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	case noRoom:
 		refusal := exhausted(roomHint, err)

@@ -98,6 +98,9 @@ func (g *Gateway) runsAlone(ctx context.Context, id uint64) bool {
 
 func (g *Gateway) findFile(ctx context.Context, id uint64, sha256 string) (files.File, error) {
 	job, known, err := g.filesOf(ctx, id)
+	if err == nil && known.ended {
+		_, err = unlessExpired(g.job(ctx, id))
+	}
 	if err == nil && known.filesOf != 0 {
 		job, err = g.keeperOf(ctx, job, sha256)
 	}

@@ -126,6 +126,9 @@ func (g *Gateway) recall(ctx context.Context, giveUp time.Time, doubt *producer.
 			source, from = in.Source, min(from, in.Epoch)
 		}
 	}
+	if job := g.known.peek(uint64(doubt.Cell.Job())); job != nil { // Earlier epochs may have expired.
+		from = max(from, job.start)
+	}
 	ctx, cancel := context.WithDeadline(ctx, giveUp)
 	defer cancel()
 	err := g.history.Tape(ctx, doubt.Cell, from, doubt.Through, func(inputs []byte) error {

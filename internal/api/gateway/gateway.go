@@ -26,6 +26,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/ahead"
 	"github.com/reprise-grid/reprise/internal/history/files"
+	"github.com/reprise-grid/reprise/internal/history/horizon"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
@@ -92,6 +93,8 @@ type Gateway struct {
 	memberships *memberships
 	// begun is the latest epoch that a lane or the grid is known to have begun.
 	begun highest
+	// collector is nil without an archive.
+	collector *horizon.Collector
 
 	largestPartMiB  uint32
 	foundingWorkers int
@@ -212,6 +215,7 @@ func (g *Gateway) query(ctx context.Context, query *journalpb.Query) (*journalpb
 	answer, err := g.fetch(ctx, query, func() (*journalpb.Answer, error) { return g.uplink.Query(ctx, query) })
 	if err == nil {
 		g.memberships.Add(query.Viewer, membership{answer.Projects, asked})
+		markExpired(answer.Jobs, answer.HorizonEpoch)
 	}
 	return answer, err
 }

@@ -29,7 +29,9 @@ func final(job *reprisev1.Job) bool { return job.State >= reprisev1.JobState_JOB
 func (g *Gateway) catalog(ctx context.Context, query *journalpb.Query, present *journalpb.Answer) (*journalpb.Answer, error) {
 	query = proto.CloneOf(query) // A grid that was asked too may still be reading it.
 	query.Viewer, query.Projects = access.CallerOf(ctx).Viewer(), present.Projects
-	return g.catalogFor(ctx, query, present.Epoch)
+	answer, err := g.catalogFor(ctx, query, present.Epoch)
+	markExpired(answer.GetJobs(), present.HorizonEpoch)
+	return answer, err
 }
 
 // catalogFor asks for the query's own viewer.

@@ -132,7 +132,7 @@ func (g *Gateway) ReleaseJob(ctx context.Context, r *connect.Request[reprisev1.R
 
 // RetryArray submits an array that keeps the results of one that has ended, and runs its other items again.
 func (g *Gateway) RetryArray(ctx context.Context, r *connect.Request[reprisev1.RetryArrayRequest]) (*connect.Response[reprisev1.RetryArrayResponse], error) {
-	job, err := g.job(ctx, r.Msg.Job)
+	job, err := unlessExpired(g.job(ctx, r.Msg.Job))
 	if err != nil {
 		return nil, err
 	}

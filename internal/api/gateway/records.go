@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/stored"
+	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/history/records"
 	"github.com/reprise-grid/reprise/internal/replay"
@@ -38,9 +39,9 @@ type recordReaders struct {
 	files   func(bytes int64) (stored.File, error)
 }
 
-func newRecordReaders(history records.Source, room func(int64) error) *recordReaders {
+func newRecordReaders(src records.Source, room func(int64) error) *recordReaders {
 	return &recordReaders{
-		logs: records.New(history), replays: semaphore.NewWeighted(max(2, spareCores())), whatIfs: semaphore.NewWeighted(1), room: room,
+		logs: records.New(src), replays: semaphore.NewWeighted(max(2, spareCores())), whatIfs: semaphore.NewWeighted(1), room: room,
 		threads: replay.NewThreads(max(1, runtime.GOMAXPROCS(0)*2/3)),
 	}
 }
@@ -74,7 +75,9 @@ func (g *Gateway) readLogs(ctx context.Context, query records.Query, send func(*
 
 // streamLogs answers a query whose access has been checked.
 func (g *Gateway) streamLogs(ctx context.Context, query records.Query, send func(*reprisev1.LogsResponse) error) (err error) {
-	if query.Job != nil {
+	if _, err := unlessExpired(query.Job, nil); err != nil {
+		return err
+	} else if query.Job != nil {
 		query.Source = g.historyOf(query.Job)
 	}
 	if err = g.records.logs.Stream(replay.WithRoom(ctx, g.records.room), query, send); errors.Is(err, records.ErrBadQuery) {
@@ -91,7 +94,7 @@ func (g *Gateway) streamLogs(ctx context.Context, query records.Query, send func
 
 // ReplayJob runs a job again, and streams the progress and the verdict.
 func (g *Gateway) ReplayJob(ctx context.Context, r *connect.Request[reprisev1.ReplayJobRequest], stream *connect.ServerStream[reprisev1.ReplayJobResponse]) error {
-	job, err := g.wholeJob(ctx, r.Msg.Job)
+	job, err := unlessExpired(g.wholeJob(ctx, r.Msg.Job))
 	if err != nil {
 		return err
 	}
@@ -159,6 +162,8 @@ func lacksRoom(err error) bool {
 func replayError(err error) error {
 	_, diverged := errors.AsType[replay.DivergedError](err)
 	switch {
+	case errors.Is(err, history.ErrExpired):
+		return connect.NewError(connect.CodeFailedPrecondition, err)
 	case cluster.Damaged(err):
 		return connect.NewError(connect.CodeDataLoss, err)
 	case errors.Is(err, cluster.ErrUnavailable), connect.CodeOf(err) == connect.CodeUnavailable:

@@ -36,7 +36,7 @@ type recorder struct {
 }
 
 func (g *Gateway) newRecorder(ctx context.Context, id uint64) (*recorder, error) {
-	job, err := g.wholeJob(ctx, id)
+	job, err := unlessExpired(g.wholeJob(ctx, id))
 	if err != nil {
 		return nil, err
 	} else if err := mustHaveRun(job); err != nil {

@@ -155,7 +155,7 @@ func differingField(submit *journalpb.Submit, job *reprisev1.Job, compiledUnder 
 	}
 	// A continuation asks for the tags that the first job has by now.
 	if asked.Continues != 0 || grid.AskedHash(job) == grid.AskedHash(&reprisev1.Job{Spec: asked}) {
-		asked.Tags, asked.SharedWith, asked.ReadableBy = has.Tags, has.SharedWith, has.ReadableBy
+		asked.Tags, asked.SharedWith, asked.ReadableBy, asked.Hold = has.Tags, has.SharedWith, has.ReadableBy, has.Hold
 	} else if !slices.ContainsFunc(asked.SharedWith, func(name string) bool { return !slices.Contains(has.SharedWith, name) }) {
 		asked.SharedWith = has.SharedWith
 	}

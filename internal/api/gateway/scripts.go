@@ -102,7 +102,7 @@ func (g *Gateway) lookAtScript(ctx context.Context, id uint64) error {
 
 // GetScript summarises the record of a Python script's job.
 func (g *Gateway) GetScript(ctx context.Context, r *connect.Request[reprisev1.GetScriptRequest], stream *connect.ServerStream[reprisev1.GetScriptResponse]) error {
-	job, err := g.wholeJob(ctx, r.Msg.Job)
+	job, err := unlessExpired(g.wholeJob(ctx, r.Msg.Job))
 	if err != nil {
 		return err
 	}

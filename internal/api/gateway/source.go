@@ -11,7 +11,7 @@ import (
 
 // GetSource returns a job's Starlark program, or its Python script.
 func (g *Gateway) GetSource(ctx context.Context, r *connect.Request[reprisev1.GetSourceRequest]) (*connect.Response[reprisev1.GetSourceResponse], error) {
-	job, err := g.wholeJob(ctx, r.Msg.Job)
+	job, err := unlessExpired(g.wholeJob(ctx, r.Msg.Job))
 	if err != nil {
 		return nil, err
 	} else if job.State == reprisev1.JobState_JOB_STATE_REFUSED {

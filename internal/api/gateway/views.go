@@ -75,7 +75,7 @@ func (v views) SearchJobs(ctx context.Context, r *connect.Request[reprisev1.Sear
 func brief(job *reprisev1.Job) *reprisev1.Job {
 	return &reprisev1.Job{
 		Id: job.Id, Owner: job.Owner, State: job.State, Reason: job.Reason, ShownState: job.ShownState, WaitingFor: job.WaitingFor, Queue: job.Queue, Faults: job.Faults,
-		SubmittedAt: job.SubmittedAt, EndedAt: job.EndedAt, Mismatch: job.Mismatch,
+		SubmittedAt: job.SubmittedAt, EndedAt: job.EndedAt, Mismatch: job.Mismatch, Expired: job.Expired,
 		Spec: &reprisev1.JobSpec{Name: job.Spec.GetName(), Group: job.Spec.GetGroup(), Parts: job.Spec.GetParts(), Tags: job.Spec.GetTags()},
 	}
 }
@@ -138,7 +138,7 @@ func fillCalendar(calendar *reprisev1.DeviceCalendar, windows []*reprisev1.Reser
 
 // GetTimeline streams ever more complete summaries of a span of a job.
 func (v views) GetTimeline(ctx context.Context, r *connect.Request[reprisev1.GetTimelineRequest], stream *connect.ServerStream[reprisev1.GetTimelineResponse]) error {
-	job, err := v.g.job(ctx, r.Msg.Job)
+	job, err := unlessExpired(v.g.job(ctx, r.Msg.Job))
 	if err != nil {
 		return err
 	}
@@ -159,7 +159,7 @@ func (v views) ListEvents(ctx context.Context, r *connect.Request[reprisev1.List
 		return nil, err
 	}
 	defer v.g.door.release(caller, openLogs, 1)
-	job, err := v.g.job(ctx, r.Msg.Job)
+	job, err := unlessExpired(v.g.job(ctx, r.Msg.Job))
 	if err != nil {
 		return nil, err
 	}

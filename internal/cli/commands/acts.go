@@ -149,9 +149,13 @@ func (r remote) epochBefore(ctx context.Context, at time.Time) (low uint64, _ er
 	if at.IsZero() {
 		return 0, nil
 	}
+	horizon, err := r.api.Horizon(ctx)
+	if err != nil {
+		return 0, err
+	}
 	status, err := client.Call(ctx, r.api, client.API.GetCluster, &reprisev1.GetClusterRequest{})
-	for high := status.GetVerifiedEpoch(); err == nil && high-low > nearEnough; {
-		middle, earlier := (low+high)/2, false
+	for high := status.GetVerifiedEpoch(); err == nil && high > max(low, horizon.Epoch)+nearEnough; {
+		middle, earlier := (max(low, horizon.Epoch)+high)/2, false
 		err = r.api.Logs(ctx, &reprisev1.LogsRequest{GridOnly: true, Kinds: []string{"act"}, FromEpoch: middle, ThroughEpoch: middle}, func(response *reprisev1.LogsResponse) error {
 			earlier = response.ThroughTime != nil && response.ThroughTime.AsTime().Before(at)
 			return nil

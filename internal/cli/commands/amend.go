@@ -46,6 +46,9 @@ func addAmendableFlags(command *cobra.Command, spec *reprisev1.JobSpec) {
 	flags.Var(tagsFlag{&spec.Tags}, "tag", "a tag to find the job by, as `NAME[=VALUE]`")
 	flags.StringSliceVar(&spec.SharedWith, "share", nil, "the `researchers`, or project:NAME, who may read, message, cancel and tag the job")
 	flags.StringSliceVar(&spec.ReadableBy, "readable-by", nil, "the `researchers`, or project:NAME, who may only read the job")
+	// Keeps the job replayable for good. Off, as its history then takes room for good: set it for results that may be published
+	// (journal/horizon.md).
+	flags.BoolVar(&spec.Hold, "hold", false, "keep the job's log, replay and files when older history is deleted")
 }
 
 // amendingCommand completes one that takes a job, and words that make up a change to it.

@@ -57,6 +57,9 @@ func noteOn(job *reprisev1.Job) string {
 	if first := job.Spec.GetContinues(); note == "" && first != 0 {
 		note = fmt.Sprint("continues job ", first)
 	}
+	if job.Expired {
+		note = strings.TrimSuffix("expired; "+note, "; ")
+	}
 	if job.Mismatch != nil {
 		return strings.TrimSuffix("untrusted; "+note, "; ")
 	}
@@ -192,6 +195,11 @@ func describeJob(job *reprisev1.Job) *table {
 	t.detail("shared with", job.Spec.GetSharedWith())
 	t.detail("readable by", job.Spec.GetReadableBy())
 	t.detail("state", format.State(job))
+	if job.Expired {
+		t.detail("history", "expired, so its log, replay and files are gone")
+	} else if job.Spec.GetHold() {
+		t.detail("history", "on hold")
+	}
 	t.detail("waiting for", job.WaitingFor)
 	describePlace(t, job.Queue)
 	describePlan(t, job)

@@ -14,16 +14,16 @@ func Amended(job *reprisev1.Job, a *journalpb.Amendment) *reprisev1.JobSpec {
 		return nil
 	}
 	spec := proto.CloneOf(job.Spec)
-	spec.Tags, spec.SharedWith, spec.ReadableBy = a.Tags, a.SharedWith, a.ReadableBy
+	spec.Tags, spec.SharedWith, spec.ReadableBy, spec.Hold = a.Tags, a.SharedWith, a.ReadableBy, a.Hold
 	return spec
 }
 
-// AskedHash stands for the tags and the sharing that a job had before its first amendment.
+// AskedHash stands for the tags, the sharing and the hold that a job had before its first amendment.
 func AskedHash(job *reprisev1.Job) uint64 {
 	if job.Revision > 0 {
 		return job.AskedHash
 	}
-	return model.Checksum(model.Marshal(&journalpb.Amendment{Tags: job.Spec.GetTags(), SharedWith: job.Spec.GetSharedWith(), ReadableBy: job.Spec.GetReadableBy()}))
+	return model.Checksum(model.Marshal(&journalpb.Amendment{Tags: job.Spec.GetTags(), SharedWith: job.Spec.GetSharedWith(), ReadableBy: job.Spec.GetReadableBy(), Hold: job.Spec.GetHold()}))
 }
 
 // amend leaves a job that the grid has forgotten to the catalog.
@@ -32,6 +32,8 @@ func (g *Grid) amend(a *journalpb.Amendment) reprisev1.Reason {
 	switch {
 	case model.JobID(a.Job) > g.lastJob:
 		return reprisev1.Reason_REASON_MALFORMED
+	case !g.mayTurnHold(j, a):
+		return reprisev1.Reason_REASON_LATE
 	case j == nil:
 		g.out.amendments = append(g.out.amendments, a)
 		return accepted

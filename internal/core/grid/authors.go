@@ -34,8 +34,11 @@ func describeAct(control *journalpb.Control) (name, subject string) {
 		return "share", fmt.Sprintf("job %d with %s", kind.Share.Job, strings.Join(kind.Share.With, ", "))
 	case *journalpb.Control_Amendment:
 		a := kind.Amendment
+		if a.EndsFrom != 0 {
+			subject = fmt.Sprintf(", hold %t", a.Hold)
+		}
 		return "amendment", fmt.Sprintf("job %d, revision %d: shared with %q, readable by %q, tags %s",
-			a.Job, a.Revision, a.SharedWith, a.ReadableBy, strings.TrimPrefix(fmt.Sprintf("%q", a.Tags), "map")) // fmt sorts them.
+			a.Job, a.Revision, a.SharedWith, a.ReadableBy, strings.TrimPrefix(fmt.Sprintf("%q", a.Tags), "map")) + subject // fmt sorts them.
 	case *journalpb.Control_GrantToken:
 		return "grant_token", describeToken(kind.GrantToken)
 	case *journalpb.Control_Login:
@@ -48,6 +51,12 @@ func describeAct(control *journalpb.Control) (name, subject string) {
 		return "forget_user", "user " + kind.ForgetUser
 	case *journalpb.Control_RevokeToken:
 		return "revoke_token", "token " + kind.RevokeToken
+	case *journalpb.Control_Horizon:
+		return "move_horizon", fmt.Sprint("epoch ", kind.Horizon.Epoch)
+	case *journalpb.Control_Retention:
+		return "retention", fmt.Sprint(kind.Retention.Period/1e9, " seconds")
+	case *journalpb.Control_Collected:
+		return "collected", fmt.Sprint("what had expired by epoch ", kind.Collected)
 	case *journalpb.Control_Quota:
 		return "quota", "project " + kind.Quota.Project
 	case *journalpb.Control_Allotment:

@@ -58,6 +58,8 @@ type Grid struct {
 
 	// pool has the runners, and the scripts that were submitted for them.
 	pool hosting.Pool
+	// horizon is nil until it is first set.
+	horizon *journalpb.GridHorizon
 
 	plans plans
 
@@ -273,6 +275,12 @@ func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 		return replace(g, in.control, kind.Maintenance.Device, kind.Maintenance.RequestId, kind.Maintenance, g.setMaintenance)
 	case *journalpb.Control_Allotment:
 		return replace(g, in.control, "", AllotmentName(kind.Allotment.Name), kind.Allotment, g.setAllotment)
+	case *journalpb.Control_Horizon:
+		return g.moveHorizon(kind.Horizon)
+	case *journalpb.Control_Retention:
+		return replace(g, in.control, "", RetentionName, kind.Retention, g.setRetention)
+	case *journalpb.Control_Collected:
+		g.noteCollected(kind.Collected)
 	case *journalpb.Control_Runner:
 		g.pool.Hear(kind.Runner, hosted{g})
 	case *journalpb.Control_Room:

@@ -76,6 +76,7 @@ func (g *Grid) load(state *journalpb.GridState) error {
 	if err := g.loadQueue(state); err != nil {
 		return err
 	}
+	g.horizon = state.Horizon
 	if !g.pool.Load(state) {
 		return errors.New("a runner or its script is malformed")
 	}

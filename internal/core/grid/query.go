@@ -24,7 +24,7 @@ func newestBefore(id uint64) uint64 { return id - 1 }
 // Query answers a question about the state at the latest seal, and changes
 // nothing. The caller may keep the answer, and must not change it.
 func (g *Grid) Query(q *journalpb.Query) *journalpb.Answer {
-	answer := &journalpb.Answer{Epoch: uint64(g.Epoch()), LastJob: uint64(g.lastJob)}
+	answer := &journalpb.Answer{Epoch: uint64(g.Epoch()), LastJob: uint64(g.lastJob), HorizonEpoch: g.horizonEpoch()}
 	viewer := q.GetViewer()
 	answer.Projects = g.projectsOf(viewer)
 	switch kind := q.GetKind().(type) {
@@ -42,6 +42,8 @@ func (g *Grid) Query(q *journalpb.Query) *journalpb.Answer {
 		answer.Reservations = g.listReservations(viewer, kind.Reservations)
 	case *journalpb.Query_Faults:
 		answer.Faults = g.listFaults(viewer, kind.Faults)
+	case *journalpb.Query_Horizon:
+		answer.Horizon = g.horizon
 	case *journalpb.Query_Tokens:
 		if viewer == "" {
 			g.tokens.Answer(q, answer)

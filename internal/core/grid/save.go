@@ -77,6 +77,7 @@ func (g *Grid) piecesButJobs() (pieces []func() []byte) {
 	}
 	g.saveQueue(tail)
 	g.pool.Save(tail)
+	tail.Horizon = g.horizon
 	now(tail)
 	for _, p := range g.savePlans() {
 		later(&journalpb.GridState{Plans: []*journalpb.GridPlan{p}})

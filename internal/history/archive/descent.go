@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 )
@@ -109,8 +110,12 @@ func (a *Archive) endingAt(ctx context.Context, lane model.LaneID, cut *historyp
 	if err != nil {
 		return 0, err
 	}
+	holes, err := a.ownHoles(ctx, lane)
+	if err != nil {
+		return 0, err
+	}
 	isCut := func(at *historypb.Position) bool { return at.Index == cut.Index && at.Time == cut.Time }
-	for count := listed.count; count > 0; count-- {
+	for count := listed.count; count > holes.Skip(0); count-- {
 		switch segment, err := a.Summary(ctx, lane, count-1); {
 		case errors.Is(err, ErrMissing), errors.Is(err, errDamaged):
 		case err != nil:
@@ -122,6 +127,9 @@ func (a *Archive) endingAt(ctx context.Context, lane model.LaneID, cut *historyp
 		case segment.Start.Index < cut.Index:
 			return 0, nil
 		}
+	}
+	if holes.At(0).GetExpired() {
+		return 0, fmt.Errorf("the recovered logs begin before the archive's horizon, so no more can be archived; `reprise restore` goes on from the archive: %w", index.Gone(holes[0]))
 	}
 	return 0, nil
 }

@@ -30,7 +30,11 @@ func (a *Archive) Holes(ctx context.Context, lane model.LaneID) (index.Holes, er
 // ownHoles returns those that no ancestor need know of.
 func (a *Archive) ownHoles(ctx context.Context, lane model.LaneID) (index.Holes, error) {
 	holes := slices.DeleteFunc(slices.Clone(a.lost), func(h *historypb.Hole) bool { return h.Lane != uint32(lane) })
-	return index.Merged(holes...), ctx.Err()
+	h, err := a.ownHorizon(ctx)
+	if int(lane) < len(h.GetSegments()) {
+		holes = append(holes, &historypb.Hole{Lane: uint32(lane), To: h.Segments[lane], Expired: true})
+	}
+	return index.Merged(holes...), err
 }
 
 // Remains is what OpenAt would begin from now, if it accepted the loss of every segment that is missing. It lists them all.
@@ -85,4 +89,10 @@ func (a *Archive) acceptLosses(ctx context.Context, lane model.LaneID) error {
 		}
 	}
 	return nil
+}
+
+// AcceptedLoss reports whether a restore has gone on without some of the control lane, though that may have expired since.
+func (a *Archive) AcceptedLoss() bool {
+	_, parent := a.descent()
+	return slices.ContainsFunc(a.lost, func(h *historypb.Hole) bool { return h.Lane == uint32(model.ControlLane) }) || parent != nil && parent.AcceptedLoss()
 }

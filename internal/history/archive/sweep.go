@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -52,7 +53,7 @@ func (a *Archive) delete(ctx context.Context, key string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	err := a.store.Delete(ctx, key)
-	if folder := key[:strings.LastIndex(key, "/")]; err == nil && a.IsFolder() && strings.Contains(folder, jobFolderPrefix) {
+	if folder := path.Dir(key); err == nil && a.IsFolder() && strings.Contains(folder, jobFolderPrefix) {
 		_ = a.store.Delete(ctx, folder) // It goes with its last claim.
 	}
 	return err
@@ -142,7 +143,13 @@ func (a *Archive) laneGarbage(ctx context.Context, lane model.LaneID, epoch uint
 			used[packs.IDOf(p).String()] = true
 		}
 	}
-	return errors.Join(
+	copies, err := a.Copies(lane).Before(ctx, start.first)
+	for _, key := range copies {
+		size, _ := leadingNumber(path.Base(key)) // A run's name begins with its size.
+		drop(indexesKind, key, func() int64 { return int64(size) })
+	}
+	return errors.Join(err,
+		a.dropNumbered(ctx, indexesKind, fmt.Sprintf("rolls-%d/", lane), drop, func(roll uint64, _ string) bool { return (roll+1)*rollSegments <= start.first }),
 		a.dropNumbered(ctx, segmentsKind, fmt.Sprintf("lane-%d/", lane), drop, func(number uint64, _ string) bool { return number < start.first }),
 		a.dropNumbered(ctx, checkpointsKind, fmt.Sprintf("packs-%d/", lane), drop, func(_ uint64, name string) bool {
 			_, rest, _ := strings.Cut(name, "-")

@@ -2,10 +2,8 @@ package keeper
 
 import (
 	"context"
-	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
@@ -34,7 +32,7 @@ func (r *replica) freeze(ctx context.Context, segments uint64) (*runs.Frozen, er
 	if err != nil {
 		return nil, err
 	}
-	return r.catalog.Freeze(ctx, model.Epoch(last.End.Epoch), slices.ContainsFunc(r.index.Holes(), func(h *historypb.Hole) bool { return !h.Expired }))
+	return r.catalog.Freeze(ctx, model.Epoch(last.End.Epoch), r.archiver.Archive.AcceptedLoss())
 }
 
 // SecureCatalog has the cluster's own lineage hold a copy of the catalog that covers the control lane through a

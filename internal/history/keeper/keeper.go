@@ -25,6 +25,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/catalog"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
+	"github.com/reprise-grid/reprise/internal/history/horizon"
 	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/history/rederive"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
@@ -94,6 +95,8 @@ type Keeper struct {
 	replicas map[model.LaneID]*replica
 
 	otherRun atomic.Bool
+	horizon  knownHorizon
+	past     *horizon.Past
 }
 
 // replica is what runs for one of the node's lanes.
@@ -151,7 +154,7 @@ func start(config Config, at *historypb.Origin) (*Keeper, error) {
 		checkupRate: rate.NewLimiter(checkupBytesPerSecond, checkupBytesPerSecond/8),
 	}
 	k.source = cluster.OnNode(config.Self, config.Journal, k, config.Client)
-	k.carriers = rederive.NewCarriers(k.source)
+	k.carriers, k.past = rederive.NewCarriers(k.source), horizon.NewPast(kept)
 	k.follow(ctx, config.Journal.Lanes())
 	go func() {
 		defer close(k.done)

@@ -68,6 +68,9 @@ func openArchive(ctx context.Context, config Config, at *historypb.Origin) (*Arc
 			return nil, errors.Join(err, k.Close())
 		}
 	}
+	if err := k.FollowHorizon(ctx); err != nil {
+		return nil, errors.Join(err, k.Close())
+	}
 	return &Archived{Keeper: k, End: cut.Epoch, Topology: topology, At: at}, nil
 }
 

@@ -18,8 +18,11 @@ import (
 
 // Read implements cluster.Node.
 func (k *Keeper) Read(ctx context.Context, request *historypb.ReadRequest, emit cluster.Emit) error {
-	err := k.read(ctx, request, emit)
-	if !errors.Is(err, history.ErrBehind) {
+	record := k.Horizon()
+	err := k.read(ctx, record, request, emit)
+	if k.overtaken(ctx, record, err) {
+		return fmt.Errorf("%w: the horizon has moved", history.ErrBehind)
+	} else if !errors.Is(err, history.ErrBehind) {
 		return err
 	}
 	// Readers wait for as long as a replica is behind, which one that has stopped indexing may be for good.
@@ -31,7 +34,7 @@ func (k *Keeper) Read(ctx context.Context, request *historypb.ReadRequest, emit 
 	return err
 }
 
-func (k *Keeper) read(ctx context.Context, request *historypb.ReadRequest, emit cluster.Emit) error {
+func (k *Keeper) read(ctx context.Context, begins *historypb.Horizon, request *historypb.ReadRequest, emit cluster.Emit) error {
 	if err := validate(request); err != nil {
 		return fmt.Errorf("%w: %s", cluster.ErrBadRequest, err.Error())
 	}
@@ -44,10 +47,11 @@ func (k *Keeper) read(ctx context.Context, request *historypb.ReadRequest, emit 
 		}
 		return fmt.Errorf("%s does not replicate lane %d", k.config.Self, lane)
 	}
-	var (
-		answer proto.Message
-		err    error
-	)
+	request, err := k.past.Read(ctx, begins, request, emit)
+	if request == nil {
+		return err
+	}
+	var answer proto.Message
 	switch through := model.Epoch(request.ThroughEpoch); request.Topic {
 	case historypb.Topic_TOPIC_STATUS, historypb.Topic_TOPIC_CHECKPOINTS:
 		answer, err = k.status(ctx, r.index, request)
@@ -109,7 +113,7 @@ func (k *Keeper) status(ctx context.Context, lane *index.Lane, request *historyp
 	if err != nil {
 		return nil, err
 	}
-	if k.end != 0 {
+	if status.HorizonEpoch = k.Horizon().GetEpoch(); k.end != 0 {
 		status.Position.ChainedEpoch = min(status.Position.ChainedEpoch, uint64(k.end))
 	}
 	if status.Committed, err = k.config.Journal.Await(ctx, lane.Lane, 0); err != nil {

@@ -89,6 +89,16 @@ var plainFields = map[string]func(*reprisev1.Job, *sink){
 			s.ids(j.Parent)
 		}
 	},
+	"files_of": func(j *reprisev1.Job, s *sink) {
+		if j.FilesOf != 0 {
+			s.ids(j.FilesOf)
+		}
+	},
+	"hold": func(j *reprisev1.Job, s *sink) {
+		if j.Spec.GetHold() {
+			s.names("true")
+		}
+	},
 	deviceField: func(j *reprisev1.Job, s *sink) {
 		for _, use := range j.Devices {
 			s.put(append(binary.LittleEndian.AppendUint64(s.buffer[:0], use.SettingsId), use.Device...))

@@ -13,7 +13,8 @@ import (
 
 // TryShares works out what other shares would have made of the requests in some time before an epoch.
 func (s *Session) TryShares(ctx context.Context, shares map[string]float64, last time.Duration, through model.Epoch) (*reprisev1.ShareTrial, error) {
-	if _, err := s.src.Await(ctx, through); err != nil {
+	head, err := s.src.Await(ctx, through)
+	if err != nil {
 		return nil, err
 	}
 	end, err := s.timeOf(ctx, through)
@@ -21,7 +22,7 @@ func (s *Session) TryShares(ctx context.Context, shares map[string]float64, last
 		return nil, err
 	}
 	// No request is as early as the first epoch, in which jobs only start.
-	from, err := records.FirstEpochAt(ctx, s.src, min(2, through), through, end.AsTime().Add(-last))
+	from, err := records.FirstEpochAt(ctx, s.src, min(head.Horizon+2, through), through, end.AsTime().Add(-last))
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package debugger
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
+	"github.com/reprise-grid/reprise/internal/history"
 	script "github.com/reprise-grid/reprise/internal/script/record"
 )
 
@@ -27,6 +29,7 @@ const (
 	rootInput   = "input"
 	rootPrivate = "private"
 	rootLimit   = "limit"
+	rootExpired = "expired"
 )
 
 // Why follows a record back, cause by cause, to the input from outside that began it.
@@ -51,7 +54,10 @@ func (s *Session) Why(ctx context.Context, job *reprisev1.Job, request *reprisev
 		next = w.record(*at, wholeRecord)
 	}
 	for next != nil {
-		if next, err = next(); err != nil {
+		if next, err = next(); errors.Is(err, history.ErrExpired) && len(w.found.Steps) > 0 {
+			next, err = w.end(rootExpired, model.Epoch(w.found.Steps[len(w.found.Steps)-1].Epoch), "expired", "its cause has expired")
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

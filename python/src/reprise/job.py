@@ -107,6 +107,14 @@ class Job(Replays, Portable):
         """Undoes ``share``. What they still have open ends within seconds."""
         return self._amend({"unshare": names})
 
+    def hold(self) -> Status:
+        """Keeps the job's log, replay and files when older history is deleted. Raises ApiError if it has expired."""
+        return self._amend({"hold": True})
+
+    def unhold(self) -> Status:
+        """Undoes ``hold``. A job that ended before the cluster's horizon expires at once, and for good."""
+        return self._amend({"hold": False})
+
     def _amend(self, change: Json) -> Status:
         return self._line._take(amend(partial(self._line.call, "AmendJob"), change, self._line.status.revision))
 

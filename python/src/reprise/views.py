@@ -116,6 +116,9 @@ class Status:
     readable_by: tuple[str, ...] = ()
     revision: int = 0
     """How often its tags or its sharing have been changed."""
+    hold: bool = False
+    expired: bool = False
+    """It ended before the cluster's horizon, and was not on hold, so its log, replay and files are gone."""
     after: tuple[int, ...] = ()
     parent: int | None = None
     """The array or schedule that started it, in which it has the place ``index``."""
@@ -129,6 +132,7 @@ class Status:
         fields: dict[str, object] = {
             "state": self.state,
             "untrusted": self.mismatch and f"since fault {self.mismatch}, its result may be wrong",
+            "history": "expired" if self.expired else "on hold" if self.hold else None,
             "waits for": self.waiting_for,
             "owner": self.owner,
             "submitted": self.submitted_at,
@@ -173,6 +177,8 @@ class Status:
             shared_with=tuple(job.get("spec", {}).get("sharedWith", ())),
             readable_by=tuple(job.get("spec", {}).get("readableBy", ())),
             revision=int(job.get("revision", 0)),
+            hold=job.get("spec", {}).get("hold", False),
+            expired=job.get("expired", False),
             after=tuple(map(int, job.get("spec", {}).get("after", ()))),
             parent=int(job.get("parent", 0)) or None,
             index=int(job.get("index", 0)) if "parent" in job else None,

@@ -43,6 +43,7 @@ import { endOfQueueing, faultMarkers, spanOf, timelineRows } from "./timeline.js
 /** @typedef {import("./lanes.js").Span} Span */
 /** @typedef {{marker: import("./lanes.js").Marker, place?: api.Place}} Meeting Where a fault reached a job. */
 
+const EXPIRED = "This job has expired: it ended before the cluster's horizon, and was not on hold.";
 const ALL_KINDS = "All kinds";
 const KINDS = [
   ALL_KINDS,
@@ -85,6 +86,7 @@ function describe(/** @type {api.Job} */ job) {
       Group: spec.group,
       Project: spec.project,
       Tags: tagsOf(job),
+      History: spec.hold && "on hold",
       Devices: [...new Set(job.devices?.map(({ device }) => device))].join(", "),
       "Shared with": spec.sharedWith?.join(", "),
       "Readable by": spec.readableBy?.join(", "),
@@ -360,7 +362,7 @@ export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
   const notice = h("div", { role: "status" });
   const startReplay = worker(verdict, signal);
   const why = button("Why did it end?", () => explain({ job: id }));
-  const started = job.state !== "JOB_STATE_REFUSED";
+  const started = !job.expired && job.state !== "JOB_STATE_REFUSED";
   const past = started ? pastOf(visit, await findFault(visit)) : undefined;
   const script = started && commandLine(job) ? scriptView(id, signal) : undefined;
   fill(
@@ -391,7 +393,7 @@ export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
       "stack",
       summary,
       script?.element,
-      past?.element ?? empty("This job never started, so it has no records."),
+      past?.element ?? empty(job.expired ? EXPIRED : "This job never started, so it has no records."),
     ),
   );
   worker(

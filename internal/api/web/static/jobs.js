@@ -54,7 +54,13 @@ const detail = (/** @type {api.Job} */ job) =>
   job.waitingFor ? `waits for ${waiting(job.waitingFor)}` : word(job.reason) || tagsOf(job);
 
 export const jobPills = (/** @type {api.Job} */ job) =>
-  h("span", "", statePill(job.shownState ?? job.state), job.mismatch && [" ", pill("untrusted", "bad")]);
+  h(
+    "span",
+    "",
+    statePill(job.shownState ?? job.state),
+    job.mismatch && [" ", pill("untrusted", "bad")],
+    job.expired && [" ", pill("expired", "")],
+  );
 
 export function faultLinks(/** @type {string[]} */ ids = [], most = 3) {
   return (

@@ -1,0 +1,163 @@
+package gateway
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/horizon"
+)
+
+// ServeHorizon lets operators move the horizon, unless the collector is nil. It comes before Serve.
+func (g *Gateway) ServeHorizon(collector *horizon.Collector) { g.collector = collector }
+
+// Horizon returns the journal's, or nil if it has never been set.
+func (g *Gateway) Horizon(ctx context.Context) (*journalpb.GridHorizon, error) {
+	answer, err := g.askHorizon(ctx)
+	return answer.GetHorizon(), err
+}
+
+func (g *Gateway) askHorizon(ctx context.Context) (*journalpb.Answer, error) {
+	return g.uplink.Query(ctx, &journalpb.Query{Kind: &journalpb.Query_Horizon{Horizon: true}})
+}
+
+func describeHorizon(h *journalpb.GridHorizon) *reprisev1.Horizon {
+	described := &reprisev1.Horizon{Collecting: h.GetCollectedEpoch() < h.GetChangedEpoch()}
+	if at := h.GetAt(); at != nil {
+		described.Epoch, described.Time, described.Hash = at.Epoch, timestamppb.New(time.Unix(0, at.Time)), at.Hash
+	}
+	if h.GetRetention() != 0 {
+		described.Retention = durationpb.New(time.Duration(h.Retention))
+	}
+	return described
+}
+
+// GetHorizon says where the history begins, and how long it is kept.
+func (g *Gateway) GetHorizon(ctx context.Context, _ *connect.Request[reprisev1.GetHorizonRequest]) (*connect.Response[reprisev1.GetHorizonResponse], error) {
+	h, err := g.Horizon(ctx)
+	return respond(&reprisev1.GetHorizonResponse{Horizon: describeHorizon(h)}, err)
+}
+
+func (g *Gateway) mayDeleteHistory(ctx context.Context) error {
+	if err := operatorOnly(ctx, "delete history"); err != nil {
+		return err
+	} else if g.collector == nil {
+		return refuse(connect.CodeFailedPrecondition, "the cluster has no archive, where the horizon and the jobs on hold are kept; set `archive` in its configuration")
+	}
+	return g.needHorizonRules()
+}
+
+func (g *Gateway) needHorizonRules() error {
+	if !rules.Of(model.Seal{Semantics: g.uplink.Topology().Semantics}).HasHorizon() {
+		return refuse(connect.CodeFailedPrecondition, "holds and the horizon need semantics 4; an operator can switch with `reprise cluster semantics`")
+	}
+	return nil
+}
+
+// MoveHorizon moves it forward to a checkpoint, or says what that would delete.
+func (g *Gateway) MoveHorizon(ctx context.Context, r *connect.Request[reprisev1.MoveHorizonRequest]) (*connect.Response[reprisev1.MoveHorizonResponse], error) {
+	if err := g.mayDeleteHistory(ctx); err != nil {
+		return nil, err
+	}
+	present, err := g.askHorizon(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// A slow attempt must not delete more than a prompt one.
+	through, at := model.Epoch(r.Msg.GetEpoch()), model.Time(math.MaxInt64)
+	switch when := r.Msg.GetTime(); {
+	case r.Msg.To == nil:
+		return nil, invalid("the request is empty; set epoch or time")
+	case uint64(through) > present.Epoch || when.AsTime().After(g.uplink.Jobs.Now()):
+		return nil, invalid("the horizon cannot be in the future; the cluster is at epoch %d, and %s", present.Epoch, g.uplink.Jobs.Now().UTC().Format(time.RFC3339))
+	case when != nil:
+		through, at = model.Epoch(present.Epoch), model.Time(when.AsTime().Sub(time.Unix(0, 0))) // Sub does not overflow.
+	}
+	from := present.Horizon.GetAt().GetEpoch()
+	to, err := horizon.Latest(ctx, g.history, model.Epoch(from), through, at)
+	if err != nil || to == nil {
+		return respond(&reprisev1.MoveHorizonResponse{Horizon: describeHorizon(present.Horizon)}, err)
+	} else if r.Msg.DryRun {
+		endTurn(ctx)
+		preview, err := g.collector.Preview(ctx, from, to.Epoch, model.Epoch(present.Epoch))
+		if err == nil {
+			preview.Horizon = describeHorizon(&journalpb.GridHorizon{At: to, Retention: present.Horizon.GetRetention()})
+		}
+		return respond(preview, err)
+	} else if err := g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_Horizon{Horizon: to}}); err != nil {
+		return nil, err
+	}
+	moved, err := g.Horizon(ctx)
+	return respond(&reprisev1.MoveHorizonResponse{Horizon: describeHorizon(moved)}, err)
+}
+
+// SetRetention says how long history is kept.
+func (g *Gateway) SetRetention(ctx context.Context, r *connect.Request[reprisev1.SetRetentionRequest]) (*connect.Response[reprisev1.SetRetentionResponse], error) {
+	retention := &journalpb.Retention{Period: int64(r.Msg.Retention.AsDuration())}
+	if err := g.mayDeleteHistory(ctx); err != nil {
+		return nil, err
+	} else if r.Msg.Retention != nil && retention.Period < int64(time.Second) {
+		return nil, invalid("retention must be at least a second; leave it out to keep everything")
+	}
+	control := &journalpb.Control{Replaces: r.Msg.Replaces, Kind: &journalpb.Control_Retention{Retention: retention}}
+	return respond(new(reprisev1.SetRetentionResponse), g.replace(ctx, "", grid.RetentionName, retention, control))
+}
+
+// Retain moves the horizon as far as the retention allows, if that gains a step.
+func (g *Gateway) Retain(ctx context.Context, h *journalpb.GridHorizon) error {
+	// Each move copies the running jobs' inputs, and reads every claim on a file.
+	step := min(h.Retention/16, int64(24*time.Hour))
+	epoch, now := g.uplink.Jobs.Seal()
+	if h.Retention == 0 || int64(now)-h.Retention < h.At.GetTime()+step {
+		return nil
+	}
+	to, err := horizon.Latest(ctx, g.history, model.Epoch(h.At.GetEpoch()), model.Epoch(epoch), now-model.Time(h.Retention))
+	if to.GetTime() < h.At.GetTime()+step {
+		return err
+	}
+	to.ByRetention = true
+	return g.controlAsNode(ctx, &journalpb.Control{Kind: &journalpb.Control_Horizon{Horizon: to}})
+}
+
+// NoteCollected journals that all has been deleted that had expired by a change of the horizon.
+func (g *Gateway) NoteCollected(ctx context.Context, changed uint64) error {
+	return g.controlAsNode(ctx, &journalpb.Control{Kind: &journalpb.Control_Collected{Collected: changed}})
+}
+
+// AskForCheckpoint is Checkpoint for the node itself.
+func (g *Gateway) AskForCheckpoint(ctx context.Context) error {
+	_, err := uplink.AskLeader[*meshpb.Sealed](ctx, g.uplink, model.ControlLane, &meshpb.TakeCheckpoint{})
+	return err
+}
+
+// markExpired replaces each job that has expired with a copy that says so. The horizon must be no newer than the jobs.
+func markExpired(jobs []*reprisev1.Job, horizon uint64) {
+	for i, job := range jobs {
+		if grid.Expired(job, horizon) {
+			jobs[i] = proto.CloneOf(job)
+			jobs[i].Expired = true
+		}
+	}
+}
+
+// unlessExpired passes on a job whose history is about to be read.
+func unlessExpired(job *reprisev1.Job, err error) (*reprisev1.Job, error) {
+	if job.GetExpired() {
+		return nil, refuse(connect.CodeFailedPrecondition,
+			"job %d %w: it ended before the cluster's horizon, and was not on hold; `reprise status %[1]d` still shows its result", job.Id, history.ErrExpired)
+	}
+	return job, err
+}

@@ -1,0 +1,134 @@
+package horizon
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/history"
+)
+
+const (
+	// Lanes are read stepEpochs at a time, and an extract ends with the step that takes it past extractBytes.
+	stepEpochs   = 512
+	extractBytes = 16 << 20
+	// extractEpochs bounds the markers that a reader unpacks at once.
+	extractEpochs = 1 << 16
+)
+
+// copier adds to a record the extracts of the epochs that it passes.
+type copier struct {
+	*Collector
+	record *historypb.Horizon
+
+	// The rest is the open extract. span is nil while there is none.
+	span    *historypb.Extract
+	markers map[model.LaneID][]byte
+	cells   map[model.CellID]*historypb.CellPast
+	bytes   int
+}
+
+// copyOut reads each lane once, and only in the epochs in which it ran a kept job.
+func (c *Collector) copyOut(ctx context.Context, record *historypb.Horizon, after uint64) error {
+	running := slices.DeleteFunc(slices.Clone(record.Jobs), func(job *historypb.KeptJob) bool { return !ranIn(job, after+1, record.Epoch) })
+	out := &copier{Collector: c, record: record}
+	for from := after + 1; from <= record.Epoch; from += stepEpochs {
+		through := min(from+stepEpochs-1, record.Epoch)
+		if err := out.step(ctx, running, from, through); err != nil {
+			return fmt.Errorf("copy epochs %d to %d of the jobs that are kept: %w", from, through, err)
+		}
+	}
+	return out.flush(ctx)
+}
+
+func (c *copier) step(ctx context.Context, jobs []*historypb.KeptJob, from, through uint64) error {
+	if c.span == nil {
+		c.markers, c.cells, c.bytes = map[model.LaneID][]byte{}, map[model.CellID]*historypb.CellPast{}, 0
+	}
+	lanes := map[model.LaneID]bool{}
+	for _, job := range jobs {
+		for i := 0; i < len(job.Cells) && ranIn(job, from, through); i++ {
+			cell := model.CellID(job.Cells[i])
+			if lanes[cell.Lane()] = true; c.cells[cell] == nil {
+				c.cells[cell] = new(historypb.CellPast)
+			}
+		}
+	}
+	if len(lanes) == 0 {
+		return c.flush(ctx)
+	}
+	times, err := c.Source.Times(ctx, model.Epoch(from), model.Epoch(through))
+	if err != nil {
+		return err
+	}
+	for _, at := range times {
+		c.markers[model.ControlLane] = binary.LittleEndian.AppendUint64(c.markers[model.ControlLane], uint64(at))
+	}
+	for _, lane := range slices.Sorted(maps.Keys(lanes)) {
+		if err := c.copyLane(ctx, lane, model.Epoch(from), model.Epoch(through)); err != nil {
+			return err
+		}
+	}
+	if c.span == nil {
+		c.span = &historypb.Extract{FromEpoch: from}
+	}
+	c.span.ThroughEpoch, c.span.Time = through, int64(times[len(times)-1])
+	if c.bytes < extractBytes && through-c.span.FromEpoch < extractEpochs {
+		return nil
+	}
+	return c.flush(ctx)
+}
+
+func (c *copier) copyLane(ctx context.Context, lane model.LaneID, from, through model.Epoch) error {
+	var epoch model.Epoch
+	err := c.Source.Lane(ctx, lane, from, through, true, func(inputs []byte) error {
+		for in, packed := range model.Inputs(inputs) {
+			if in.Kind == model.KindMarker {
+				epoch, c.markers[lane], c.bytes = in.Epoch, append(c.markers[lane], packed...), c.bytes+len(packed)
+			} else if past := c.cells[in.Cell]; past != nil {
+				whole, err := history.WithProgram(ctx, c.Source, packed)
+				if err != nil {
+					return fmt.Errorf("%v: %w", in.Cell, err)
+				}
+				if len(past.Epochs) == 0 || past.Epochs[len(past.Epochs)-1] != uint64(epoch) {
+					past.Epochs, past.Inputs = append(past.Epochs, uint64(epoch)), append(past.Inputs, nil)
+				}
+				last := &past.Inputs[len(past.Inputs)-1]
+				*last, c.bytes = append(*last, whole...), c.bytes+len(whole)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return c.Source.LaneDigests(ctx, lane, from, through, func(digests []model.CellDigest) error {
+		for _, d := range digests {
+			if past := c.cells[d.Cell]; past != nil {
+				past.Digests, c.bytes = model.AppendDigests(past.Digests, d), c.bytes+len(d.Digest)
+			}
+		}
+		return nil
+	})
+}
+
+// flush ends the open extract.
+func (c *copier) flush(ctx context.Context) error {
+	if c.span == nil {
+		return nil
+	}
+	d := new(draft)
+	for _, lane := range slices.Sorted(maps.Keys(c.markers)) {
+		d.add(&d.table.Markers, uint64(lane), c.markers[lane])
+	}
+	for _, cell := range slices.Sorted(maps.Keys(c.cells)) {
+		d.add(&d.table.Cells, uint64(cell), model.Marshal(c.cells[cell]))
+	}
+	extract, err := d.write(ctx, c.Archive, c.record.Number, c.span)
+	c.record.Extracts, c.span = append(c.record.Extracts, extract), nil
+	return err
+}

@@ -1,0 +1,137 @@
+package keeper
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/horizon"
+)
+
+// reachEvery is how often a collector looks whether the archive has caught up.
+const reachEvery = 250 * time.Millisecond
+
+// knownHorizon is the latest of the archive's records that the node has read.
+type knownHorizon struct {
+	mu     sync.Mutex
+	record *historypb.Horizon
+}
+
+// Horizon returns the record with which the history is known to begin, or nil.
+func (k *Keeper) Horizon() *historypb.Horizon {
+	k.horizon.mu.Lock()
+	defer k.horizon.mu.Unlock()
+	return k.horizon.record
+}
+
+func (k *Keeper) adopt(record *historypb.Horizon) {
+	k.horizon.mu.Lock()
+	defer k.horizon.mu.Unlock()
+	if known := k.horizon.record; record.Number > known.GetNumber() || k.archive.Wrote(record) && !k.archive.Wrote(known) {
+		k.horizon.record = record
+	}
+}
+
+// FollowHorizon reads the archive's latest record, and has the node's indexes and logs let go of what lies before it.
+func (k *Keeper) FollowHorizon(ctx context.Context) error {
+	if k.archive == nil {
+		return nil
+	}
+	record, err := horizon.Own(ctx, k.archive, k.source)
+	if record.GetEpoch() == 0 {
+		return err
+	}
+	k.adopt(record)
+	for lane, first := range record.Segments {
+		// An ancestor's record does not speak for the segments that this lineage archives again.
+		if r := k.replica(model.LaneID(lane)); r != nil && k.archive.Wrote(record) {
+			err = errors.Join(err, r.index.Expire(first))
+		}
+	}
+	return err
+}
+
+// overtaken reports whether a read that began under a record has failed because the archive has a later one.
+func (k *Keeper) overtaken(ctx context.Context, began *historypb.Horizon, err error) bool {
+	if k.archive == nil || !errors.Is(err, history.ErrExpired) && !errors.Is(err, history.ErrDamaged) && !errors.Is(err, history.ErrNoArchive) {
+		return false
+	}
+	if record, _ := k.archive.Horizon(ctx); k.archive.Wrote(record) { // Otherwise the read's own error stands.
+		k.adopt(record)
+	}
+	return k.Horizon() != began
+}
+
+// Collector returns one for the node's archive, or nil if it has none. checkpoint asks for one, which closes every lane's segment.
+func (k *Keeper) Collector(checkpoint func(context.Context) error) *horizon.Collector {
+	if k.archive == nil {
+		return nil
+	}
+	return &horizon.Collector{
+		Archive: k.archive, Source: k.source, Catalog: k.wholeCatalog,
+		Archived: func(ctx context.Context, through model.Epoch) error { return k.awaitArchived(ctx, through, checkpoint) },
+		SecureCatalog: func(ctx context.Context, through model.Epoch) (model.Epoch, error) {
+			r, err := k.wholeControl()
+			if err != nil {
+				return 0, err
+			}
+			if err := k.awaitArchived(ctx, through, checkpoint); err != nil {
+				return 0, err
+			}
+			// A copy replaces any of the same segment, which may be the only one that a restore can use yet.
+			segment, err := r.index.Find((*historypb.Position).GetEpoch, uint64(through))
+			if err != nil {
+				return 0, err
+			}
+			return k.SecureCatalog(ctx, max(segment.Number+1, r.index.Closed())-1)
+		},
+	}
+}
+
+// wholeControl returns the control lane's replica, if its catalog knows of every hold.
+func (k *Keeper) wholeControl() (*replica, error) {
+	r := k.replica(model.ControlLane)
+	if r == nil {
+		return nil, fmt.Errorf("%s has no catalog", k.config.Self)
+	}
+	return r, k.unfitToCollect(r)
+}
+
+func (k *Keeper) unfitToCollect(control *replica) error {
+	if k.archive.AcceptedLoss() {
+		return k.OtherRun()
+	}
+	return cmp.Or(k.OtherRun(), control.catalog.Problem())
+}
+
+func (k *Keeper) wholeCatalog(ctx context.Context, query *journalpb.Query, atLeast model.Epoch) (*journalpb.Answer, error) {
+	r, err := k.wholeControl()
+	if err != nil {
+		return nil, err
+	}
+	answer, err := r.catalog.Query(ctx, query, atLeast)
+	return answer, cmp.Or(err, k.unfitToCollect(r))
+}
+
+func (k *Keeper) awaitArchived(ctx context.Context, through model.Epoch, checkpoint func(context.Context) error) error {
+	for asked := false; ; asked = true {
+		if reached, err := k.archive.Reach(ctx); err != nil || reached >= through {
+			return err
+		} else if _, err := k.source.Await(ctx, through+1); err != nil {
+			return err
+		}
+		if !asked {
+			if err := checkpoint(ctx); err != nil {
+				return err
+			}
+		}
+		history.Sleep(ctx, reachEvery)
+	}
+}

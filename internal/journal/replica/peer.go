@@ -229,6 +229,10 @@ func (g *Group) receiveRaft(p *peer, envelope *meshpb.ReplicaMessage) {
 		if m.GetTerm() != g.term || m.GetIndex() <= g.last.index {
 			g.step(m)
 		}
+	case raftpb.MsgHeartbeatResp:
+		g.store.probing = true
+		g.step(m)
+		g.store.probing = false
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		g.receiveCandidacy(m, envelope.GetTakeover())
 	case raftpb.MsgPreVoteResp:

@@ -16,6 +16,7 @@ import (
 const (
 	readAheadBytes = 4 << 20
 	maxReadAheads  = 4
+	probeBytes     = 1 << 10
 )
 
 // storage shows Raft one lane of the log. Raft treats a failed read as fatal but takes an empty one
@@ -31,6 +32,8 @@ type storage struct {
 	// applying is set while Raft reads entries to apply, and campaigning while it may search them for changes of members. Only these reads wait for the disk.
 	applying, campaigning bool
 	stuck                 bool // the next of those cannot be read
+	// probing is set while Raft takes the answer to a heartbeat. It repeats its probe for each, and a node that was frozen gives hundreds at once.
+	probing bool
 
 	readAheads [][]wal.Entry // read ahead for followers that are behind the log's cache
 	generation uint64        // changes whenever readAheads may have gone stale
@@ -74,6 +77,9 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 		}
 		s.stuck = len(entries) == 0
 		return convert(entries, raftEntry), nil
+	}
+	if s.probing {
+		maxBytes = probeBytes
 	}
 	entries := s.log.Cached(s.lane, lo, hi, maxBytes)
 	for i := 0; entries == nil && i < len(s.readAheads); i++ {

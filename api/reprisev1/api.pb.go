@@ -3845,7 +3845,8 @@ type TokenInfo struct {
 	// Unset if it never does.
 	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,31,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// It comes from a login that the identity provider may still renew.
-	Renewable     bool `protobuf:"varint,32,opt,name=renewable,proto3" json:"renewable,omitempty"`
+	Renewable     bool   `protobuf:"varint,32,opt,name=renewable,proto3" json:"renewable,omitempty"`
+	Joins         string `protobuf:"bytes,70,opt,name=joins,proto3" json:"joins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3936,6 +3937,13 @@ func (x *TokenInfo) GetRenewable() bool {
 	return false
 }
 
+func (x *TokenInfo) GetJoins() string {
+	if x != nil {
+		return x.Joins
+	}
+	return ""
+}
+
 type CreateTokenRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	User     string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
@@ -3947,7 +3955,9 @@ type CreateTokenRequest struct {
 	// technical staff. Gain not measured (journal/sign-on.md).
 	Maintainer bool `protobuf:"varint,30,opt,name=maintainer,proto3" json:"maintainer,omitempty"`
 	// Unset means never.
-	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,31,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,31,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// "worker" or "runner" makes a join token, with which machines can become such nodes, and do nothing else. It must expire.
+	Joins         string `protobuf:"bytes,70,opt,name=joins,proto3" json:"joins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4015,6 +4025,13 @@ func (x *CreateTokenRequest) GetExpiresAt() *timestamppb.Timestamp {
 		return x.ExpiresAt
 	}
 	return nil
+}
+
+func (x *CreateTokenRequest) GetJoins() string {
+	if x != nil {
+		return x.Joins
+	}
+	return ""
 }
 
 type CreateTokenResponse struct {
@@ -5216,7 +5233,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\boperator\x18\x02 \x01(\bR\boperator\x12\x1e\n" +
 	"\n" +
 	"maintainer\x18\x1e \x01(\bR\n" +
-	"maintainer\"\xfc\x01\n" +
+	"maintainer\"\x92\x02\n" +
 	"\tTokenInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1a\n" +
@@ -5228,7 +5245,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"maintainer\x129\n" +
 	"\n" +
 	"expires_at\x18\x1f \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x1c\n" +
-	"\trenewable\x18  \x01(\bR\trenewable\"\xb3\x01\n" +
+	"\trenewable\x18  \x01(\bR\trenewable\x12\x14\n" +
+	"\x05joins\x18F \x01(\tR\x05joins\"\xc9\x01\n" +
 	"\x12CreateTokenRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\bR\boperator\x12\x12\n" +
@@ -5237,7 +5255,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"maintainer\x18\x1e \x01(\bR\n" +
 	"maintainer\x129\n" +
 	"\n" +
-	"expires_at\x18\x1f \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"V\n" +
+	"expires_at\x18\x1f \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x14\n" +
+	"\x05joins\x18F \x01(\tR\x05joins\"V\n" +
 	"\x13CreateTokenResponse\x12)\n" +
 	"\x04info\x18\x01 \x01(\v2\x15.reprise.v1.TokenInfoR\x04info\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\"\x13\n" +

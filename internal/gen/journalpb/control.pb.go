@@ -1908,8 +1908,10 @@ type Token struct {
 	// In Unix nanoseconds, or 0 for never. Since semantics 4, like the next two.
 	Expires int64 `protobuf:"varint,30,opt,name=expires,proto3" json:"expires,omitempty"`
 	// Narrows an operator's rights to those that show nothing of jobs' content.
-	Maintainer    bool   `protobuf:"varint,31,opt,name=maintainer,proto3" json:"maintainer,omitempty"`
-	Login         *Login `protobuf:"bytes,32,opt,name=login,proto3" json:"login,omitempty"`
+	Maintainer bool   `protobuf:"varint,31,opt,name=maintainer,proto3" json:"maintainer,omitempty"`
+	Login      *Login `protobuf:"bytes,32,opt,name=login,proto3" json:"login,omitempty"`
+	// The role of the nodes that a join token makes. Since semantics 4.
+	Joins         string `protobuf:"bytes,70,opt,name=joins,proto3" json:"joins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1998,6 +2000,13 @@ func (x *Token) GetLogin() *Login {
 		return x.Login
 	}
 	return nil
+}
+
+func (x *Token) GetJoins() string {
+	if x != nil {
+		return x.Joins
+	}
+	return ""
 }
 
 // What a token has that an identity provider vouches for. Times are in Unix nanoseconds.
@@ -2790,7 +2799,7 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"KIND_REPLY\x10\x00\x12\x10\n" +
 	"\fKIND_COMMAND\x10\x01\x12\x11\n" +
-	"\rKIND_CROSSING\x10\x02\"\xe0\x01\n" +
+	"\rKIND_CROSSING\x10\x02\"\xf6\x01\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1a\n" +
@@ -2801,7 +2810,8 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"maintainer\x18\x1f \x01(\bR\n" +
 	"maintainer\x12/\n" +
-	"\x05login\x18  \x01(\v2\x19.reprise.journal.v1.LoginR\x05login\"\xa6\x01\n" +
+	"\x05login\x18  \x01(\v2\x19.reprise.journal.v1.LoginR\x05login\x12\x14\n" +
+	"\x05joins\x18F \x01(\tR\x05joins\"\xa6\x01\n" +
 	"\x05Login\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1c\n" +

@@ -42,7 +42,7 @@ old file and the journal can read the refresh tokens of that login. `logout` doe
 |---|---|
 | Tokens | 16 logins a person; another replaces the one that expired first. Any token goes 30 days after its expiry, and the grid then refuses to grant it again. |
 | The log of changes that gateways read | Twice the table |
-| Revocations in nodes' memory and `operators` files | The same 30 days |
+| Revocations in nodes' memory, in their `operators` files and among the archive's notices | The same 30 days |
 | People | One small entry for each who has ever logged in, until `token revoke --user` |
 | A gateway's log of access | An event stands for its repeats for 10 minutes. Each user has 1,000 lines and then one in 10 s, all strangers being one user. The node has 20,000, and then one a second, which is about 25 MB a day. The rest are counted by user, as `more_times`. |
 

@@ -6,10 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/reprise-grid/reprise/internal/core/bearer"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
@@ -45,7 +48,7 @@ func (a *Archive) Board(cluster Cluster, scope string) *Board {
 	return &Board{archive: a, cluster: cluster, folder: fmt.Sprintf("notices-%016x/", model.Checksum([]byte(scope))), held: map[string]bool{}}
 }
 
-// Post writes those of the notices that the archive is not known to have. If there are none, it makes no request.
+// Post writes those of the notices that the archive is not known to have, and deletes those of lapsed tokens. With neither, it makes no request.
 func (b *Board) Post(ctx context.Context, own Notices) error {
 	news := map[string]proto.Message{}
 	for _, r := range own.Refusals {
@@ -74,6 +77,24 @@ func (b *Board) Post(ctx context.Context, own Notices) error {
 		}
 		b.take(name, stored)
 	}
+	return b.dropLapsed(ctx)
+}
+
+// dropLapsed deletes one notice at a time, so that a revocation never waits for many.
+func (b *Board) dropLapsed(ctx context.Context) error {
+	now := time.Now().UnixNano()
+	at := slices.IndexFunc(b.known.Tokens, func(t *journalpb.Token) bool { return bearer.Lapsed(t, now) })
+	if at < 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	defer cancel()
+	name := "token-" + b.known.Tokens[at].Id
+	if err := b.archive.store.Delete(ctx, b.folder+name); err != nil {
+		return err
+	}
+	delete(b.held, name)
+	b.known.Tokens = slices.Concat(b.known.Tokens[:at], b.known.Tokens[at+1:])
 	return nil
 }
 

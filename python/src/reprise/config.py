@@ -2,13 +2,14 @@
 
 import json
 import os
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from ._text import read_text
 from .errors import ConfigError
 
-_DEFAULT_PATH = ".reprise/client.json"
+_DEFAULT_PATH = Path(".reprise/client.json")
 _ADVICE = "set REPRISE_CONFIG to the client.json that `reprise up` wrote, or run `reprise login`"
 
 
@@ -58,6 +59,9 @@ def _is_line(text: object) -> bool:
     return isinstance(text, str) and text.isascii() and text.isprintable()
 
 
-def _usual_path() -> str:
-    login = os.path.join(os.environ.get("XDG_CONFIG_HOME") or os.path.expanduser("~/.config"), "reprise", "client.json")
-    return login if os.path.exists(login) and not os.path.exists(_DEFAULT_PATH) else _DEFAULT_PATH
+def _usual_path() -> Path:
+    with suppress(RuntimeError, OSError):  # There is no home folder, or it is closed.
+        login = Path(os.environ.get("XDG_CONFIG_HOME") or Path.home() / ".config", "reprise", "client.json")
+        if login.exists() and not _DEFAULT_PATH.exists():
+            return login
+    return _DEFAULT_PATH

@@ -8,6 +8,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
+	"github.com/reprise-grid/reprise/internal/core/study"
 	"github.com/reprise-grid/reprise/internal/history/records"
 	"github.com/reprise-grid/reprise/internal/replay"
 	"github.com/reprise-grid/reprise/internal/replay/journaltest"
@@ -35,7 +36,7 @@ func (w *world) checkReplay(p *past) {
 		report, err = replay.Grid(ctx, src, replay.Options{From: pick(w.rand, checkpoints...), Workers: pick(w.rand, 0, 1, 3, 7)})
 		verdict("the grid", report, err)
 	}
-	if job := pick(w.rand, w.client.jobs...).job; job.State != reprisev1.JobState_JOB_STATE_REFUSED {
+	if job := pick(w.rand, w.client.jobs...).job; study.NeverRan(job) == "" {
 		report, err = replay.Job(ctx, journaltest.Seeking{Source: src}, job, replay.JobOptions{})
 		verdict("one job", report, err)
 	}

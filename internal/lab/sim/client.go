@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/core/study"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
@@ -56,11 +57,14 @@ type client struct {
 
 	acts      int
 	finishing bool
+	// membersRun says that the latest answer had a job of the study that had yet to end.
+	membersRun bool
 	// jobs are in the order submitted; the first is the service.
 	jobs     []*clientJob
 	messages []*sentInput
 	// spared are the jobs that a test drives by itself.
 	spared []*clientJob
+	study  []*clientJob
 	// failed are the inputs to send again, and unsaved counts those with the ones under way.
 	failed  []*sentInput
 	unsaved int
@@ -161,7 +165,7 @@ func (c *client) submitProgram(program *journalpb.Submit, spec *reprisev1.JobSpe
 	j := &clientJob{id: fmt.Sprint("request-", len(c.jobs)), madeAt: c.now(), seqs: map[int]uint64{}}
 	j.submit = &journalpb.Submit{
 		Owner: pick(c.env.Rand(), "owner-a", "owner-b"), RequestId: j.id, Spec: spec,
-		Program: program.Program, ProgramHash: program.ProgramHash,
+		Program: program.Program, ProgramHash: program.ProgramHash, Plan: program.Plan,
 	}
 	c.trySubmission(j)
 	c.jobs = append(c.jobs, j)
@@ -208,6 +212,9 @@ func (c *client) act() {
 	if len(c.jobs) < maxJobs && c.jobs[0].job != nil && (len(c.jobs) < 5 || r.IntN(20) == 0) {
 		c.submitRandom()
 	}
+	if c.world.studies() && c.jobs[0].job != nil {
+		c.submitStudy()
+	}
 	j := pick(r, c.jobs...)
 	switch {
 	case j == c.jobs[0] || j.job == nil || slices.Contains(c.spared, j):
@@ -225,7 +232,7 @@ func (c *client) act() {
 }
 
 func (c *client) message(j *clientJob) {
-	if j.job.State == reprisev1.JobState_JOB_STATE_REFUSED {
+	if study.NeverRan(j.job) != "" {
 		return // it has no cells, and a gateway passes nothing on
 	}
 	c.messagePart(j, c.env.Rand().IntN(max(1, int(j.job.Spec.GetParts()))), 0)
@@ -268,7 +275,11 @@ func (c *client) answered(answer *journalpb.Answer) {
 		return
 	}
 	c.newestEpoch = answer.Epoch
+	c.membersRun = slices.ContainsFunc(answer.Jobs, func(job *reprisev1.Job) bool { return job.Parent != 0 && !final(job) })
 	for _, job := range answer.Jobs {
+		if job.Parent != 0 {
+			continue
+		}
 		c.noteJob(c.jobs[slices.IndexFunc(c.jobs, func(j *clientJob) bool { return j.id == job.RequestId })], job)
 	}
 	c.seekUnlisted(answer.Jobs)
@@ -287,7 +298,7 @@ func (c *client) noteJob(j *clientJob, job *reprisev1.Job) {
 func (c *client) finish() { c.finishing = true }
 
 func (c *client) done() bool {
-	return c.unsaved == 0 && !slices.ContainsFunc(c.jobs, func(j *clientJob) bool { return !final(j.job) })
+	return c.unsaved == 0 && !c.membersRun && !slices.ContainsFunc(c.jobs, func(j *clientJob) bool { return !final(j.job) })
 }
 
 func (c *client) describe() string {

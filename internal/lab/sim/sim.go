@@ -73,6 +73,8 @@ type Coverage struct {
 	Spread       int `json:"results_spread"`
 	Steered      int `json:"lanes_passed_over"`
 	Revoked      int `json:"spread_results_revoked"`
+	Taken        int `json:"results_taken"`
+	Scheduled    int `json:"scheduled_times"`
 }
 
 // Add sums the coverage of runs.
@@ -101,6 +103,8 @@ func (c *Coverage) Add(other Coverage) {
 	c.Spread += other.Spread
 	c.Steered += other.Steered
 	c.Revoked += other.Revoked
+	c.Taken += other.Taken
+	c.Scheduled += other.Scheduled
 }
 
 // Run runs one seed. log, if not nil, receives the faults and the nodes' logs.

@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"context"
+	_ "embed"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/timetable"
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/core/study"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/rederive"
+	"github.com/reprise-grid/reprise/internal/replay/evidence"
+)
+
+//go:embed study.star
+var studySource []byte
+
+var studyProgram = compiled("study.star", studySource)
+
+// firstStudySeed is past every seed that a test has pinned, so those keep their runs.
+const firstStudySeed = 10_000
+
+// studies reports whether this run also has an array, a job that waits for it, and a schedule.
+func (w *world) studies() bool {
+	return w.seed >= firstStudySeed && w.seed%7 < 2 && w.rules == rules.Latest()
+}
+
+// submitStudy submits the next of those three, once the one before has its id.
+func (c *client) submitStudy() {
+	spec, plan := &reprisev1.JobSpec{OnFault: reprisev1.OnFault_ON_FAULT_ABORT, ReadableBy: []string{"owner-a", "owner-b"}}, new(journalpb.Plan)
+	switch {
+	case len(c.study) == 0:
+		var items []string
+		for range 12 {
+			items = append(items, fmt.Sprintf(`{"device":%q}`, deviceName(c.env.Rand().IntN(providers), 0)))
+		}
+		spec.Array, plan.Items = &reprisev1.Array{Size: uint32(len(items)), AtOnce: 3, Retries: 1}, strings.Join(items, "\n")
+	case len(c.study) == 3 || c.study[len(c.study)-1].job == nil:
+		return
+	case len(c.study) == 1:
+		spec.After, spec.AfterAny, plan.Given = []uint64{c.study[0].job.Id}, true, []*journalpb.Given{{}}
+	default:
+		spec.Schedule = &reprisev1.Timetable{Cron: "* * * * * *", TimeZone: "UTC", GraceSeconds: 1}
+		plan.Times, _ = timetable.Compile(spec.Schedule.Cron, spec.Schedule.TimeZone, time.Unix(0, int64(c.now()))) // Both are valid.
+	}
+	c.submitProgram(&journalpb.Submit{Program: studyProgram().Program, ProgramHash: studyProgram().ProgramHash, Plan: plan}, spec)
+	c.study, c.spared = append(c.study, c.jobs[len(c.jobs)-1]), append(c.spared, c.jobs[len(c.jobs)-1])
+}
+
+// checkStudy demands that each result which a job took is its source's, with that job's faults, and that a schedule accounts for every second.
+func (w *world) checkStudy(p *past) {
+	jobs := map[uint64]*reprisev1.Job{}
+	err := rederive.Grid(context.Background(), &source{past: p}, 1, p.head.Chained, func(_ model.Seal, outcome *grid.Outcome) error {
+		for _, job := range outcome.Jobs {
+			if jobs[job.Id] = job; job.Members.GetNext() != nil {
+				w.checkSeconds(job)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		w.violated(Replay, "deriving the study: %v", err)
+	}
+	for _, id := range slices.Sorted(maps.Keys(jobs)) {
+		job, results := jobs[id], evidence.ResultsTaken(jobs[id])
+		for i, from := range study.Sources(job) {
+			if source := jobs[from]; from == 0 {
+				continue
+			} else if source.GetIndex() != uint64(i) || source.GetResult().GetJson() != results[i] {
+				w.violated(Delivery, "job %d took %s as result %d, from %v", id, results[i], i, source)
+			} else if slices.ContainsFunc(source.Faults, func(fault uint64) bool { return !slices.Contains(job.Faults, fault) && p.changedBy(fault, source) }) {
+				w.violated(Containment, "job %d has the faults %v, and took a result from job %d, which has %v", id, job.Faults, from, source.Faults)
+			}
+			w.result.Coverage.Taken++
+		}
+	}
+}
+
+// checkSeconds allows for one job that is due, and has yet to start.
+func (w *world) checkSeconds(schedule *reprisev1.Job) {
+	m := schedule.Members
+	passed, told := m.Next.Seconds-schedule.SubmittedAt.Seconds-1, int64(m.Running+m.Succeeded+m.Failed+m.Missed)
+	if w.result.Coverage.Scheduled = int(told); told != passed && told != passed-1 || m.Running > 1 {
+		w.violated(Delivery, "after %d of its times, a schedule shows %v", passed, m)
+	}
+}
+
+// changedBy reports whether a fault arose while a job ran. A lapse or an outvoted copy may be told of after its end.
+func (p *past) changedBy(fault uint64, job *reprisev1.Job) bool {
+	return slices.ContainsFunc(p.faults, func(f *reprisev1.Fault) bool { return f.Id == fault && f.Epoch < job.EndEpoch })
+}

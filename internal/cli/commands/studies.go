@@ -109,7 +109,7 @@ func describeMembers(m *reprisev1.Tally) string {
 	if m == nil {
 		return ""
 	}
-	text := fmt.Sprintf("%d running, %d succeeded, %d failed", m.Running, m.Succeeded, m.Failed)
+	text := fmt.Sprintf("%d running, %d succeeded, %d did not", m.Running, m.Succeeded, m.Failed)
 	if m.Missed > 0 {
 		text += fmt.Sprintf(", %d missed", m.Missed)
 	}

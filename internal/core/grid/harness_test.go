@@ -41,6 +41,7 @@ type driver struct {
 	semantics uint32
 	// overlap, if set, has each epoch run during a save, which must not notice.
 	overlap testing.TB
+	chained model.Epoch
 }
 
 func newDriver() *driver { return &driver{Grid: grid.New()} }
@@ -55,7 +56,7 @@ func (d *driver) seal(after model.Time) *grid.Outcome {
 		}()
 	}
 	d.now += after
-	return d.Seal(model.Seal{Epoch: d.Epoch() + 1, Time: d.now, Lanes: lanes, Semantics: cmp.Or(d.semantics, model.Semantics)})
+	return d.Seal(model.Seal{Epoch: d.Epoch() + 1, Time: d.now, Chained: d.chained, Lanes: lanes, Semantics: cmp.Or(d.semantics, model.Semantics)})
 }
 
 func finish(saving *grid.Saving) (saved []byte) {

@@ -126,6 +126,7 @@ func (g *Grid) makeParts(j *job) {
 	j.apart = j.info.Spec.NoFreedTime
 	j.account = g.accounts.of(j.info.Owner)
 	j.account.add(priceOf(j.info.Spec))
+	g.countStart(j, true)
 	j.parts = make([]*part, partCount(j.info.Spec))
 	for i := range j.parts {
 		p := &part{job: j, cell: model.CellOf(j.id, i, int(j.info.Lanes))}
@@ -317,6 +318,7 @@ func (g *Grid) endPart(p *part, ended *journalpb.Ended) {
 	case !slices.ContainsFunc(j.parts, func(p *part) bool { return !p.ended }):
 		g.withdraw(j)
 		g.closeAccount(j)
+		g.countStart(j, false)
 		g.conclude(j, j.finalState())
 	case p.cell.Part() == 0 && !j.stopped:
 		if !j.finishing {

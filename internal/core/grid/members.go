@@ -92,6 +92,10 @@ func (g *Grid) startNext(p *plan) int {
 		return 0
 	}
 	id := p.next()
+	if g.outrunsWorkers(p.job.info.Owner) {
+		g.out.crowded = append(g.out.crowded, p.job.id)
+		return 0
+	}
 	if id != p.job.id && !g.findRoom(p.job.id, p.job.account, priceOf(p.spec())) {
 		return 0
 	}
@@ -219,6 +223,8 @@ func (g *Grid) planWaitsFor(p *plan) string {
 		return "room for more of its owner's jobs; `reprise cluster` says what is short"
 	case p.next() != 0 && g.accounts.slack(p.job.account, priceOf(p.spec())) < 0:
 		return "room, as its owner's jobs and windows fill their share of the grid's memory"
+	case p.next() != 0 && g.outrunsWorkers(p.job.info.Owner) && g.now()-model.Time(p.Paced) > pressureLife:
+		return "its owner's latest starts to be verified; `reprise cluster` says what is behind"
 	case len(p.Running) > 0:
 		return g.pool.WaitingFor(p.Running[0], hosted{g})
 	}

@@ -35,6 +35,8 @@ type plans struct {
 	// dependents has, in order of id, those that wait for each job.
 	dependents map[model.JobID][]*plan
 	owned      map[string]int
+	// started has, for each owner and in order, the epochs in which plans started the jobs that are live.
+	started map[string][]uint64
 	// wake is no later than the next time of any schedule.
 	wake int64
 }

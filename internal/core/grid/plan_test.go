@@ -60,10 +60,12 @@ type planner struct {
 	jobs map[uint64]*reprisev1.Job
 	// args are those with which each job's part was started.
 	args map[uint64]string
+	// stalled stops the hash chain.
+	stalled bool
 }
 
 func newPlanner(t *testing.T) *planner {
-	p := &planner{newDriver(), t, map[uint64]*reprisev1.Job{}, map[uint64]string{}}
+	p := &planner{driver: newDriver(), t: t, jobs: map[uint64]*reprisev1.Job{}, args: map[uint64]string{}}
 	p.overlap = t
 	return p
 }
@@ -71,6 +73,9 @@ func newPlanner(t *testing.T) *planner {
 func (p *planner) after(wait model.Time, inputs ...model.Input) {
 	p.t.Helper()
 	p.apply(inputs...)
+	if !p.stalled {
+		p.chained = p.Epoch()
+	}
 	outcome := p.seal(wait)
 	for _, job := range outcome.Jobs {
 		p.jobs[job.Id] = job
@@ -173,6 +178,22 @@ func TestArraysShareThePaceAndWaitForRoom(t *testing.T) {
 	p.want("jobs without room", len(p.jobs), 21+22+20+1)
 	p.step(control(journalSource, &journalpb.Control{Kind: &journalpb.Control_Room{Room: 1 << 30}}))
 	p.want("starts with room", []int{count("ada"), count("bob")}, []int{44, 30})
+}
+
+func TestPlansDoNotOutrunTheHashChain(t *testing.T) {
+	p := newPlanner(t)
+	array := &reprisev1.JobSpec{Array: &reprisev1.Array{Size: 200}}
+	p.stalled = true
+	p.step(planned("ada", array), planned("ada", array), planned("bob", array))
+	for range 10 {
+		p.step()
+	}
+	p.want("starts", len(p.args), 2*32)
+	p.step(returns(2, stateSucceeded, ""))
+	p.want("starts after an end", len(p.args), 2*32+1)
+	p.stalled = false
+	p.step()
+	p.want("starts once verified", len(p.args), 2*32+1+3*10)
 }
 
 func TestAScheduleLogsWhatItMisses(t *testing.T) {

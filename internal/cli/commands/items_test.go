@@ -1,0 +1,35 @@
+package commands
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+)
+
+func TestTheItemsOfAnArray(t *testing.T) {
+	for _, c := range []struct {
+		input     string
+		each      []string
+		forScript bool
+		want      string
+	}{
+		{"", []string{"a=-1..0", "b=x,2.0"}, false, `[{"a":-1,"b":"x"},{"a":-1,"b":2.0},{"a":0,"b":"x"},{"a":0,"b":2.0}]`},
+		{"", []string{`edges=[0,1],"a,b"`}, false, `[{"edges":[0,1]},{"edges":"a,b"}]`},
+		{"\uFEFF{\"z\": 1.0, \"a\": 2}\r\n[{}]\r\n", nil, false, `[{"z":1.0,"a":2},{}]`},
+		{`{"max_x": -1e-9, "fast": true, "slow": false, "none": null, "at": [1, "a b"], "name": "true"}`, nil, true,
+			`[{"argv":["--max-x=-1e-9","--fast","--at","1","a b","--name=true"]}]`},
+		{"[{}, 3]", nil, false, "item 1 of - is not a JSON object"},
+		{"", []string{"a=1..1000", "b=0..100"}, false, "may have 100000 items"},
+	} {
+		o, command := itemOptions{each: c.each}, new(cobra.Command)
+		if command.SetIn(strings.NewReader(c.input)); c.input != "" {
+			o.file = "-"
+		}
+		command.SetContext(t.Context())
+		if got := fmt.Sprint(o.list(command, c.forScript)); !strings.Contains(got, c.want) {
+			t.Errorf("%q with %q gives %s, not %s", c.input, c.each, got, c.want)
+		}
+	}
+}

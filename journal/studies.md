@@ -1,0 +1,61 @@
+# Arrays, dependencies and schedules are jobs without parts
+
+A sweep of 500 points was a loop on a laptop, with no handle. Its analysis needed the laptop too. A nightly run was one endless job, which left no record of the nights that it missed.
+
+## The design
+
+All three are one thing in the grid: a **plan**, which is a job that has no parts, and from which the grid starts jobs later. Since a plan is a job, it has an id, a request id, tags, sharing, files,
+a place in the catalog, `status` and `cancel`, with no second mechanism for any of them. Cells did not change.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who starts members? | The grid, from one input | A gateway that submits them would need failover of its own, and the journal would not show why a job began. |
+| When does a job get its id? | At submission, or for a schedule by the clock, whether or not the job then starts | At its start. A fault that put off one end would renumber every later job, and the id decides a job's lane and seed. |
+| How do results arrive? | As text at the end of the arguments, with the id of each source | As messages to a cell that waits. Replay, reruns, continuations and evidence already handle arguments, and a dependent must replay after its sources have expired. |
+| What if a dependency fails? | The dependent is refused, unless it asks for any end | Waiting for a retry would leave jobs that wait for ever. |
+| What is a retry? | A new array, which keeps the successes | Opening the old one again would change a final state. |
+| When does a fault reach dependents? | As soon as it reaches the job that they wait for | At that job's end. Without the fault the end may come sooner, so the dependent would differ before it was in the scope. |
+| Where are cron and zones read? | In the gateway, which journals bit sets and 50 years of offsets | In the grid, where a new parser or new zone data would change a replay. A list of instants would be 26 million long for `* * * * *`. |
+
+The parser is `netresearch/go-cron`, the maintained fork of `robfig/cron`. The grid's own search for the next time is tested against that library's.
+
+## The rules in force
+
+1. An array of `n` items with `r` retries takes the `n × (1 + r)` ids after its own. Try `k` of item `i`, both from 0, has the array's id plus `1 + k × n + i`. First tries start in order, and then the others in the order of the failures.
+2. Plans start jobs after an epoch's inputs. Owners take turns, from one that the epoch's number chooses, and each one's oldest plan goes first. They stop at 32 parts or 1 MiB of starts.
+3. A start takes 1 ms of its plan's time for each part, or 64 ns for each byte if that is more. A plan saves up 10 ms at most.
+4. An owner's plans start nothing while 32 of the jobs that they started are live and began after the seal's chained epoch; while the grid's room is short; or for 3 s after the control lane's leader has said that the owner's submissions would have to wait.
+5. A start is then admitted like a submission. A member begins slowly if another member runs.
+6. A plan is charged three times its program, arguments, items and gathered results, with 48 bytes for each item. An owner has up to 1,024 plans. Up to 64 jobs wait for one array, also through others, since each member's fault reaches them all.
+7. A dependent takes a result only if its owner may read the source at submission, and again at the source's end. Bytes arrive as `{"base64": ...}`. An array whose results pass 4 MiB keeps only their sources, and its dependents are refused.
+8. When a job enters a scope, its array or schedule and its dependents become heirs. A new dependent inherits the faults of the jobs that the grid still holds, and a member those that its array had before its first member. Later members are only exposed: the fault changes when they start, and for a schedule whether they do.
+9. After a loss of the control lane, arrays and waiting jobs start nothing more, and end as `terminated`. A schedule misses every time up to then.
+
+The 32 parts of an epoch are a shared bound, which only containment test 2 can notice.
+
+## Measurements
+
+All are from a local cluster of nine nodes on three cores, of a machine that was busy with other work. Members returned at once.
+
+| | Three runs |
+|---|---|
+| Accepting 10,000 items, from Python | 38, 18 and 35 ms |
+| Running them | 10.1 s each, which is the pace of rule 3 |
+| Another researcher's round trip from Python, p99, before and meanwhile | 6.1 and 9.7 ms; 6.7 and 10.5 ms; 4.6 and 7.4 ms. The longest was 26 ms. An earlier three, before the chain clocked starts, had up to 14.2 ms, and 54 ms at most. |
+
+In one run each, 100,000 items were accepted in 0.13 s, and the 10,000 made a DataFrame in 1.6 s. The evidence of a job that waited for them had 17 MB, and took 3.1 s to export and 2.8 s to verify.
+
+## What failed
+
+- **The leader's word alone did not hold an array back.** Workers report crowding only from copies that keep up. With `at_once` at 4,000, all of 4,000 endless loops started within 6 s, the hash chain stopped, and a cancellation had not ended after two minutes.
+  With the chain as a clock (rule 4), the same array stopped at 128 members, the chain was 2.7 s behind at first and then 0.2 s, and cancelling took 0.15 s.
+- **An array without room had its members refused** when none was running, which would have used up 10,000 items in ten seconds. It waits now.
+- **A dependent could inherit a fault that the grid had forgotten,** so the fault's own list lacked it. Random control lanes found that. The catalog now adds such heirs.
+- **Jobs were assumed to start in order of id,** by a save that is under way, and by the start that brings a program to a shard. Both now allow a lower id later.
+
+## Limits
+
+- A dependent gets results, and not saved files.
+- A change to an array's sharing or tags does not reach members that have started.
+- Members' ids are fixed, so they cannot be steered away from a busy or silent lane.
+- A schedule starts single jobs, and cannot be edited or paused.

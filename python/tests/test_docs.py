@@ -62,7 +62,9 @@ def test_the_api_pages_calls_work(cluster, tmp_path):
     assert r"{\"total\":5}" in printed
 
 
-@pytest.mark.parametrize("page", ["docs/python.md", "docs/runs.md", "docs/tutorial.md", "python/README.md"])
+@pytest.mark.parametrize(
+    "page", ["docs/python.md", "docs/runs.md", "docs/studies.md", "docs/tutorial.md", "python/README.md"]
+)
 def test_python_in_the_docs_runs(cluster, page):
     """A page's blocks form one script, from the first that imports the package."""
     found = blocks(page, "python")

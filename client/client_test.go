@@ -20,6 +20,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // node is one endpoint. Each test sets the methods that it needs.
@@ -315,6 +316,7 @@ func TestConfigSavedByAWindowsEditor(t *testing.T) {
 
 // A connection that a firewall has forgotten takes requests and never answers. HTTP/1.1 has no ping to show that.
 func TestSessionOutlivesAConnectionThatFallsSilent(t *testing.T) {
+	tier.RealClock(t)
 	var silent atomic.Value
 	over := make(chan struct{})
 	defer close(over)

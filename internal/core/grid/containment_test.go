@@ -18,6 +18,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 var (
@@ -562,6 +563,7 @@ func playAware(t *testing.T, lane []epoch, omit uint64, handOver func(*journalpb
 }
 
 func TestSavingAndAskingChangeNothing(t *testing.T) {
+	tier.Long(t)
 	for i := range uint64(2**seeds + *seeds/2) {
 		seed := i
 		if i >= uint64(2**seeds) {

@@ -18,6 +18,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/history/index"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // filledFolder returns an archive with so many segments of lane 1 as are releasable.
@@ -124,6 +125,7 @@ func TestADamagedReceiptCostsOnlyItsOwnEntries(t *testing.T) {
 }
 
 func TestASilentStoreIsSoonGivenUp(t *testing.T) {
+	tier.RealClock(t)
 	a := storeWith(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
 	began := time.Now()
 	if _, err := a.readRange(t.Context(), "object", 10, 10); !errors.Is(err, history.ErrNoArchive) || time.Since(began) > requestTimeout/2 {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // change is a move from the first so many nodes to other members. Node 1 may be dead throughout, and node 2's disk full.
@@ -73,6 +74,7 @@ func (c *cluster) advance(running []model.NodeID) {
 
 // A lane may need an operator's word on a dead replica while its leader still lists that one, and must then ask for it.
 func TestALaneStartsAfterAStopAtAnyStepOfAChange(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for name, ch := range changes {
 		for _, stops := range []string{"all", "some"} {

@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 var chaosSeeds = flag.Uint64("seeds", 60, "how many seeds each chaos test runs")
@@ -38,6 +39,7 @@ func TestChaos(t *testing.T) {
 
 // Here faults last long enough for absences to open and end.
 func TestChaosWithAbsences(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	eachSeed(t, *chaosSeeds/3, func(t *testing.T, seed uint64) {
 		t.Parallel()

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // This searches every state of a model of the guard (model_steps_test.go).
@@ -13,6 +15,7 @@ import (
 var wholeModel = flag.Bool("whole-model", false, "search the guard's model without shortcuts")
 
 func TestTheGuardsModelForgetsNoPromise(t *testing.T) {
+	tier.Long(t)
 	for name, lane := range map[string]modelLane{
 		"three":                           {before: 3, after: 3},
 		"four":                            {before: 4, after: 4},

@@ -5,10 +5,13 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // An input that is under way as one fault ends is held against that fault, so the next must not catch it.
 func TestTheRestartAfterRotIsKeptApartFromTheNextFault(t *testing.T) {
+	tier.RealClock(t)
 	r := &run{Options: &Options{
 		Scenario: Scenario{Size: small.Size, Hold: time.Second / 2, Faults: []string{"rot:follower", "restart-all"}},
 		Seed:     uint64(rand.Uint32()), Dir: t.TempDir(), Binary: os.Args[0], Progress: t.Output(),

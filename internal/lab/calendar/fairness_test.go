@@ -13,9 +13,11 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/test/knownbug"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 func TestFairness(t *testing.T) {
+	tier.Long(t)
 	compareRules(t, func(booked, queued figures) map[string]bool {
 		noLonger := func(k kind) bool {
 			return queued.waits[k].mean() <= booked.waits[k].mean() && queued.waits[k].quantile(0.99) <= booked.waits[k].quantile(0.99)

@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/journal/identity"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 var (
@@ -43,6 +44,7 @@ func TestALaneThatIsCutAtASegmentsEndIsArchived(t *testing.T) {
 }
 
 func TestASeedRepeats(t *testing.T) {
+	tier.Long(t)
 	names := func(w *world) []string { return slices.Sorted(maps.Keys(w.site.store.Objects())) }
 	for seed := range uint64(5) {
 		a, b := newWorld(t.Context(), seed, nil), newWorld(t.Context(), seed, nil)

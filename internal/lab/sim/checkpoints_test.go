@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 const keepsAValue = `
@@ -58,6 +59,7 @@ func newSpoiled(text string, bad model.NodeID, all bool) *world {
 }
 
 func TestNoCopyStartsFromACheckpointThatChangedAfterItsDigest(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for role, text := range map[model.Role]string{model.Worker: "energy=6", model.Journal: "calibration"} {
 		for _, all := range []bool{false, true} {

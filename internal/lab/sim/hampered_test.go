@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/platform/stall"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // calmWorld starts the first cluster from that seed on which fits, and lets its workers settle.
@@ -54,6 +55,7 @@ func (w *world) laneStatus(lane model.LaneID) *reprisev1.LaneStatus {
 }
 
 func TestAHamperedWorkerCostsLittleMoreThanADeadOne(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, h := range hindrances {
 		// In some, a worker with a slow link also complains of its leaders.
@@ -87,6 +89,7 @@ func hamperLane1(seed uint64, h hindrance) (w *world, seated []string) {
 }
 
 func TestALaneWhoseWorkersAllFailItGetsOthers(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, h := range hindrances[:3] {
 		for _, seed := range []uint64{0, 56} {

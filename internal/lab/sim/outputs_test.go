@@ -10,10 +10,12 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // All copies' replies are dropped in spells, on both hops. They must come anyway, unless nobody asks for them again, or a receiver claims to have them.
 func TestRepliesThatLinksDropAreSentAgain(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const spell = 600 * time.Millisecond
 	missed := func(seed uint64, calm bool, plant func(*meshpb.RepliesTaken)) bool {

@@ -10,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // cutOffForGood parts a lane's first leader from the workers or the agents, and never mends that.
@@ -30,6 +31,7 @@ func bothWays(n *simnet.Sim, a, b model.NodeID) {
 }
 
 func TestALeaderCutOffFromOneSideGivesUpTheLead(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for name, cut := range map[string]func(*simnet.Sim, model.NodeID, model.NodeID){
 		"both ways": bothWays, "mute": (*simnet.Sim).Cut, "deaf": func(n *simnet.Sim, a, b model.NodeID) { n.Cut(b, a) },

@@ -20,6 +20,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/witness"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 const (
@@ -140,6 +141,7 @@ func submitChatter(t *testing.T, env actor.Env, topology *journalpb.Topology, jo
 }
 
 func TestWorkOfANodeUpToAThousand(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const (
 		few, many = 8, 32

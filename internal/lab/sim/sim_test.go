@@ -14,11 +14,13 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 var seeds = flag.Int("seeds", 204, "how many seeds TestSeeds runs")
 
 func TestSeeds(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	summary := RunSeeds(t.Context(), 1, *seeds, nil)
 	for _, v := range summary.Violations {
@@ -31,6 +33,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSeedsThatOnceFailed(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	list, err := os.ReadFile("testdata/failed_seeds.txt")
 	if err != nil {
@@ -54,6 +57,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 }
 
 func TestOneSeedGivesOneRun(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	sums := map[uint64]bool{}
 	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 10} { // the last is short of memory
@@ -153,6 +157,7 @@ func TestEachCheckerFires(t *testing.T) {
 
 // A result is nearly always saved before its device's failure is, so here results are held back in spells.
 func TestEveryPartRejectsSpreadResultsThatComeAfterARevocation(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const spell, enough, mostSeeds = 400 * time.Millisecond, 5, 100
 	for seed, rejected := uint64(0), 0; rejected < enough; seed++ {

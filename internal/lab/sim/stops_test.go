@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/test/knownbug"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 var bookingJob = compiled("booking.star", []byte(`
@@ -178,6 +179,7 @@ func stopped(seed uint64) *world {
 }
 
 func TestPromisesHoldThroughALongStop(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for seed := range uint64(3) {
 		mustKeepPromises(t, stopped(seed))

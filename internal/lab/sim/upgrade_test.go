@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // throughTheStop keeps commands queued at the device.
@@ -39,6 +40,7 @@ func switchesRules(entry *meshpb.RaftEntry) bool {
 // The followers get the seal that closes the old rules, and the leader dies before any gets the switch. Its own disk may have both.
 // Each seed runs twice: the leader dies once that seal is committed, or as it sends it, so that the seal may be lost.
 func TestAnUpgradeOutlivesItsLeaderBetweenTheClosingSealAndTheSwitch(t *testing.T) {
+	tier.Long(t)
 	var resumed atomic.Int32
 	t.Cleanup(func() {
 		if resumed.Load() > 6 {

@@ -17,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/replay"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // eventful is like scripted, with supervisors, messages and calls that do not wait. It emits all that it meets.
@@ -187,6 +188,7 @@ func (l lab) wantSameEvents(job *reprisev1.Job) {
 }
 
 func TestAnEventfulJobRerunsAsItRan(t *testing.T) {
+	tier.Long(t)
 	test := func(t *testing.T, seed uint64) {
 		for _, inForce := range rules.All() {
 			l, job := eventfulJob(t, seed, inForce, true)

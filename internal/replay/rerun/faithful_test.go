@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/replay/rerun"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 const measureMain = `
@@ -245,6 +246,7 @@ func eachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
 }
 
 func TestAnUnchangedProgramGivesTheRecordedResult(t *testing.T) {
+	tier.Long(t)
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		for _, inForce := range rules.All() {
 			l, job := generated(t, seed, inForce, true)

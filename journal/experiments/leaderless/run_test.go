@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // runHere plays every process of a short run on goroutines. The slow process leads lane 1, or is the first worker.
@@ -42,6 +43,7 @@ func runHere(t *testing.T, mode, plant string) tally {
 }
 
 func TestChecksFailOnlyForAPlantedBug(t *testing.T) {
+	tier.Long(t)
 	for _, c := range []struct {
 		mode, plant           string
 		wrong, early, missing bool

@@ -10,12 +10,15 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 const creators, contested, creationGap = 4, 400, 5 * time.Millisecond
 
 // Several nodes create one object in a folder at the same time. All must read back the same one.
 func TestProcessesAgreeOnAnObjectThatIsCreatedOnce(t *testing.T) {
+	tier.RealClock(t)
 	if role := strings.Split(os.Getenv("ARCHIVE_CREATOR"), "\n"); len(role) == 3 {
 		createInStep(t, role[0], role[1], role[2])
 		return

@@ -17,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/lab/bench/oracle"
 	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // rig runs the handler on the grid and one lane's cells, without a journal.
@@ -246,6 +247,7 @@ func TestHeavyJobsAreSplit(t *testing.T) {
 
 // A part earns a core's worth of fuel at most, so one that needed more would fall behind for good.
 func TestAHotProcessGetsEnoughFuel(t *testing.T) {
+	tier.Long(t)
 	for _, c := range []struct{ work, size int }{{750, 64}, {2000, 256}, {2000, 1024}, {20_000, 8192}} {
 		t.Run(fmt.Sprintf("work=%d/bytes=%d", c.work, c.size), func(t *testing.T) { checkFuelAt60Percent(t, c.work, c.size) })
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 var (
@@ -129,6 +130,7 @@ func (l *laborious) ProtoReflect() protoreflect.Message {
 }
 
 func TestALinkIsNotSilentWhileItEncodes(t *testing.T) {
+	tier.RealClock(t)
 	t.Parallel()
 	journal, worker := connected(t)
 	links := func() *link {
@@ -198,6 +200,7 @@ type writerFunc func([]byte) (int, error)
 func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 
 func TestReconnectsPastABlackHole(t *testing.T) {
+	tier.RealClock(t)
 	t.Parallel()
 	journal, worker := start(t, authority, journal1), start(t, authority, worker1)
 	proxy := must(net.Listen("tcp", "127.0.0.1:0"))

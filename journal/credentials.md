@@ -19,12 +19,32 @@ Certificates are valid from 1970, since a clock that was a day behind would othe
 
 In one run of the end-to-end test, which replaces every credential under load, 3,318 messages all arrived once, and the longest waited 17 ms to be taken.
 
-## Not built: keys that end with their machine
+## Keys that end with their machine
 
-A removed journal machine [keeps two keys that clients trust](bugs/a-removed-machine-could-stop-the-cluster.md). This design would end both without a new file for each client.
+A removed journal machine [kept two keys that clients trust](bugs/a-removed-machine-could-stop-the-cluster.md): the one that signs evidence, and that of its API port.
+Whoever checks those may be offline, or may never hear of the removal.
 
-1. `signing.key` stays with the operator, as `ca.key` does. It certifies one signing key for each journal node, and evidence carries those certificates. `cluster_key` stays as it is.
-2. Evidence needs the signatures of two nodes, so one machine forges nothing. Revocation alone cannot do that: an offline reader has no list, and a forger can backdate.
-3. `remove` signs a list of removed nodes, which clients fetch and keep. An API certificate names its node, and clients refuse a listed one. Evidence whose signers are all listed must be confirmed by the cluster.
+| Option | Why not |
+|---|---|
+| `remove` replaces the signing key and the authority | It gains nothing until every client has a new file. Old evidence verifies only while the old key is trusted, and then so does a forgery. |
+| A signing key for each node, two signatures on evidence, and a list of removed nodes in clients | It needs a new format of evidence, and new checks in both clients. Browsers, and clients that have not heard, stay open, and any two removed machines can forge. |
+| API certificates that last an hour | The key that issues them would be on every journal machine. |
+| Shares of one secret, any two of which give it | Two machines that were removed years apart would suffice. |
+| **A machine stores both keys only sealed** | Chosen. No client, format or public key changes. |
 
-It needs a new format of evidence, and a check of certificates in both clients, which browsers would lack. A cluster of an earlier release has already copied `signing.key` to every journal machine, so it must still replace that once.
+The operator hands out both keys in `NAME.keys`, and the node rewrites that file. It encrypts them once for each *partner*, under a random pad that only the partner stores, in its `NAME.pads`.
+At each start the node asks for any one pad, and shows its own certificate, which partners refuse once it is removed or revoked. Until it has a pad, it runs its lanes and serves no client.
+At a removal, the others erase the node's pad, and what its pads would open. So its disk is of no use even beside that of a machine that is removed later. A removed node that is up erases both of its files.
+
+- Partners are the journal nodes of other zones, so a whole rack's disks yield nothing. Without zones, or if a node's zone has a majority of the control lane, all others are partners.
+- Keys are first sealed when every majority of the control lane has a partner, so sealing keeps no cluster from starting that could otherwise run.
+- Pads lie with the credentials and not with the data, so a wiped, restored or copied data folder neither loses nor spreads them.
+
+### What it costs, and what is left
+
+- A journal node that restarts while all its partners are down shows no status. After a disaster with one survivor, the operator copies its `NAME.keys` again.
+- The only replica of a control lane must start alone, so its keys stay plain until it has a partner.
+- A running member has both keys in memory. If a machine was broken into, or swaps to a plain disk, they have leaked, and must be replaced.
+- Two partners that are both lost before either is removed open each other. So does a partner that has missed the removal, until it hears.
+- The old file's blocks are overwritten, but flash and copy-on-write file systems may keep them.
+- A machine that still has `signing.key` and `NAME-api.key`, as earlier releases demanded, uses those, and its node deletes neither. `remove` says so.

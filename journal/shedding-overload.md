@@ -42,6 +42,19 @@ These are three runs each, in turn, on eight cores. Other benchmarks ran on the 
 | Recovery, s | 25, 23, 31 | 2.6, 2.3, 3.4 |
 | Workers judged slow | 0, 1, 0 | 0, 0, 0 |
 
+On an idle machine, with floods of 15 s, six runs in turn gave these. The runs on 32 cores waited 14 to 34 processor-seconds for their host.
+
+| | 8 cores | 32 cores |
+|---|---|---|
+| Capacity before, a second | 9,142, 7,508, 8,641 | 29,170, 28,361, 29,026 |
+| Capacity after | 11,064, 9,395, 10,896 | 30,974, 33,209, 30,083 |
+| Goodput | 10,643, 10,216, 9,626 | 33,751, 33,604, 35,315 |
+| As % of the higher capacity | 96, 109, **88** | 109, 101, 117 |
+| A bystander's p99, ms | 53, 46, 62 | 49, 47, 57 |
+| Recovery, s | 3.1, 2.1, 2.8 | 2.5, 2.5, 2.4 |
+
+Five of the six kept 90%, and no worker was judged slow. A share above 100% shows that the closed loop finds less than the true capacity. Against the best rate of any run on as many cores, goodput was 87 to 96% and 95 to 100%.
+
 With messages ten times as dear, on four shared cores, the bystander's p99 was 181 ms.
 
 Of 18 workloads with their node faults, on 8 to 24 cores, 15 were refused nothing. `backlog`, `fast-loops` and `split-job` were each rationed once, on 8 or 12 cores, and that run of `backlog` did not end within 75 s. Results then had to outrun a cell for only 3 s, which that workload's release can last.

@@ -28,13 +28,13 @@ const (
 // members starts from the topology on the node's disk, or else the founding one. The node refuses what they revoke.
 func (o *Options) members(fs disk.FS) *access.Members {
 	members := access.NewMembers(o.founding.Topology())
-	o.keys.credentials.Refuse(members.Revoked)
 	// A journal node stops at the same error. For any other, the file is only a hint.
 	if saved, err := server.LoadTopology(fs); err != nil {
 		o.Log.Warn("cannot use the saved topology", "error", err)
 	} else {
 		members.Adopt(saved)
 	}
+	o.keys.goBy(members)
 	return members
 }
 

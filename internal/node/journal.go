@@ -21,6 +21,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/journal/server"
 	"github.com/reprise-grid/reprise/internal/node/monitor"
+	"github.com/reprise-grid/reprise/internal/node/sealed"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -121,6 +122,12 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	defer stopFollowing()
 	api.Remember(told)
 	api.ServeLogins(o.Cluster.SignOn.Provider())
+	forJoiners, err := o.Cluster.ForJoiners()
+	if err != nil {
+		return err
+	}
+	api.ServeJoins(forJoiners)
+	api.MountInternal(sealed.Path, o.keys.pads.Box)
 	api.ServeFiles(stored)
 	api.MountInternal(o.identity.Guard(stored.Handler()))
 	api.KeepPartsIn(rerunFiles(fs))
@@ -171,16 +178,8 @@ func serve(o Options, credentials *pki.Credentials, api *gateway.Gateway, addres
 }
 
 func (o *Options) listenAPI(credentials *pki.Credentials, address string) (net.Listener, *tls.Config, error) {
-	certificate, err := o.Cluster.APICertificate(o.ID)
-	if err != nil {
-		return nil, nil, err
-	}
-	tlsConfig, err := credentials.APIServer(certificate)
-	if err != nil {
-		return nil, nil, err
-	}
 	listener, err := net.Listen("tcp", o.listenAddress(address))
-	return listener, tlsConfig, err
+	return listener, credentials.APIServer(), err
 }
 
 func (o *Options) listenAddress(advertised string) string {

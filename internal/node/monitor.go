@@ -30,7 +30,7 @@ func (o *Options) startMonitor(config monitor.Config) (m *monitor.Monitor, stop 
 		return nil, nil, fmt.Errorf("opening the metrics port: %w; give this node another with --metrics", err)
 	}
 	config.Seeds, config.Release, config.Address = o.seeds(), o.Release, reachableAt(listener.Addr().(*net.TCPAddr))
-	config.Reloading, config.ClockID, config.Zone = o.keys.problem, o.clockID(), o.Zone
+	config.Keys, config.ClockID, config.Zone = o.keys, o.clockID(), o.Zone
 	m = monitor.Start(config)
 	server := &http.Server{Handler: m.Handler(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}
 	go func() { _ = server.Serve(listener) }() // It ends only when closed.

@@ -78,10 +78,12 @@ func Run(ctx context.Context, o Options) error {
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	if o.keys, err = keepCredentials(ctx, o.Cluster, credentials, o.Log); err != nil {
+	keys, stopKeeping, err := keepCredentials(o.Cluster, credentials, o.Log)
+	if err != nil {
 		return err
 	}
-	o.DataDir = cmp.Or(o.DataDir, o.Cluster.DataDir(o.ID))
+	defer stopKeeping()
+	o.keys, o.DataDir = keys, cmp.Or(o.DataDir, o.Cluster.DataDir(o.ID))
 	dir, err := openData(o.DataDir)
 	if err != nil {
 		return err
@@ -126,7 +128,7 @@ func runRole(ctx context.Context, o Options, credentials *pki.Credentials, fs di
 	}
 	// Removal is no failure, so that a service manager does not start the node again.
 	if errors.Is(err, monitor.ErrRemoved) {
-		o.Log.Warn(err.Error())
+		o.Log.Warn(errors.Join(err, o.keys.erase()).Error())
 		return nil
 	}
 	return err

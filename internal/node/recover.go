@@ -22,6 +22,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/server"
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/node/monitor"
+	"github.com/reprise-grid/reprise/internal/node/sealed"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -51,7 +52,7 @@ func (o *Options) readyLog(ctx context.Context, r *restore.Recovery, credentials
 	if !o.AcceptLoss {
 		return members, nil
 	}
-	api := &http.Server{Handler: whileRecovering(r, credentials, members), ReadHeaderTimeout: headersWithin, ErrorLog: slog.NewLogLogger(o.Log.Handler(), slog.LevelDebug)}
+	api := &http.Server{Handler: whileRecovering(r, o.keys.pads.Box, credentials, members), ReadHeaderTimeout: headersWithin, ErrorLog: slog.NewLogLogger(o.Log.Handler(), slog.LevelDebug)}
 	defer api.Close()
 	err := r.Run(ctx, func(address string) error {
 		listener, tlsConfig, err := o.listenAPI(credentials, address)
@@ -64,13 +65,16 @@ func (o *Options) readyLog(ctx context.Context, r *restore.Recovery, credentials
 }
 
 // whileRecovering serves other journal nodes, and tells everyone else what the recovery waits for.
-func whileRecovering(r *restore.Recovery, credentials *pki.Credentials, members *access.Members) http.Handler {
+func whileRecovering(r *restore.Recovery, pads http.Handler, credentials *pki.Credentials, members *access.Members) http.Handler {
 	path, service := r.Handler()
 	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		peer, err := pki.Peer(request.TLS)
 		trusted := err == nil && peer.Node.Role() == model.Journal && !members.Removed(peer.Node) && credentials.Trusts(request.TLS)
 		if trusted && strings.HasPrefix(request.URL.Path, path) {
 			service.ServeHTTP(w, request)
+			return
+		} else if trusted && request.URL.Path == sealed.Path {
+			pads.ServeHTTP(w, request)
 			return
 		}
 		refusal := connect.NewError(connect.CodeUnavailable, errors.New(r.Node.String()+" is recovering from a lost majority: "+r.Waiting()))

@@ -15,5 +15,5 @@ To replace `signing.key` at each removal was passed over. It takes a copy to eve
 
 **Tests.** `TestARemovedNodesWordOfGrowthStopsNobody`, `TestARemovedNodeEndsNoLineage`.
 
-**What is left.** Two keys on such a machine are checked by clients, which may be offline. `signing.key` can forge evidence, which nobody can tell from a file that was exported before the removal.
-The API key can pose as a node at the machine's old address, to a client that has not run since the removal. `replace-signing-key` and `replace-authority` end those, at the price of every client's file.
+**The keys that clients check.** `signing.key` could also forge evidence, and the API key could pose as a node at the machine's old address.
+A journal machine now stores both only [sealed](../credentials.md#keys-that-end-with-their-machine), which `TestMachinesJoinByTokenAndLeaveWithoutKeys` and the tests of `internal/node/sealed` check.

@@ -16,11 +16,16 @@ func initialised(t *testing.T) user {
 	u := newUser(t)
 	t.Cleanup(func() { u.ok("down") })
 	u.ok("init", "--dir", ".reprise", "--archive", "archive", "127.0.0.1:1", "127.0.0.1:3", "127.0.0.1:5")
-	for i, address := range must(ports.Free(6))(t) {
+	u.moveToFreePorts(6)
+	return u
+}
+
+// moveToFreePorts replaces the ports from 1 to n, with which the default folder was made.
+func (u user) moveToFreePorts(n int) {
+	for i, address := range must(ports.Free(n))(u.T) {
 		u.mistype(fmt.Sprintf("'127.0.0.1:%d'", i+1), "'"+address+"'")
 		u.write(".reprise/client.json", strings.Replace(u.read(".reprise/client.json"), fmt.Sprintf(`127.0.0.1:%d"`, i+1), address+`"`, 1))
 	}
-	return u
 }
 
 func TestTheFirstWaitFoundsTheClusterAndClaimsTheNamesIssued(t *testing.T) {

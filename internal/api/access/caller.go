@@ -22,6 +22,8 @@ type Caller struct {
 	Operator bool
 	// Maintainer keeps an operator to the calls that show nothing of jobs' content: see MayCall.
 	Maintainer bool
+	// Joins is the role of the nodes that a join token makes.
+	Joins string
 	// Unseen is set by SeeingAll.
 	Unseen bool
 	// Job, unless it is 0, says that the caller is that job's runner. Helps is set if the job is a helper.
@@ -67,7 +69,7 @@ func AsHolder(ctx context.Context, token *journalpb.Token) context.Context {
 }
 
 func holderOf(token *journalpb.Token) Caller {
-	return Caller{User: token.User, Operator: token.Operator, Maintainer: token.Maintainer}
+	return Caller{User: token.User, Operator: token.Operator, Maintainer: token.Maintainer, Joins: token.Joins}
 }
 
 func (c Caller) author(tokenID string) *reprisev1.Author {

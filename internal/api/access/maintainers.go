@@ -29,6 +29,8 @@ func (c Caller) MayCall(procedure string) error {
 		return RefuseToJob(procedure)
 	} else if c.Maintainer && !slices.Contains(maintainerPaths, procedure) {
 		return RefuseToMaintainer("call " + path.Base(procedure))
+	} else if c.Joins != "" && procedure != api.JoinServiceJoinProcedure {
+		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("this token only lets a machine become a %s, with `reprise join`", c.Joins))
 	}
 	return nil
 }

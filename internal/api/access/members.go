@@ -26,6 +26,8 @@ type Members struct {
 type membership struct {
 	topology *journalpb.Topology
 	removed  map[model.NodeID]bool
+	// joined has the nodes that joined by token, by their keys.
+	joined map[string]model.NodeID
 }
 
 // NewMembers starts from a topology that may be out of date.
@@ -42,7 +44,12 @@ func (m *Members) Adopt(topology *journalpb.Topology) bool {
 	if known := m.latest.Load(); known != nil && topology.GetVersion() <= known.topology.Version {
 		return false
 	}
-	next := &membership{topology, map[model.NodeID]bool{}}
+	next := &membership{topology, map[model.NodeID]bool{}, map[string]model.NodeID{}}
+	for _, node := range topology.Joined {
+		for _, key := range node.Keys {
+			next.joined[string(key)] = model.NodeID(node.Node)
+		}
+	}
 	for _, id := range topology.Removed {
 		next.removed[model.NodeID(id)] = true
 	}
@@ -55,6 +62,11 @@ func (m *Members) Topology() *journalpb.Topology { return m.latest.Load().topolo
 
 // Removed reports whether a node has been removed from the cluster.
 func (m *Members) Removed(node model.NodeID) bool { return m.latest.Load().removed[node] }
+
+// Joined reports whether a node has joined by token, and has that key.
+func (m *Members) Joined(node model.NodeID, key []byte) bool {
+	return m.latest.Load().joined[string(key)] == node
+}
 
 // Revoked reports whether a node's certificate that ends at that time has been revoked.
 func (m *Members) Revoked(node model.NodeID, ends time.Time) bool {

@@ -160,7 +160,8 @@ func (c *testCluster) startJournal(id model.NodeID, meshPort, apiPort net.Listen
 	g.MountInternal(history.Handler())
 	c.gateways = append(c.gateways, g)
 	served := make(chan error, 1)
-	go func() { served <- g.Serve(apiPort, must(credentials.APIServer(must(c.ca.IssueAPI())))) }()
+	must(0, credentials.UseAPI(must(c.ca.IssueAPI())))
+	go func() { served <- g.Serve(apiPort, credentials.APIServer()) }()
 	// A call that waits for what an earlier failure has prevented must end too.
 	stop := sync.OnceValue(g.Close)
 	watchdog := time.AfterFunc(5*time.Minute, func() { c.t.Errorf("the test hangs, so %s stops: %v", id, stop()) })

@@ -123,7 +123,11 @@ func (w *growthGuard) genuine(growth *journalpb.Growth, topology *journalpb.Topo
 		return signer != 0 && signer.Role() == model.Journal && !slices.Contains(topology.GetRemoved(), uint32(signer)) && (w.removed == nil || !w.removed(signer))
 	}
 	// Folders and archives hold the word of earlier releases. Every journal machine has its key, so it counts only while all are trusted.
-	mac := hmac.New(sha256.New, w.signer().Seed())
+	key := w.signer()
+	if key == nil { // It is sealed, and the node that can open it has word of this release.
+		return false
+	}
+	mac := hmac.New(sha256.New, key.Seed())
 	mac.Write([]byte(w.statement(growth)))
 	return hmac.Equal(growth.Signature, mac.Sum(nil)) &&
 		int(identity.JournalsEver(topology)) == len(topology.Nodes) && len(topology.Unwanted)+len(topology.Revoked) == 0

@@ -62,7 +62,7 @@ func (g *Gateway) heldToken(ctx context.Context, id string) (*journalpb.Token, e
 
 func (g *Gateway) tokenInfo(t *journalpb.Token) *reprisev1.TokenInfo {
 	info := &reprisev1.TokenInfo{
-		Id: t.Id, User: t.User, Operator: t.Operator && !t.Maintainer, Maintainer: t.Maintainer, Revoked: t.Revoked,
+		Id: t.Id, User: t.User, Operator: t.Operator && !t.Maintainer, Maintainer: t.Maintainer, Joins: t.Joins, Revoked: t.Revoked,
 		Bootstrap: t.Id == g.tokens.Bootstrap().GetId(), Renewable: t.Login.GetRenewAt() != 0 && !t.Revoked,
 	}
 	if t.Expires != 0 {
@@ -124,7 +124,7 @@ func (g *Gateway) CreateToken(ctx context.Context, r *connect.Request[reprisev1.
 	if err := operatorOnly(ctx, "manage tokens"); err != nil {
 		return nil, err
 	}
-	if err := firstInvalid(access.CheckUser("user", req.User)); err != nil {
+	if err := firstInvalid(access.CheckUser("user", req.User), checkJoinToken(req)); err != nil {
 		return nil, err
 	}
 	if req.Operator && req.Maintainer {
@@ -142,7 +142,7 @@ func (g *Gateway) CreateToken(ctx context.Context, r *connect.Request[reprisev1.
 	default:
 		return nil, invalid("hash has %d bytes; give the token's SHA-256, or leave it out", len(req.Hash))
 	}
-	token := &journalpb.Token{Id: hash.ID(), User: req.User, Operator: req.Operator || req.Maintainer, Maintainer: req.Maintainer, Hash: hash[:]}
+	token := &journalpb.Token{Id: hash.ID(), User: req.User, Operator: req.Operator || req.Maintainer, Maintainer: req.Maintainer, Joins: req.Joins, Hash: hash[:]}
 	token.Expires = req.ExpiresAt.AsTime().UnixNano() // 0 if it is unset
 	tokens, err := g.tokensWith(ctx, token.Id)
 	if err != nil {

@@ -5,30 +5,37 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/node/config"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
 const updateClients = "Bring other client configurations up to date with `reprise cluster update-clients FILE...`"
+
+const whichFiles = ": NAME.crt and NAME.key, and for a journal node, NAME-api.crt and NAME.keys"
 
 func newCredentialCommands() []*cobra.Command {
 	renew := withFolder(&cobra.Command{
 		Use:   "renew [NODE]...",
 		Short: "Give nodes new keys and certificates",
 		Long: "Give these nodes, or all, new keys and certificates, those of API ports included. A running node takes up its files\n" +
-			"within seconds, and the cluster need not be up. The old certificates stay valid: if one has leaked, use revoke.",
+			"within seconds, and the cluster need not be up. The old certificates stay valid: if one has leaked, use revoke.\n" +
+			"A node that has joined by token makes its new key itself, so it must be up, and its old key ends.",
 	}, renewNodes)
 	signingKey := withFolder(&cobra.Command{
 		Use:   "replace-signing-key",
 		Short: "Sign evidence with a new key, and keep trusting what the old one signed",
 		Args:  cobra.NoArgs,
 	}, func(_ context.Context, f folder, _ []string) (string, error) {
-		return f.handOut("Evidence is now signed with a new key.", "signing.key to each journal node") + "\n" + updateClients + ".", f.ReplaceSigningKey()
+		return f.handOut("Evidence is now signed with a new key.", "each journal node's .keys file to it") + "\n" + updateClients + ".", f.ReplaceSigningKey()
 	})
 	update := withFolder(&cobra.Command{
 		Use:   "update-clients FILE...",
@@ -47,16 +54,57 @@ func (f folder) handOut(done, files string) string {
 	return fmt.Sprintf("%s\nFrom %s, copy %s. Nodes need no restart.", done, f.Resolve(f.Credentials), files)
 }
 
-func renewNodes(_ context.Context, f folder, args []string) (string, error) {
-	nodes := make([]model.NodeID, len(args))
-	for i, name := range args {
-		var err error
-		if nodes[i], err = f.member(name); err != nil {
+// askJoinedFor is short, since renewing must also work while the cluster is down.
+const askJoinedFor = 2 * time.Second
+
+func renewNodes(ctx context.Context, f folder, args []string) (string, error) {
+	var issued []model.NodeID
+	var others []string
+	for _, name := range args {
+		if id, err := f.member(name); id == 0 {
 			return "", err
+		} else if err == nil {
+			issued = append(issued, id)
+		} else {
+			others = append(others, id.String())
 		}
 	}
-	nodes, err := f.Renew(nodes...)
-	return f.handOut(fmt.Sprintf("Renewed the credentials of %d nodes.", len(nodes)), "each one's .crt and .key files to it"), err
+	var joined map[string][]byte
+	var err error
+	if len(args) == 0 || len(others) > 0 {
+		joined, err = f.joinedToRenew(ctx, others)
+	}
+	if err == nil && (len(args) == 0 || len(issued) > 0) {
+		issued, err = f.Renew(issued...)
+	}
+	if err != nil {
+		return "", err
+	}
+	done := fmt.Sprintf("Renewed the credentials of %d nodes.", len(issued)+len(joined))
+	if len(issued) > 0 {
+		done = f.handOut(done, "each one's files to it"+whichFiles)
+	}
+	return done, f.live.RenewKeys(ctx, joined)
+}
+
+// joinedToRenew returns the next keys of these nodes, which must have joined by token, or with none named, of all such that are up.
+func (f folder) joinedToRenew(ctx context.Context, names []string) (map[string][]byte, error) {
+	keys, err := operator.Cluster{API: f.live.API.RetryingFor(askJoinedFor)}.NextKeys(ctx)
+	if err != nil {
+		f.note("The cluster does not answer, so any nodes that have joined by token keep their keys, which do not expire.")
+	}
+	for _, name := range names {
+		if key, joined := keys[name]; !joined {
+			_, err := f.member(name)
+			return nil, err
+		} else if key == nil {
+			return nil, fmt.Errorf("%s makes its own keys, so it must be up", name)
+		}
+	}
+	maps.DeleteFunc(keys, func(name string, key []byte) bool {
+		return key == nil || len(names) > 0 && !slices.Contains(names, name)
+	})
+	return keys, nil
 }
 
 func newRevokeCommand() *cobra.Command {
@@ -75,6 +123,8 @@ func newRevokeCommand() *cobra.Command {
 		id, err := f.member(args[0])
 		if err == nil {
 			_, err = f.Renew(id)
+		} else if pki.MayJoin(id.Role()) {
+			err = fmt.Errorf("%w. If it has joined by token, `remove` it, and let its machine join again", err)
 		}
 		if err != nil {
 			return "", err
@@ -83,7 +133,7 @@ func newRevokeCommand() *cobra.Command {
 		if err != nil {
 			return "", err
 		}
-		f.note("%s", f.handOut(id.String()+" has a new key.", "its .crt and .key files to it"))
+		f.note("%s", f.handOut(id.String()+" has a new key.", "its files to it"+whichFiles))
 		return fmt.Sprintf("The earlier certificates of %s are refused.", id), f.live.Revoke(ctx, id.String(), renewed.Summary().Ends, !*noWait)
 	})
 }
@@ -115,7 +165,7 @@ func newReplaceAuthorityCommand() *cobra.Command {
 			return f.handOut("Step 1 of 3: a new authority is trusted beside the old.", "ca.crt to every node") +
 				"\n" + updateClients + ", restart long-running clients, and run this again.", err
 		case config.IssueAnew:
-			return f.handOut("Step 2 of 3: the new authority has issued every certificate.", "each node's .crt and .key files to it") + "\nThen run this again.", err
+			return f.handOut("Step 2 of 3: the new authority has issued every certificate.", "each node's files to it"+whichFiles) + "\nThen run this again.", err
 		default:
 			return f.handOut("Step 3 of 3: the old authority is no longer trusted.", "ca.crt to every node") + "\n" + updateClients + ".", err
 		}

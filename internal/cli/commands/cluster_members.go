@@ -197,6 +197,7 @@ func (f folder) addLaneFor(ctx context.Context, added model.NodeID) (int, error)
 }
 
 func (f folder) remove(ctx context.Context, id, successor model.NodeID) error {
+	exposed := id.Role() == model.Journal && !f.Running() && !f.keysSealed(ctx, id)
 	if err := f.live.Remove(ctx, id, successor); err != nil {
 		return err
 	}
@@ -204,10 +205,23 @@ func (f folder) remove(ctx context.Context, id, successor model.NodeID) error {
 		return fmt.Errorf("%s has been removed from the cluster, but this folder could not be brought up to date: %w; "+
 			"once it can be written, finish with `reprise cluster remove %[1]s`", id, err)
 	}
-	if id.Role() == model.Journal && !f.Running() {
-		f.note("Wipe the machine of %s. If you cannot, run `reprise cluster replace-signing-key` and `replace-authority`, since clients still trust two of its keys.", id)
+	if exposed {
+		f.note("The keys of %s may not have been sealed. Wipe its machine, or else run `reprise cluster replace-signing-key` and `replace-authority`.", id)
 	}
 	return nil
+}
+
+// keysSealed reports whether a journal node's are. One that is down is taken to be like the others.
+func (f folder) keysSealed(ctx context.Context, id model.NodeID) bool {
+	status, err := f.live.Status(ctx)
+	all := err == nil
+	for _, node := range status.GetNodes() {
+		if node.Up && node.Node == id.String() {
+			return node.KeysSealed
+		}
+		all = all && (node.KeysSealed || !node.Up || !holdsReplicas(status, node.Node))
+	}
+	return all
 }
 
 // newAddCommand adds workers or runners.
@@ -331,8 +345,8 @@ func newMemberCommands() []*cobra.Command {
 
 func replaceNode(ctx context.Context, f folder, args []string) (string, error) {
 	old, err := f.member(args[0])
-	if err != nil && old.Role() == model.Journal {
-		// A recovery may have given up a removal that this folder remembers.
+	if err != nil && old != 0 {
+		// It may have joined by token, or a recovery may have given up a removal that this folder remembers.
 		status, failure := f.live.Status(ctx)
 		if failure != nil || slices.ContainsFunc(status.Nodes, func(node *reprisev1.NodeStatus) bool { return node.Node == old.String() }) {
 			err = failure

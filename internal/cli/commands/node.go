@@ -58,7 +58,6 @@ func newNodeCommand() *cobra.Command {
 			if options.Rewind && !options.AcceptLoss {
 				return errors.New("--rewind: it goes with --accept-loss")
 			}
-			options.Log, options.Release = node.NewLog(command.ErrOrStderr(), options.ID), version()
 			ctx, stop := context.WithCancel(command.Context())
 			defer stop()
 			if stopWithStdin {
@@ -70,21 +69,13 @@ func newNodeCommand() *cobra.Command {
 			if skew != "" {
 				options.Skew, options.SkewFile = node.SkewFrom(ctx, skew), skew
 			}
-			node.LimitMemory(options.Cluster, options.ID.Role())
-			node.PaceNodesCollector(ctx, options.ID.Role())
-			return node.Run(ctx, options)
+			return runNode(ctx, command, options)
 		},
 	}
+	machineFlags(command, &options)
 	flags := command.Flags()
 	flags.StringVar(&path, "cluster", config.FileName, "the cluster's configuration file")
-	flags.StringVar(&options.DataDir, "data", "", "the node's data folder (default: as in the configuration)")
-	flags.Var((*zoneName)(&options.Zone), "zone", "the zone of this machine, such as its rack; not for journal nodes (default: as the cluster has it)")
 	flags.StringVar(&options.ListenHost, "listen", "", "the host that a journal node listens on (default: that of its address)")
-	flags.StringVar(&options.Metrics, "metrics", "", "serve metrics and health checks at `HOST:PORT` (default: as in the configuration)")
-	flags.Uint32Var(&options.Runner.Cores, "cores", 0, "the cores that a runner offers (default: all that it may use)")
-	flags.Var((*mebibytes)(&options.Runner.MemoryMiB), "memory", "the memory that a runner offers, such as 64G (default: three quarters, or half beside a local cluster)")
-	flags.StringToStringVar(&options.Runner.Environments, "env", nil, "a runner's Python environment, as `NAME=INTERPRETER`; default is python3 unless it is named")
-	flags.StringVar(&options.Runner.Owner, "owner", "", "the only `researcher` whose scripts a runner takes if it has no sandbox (default: operator)")
 	flags.StringToStringVar(&dial, "dial", nil, "reach a journal node through a proxy, as `NAME=HOST:PORT`")
 	// Brings back a cluster whose majority of disks is gone. Off, as it may lose confirmed inputs: set it for one start, when those disks
 	// cannot return. Gain not measured (journal/recovery.md).
@@ -102,4 +93,23 @@ func newNodeCommand() *cobra.Command {
 	// holds a pipe to it. Gain not measured, and no journal entry covers it.
 	flags.BoolVar(&stopWithStdin, "stop-with-stdin", false, "stop when standard input closes")
 	return command
+}
+
+// machineFlags are those that a worker or a runner takes, however it has come by its credentials.
+func machineFlags(command *cobra.Command, options *node.Options) {
+	flags := command.Flags()
+	flags.StringVar(&options.DataDir, "data", "", "the node's data folder (default: as in the configuration)")
+	flags.Var((*zoneName)(&options.Zone), "zone", "the zone of this machine, such as its rack; not for journal nodes (default: as the cluster has it)")
+	flags.StringVar(&options.Metrics, "metrics", "", "serve metrics and health checks at `HOST:PORT` (default: as in the configuration)")
+	flags.Uint32Var(&options.Runner.Cores, "cores", 0, "the cores that a runner offers (default: all that it may use)")
+	flags.Var((*mebibytes)(&options.Runner.MemoryMiB), "memory", "the memory that a runner offers, such as 64G (default: three quarters, or half beside a local cluster)")
+	flags.StringToStringVar(&options.Runner.Environments, "env", nil, "a runner's Python environment, as `NAME=INTERPRETER`; default is python3 unless it is named")
+	flags.StringVar(&options.Runner.Owner, "owner", "", "the only `researcher` whose scripts a runner takes if it has no sandbox (default: operator)")
+}
+
+func runNode(ctx context.Context, command *cobra.Command, options node.Options) error {
+	options.Log, options.Release = node.NewLog(command.ErrOrStderr(), options.ID), version()
+	node.LimitMemory(options.Cluster, options.ID.Role())
+	node.PaceNodesCollector(ctx, options.ID.Role())
+	return node.Run(ctx, options)
 }

@@ -114,6 +114,7 @@ func newRootCommand() *cobra.Command {
 		newHorizonCommand(),
 		newLineagesCommand(),
 		newNodeCommand(),
+		newJoinCommand(),
 		newAgentCommand(),
 		newTokenCommand(),
 		newLoginCommand(),

@@ -20,7 +20,7 @@ import (
 )
 
 func newTokenCommand() *cobra.Command {
-	command := &cobra.Command{Use: "token", Short: "Create, list and revoke the tokens of researchers and operators"}
+	command := &cobra.Command{Use: "token", Short: "Create, list and revoke the tokens of researchers, operators and joining machines"}
 	list := connected(&cobra.Command{Use: "list", Short: "List tokens", Args: cobra.NoArgs}, func(ctx context.Context, r remote, _ []string) error {
 		response, err := client.Call(ctx, r.api, client.API.ListTokens, &reprisev1.ListTokensRequest{})
 		if err != nil {
@@ -86,6 +86,8 @@ func newTokenSiteCommand() *cobra.Command {
 	return command
 }
 
+const joinTokenLasts = 24 * time.Hour
+
 func newTokenCreateCommand() *cobra.Command {
 	var (
 		out      outputFile
@@ -97,7 +99,7 @@ func newTokenCreateCommand() *cobra.Command {
 		Short: "Make a token, and a client configuration that holds it",
 		Long: "Make a token, and write a client configuration that holds it. Give that file to the user.\n\n" +
 			"The cluster keeps only the token's hash, so the file is its only copy.",
-		Example: "  reprise token create ada --out ada.json\n  REPRISE_CONFIG=ada.json reprise jobs",
+		Example: "  reprise token create ada --out ada.json\n  REPRISE_CONFIG=ada.json reprise jobs\n  reprise token create rack-7 --join worker --expires 2h",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, r remote, args []string) error {
 		if out.path == "" {
@@ -108,6 +110,11 @@ func newTokenCreateCommand() *cobra.Command {
 				return errors.New("--expires must be above 0; leave it out for a token that never expires")
 			}
 			request.ExpiresAt = timestamppb.New(time.Now().Add(lifetime))
+		} else if request.Joins != "" {
+			request.ExpiresAt = timestamppb.New(time.Now().Add(joinTokenLasts))
+		}
+		if r.command.Flags().Changed("join") && request.Joins == "" {
+			return errors.New("--join takes worker or runner")
 		}
 		theirs := r.api.Config().Site()
 		theirs.Token, theirs.User = pki.NewToken(), args[0]
@@ -134,8 +141,9 @@ func newTokenCreateCommand() *cobra.Command {
 	// Lets the user run the cluster without opening any job. Off, as most users are researchers: set it for technical staff. Gain not
 	// measured (journal/sign-on.md).
 	command.Flags().BoolVar(&request.Maintainer, "maintainer", false, "let the user run the cluster, but not read jobs")
-	command.Flags().DurationVar(&lifetime, "expires", 0, "how long the token lasts, such as 720h (default: until it is revoked)")
-	command.MarkFlagsMutuallyExclusive("operator", "maintainer")
+	command.Flags().DurationVar(&lifetime, "expires", 0, "how long the token lasts, such as 720h (default: until it is revoked, or with --join, 24h)")
+	command.Flags().StringVar(&request.Joins, "join", "", "make a token for reprise join, with which any number of machines take this `role`: worker or runner")
+	command.MarkFlagsMutuallyExclusive("operator", "maintainer", "join")
 	return command
 }
 

@@ -27,13 +27,37 @@ func (c Cluster) AwaitAuthority(ctx context.Context, name string, issued bool) e
 }
 
 func lacking(node *reprisev1.NodeStatus, authority string, issued bool) string {
-	switch {
-	case !slices.Contains(node.TrustedAuthorities, authority):
+	switch trusts := slices.Contains(node.TrustedAuthorities, authority); {
+	case !trusts && len(node.JoinedKey) > 0:
+		return "has yet to take the new authority from a journal node"
+	case !trusts:
 		return "does not trust the new authority; copy ca.crt to it"
-	case issued && !slices.Equal(node.IssuingAuthorities, []string{authority}):
+	case issued && len(node.JoinedKey) == 0 && !slices.Equal(node.IssuingAuthorities, []string{authority}):
 		return "still shows a certificate of the old authority; copy its new files to it"
 	}
 	return ""
+}
+
+// NextKeys returns, by name, the key that each node which has joined by token would take next. That of one which is down is nil.
+func (c Cluster) NextKeys(ctx context.Context) (map[string][]byte, error) {
+	status, err := c.Status(ctx)
+	keys := map[string][]byte{}
+	for _, node := range status.GetNodes() {
+		if len(node.JoinedKey) > 0 && node.Up {
+			keys[node.Node] = node.NextKey
+		} else if len(node.JoinedKey) > 0 {
+			keys[node.Node] = nil
+		}
+	}
+	return keys, err
+}
+
+// RenewKeys has nodes take those keys.
+func (c Cluster) RenewKeys(ctx context.Context, next map[string][]byte) error {
+	if len(next) == 0 {
+		return nil
+	}
+	return c.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_RenewKeys{RenewKeys: &reprisev1.RenewKeys{NextKeys: next}}})
 }
 
 // Revoke refuses a node's certificates that end before its new one. With patience, it first waits until the node shows that one, or is down.

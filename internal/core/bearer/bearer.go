@@ -40,7 +40,9 @@ type Rights interface {
 
 // Role names some rights.
 func Role(r Rights) string {
-	if r.GetMaintainer() {
+	if token, ok := r.(interface{ GetJoins() string }); ok && token.GetJoins() != "" {
+		return "joining " + token.GetJoins() + "s"
+	} else if r.GetMaintainer() {
 		return "maintainer"
 	} else if r.GetOperator() {
 		return "operator"

@@ -22,6 +22,9 @@ func LastNames(topology *journalpb.Topology, status *reprisev1.GetClusterRespons
 	for _, node := range topology.GetNodes() {
 		note(model.NodeID(node.Id))
 	}
+	for _, joined := range topology.GetJoined() {
+		note(model.NodeID(joined.Node))
+	}
 	for _, claim := range topology.GetClaims() {
 		note(model.NodeID(claim.Node))
 	}

@@ -46,6 +46,8 @@ func Step(current *journalpb.Topology, status *reprisev1.GetClusterResponse, req
 		p.balance()
 	case *reprisev1.ChangeTopologyRequest_Revoke:
 		err = p.revoke(change.Revoke)
+	case *reprisev1.ChangeTopologyRequest_RenewKeys:
+		err = p.renewKeys(change.RenewKeys.GetNextKeys())
 	case *reprisev1.ChangeTopologyRequest_TrueTime:
 		p.next.TrueTime, err = change.TrueTime.AsTime().UnixNano(), change.TrueTime.CheckValid()
 	case *reprisev1.ChangeTopologyRequest_Claim:

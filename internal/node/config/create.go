@@ -22,6 +22,8 @@ import (
 // ClientFileName is the first operator's client configuration, beside the cluster's.
 const ClientFileName = "client.json"
 
+const credentialsFolder, dataFolder = "credentials", "data"
+
 // draftName is that of the cluster's file while its folder is being made. It shows that the keys beside it were never used.
 const draftName = FileName + ".founding"
 
@@ -31,7 +33,7 @@ func (c *Cluster) ClientPath() string { return filepath.Join(c.dir, ClientFileNa
 // Create makes a new cluster's folder: its file, every node's credentials, and an operator's
 // client configuration, which gets the right to found it. providers names each agent's provider.
 func Create(dir string, c *Cluster, providers []string, right *founding.Right) error {
-	c.dir, c.Credentials, c.Data = dir, "credentials", "data"
+	c.dir, c.Credentials, c.Data = dir, credentialsFolder, dataFolder
 	if err := c.checkVacant(); err != nil {
 		return err
 	}

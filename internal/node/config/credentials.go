@@ -82,7 +82,10 @@ func (c *Cluster) issue(identity pki.Identity, apiHosts ...string) error {
 	if pair, err = authority.IssueAPI(apiHosts...); err != nil {
 		return err
 	}
-	return c.writePair(identity.Node.String()+apiSuffix, pair)
+	if err := c.writePair(identity.Node.String()+apiSuffix, pair); err != nil {
+		return err
+	}
+	return c.packKeys(identity.Node)
 }
 
 // NodeCredentials loads what a node proves its identity with.
@@ -91,7 +94,7 @@ func (c *Cluster) NodeCredentials(id model.NodeID) (*pki.Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the cluster's certificate: %w", err)
 	}
-	pair, err := c.readPair(id.String())
+	pair, err := c.nodePair(id)
 	if err != nil {
 		return nil, err
 	}
@@ -103,8 +106,8 @@ func (c *Cluster) NodeCredentials(id model.NodeID) (*pki.Credentials, error) {
 }
 
 // APICertificate loads the one that a journal node shows to clients.
-func (c *Cluster) APICertificate(id model.NodeID) (pki.Pair, error) {
-	return c.readPair(id.String() + apiSuffix)
+func (c *Cluster) APICertificate(id model.NodeID) ([]byte, error) {
+	return os.ReadFile(c.credential(id.String() + apiSuffix + ".crt"))
 }
 
 // SigningKey loads the key with which journal nodes sign hashes.

@@ -56,7 +56,7 @@ func (c *Cluster) renew(nodes []model.NodeID, all bool) error {
 			}
 		}
 	}
-	return nil
+	return c.packKeys(nodes...)
 }
 
 // AuthorityStep is one of the three by which an authority is replaced. No node or client may be two steps behind another.
@@ -126,7 +126,7 @@ func (c *Cluster) takeAuthorityStep(step AuthorityStep) error {
 	}
 	switch step {
 	case TrustNew:
-		next, err := pki.NewAuthority()
+		next, err := authority.Successor()
 		if err != nil {
 			return err
 		}
@@ -170,7 +170,10 @@ func (c *Cluster) replaceSigningKey() error {
 	}); err != nil {
 		return err
 	}
-	return disk.ReplacePath(c.credential(signingKeyFile), text, 0o600)
+	if err := disk.ReplacePath(c.credential(signingKeyFile), text, 0o600); err != nil {
+		return err
+	}
+	return c.packKeys(c.issued("crt")...)
 }
 
 func (c *Cluster) editClient(edit func(*client.Config)) error {
@@ -184,7 +187,7 @@ func (c *Cluster) editClient(edit func(*client.Config)) error {
 
 // CredentialsText returns all that a node's files in the credentials folder hold, to tell whether they have changed.
 func (c *Cluster) CredentialsText(id model.NodeID) (text []byte) {
-	for _, name := range CredentialFiles(id) {
+	for _, name := range filesOf(id) {
 		content, _ := os.ReadFile(c.credential(name)) // Loading them reports a missing one.
 		text = append(text, content...)
 	}

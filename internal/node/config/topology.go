@@ -149,7 +149,7 @@ func (c *Cluster) retire(id model.NodeID) error {
 	if err := disk.WritePath(c.credential(id.String()+"."+removedEnding), nil, 0o644); err != nil {
 		return err
 	}
-	for _, name := range CredentialFiles(id) {
+	for _, name := range filesOf(id) {
 		if !strings.HasPrefix(name, id.String()) {
 			continue
 		}
@@ -160,12 +160,20 @@ func (c *Cluster) retire(id model.NodeID) error {
 	return nil
 }
 
+// filesOf lists all in the credentials folder that a node may read.
+func filesOf(id model.NodeID) []string {
+	if id.Role() == model.Journal {
+		return append(CredentialFiles(id), plainKeyFiles(id)...)
+	}
+	return append(CredentialFiles(id), joinedFile(id))
+}
+
 // CredentialFiles lists what a node's machine needs of the credentials folder.
 func CredentialFiles(id model.NodeID) []string {
 	name := id.String()
 	files := []string{authorityName + ".crt", name + ".crt", name + ".key"}
 	if id.Role() == model.Journal {
-		files = append(files, name+apiSuffix+".crt", name+apiSuffix+".key", signingKeyFile)
+		files = append(files, name+apiSuffix+".crt", keysFile(id))
 	}
 	return files
 }

@@ -27,7 +27,7 @@ func describeCredentials(status *reprisev1.NodeStatus, s pki.Summary, now time.T
 		expires = s.AuthorityExpires
 	}
 	status.TrustedAuthorities, status.IssuingAuthorities, status.CredentialsExpireAt = s.Trusted, s.Issuers, timestamppb.New(expires)
-	status.CertificateEndsAt = timestamppb.New(s.Ends)
+	status.CertificateEndsAt, status.JoinedKey = timestamppb.New(s.Ends), s.JoinedKey
 	if expires.Sub(now) < renewWithin {
 		status.Problems = append(status.Problems,
 			fmt.Sprintf("%s: %s expires on %s; run `reprise cluster %s`", status.Node, what, expires.UTC().Format(time.DateOnly), remedy))

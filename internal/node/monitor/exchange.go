@@ -108,6 +108,9 @@ func (e *exchange) note(from actor.Addr, status *reprisev1.NodeStatus) {
 	if topology := e.Members.Topology(); !reply.Removed && status.TopologyVersion < topology.Version {
 		reply.Topology = topology
 	}
+	if own := e.Mesh.Credentials(); len(status.JoinedKey) > 0 && !slices.Equal(status.TrustedAuthorities, own.Summary().Trusted) {
+		reply.Authorities = own.Authorities()
+	}
 	e.env.Send(from, reply)
 	if from.Node.Role() == model.Journal {
 		e.heard[from.Node] = heard{at: e.env.Uptime()}
@@ -122,6 +125,9 @@ func (e *exchange) noted(m *meshpb.StatusNoted) {
 		return
 	}
 	e.notedAt.Store(int64(time.Since(e.started)))
+	if m.Authorities != nil && e.Keys != nil {
+		e.Keys.Offer(m.Authorities)
+	}
 	if m.Topology == nil || !e.Members.Adopt(m.Topology) {
 		return
 	}

@@ -50,10 +50,18 @@ type Config struct {
 	Address string
 	// Probe, if set, adds what the node's role knows, and clears Ready if it must. It returns how far the node's parts have come.
 	Probe func(context.Context, *reprisev1.NodeStatus) []stall.Mark
-	// Reloading, if set, says what keeps the node from taking up new credentials, if anything.
-	Reloading func() string
+	// Keys may be nil.
+	Keys Keys
 	// Keep, if set, is given each newer topology.
 	Keep func(*journalpb.Topology)
+}
+
+// Keys is what keeps a node's credentials current.
+type Keys interface {
+	// Describe adds their state.
+	Describe(*reprisev1.NodeStatus)
+	// Offer is given a journal node's ca.crt. It does not block.
+	Offer(authorities []byte)
 }
 
 // Monitor watches one node.
@@ -117,12 +125,11 @@ func (m *Monitor) Status(ctx context.Context) *reprisev1.NodeStatus {
 		Node: m.Mesh.ID().String(), Release: m.Release, Semantics: model.Semantics, StartedAt: timestamppb.New(m.started),
 		Up: true, Ready: true, TopologyVersion: m.Members.Topology().Version, MetricsAddress: m.Address, Zone: m.Zone,
 	}
-	describeCredentials(status, m.Mesh.Credentials().Summary(), time.Now())
-	if m.Reloading != nil {
-		if problem := m.Reloading(); problem != "" {
-			status.Problems = append(status.Problems, status.Node+": "+problem)
-		}
+	// The next key is read before the present one, so that a renewal's key shows as one or the other.
+	if m.Keys != nil {
+		m.Keys.Describe(status)
 	}
+	describeCredentials(status, m.Mesh.Credentials().Summary(), time.Now())
 	status.Problems = append(status.Problems, outdatedProblems(status.Node, m.Mesh.Outdated())...)
 	var marks []stall.Mark
 	if m.Probe != nil {

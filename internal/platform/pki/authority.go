@@ -34,10 +34,18 @@ type Authority struct {
 
 // NewAuthority makes the authority of a new cluster.
 func NewAuthority() (*Authority, error) {
-	pair, err := issue(nil, &x509.Certificate{
+	key, err := newKey()
+	if err != nil {
+		return nil, err
+	}
+	return authorityOf(key)
+}
+
+func authorityOf(key *ecdsa.PrivateKey, extensions ...pkix.Extension) (*Authority, error) {
+	pair, err := certify(nil, &x509.Certificate{
 		Subject: pkix.Name{CommonName: "Reprise cluster " + rand.Text()[:8]},
-		IsCA:    true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
-	})
+		IsCA:    true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign, ExtraExtensions: extensions,
+	}, key)
 	if err != nil {
 		return nil, err
 	}
@@ -65,6 +73,10 @@ func (a *Authority) IssueNode(id Identity) (Pair, error) {
 	if err := id.validate(); err != nil {
 		return Pair{}, err
 	}
+	return issue(&a.parsed, id.template())
+}
+
+func (id Identity) template() *x509.Certificate {
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: id.Node.String()}, URIs: []*url.URL{id.uri()},
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
@@ -73,7 +85,7 @@ func (a *Authority) IssueNode(id Identity) (Pair, error) {
 		template.DNSNames = []string{meshName(id.Node)}
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}
-	return issue(&a.parsed, template)
+	return template
 }
 
 // IssueAPI makes a certificate for the API port, valid for these host names and IP
@@ -93,13 +105,20 @@ func (a *Authority) IssueAPI(hosts ...string) (Pair, error) {
 	return issue(&a.parsed, template)
 }
 
-// issue signs a certificate for a new key, or without a parent, signs it with that key.
-// Keys are P-256, since browsers and some gRPC builds refuse Ed25519 certificates.
+// newKey makes one of P-256, since browsers and some gRPC builds refuse Ed25519 certificates.
+func newKey() (*ecdsa.PrivateKey, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }
+
+// issue signs a certificate for a new key.
 func issue(parent *tls.Certificate, template *x509.Certificate) (Pair, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	key, err := newKey()
 	if err != nil {
 		return Pair{}, err
 	}
+	return certify(parent, template, key)
+}
+
+// certify signs with the key itself if there is no parent.
+func certify(parent *tls.Certificate, template *x509.Certificate, key *ecdsa.PrivateKey) (Pair, error) {
 	if parent == nil {
 		parent = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
@@ -112,6 +131,14 @@ func issue(parent *tls.Certificate, template *x509.Certificate) (Pair, error) {
 	cert, certErr := x509.CreateCertificate(rand.Reader, template, parent.Leaf, key.Public(), parent.PrivateKey)
 	keyPEM, keyErr := encodeKey(key)
 	return Pair{Cert: encodeCertificate(cert), Key: keyPEM}, errors.Join(certErr, keyErr)
+}
+
+// decodeKey returns nil unless the text is a private key in PEM.
+func decodeKey(text []byte) (key any) {
+	if block, _ := pem.Decode(withoutMark(text)); block != nil {
+		key, _ = x509.ParsePKCS8PrivateKey(block.Bytes)
+	}
+	return key
 }
 
 func encodeKey(key any) ([]byte, error) {

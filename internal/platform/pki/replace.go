@@ -91,11 +91,15 @@ func (c *Credentials) Replace(next *Credentials) error {
 	return nil
 }
 
-// Trusts reports whether a connection's peer still has a valid certificate, of an authority that is still trusted.
+// Trusts reports whether a connection's peer still has a valid certificate, of an authority that is still trusted or a key that is still listed.
 func (c *Credentials) Trusts(state *tls.ConnectionState) bool {
-	return c.checkRevoked(state) == nil && slices.ContainsFunc(state.VerifiedChains, func(chain []*x509.Certificate) bool {
-		return slices.ContainsFunc(c.node.Load().authorities, func(a *x509.Certificate) bool { return bytes.Equal(a.Raw, chain[len(chain)-1].Raw) })
-	})
+	if len(state.PeerCertificates) == 0 {
+		return false
+	}
+	// The handshake has checked the signature, and no two authorities have one name.
+	cert := state.PeerCertificates[0]
+	return c.checkCurrent(cert) == nil && (joinedKey(cert) != nil ||
+		slices.ContainsFunc(c.node.Load().authorities, func(a *x509.Certificate) bool { return bytes.Equal(a.RawSubject, cert.RawIssuer) }))
 }
 
 // Summary says what credentials rest on, and for how long.
@@ -106,6 +110,8 @@ type Summary struct {
 	Expires, AuthorityExpires time.Time
 	// Ends is that of the certificate which it shows to other nodes.
 	Ends time.Time
+	// JoinedKey is the ID of the node's key if it has joined by token. It then has no issuers, and relies on the latest authority.
+	JoinedKey []byte
 }
 
 // Summary describes the credentials in use.
@@ -130,6 +136,9 @@ func (c *Credentials) Summary() (s Summary) {
 		if slices.Contains(s.Issuers, authority.Subject.CommonName) {
 			earliest(&s.AuthorityExpires, authority)
 		}
+	}
+	if s.JoinedKey = joinedKey(own[0]); s.JoinedKey != nil {
+		s.Issuers, s.AuthorityExpires = nil, node.authorities[len(node.authorities)-1].NotAfter
 	}
 	return s
 }

@@ -1,7 +1,7 @@
 package pki
 
 import (
-	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"time"
 
@@ -15,10 +15,24 @@ func (c *Credentials) Refuse(revoked func(node model.NodeID, ends time.Time) boo
 	c.revoked.Store(&revoked)
 }
 
-func (c *Credentials) checkRevoked(state *tls.ConnectionState) error {
-	revoked := c.revoked.Load()
-	if peer, err := Peer(state); err == nil && revoked != nil && (*revoked)(peer.Node, state.VerifiedChains[0][0].NotAfter) {
+// checkCurrent refuses a certificate that has been revoked, or that signs itself with a key that is not listed.
+func (c *Credentials) checkCurrent(cert *x509.Certificate) error {
+	peer, err := identify(cert)
+	if revoked := c.revoked.Load(); err == nil && revoked != nil && (*revoked)(peer.Node, cert.NotAfter) {
 		return fmt.Errorf("this certificate of %s has been revoked; copy its new files to it", peer.Node)
 	}
+	if key := joinedKey(cert); key != nil {
+		return c.checkListed(peer.Node, key)
+	}
 	return nil
+}
+
+// checkNode accepts the current certificate of any of the cluster's nodes.
+func (c *Credentials) checkNode(cert *x509.Certificate) error {
+	if joinedKey(cert) == nil {
+		if _, err := cert.Verify(nodeUse(c.node.Load().base)); err != nil {
+			return err
+		}
+	}
+	return c.checkCurrent(cert)
 }

@@ -4,10 +4,8 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/x509"
 	"encoding/base64"
 	"encoding/hex"
-	"encoding/pem"
 	"errors"
 	"regexp"
 	"strings"
@@ -67,11 +65,8 @@ func NewSigningKey() ([]byte, error) {
 
 // ParseSigningKey reads what NewSigningKey made.
 func ParseSigningKey(text []byte) (ed25519.PrivateKey, error) {
-	if block, _ := pem.Decode(withoutMark(text)); block != nil {
-		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
-		if key, ok := parsed.(ed25519.PrivateKey); ok {
-			return key, nil
-		}
+	if key, ok := decodeKey(text).(ed25519.PrivateKey); ok {
+		return key, nil
 	}
 	return nil, errors.New("the signing key is not an Ed25519 private key in PEM")
 }

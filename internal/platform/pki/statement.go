@@ -25,10 +25,8 @@ func (c *Credentials) Signer(statement string, signature, certificate []byte) mo
 	if err != nil {
 		return 0
 	}
-	chains, _ := cert.Verify(nodeUse(c.node.Load().base)) // Peer refuses a state without any.
-	state := &tls.ConnectionState{VerifiedChains: chains}
-	signer, err := Peer(state)
-	if err != nil || c.checkRevoked(state) != nil || cert.CheckSignature(x509.ECDSAWithSHA256, []byte(statementPrefix+statement), signature) != nil {
+	signer, err := identify(cert)
+	if err != nil || c.checkNode(cert) != nil || cert.CheckSignature(x509.ECDSAWithSHA256, []byte(statementPrefix+statement), signature) != nil {
 		return 0
 	}
 	return signer.Node

@@ -24,7 +24,10 @@ type Identity struct {
 	Provider string
 }
 
-const identityScheme = "reprise"
+const (
+	identityScheme = "reprise"
+	handshakeWait  = 5 * time.Second
+)
 
 func (id Identity) validate() error {
 	if _, err := model.ParseNode(id.Node.String()); err != nil {
@@ -60,12 +63,12 @@ func identify(cert *x509.Certificate) (Identity, error) {
 	return id, id.validate()
 }
 
-// Peer returns the node at the other end of a connection whose certificate was verified.
+// Peer returns the node at the other end of a connection. That must have one of the configurations of Credentials, which verify it.
 func Peer(state *tls.ConnectionState) (Identity, error) {
-	if state == nil || len(state.VerifiedChains) == 0 {
+	if state == nil || len(state.PeerCertificates) == 0 {
 		return Identity{}, errors.New("the peer showed no certificate of this cluster")
 	}
-	return identify(state.VerifiedChains[0][0])
+	return identify(state.PeerCertificates[0])
 }
 
 // withoutMark drops the byte-order mark that some editors put before PEM.
@@ -92,6 +95,8 @@ type Credentials struct {
 	api  atomic.Pointer[tls.Certificate]
 	// revoked is as given to Refuse.
 	revoked atomic.Pointer[func(model.NodeID, time.Time) bool]
+	// listed is as given to Admit.
+	listed atomic.Pointer[func(model.NodeID, []byte) bool]
 }
 
 type nodeKeys struct {
@@ -101,7 +106,24 @@ type nodeKeys struct {
 
 func (c *Credentials) config() *tls.Config {
 	config := c.node.Load().base.Clone()
-	config.VerifyConnection = func(state tls.ConnectionState) error { return c.checkRevoked(&state) }
+	config.VerifyConnection = func(state tls.ConnectionState) error { return c.checkCurrent(state.PeerCertificates[0]) }
+	if own := &config.Certificates[0]; joinedKey(own.Leaf) != nil {
+		// Servers ask for a certificate of their authority, and would otherwise be shown none.
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return own, nil }
+	}
+	return config
+}
+
+// serverConfig verifies callers' certificates itself, since those of nodes that have joined lead to no authority.
+func (c *Credentials) serverConfig(demand tls.ClientAuthType) *tls.Config {
+	config := c.node.Load().base.Clone()
+	config.ClientAuth = demand
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if len(state.PeerCertificates) == 0 {
+			return nil
+		}
+		return c.checkNode(state.PeerCertificates[0])
+	}
 	return config
 }
 
@@ -126,7 +148,7 @@ func LoadCredentials(caCert []byte, node Pair) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := cert.Leaf.Verify(nodeUse(base)); err != nil {
+	if _, err := cert.Leaf.Verify(nodeUse(base)); err != nil && joinedKey(cert.Leaf) == nil {
 		return nil, fmt.Errorf("the certificate of %s does not fit this cluster; issue a new one with `reprise cluster renew %[1]s`: %w", id.Node, err)
 	}
 	base.Certificates, base.ClientCAs = []tls.Certificate{cert}, base.RootCAs
@@ -158,8 +180,8 @@ var meshProtocols = []string{MeshProtocol, "reprise-mesh/1"}
 // MeshServer returns the configuration of a mesh port, which admits only the cluster's nodes.
 func (c *Credentials) MeshServer() *tls.Config {
 	return following(func() *tls.Config {
-		config := c.config()
-		config.ClientAuth, config.SessionTicketsDisabled = tls.RequireAndVerifyClientCert, true
+		config := c.serverConfig(tls.RequireAnyClientCert)
+		config.SessionTicketsDisabled = true
 		config.DynamicRecordSizingDisabled, config.NextProtos = true, meshProtocols
 		// An earlier release logs that it needs an upgrade only if the handshake fails, and is named here only if
 		// that succeeds. It dials several times a second, so chance gives it both.
@@ -192,17 +214,31 @@ func (c *Credentials) UseAPI(api Pair) error {
 }
 
 // APIServer returns the configuration of an API port. Other nodes may show a
-// certificate there in place of a token.
-func (c *Credentials) APIServer(api Pair) (*tls.Config, error) {
-	if err := c.UseAPI(api); err != nil {
-		return nil, err
-	}
+// certificate there in place of a token. Until UseAPI, it answers only NodeTransport.
+func (c *Credentials) APIServer() *tls.Config {
 	return following(func() *tls.Config {
-		config := c.config()
-		config.Certificates, config.ClientAuth = []tls.Certificate{*c.api.Load()}, tls.VerifyClientCertIfGiven
-		config.NextProtos = []string{"h2", "http/1.1"}
+		config := c.serverConfig(tls.RequestClientCert)
+		config.Certificates, config.GetCertificate, config.NextProtos = nil, c.certificateFor, []string{"h2", "http/1.1"}
 		return config
-	}), nil
+	})
+}
+
+func (c *Credentials) certificateFor(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	if hello.ServerName == meshName(c.Node) {
+		return &c.node.Load().base.Certificates[0], nil
+	} else if api := c.api.Load(); api != nil {
+		return api, nil
+	}
+	return nil, errors.New("the key of the API port is still sealed")
+}
+
+// NodeTransport calls one journal node's API port, where that shows the certificate that it has for other nodes.
+func (c *Credentials) NodeTransport(peer model.NodeID) *http.Transport {
+	return &http.Transport{DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		config := c.config()
+		config.ServerName = meshName(peer)
+		return (&tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeWait}, Config: config}).DialContext(ctx, network, address)
+	}}
 }
 
 // APIClient returns the configuration with which a node calls another's API port, as it is now.

@@ -54,9 +54,10 @@ func (s survey) revokeUnwanted(topology *journalpb.Topology) {
 	}
 }
 
-// inheritRefusals has a restored topology refuse what the archived one did. An unwanted node counts as removed, since its keys may be revoked.
+// inheritRefusals has a restored topology refuse and admit what the archived one did. An unwanted node counts as removed, since its keys may be revoked.
 func inheritRefusals(topology, previous *journalpb.Topology) error {
 	topology.Removed, topology.Revoked = slices.Concat(previous.Removed, previous.Unwanted), previous.Revoked
+	topology.Joined = previous.Joined
 	for _, node := range topology.Nodes {
 		if slices.Contains(topology.Removed, node.Id) {
 			return fmt.Errorf("%s was removed from the archived cluster, and these credentials may be the same; "+

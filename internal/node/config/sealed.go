@@ -1,0 +1,65 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/node/sealed"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
+)
+
+// keysFile takes the place of plainKeyFiles on a journal machine, whose node seals it.
+func keysFile(id model.NodeID) string { return id.String() + ".keys" }
+
+// plainKeyFiles stay in the operator's folder. Earlier releases had them copied to the machine.
+func plainKeyFiles(id model.NodeID) []string {
+	return []string{id.String() + apiSuffix + ".key", signingKeyFile}
+}
+
+func (c *Cluster) has(name string) bool {
+	_, err := os.Stat(c.credential(name))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// Box returns a journal node's sealed keys, and the pads that it keeps for others.
+func (c *Cluster) Box(id model.NodeID) *sealed.Box {
+	return sealed.New(id, c.credential(keysFile(id)), c.credential(id.String()+".pads"))
+}
+
+// UsesBox reports whether a node takes its keys from there, and whether the folder has one of them in a plain file all the same.
+func (c *Cluster) UsesBox(id model.NodeID) (uses, exposed bool) {
+	api, signing := c.has(plainKeyFiles(id)[0]), c.has(signingKeyFile)
+	return c.has(keysFile(id)) && (!api || !signing), api || signing
+}
+
+// PlainKeys reads a journal node's keys from the files that the operator keeps.
+func (c *Cluster) PlainKeys(id model.NodeID) (sealed.Keys, error) {
+	var texts []string
+	for _, name := range plainKeyFiles(id) {
+		text, err := os.ReadFile(c.credential(name))
+		if err != nil {
+			return sealed.Keys{}, fmt.Errorf("cannot read the keys of %s, which on its machine are in %s: %w", id, keysFile(id), err)
+		}
+		texts = append(texts, string(text))
+	}
+	return sealed.Keys{API: texts[0], Signing: texts[1]}, nil
+}
+
+// packKeys writes the file of keys for the machine of each journal node among these.
+func (c *Cluster) packKeys(nodes ...model.NodeID) error {
+	var files []disk.Replacement
+	for _, id := range nodes {
+		if id.Role() != model.Journal {
+			continue
+		}
+		keys, err := c.PlainKeys(id)
+		if err != nil {
+			return err
+		}
+		files = append(files, disk.Replacement{Name: c.credential(keysFile(id)), Data: keys.File(), Mode: 0o600})
+	}
+	return disk.ReplacePaths(files...)
+}

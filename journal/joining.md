@@ -1,0 +1,35 @@
+# Joining by token
+
+## Problem
+
+A cluster of 400 nodes had 813 files of credentials, which someone had to sort onto machines. Each later worker or runner needed `ca.key`, which suited Slurm badly.
+
+## Who vouches for the new key
+
+| Option | Why not |
+|---|---|
+| `ca.key`, or an authority below it, on the journal machines | A removed machine could go on making nodes. The first release's authorities also allow none below them. |
+| The token is a key that `ca.key` has certified, and signs its nodes' certificates | Its holder could backdate, so expiry and revocation would mean nothing, or would end the nodes too. |
+| A journal node signs with its own key | Removing that node would end all the workers that it had let in. |
+| **The topology lists the key's hash** | Chosen. No key anywhere can make a node, and the list travels as removals do. It costs about 40 bytes for each node that ever joined. |
+
+Such a node signs its own certificate. Journal nodes accept that only for a worker or a runner whose key is listed under its name, so not even a wrong entry makes a journal node or an agent.
+
+## Other choices
+
+- A join token is an ordinary token with a role, so it has their expiry, listing and revocation. Its file is a client's, whose `ca` pins the cluster before the token is sent. A file also keeps the secret out of the list of processes.
+- A token serves any number of machines, since one for each would be files to sort again. `reprise acts` shows which token let each in.
+- The key is saved before the cluster is asked, and a listed key gets its name again. So an interrupted joining takes one name, and a removed node's key is refused.
+- All machines that wait at a gateway with one token share one change of the topology.
+- A new authority's certificate bears the old one's signature of its key. A joined node takes `ca.crt` from the journal nodes only with that signature, so a journal node's leaked key cannot redirect it. It never goes back to an earlier authority.
+- For `renew`, the node offers a next key in its status, and keeps that only in memory until the topology lists it. Both keys count until the node has changed over.
+
+## Measured
+
+MEASURED
+
+## Limits
+
+- A recovery or a restore that loses a joining or a renewal also loses that node, whose machine must join again with an empty folder.
+- Whoever has a valid token can come back under a new name. Revoke it when you remove a machine that you distrust.
+- A machine gets the settings of the journal node that let it in, once. Later changes are made in its own file.

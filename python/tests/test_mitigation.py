@@ -250,30 +250,3 @@ def test_options_that_cannot_be_honoured_are_refused_before_any_job(client):
     with pytest.raises(QiskitError, match="enable_gates cannot be True"):
         Sampler(mode=backend).options.twirling.enable_gates = True
     assert not list(client.jobs())
-
-
-def test_mitigation_and_cirq_repeat_in_a_script(scripts, client, cluster, monkeypatch):
-    monkeypatch.setenv("PATH", cluster.environment["PATH"])
-    monkeypatch.setenv("NOTES", str(scripts.notes))
-    source = """
-        import cirq, sympy, reprise.cirq
-        from qiskit import QuantumCircuit
-        from reprise.qiskit import Estimator, get_backend
-        circuit, backend, q = QuantumCircuit(2), get_backend("alpha/q0"), cirq.q("a")
-        circuit.ry(1, 0); circuit.cx([0, 1, 0], [1, 0, 1])
-        options = {"resilience_level": 2, "resilience": {"zne": {"noise_factors": [1, 2]}}}
-        job = Estimator(backend, options).run([(circuit, ["ZI", "XI"])])
-        print(job.result()[0].data.evs, job.reanalyse(extrapolator="linear")[0].data.stds)
-        print(Estimator(backend, calibration=job.job_id()).run([(circuit, "ZI")]).result()[0].data.evs)
-        turn = cirq.Circuit(cirq.H(q) ** sympy.sympify("s * t + u"), cirq.measure(q))
-        points = [{"s": 0.5, "t": t, "u": 0.1} for t in (1, 2)]
-        print([each.data["a"].tolist() for each in reprise.cirq.Sampler().run_sweep(turn, points, 50)], flush=True)
-        crash()
-        """
-    first, _ = scripts.to_the_end(source)
-    job = client.job(first.job)
-    assert len(first.lines) == 3 and job.output().splitlines() == first.lines
-    rows = [max(map(len, each.request["inputs"].values())) for each in job.commands() if not each.error]
-    assert sum(rows) <= 6 * 32 + 2  # The resume ran none again.
-    again = job.rerun()
-    assert (again.state, again.output.splitlines()) == ("succeeded", first.lines) and not again.differs

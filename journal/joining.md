@@ -31,5 +31,6 @@ MEASURED
 ## Limits
 
 - A recovery or a restore that loses a joining or a renewal also loses that node, whose machine must join again with an empty folder.
+- A journal node that has never heard of a joined worker refuses it, so that worker cannot warn empty or outdated folders. A cluster that restarts before any worker has joined needs one with a certificate, which `init` always issues.
 - Whoever has a valid token can come back under a new name. Revoke it when you remove a machine that you distrust.
 - A machine gets the settings of the journal node that let it in, once. Later changes are made in its own file.

@@ -82,3 +82,6 @@ Each had been changed after it failed. The first and the last have since been re
 - A node with an empty disk cannot tell which tokens have been revoked, so it takes none until it has reached other journal nodes.
 - A new replica reads its lane's history from the archive. So while the archive is down, a move that would endanger that history waits, and says why. A node that is down can always be replaced.
 - A journal node that leads several heavy lanes hands one on.
+- A copy of `client.json` from before the founding loses its right when a `reprise` command reaches the cluster with it, or finds the founding noted in the user's `~/.config/reprise/founded/`. Otherwise it can found a second cluster, if the archive and the folders of all journal nodes and running workers are empty. Workers that joined by token do not count.
+- `add-worker` and `add-agent` ask the cluster for an unused name, which makes an older copy of the folder safe. Before the founding, they need `--offline`.
+- Commands may run at once in one folder, since they lock it. On a network file system, they must run from one machine.

@@ -128,12 +128,14 @@ func newSourceCommand() *cobra.Command {
 // await returns the job once it has ended, and says meanwhile what holds it up.
 func (r remote) await(ctx context.Context, id uint64) (*reprisev1.Job, error) {
 	told := ""
-	report, end := r.showProgress(func(done, total uint64) string {
-		return fmt.Sprintf("%s %d of %d items", drawBar(done, total), done, total)
-	})
-	defer end()
+	var report func(done, total uint64)
+	end := func() {}
+	defer func() { end() }()
 	job, err := r.api.Follow(ctx, id, func(job *reprisev1.Job) {
 		if size := job.Spec.GetArray().GetSize(); size > 0 && job.Members != nil {
+			if report == nil {
+				report, end = r.showProgress(describeItems)
+			}
 			report(job.Members.Succeeded+job.Members.Failed, uint64(size))
 		}
 		if job.WaitingFor != told && job.WaitingFor != "" {

@@ -105,6 +105,10 @@ func describePlan(t *table, job *reprisev1.Job) {
 	}
 }
 
+func describeItems(done, total uint64) string {
+	return fmt.Sprintf("%s %d of %d items", drawBar(done, total), done, total)
+}
+
 func describeMembers(m *reprisev1.Tally) string {
 	if m == nil {
 		return ""

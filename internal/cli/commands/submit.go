@@ -31,7 +31,7 @@ type submitOptions struct {
 	requestID string
 	wait      bool
 	script    hostingOptions
-	after     []uint
+	after     []string
 }
 
 func newSubmitCommand() *cobra.Command {
@@ -67,7 +67,7 @@ func (o *submitOptions) command(command *cobra.Command, complete func(*cobra.Com
 	flags.StringVar(&o.argsJSON, "args", "", "the arguments of main, as a `JSON` object or @FILE")
 	flags.StringVar(&o.requestID, "request-id", "", "submitting again with the same `ID` returns the same job")
 	flags.StringVar(&o.spec.Name, "name", "", "a name to show in lists (default: the file's)")
-	flags.UintSliceVar(&o.after, "after", nil, "start once these `jobs` or arrays have succeeded, and take their results")
+	flags.StringSliceVar(&o.after, "after", nil, "start once these `jobs` or arrays have succeeded, and take their results")
 	// Runs an analysis on what there is. Off, so that none silently lacks points: set it if the program checks. It has no gain to
 	// measure (journal/studies.md).
 	flags.BoolVar(&o.spec.AfterAny, "after-any", false, "start however they end, with None for each missing result")
@@ -129,8 +129,15 @@ func (o *submitOptions) submission(command *cobra.Command, args []string) (reque
 		return nil, nil, fmt.Errorf("--on-fault %q is not retry, abort or abort_owner", o.onFault)
 	}
 	o.spec.OnFault = reprisev1.OnFault(policy)
-	for _, id := range o.after {
-		o.spec.After = append(o.spec.After, uint64(id))
+	if command.Flags().Changed("after") && len(o.after) == 0 { // A shell's variable may have been unset.
+		return nil, nil, errors.New("--after is empty; name a job, or leave it out")
+	}
+	for _, text := range o.after {
+		id, err := parseID("job", text)
+		if err != nil {
+			return nil, nil, fmt.Errorf("--after %w", err)
+		}
+		o.spec.After = append(o.spec.After, id)
 	}
 	if command.Flags().Changed("seed") && o.spec.Seed == 0 {
 		o.spec.Seed = zeroSeed

@@ -133,7 +133,7 @@ func TestLoadNamesANewerFormat(t *testing.T) {
 	}
 }
 
-var notInEveryOutcome = []string{"waiting_for", "queue", "behind", "shown_state", "args_omitted", "result_omitted"}
+var notInEveryOutcome = []string{"expired", "waiting_for", "queue", "behind", "shown_state", "args_omitted", "result_omitted"}
 
 func TestLargeArgumentsAreReportedOnceAndNotKept(t *testing.T) {
 	d, args := newDriver(), strings.Repeat("x", 100_000)
@@ -167,6 +167,13 @@ func TestOutcomeDescribesAllOfAJob(t *testing.T) {
 		}}}))
 	jobs := d.seal(ms).Jobs
 	jobs[1].CancelledBy = jobs[0].CancelledBy // No job has both that and an error.
+	p := newPlanner(t)
+	p.step(submit("ada", "", program, nil), returns(1, stateSucceeded, "1"),
+		planned("ada", &reprisev1.JobSpec{After: []uint64{1}, Array: &reprisev1.Array{Size: 2}, Hosting: new(reprisev1.Hosting)}))
+	array, member := p.jobs[2], p.jobs[4]
+	proto.Merge(jobs[1], &reprisev1.Job{
+		Unstarted: array.Unstarted, ReleasedBy: array.ReleasedBy, Members: array.Members, Parent: member.Parent, Index: member.Index, FilesOf: member.FilesOf,
+	})
 	job := jobs[1].ProtoReflect()
 	for i := range job.Descriptor().Fields().Len() {
 		if field := job.Descriptor().Fields().Get(i); !job.Has(field) && !slices.Contains(notInEveryOutcome, string(field.Name())) {

@@ -4170,8 +4170,10 @@ func (x *ListTokensResponse) GetTokens() []*TokenInfo {
 type RevokeTokenRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// In place of id: end all of this user's tokens, and forget the identity and the projects of their logins.
-	User          string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	// In place of id: end all of this user's tokens and schedules, and drop the projects of their logins.
+	User string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	// With user: give the name, and so its jobs, to whoever next logs in with it.
+	FreeName      bool `protobuf:"varint,3,opt,name=free_name,json=freeName,proto3" json:"free_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4218,6 +4220,13 @@ func (x *RevokeTokenRequest) GetUser() string {
 		return x.User
 	}
 	return ""
+}
+
+func (x *RevokeTokenRequest) GetFreeName() bool {
+	if x != nil {
+		return x.FreeName
+	}
+	return false
 }
 
 type RevokeTokenResponse struct {
@@ -5262,10 +5271,11 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\tR\x05token\"\x13\n" +
 	"\x11ListTokensRequest\"C\n" +
 	"\x12ListTokensResponse\x12-\n" +
-	"\x06tokens\x18\x01 \x03(\v2\x15.reprise.v1.TokenInfoR\x06tokens\"8\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x15.reprise.v1.TokenInfoR\x06tokens\"U\n" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user\"\x15\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1b\n" +
+	"\tfree_name\x18\x03 \x01(\bR\bfreeName\"\x15\n" +
 	"\x13RevokeTokenResponse\"\xa7\x01\n" +
 	"\x05Quota\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +

@@ -135,7 +135,9 @@ type LogInRequest struct {
 	// The SHA-256 of a random token that the caller made.
 	Hash []byte `protobuf:"bytes,4,opt,name=hash,proto3" json:"hash,omitempty"`
 	// "renew_" and at least 26 random characters. The cluster encrypts the refresh token with it, and does not keep it.
-	Renewal       string `protobuf:"bytes,5,opt,name=renewal,proto3" json:"renewal,omitempty"`
+	Renewal string `protobuf:"bytes,5,opt,name=renewal,proto3" json:"renewal,omitempty"`
+	// A valid plain token of the same name. The first login with a name that has had plain tokens needs one.
+	PlainToken    string `protobuf:"bytes,6,opt,name=plain_token,json=plainToken,proto3" json:"plain_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,13 @@ func (x *LogInRequest) GetHash() []byte {
 func (x *LogInRequest) GetRenewal() string {
 	if x != nil {
 		return x.Renewal
+	}
+	return ""
+}
+
+func (x *LogInRequest) GetPlainToken() string {
+	if x != nil {
+		return x.PlainToken
 	}
 	return ""
 }
@@ -348,13 +357,15 @@ const file_reprise_v1_signon_proto_rawDesc = "" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12#\n" +
 	"\rclient_secret\x18\x03 \x01(\tR\fclientSecret\x12\x16\n" +
-	"\x06scopes\x18\x04 \x03(\tR\x06scopes\"\x9f\x01\n" +
+	"\x06scopes\x18\x04 \x03(\tR\x06scopes\"\xc0\x01\n" +
 	"\fLogInRequest\x12\x19\n" +
 	"\bid_token\x18\x01 \x01(\tR\aidToken\x12!\n" +
 	"\faccess_token\x18\x02 \x01(\tR\vaccessToken\x12#\n" +
 	"\rrefresh_token\x18\x03 \x01(\tR\frefreshToken\x12\x12\n" +
 	"\x04hash\x18\x04 \x01(\fR\x04hash\x12\x18\n" +
-	"\arenewal\x18\x05 \x01(\tR\arenewal\"V\n" +
+	"\arenewal\x18\x05 \x01(\tR\arenewal\x12\x1f\n" +
+	"\vplain_token\x18\x06 \x01(\tR\n" +
+	"plainToken\"V\n" +
 	"\rLogInResponse\x12)\n" +
 	"\x04info\x18\x01 \x01(\v2\x15.reprise.v1.TokenInfoR\x04info\x12\x1a\n" +
 	"\bprojects\x18\x02 \x03(\tR\bprojects\"%\n" +

@@ -107,6 +107,7 @@ type Control struct {
 	//	*Control_Collected
 	//	*Control_Login
 	//	*Control_ForgetUser
+	//	*Control_FreeName
 	Kind isControl_Kind `protobuf_oneof:"kind"`
 	// Set by an agent that keeps the rule of leases, in each of its inputs. Since semantics 3.
 	Leased bool `protobuf:"varint,50,opt,name=leased,proto3" json:"leased,omitempty"`
@@ -427,6 +428,15 @@ func (x *Control) GetForgetUser() string {
 	return ""
 }
 
+func (x *Control) GetFreeName() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_FreeName); ok {
+			return x.FreeName
+		}
+	}
+	return ""
+}
+
 func (x *Control) GetLeased() bool {
 	if x != nil {
 		return x.Leased
@@ -584,8 +594,13 @@ type Control_Login struct {
 }
 
 type Control_ForgetUser struct {
-	// Drops the Person of this name.
+	// Ends this user's schedules, and drops the projects of their logins.
 	ForgetUser string `protobuf:"bytes,131,opt,name=forget_user,json=forgetUser,proto3,oneof"`
+}
+
+type Control_FreeName struct {
+	// Lets the next login with this name have it.
+	FreeName string `protobuf:"bytes,132,opt,name=free_name,json=freeName,proto3,oneof"`
 }
 
 func (*Control_Submit) isControl_Kind() {}
@@ -647,6 +662,8 @@ func (*Control_Collected) isControl_Kind() {}
 func (*Control_Login) isControl_Kind() {}
 
 func (*Control_ForgetUser) isControl_Kind() {}
+
+func (*Control_FreeName) isControl_Kind() {}
 
 // The cores cannot keep up with these cells, which should spend their fuel more slowly. Workers say so to the cells' leader,
 // which journals the pace that two copies can keep. Before semantics 4, each worker journaled its own.
@@ -2020,7 +2037,7 @@ type Login struct {
 	Confirmed int64 `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// From when a gateway should renew it, or 0 if none can.
 	RenewAt int64 `protobuf:"varint,4,opt,name=renew_at,json=renewAt,proto3" json:"renew_at,omitempty"`
-	// Unless 0, the gateway that drew this number is renewing it, and has until renew_at.
+	// Unless 0, the gateway that drew this number is renewing it.
 	Ticket uint64 `protobuf:"fixed64,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// The provider's refresh token, encrypted with a key that only the client keeps. Lists of tokens leave it out.
 	Sealed        []byte `protobuf:"bytes,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
@@ -2105,7 +2122,9 @@ type LoginStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Token *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	// Set if the provider has just said who that is.
-	Person        *Person `protobuf:"bytes,2,opt,name=person,proto3" json:"person,omitempty"`
+	Person *Person `protobuf:"bytes,2,opt,name=person,proto3" json:"person,omitempty"`
+	// The person has shown a valid token of that name.
+	HoldsName     bool `protobuf:"varint,3,opt,name=holds_name,json=holdsName,proto3" json:"holds_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2154,14 +2173,24 @@ func (x *LoginStep) GetPerson() *Person {
 	return nil
 }
 
-// Someone who has logged in. It outlasts their tokens, so their jobs keep their projects, and nobody else gets their name.
+func (x *LoginStep) GetHoldsName() bool {
+	if x != nil {
+		return x.HoldsName
+	}
+	return false
+}
+
+// The holder of a name. It outlasts their tokens, so their jobs keep their projects, and nobody else gets their name.
 type Person struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	User    string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	Issuer  string                 `protobuf:"bytes,2,opt,name=issuer,proto3" json:"issuer,omitempty"`
-	Subject string                 `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	// Both are empty if the name has had only plain tokens.
+	Issuer  string `protobuf:"bytes,2,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	Subject string `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
 	// In order.
-	Projects      []string `protobuf:"bytes,4,rep,name=projects,proto3" json:"projects,omitempty"`
+	Projects []string `protobuf:"bytes,4,rep,name=projects,proto3" json:"projects,omitempty"`
+	// An operator has freed the name.
+	Free          bool `protobuf:"varint,5,opt,name=free,proto3" json:"free,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2222,6 +2251,13 @@ func (x *Person) GetProjects() []string {
 		return x.Projects
 	}
 	return nil
+}
+
+func (x *Person) GetFree() bool {
+	if x != nil {
+		return x.Free
+	}
+	return false
 }
 
 type Quota struct {
@@ -2630,7 +2666,7 @@ var File_reprise_journal_v1_control_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a reprise/journal/v1/hosting.proto\x1a\x1dreprise/journal/v1/plan.proto\x1a\x16reprise/v1/types.proto\"\x9d\r\n" +
+	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a reprise/journal/v1/hosting.proto\x1a\x1dreprise/journal/v1/plan.proto\x1a\x16reprise/v1/types.proto\"\xbd\r\n" +
 	"\aControl\x124\n" +
 	"\x06submit\x18\x01 \x01(\v2\x1a.reprise.journal.v1.SubmitH\x00R\x06submit\x12\x18\n" +
 	"\x06cancel\x18\x02 \x01(\x04H\x00R\x06cancel\x12\x18\n" +
@@ -2668,7 +2704,8 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\tcollected\x18\x98\x01 \x01(\x04H\x00R\tcollected\x126\n" +
 	"\x05login\x18\x82\x01 \x01(\v2\x1d.reprise.journal.v1.LoginStepH\x00R\x05login\x12\"\n" +
 	"\vforget_user\x18\x83\x01 \x01(\tH\x00R\n" +
-	"forgetUser\x12\x16\n" +
+	"forgetUser\x12\x1e\n" +
+	"\tfree_name\x18\x84\x01 \x01(\tH\x00R\bfreeName\x12\x16\n" +
 	"\x06leased\x182 \x01(\bR\x06leased\x12\x1d\n" +
 	"\n" +
 	"seen_epoch\x183 \x01(\x04R\tseenEpoch\x12\x1a\n" +
@@ -2818,15 +2855,18 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\tconfirmed\x18\x03 \x01(\x03R\tconfirmed\x12\x19\n" +
 	"\brenew_at\x18\x04 \x01(\x03R\arenewAt\x12\x16\n" +
 	"\x06ticket\x18\x05 \x01(\x06R\x06ticket\x12\x16\n" +
-	"\x06sealed\x18\x06 \x01(\fR\x06sealed\"p\n" +
+	"\x06sealed\x18\x06 \x01(\fR\x06sealed\"\x8f\x01\n" +
 	"\tLoginStep\x12/\n" +
 	"\x05token\x18\x01 \x01(\v2\x19.reprise.journal.v1.TokenR\x05token\x122\n" +
-	"\x06person\x18\x02 \x01(\v2\x1a.reprise.journal.v1.PersonR\x06person\"j\n" +
+	"\x06person\x18\x02 \x01(\v2\x1a.reprise.journal.v1.PersonR\x06person\x12\x1d\n" +
+	"\n" +
+	"holds_name\x18\x03 \x01(\bR\tholdsName\"~\n" +
 	"\x06Person\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x18\n" +
 	"\asubject\x18\x03 \x01(\tR\asubject\x12\x1a\n" +
-	"\bprojects\x18\x04 \x03(\tR\bprojects\"q\n" +
+	"\bprojects\x18\x04 \x03(\tR\bprojects\x12\x12\n" +
+	"\x04free\x18\x05 \x01(\bR\x04free\"q\n" +
 	"\x05Quota\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x12\x1c\n" +
@@ -2984,6 +3024,7 @@ func file_reprise_journal_v1_control_proto_init() {
 		(*Control_Collected)(nil),
 		(*Control_Login)(nil),
 		(*Control_ForgetUser)(nil),
+		(*Control_FreeName)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

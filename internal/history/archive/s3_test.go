@@ -99,7 +99,10 @@ func createBucket(t *testing.T, name, address string) string {
 func TestSeaweedFS(t *testing.T) {
 	address := startSeaweed(t)
 	t.Run("round trip", func(t *testing.T) { checkRoundTrip(t, createBucket(t, "sound", address)) })
-	t.Run("lineages", func(t *testing.T) { checkLineages(t, createBucket(t, "shared", address)+"&prefix=cluster-a/") })
+	shared := createBucket(t, "shared", address)
+	t.Run("lineages", func(t *testing.T) { checkLineages(t, shared+"&prefix=cluster-a/") })
+	t.Run("rolls", func(t *testing.T) { checkRolls(t, shared+"&prefix=rolls/") })
+	t.Run("copies", func(t *testing.T) { checkCopies(t, shared+"&prefix=copies/") })
 
 	t.Run("objects of many parts", func(t *testing.T) {
 		script := historytest.NewScript(1, 1, 0, 30, 300<<10)

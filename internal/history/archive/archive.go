@@ -95,6 +95,9 @@ func (a *Archive) Location() string { return a.location }
 // IsFolder reports whether it is one. Its reads then end with ErrHung if it is silent, and need no time limit.
 func (a *Archive) IsFolder() bool { return filepath.IsAbs(a.location) }
 
+// Width is how many small reads are worth making at once.
+func (a *Archive) Width() int { return a.store.Width() }
+
 // Close releases the archive's connections.
 func (a *Archive) Close() error {
 	if _, parent := a.descent(); parent != nil {
@@ -155,6 +158,8 @@ func (a *Archive) holds(ctx context.Context, lineage string) (bool, error) {
 	keys := []string{prefixOf(lineage) + originKey}
 	if lineage == Root {
 		keys = []string{ownerKey, originKey, segmentID{}.stem() + receiptSuffix}
+	} else if slices.ContainsFunc(a.lost, IsOrigin) {
+		keys = append(keys, prefixOf(lineage)+endPrefix+"0")
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()

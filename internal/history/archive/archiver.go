@@ -75,6 +75,8 @@ type Archiver struct {
 	// spared has the packs of the latest lasting checkpoints that have been read back from the archive.
 	spared  map[packs.ID]bool
 	rolling rolling
+	// stoodIn says that no replica before this one kept up when they were last asked.
+	stoodIn bool
 	// expired counts the segments that are known to have been deleted on purpose.
 	expired uint64
 

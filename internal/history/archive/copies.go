@@ -89,6 +89,9 @@ func (c Copies) Latest(ctx context.Context, most uint64) (*historypb.TableCopy, 
 		return found, err
 	}
 	shared := c.archive.inherited(c.lane)
+	if holes, err := c.archive.ownHoles(ctx, c.lane); err != nil || holes.At(shared).GetExpired() {
+		return nil, err // The parent need no longer be there.
+	}
 	if c.lane == model.ControlLane && len(origin.Extent) > 0 {
 		shared = max(shared, origin.Extent[c.lane])
 	}

@@ -45,6 +45,9 @@ func Remains(ctx context.Context, location, lineage string) (*historypb.Origin, 
 		return nil, err
 	}
 	defer a.Close()
+	if errors.Is(a.connect(ctx), ErrUnclaimed) {
+		a.lost = []*historypb.Hole{{}}
+	}
 	for lane, lanes := model.ControlLane, 1; int(lane) < lanes; lane++ {
 		if err := a.acceptLosses(ctx, lane); err != nil {
 			return nil, err
@@ -62,6 +65,10 @@ func Remains(ctx context.Context, location, lineage string) (*historypb.Origin, 
 	}
 	return at, err
 }
+
+// IsOrigin reports whether an accepted loss is that of the lineage's origin, its oldest object. An empty hole stands for that.
+// The lineage is then read as one without a parent.
+func IsOrigin(lost *historypb.Hole) bool { return lost.To == 0 }
 
 // IsLoss reports whether a read failed for what an archive lacks, and would fail again.
 func IsLoss(err error) bool {

@@ -136,7 +136,7 @@ func (a *Archive) count(ctx context.Context, lane model.LaneID) (uint64, error) 
 		id := segmentID{lane, number}
 		if _, _, err := a.receipt(ctx, id); errors.Is(err, ErrMissing) {
 			_, stem, err := a.place(ctx, id)
-			return 0, errors.Join(fmt.Errorf("%w; otherwise `reprise restore --partial` saves the rest", a.gap(stem+receiptSuffix)), err)
+			return 0, errors.Join(a.gap(stem+receiptSuffix), err)
 		} else if err != nil && !errors.Is(err, errDamaged) {
 			return 0, err
 		}

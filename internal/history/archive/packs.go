@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
@@ -80,6 +81,7 @@ func (a *Archiver) securePacks(ctx context.Context, segment *historypb.Summary, 
 	if err != nil {
 		return err
 	}
+	var steps []func() error
 	for _, ref := range refs {
 		if ref.Layout == nil && !releasing {
 			continue
@@ -93,18 +95,41 @@ func (a *Archiver) securePacks(ctx context.Context, segment *historypb.Summary, 
 			due = append(due, packs.Beyond(previous.GetLayout(), ref.Layout)...)
 		}
 		for _, p := range due {
-			err := a.securePack(ctx, p)
-			if errors.Is(err, errNoCopy) {
-				a.blame(ref)
-				a.Index.Log.Warn("a checkpoint is lost, and is archived without its bytes", "lane", a.Index.Lane, "shard", p.Shard, "epoch", p.Epoch)
-				err = a.Archive.createMessage(ctx, a.Archive.packKey(a.Index.Lane, p)+".lost", p, new(journalpb.Pack))
-			}
-			if err != nil {
+			steps = append(steps, func() error {
+				err := a.securePack(ctx, p)
+				if errors.Is(err, errNoCopy) {
+					a.blame(ref)
+					a.Index.Log.Warn("a checkpoint is lost, and is archived without its bytes", "lane", a.Index.Lane, "shard", p.Shard, "epoch", p.Epoch)
+					err = a.Archive.createMessage(ctx, a.Archive.packKey(a.Index.Lane, p)+".lost", p, new(journalpb.Pack))
+				}
+				return err
+			})
+		}
+	}
+	return a.Archive.together(steps)
+}
+
+// together takes as many steps at once as suit the store, and begins none after one has failed.
+func (a *Archive) together(steps []func() error) error {
+	if a.Width() == 1 {
+		for _, step := range steps {
+			if err := step(); err != nil {
 				return err
 			}
 		}
+		return nil
 	}
-	return nil
+	running, sound := errgroup.WithContext(context.Background())
+	running.SetLimit(a.Width())
+	for _, step := range steps {
+		running.Go(func() error {
+			if err := sound.Err(); err != nil {
+				return err
+			}
+			return step()
+		})
+	}
+	return running.Wait()
 }
 
 // spare archives the checkpoints that a log is about to be cut up to, ahead of their segment. Copies can
@@ -113,16 +138,17 @@ func (a *Archiver) spare(ctx context.Context, lasting []*journalpb.CheckpointRef
 	if err := a.checkOwner(ctx); err != nil {
 		return err
 	}
+	var steps []func() error
 	spared := map[packs.ID]bool{}
 	for _, ref := range lasting {
 		for _, p := range ref.GetLayout().GetPacks() {
-			if spared[packs.IDOf(p)] = true; a.spared[packs.IDOf(p)] {
-				continue
-			}
-			if err := a.securePack(ctx, p); err != nil {
-				return err
+			if spared[packs.IDOf(p)] = true; !a.spared[packs.IDOf(p)] {
+				steps = append(steps, func() error { return a.securePack(ctx, p) })
 			}
 		}
+	}
+	if err := a.Archive.together(steps); err != nil {
+		return err
 	}
 	a.spared = spared
 	return nil

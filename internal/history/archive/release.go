@@ -41,6 +41,7 @@ func (a *Archiver) compact(ctx context.Context) error {
 		failure error
 	)
 	oldest := max(a.released, a.expired)
+	checked := max(a.checked, oldest)
 	for number := oldest; number < min(a.archived, lane.Closed(), oldest+releasedAtOnce); number++ {
 		segment, err := lane.Summary(number)
 		if err != nil {
@@ -52,6 +53,10 @@ func (a *Archiver) compact(ctx context.Context) error {
 			break
 		}
 		if number >= a.checked {
+			// A new segment must not wait long, since a disaster would lose it.
+			if number > checked && a.archived < lane.Closed() {
+				break
+			}
 			if failure = a.secure(ctx, segment); number < a.expired {
 				return nil
 			} else if failure != nil {

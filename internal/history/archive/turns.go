@@ -14,6 +14,9 @@ import (
 // turnLength is how long each replica leaves a segment to the one before it in the topology.
 const turnLength = 15 * time.Second
 
+// stillSilent is how long a replica that has stood in for the others waits for their next answer.
+const stillSilent = 300 * time.Millisecond
+
 // before returns the replicas whose turns come before this one's. For a node that is not listed, that is the first.
 func (a *Archiver) before() []uint32 {
 	var replicas []uint32
@@ -45,6 +48,11 @@ func (a *Archiver) hasTurn(ctx context.Context, segment uint64, closed time.Time
 	if passed := time.Since(closed) / turnLength; int(passed) >= len(before) || a.Peer == nil {
 		return int(passed) >= len(before)
 	}
+	if a.stoodIn {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, stillSilent)
+		defer cancel()
+	}
 	var (
 		asking sync.WaitGroup
 		able   atomic.Int64
@@ -57,5 +65,6 @@ func (a *Archiver) hasTurn(ctx context.Context, segment uint64, closed time.Time
 		})
 	}
 	asking.Wait()
+	a.stoodIn = able.Load() == 0
 	return time.Since(closed) >= time.Duration(able.Load())*turnLength
 }

@@ -74,7 +74,7 @@ func (r *rebuilder) writeLane(ctx context.Context, log *wal.Log, plan lanePlan) 
 		batch.Entries, size = append(batch.Entries, wal.Entry{Index: last, Term: r.plan.Term, Data: entry}), size+len(entry)
 	}
 	carrier := r.carriers.For(id, model.Grid)
-	err := plan.index.EachEntry(ctx, plan.base+1, plan.last+1, func(at uint64, old []byte) error {
+	err := plan.index.EachEntryAhead(ctx, plan.base+1, plan.last+1, r.Archive().Width(), func(at uint64, old []byte) error {
 		var entry []byte
 		for in := range model.Inputs(old) {
 			body, keep, err := in.Body, true, error(nil)

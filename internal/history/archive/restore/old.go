@@ -47,7 +47,7 @@ func Describe(ctx context.Context, location, lineage string, partial bool) (Old,
 	}
 	archived, err := keeper.OpenArchiveOn(ctx, location, disk.Sub(files, sourceIndexes), at)
 	if err != nil {
-		return Old{}, err
+		return Old{}, suggestPartial(err, partial)
 	}
 	defer archived.Close()
 	g, err := rederive.GridAt(ctx, archived.Source(), archived.End)

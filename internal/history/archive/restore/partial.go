@@ -33,10 +33,20 @@ type Loss struct {
 // Losses are what a restored history lacks.
 type Losses struct {
 	Stretches []Loss `json:"stretches"`
+	// Origin says that the record of the lineage's parent is lost, and with it all that the parent has.
+	Origin bool `json:"origin"`
 	// JobsThrough is the last job that the catalog may lack, or 0 if it is whole.
 	JobsThrough uint64 `json:"jobs_through"`
 	// RequestIDs says that the catalog cannot tell whether a request id is new.
 	RequestIDs bool `json:"request_ids"`
+}
+
+// suggestPartial adds the way out to the failure of a restore that was not partial.
+func suggestPartial(err error, partial bool) error {
+	if !partial && (archive.IsLoss(err) || errors.Is(err, archive.ErrUnclaimed)) {
+		return fmt.Errorf("%w. If objects are lost for good, add --partial to save the rest", err)
+	}
+	return err
 }
 
 // salvage opens the longest history that the archive can still give.
@@ -114,6 +124,10 @@ func (s *source) losses(ctx context.Context, gap *historypb.Gap) *Losses {
 	}
 	losses := &Losses{JobsThrough: gap.GetLastJob(), RequestIDs: gap.GetLacksRequests()}
 	for _, h := range s.At.Lost {
+		if archive.IsOrigin(h) {
+			losses.Origin = true
+			continue
+		}
 		loss := Loss{Lane: model.LaneID(h.Lane), Segments: h.To - h.From}
 		if before, err := s.Archive().Summary(ctx, loss.Lane, max(h.From, 1)-1); err == nil && h.From > 0 {
 			loss.FromEpoch, loss.From = model.Epoch(before.End.Epoch), time.Unix(0, before.End.Time)
@@ -140,6 +154,9 @@ func (l *Losses) String() string {
 		} else {
 			fmt.Fprintf(&text, " through epoch %d (%s). Logs and replays that need them fail.\n", loss.ThroughEpoch, loss.Until.Format(time.RFC3339))
 		}
+	}
+	if l.Origin {
+		text.WriteString("The lineage has lost its origin. If a recovery or a restore began it, the history before that is left out.\n")
 	}
 	if l.JobsThrough > 0 {
 		fmt.Fprintf(&text, "Some of the jobs up to %d, and their faults, may be missing from lists.\n", l.JobsThrough)

@@ -143,7 +143,8 @@ func (o Options) open(ctx context.Context, seen *historypb.Origin) (*source, err
 	if seen == nil && o.Partial {
 		return salvage(ctx, o.From, o.Lineage, o.FS)
 	}
-	return openSource(ctx, o.From, cmp.Or(seen, &historypb.Origin{Lineage: o.Lineage}), o.FS)
+	from, err := openSource(ctx, o.From, cmp.Or(seen, &historypb.Origin{Lineage: o.Lineage}), o.FS)
+	return from, suggestPartial(err, o.Partial)
 }
 
 func (o Options) plan(ctx context.Context, from *source, begun *historypb.RecoveryPlan, endTime time.Time) (*historypb.RecoveryPlan, error) {

@@ -110,8 +110,8 @@ func TestAPartialRestoreSavesWhatLiesAroundALoss(t *testing.T) {
 	}
 
 	t.Run("before the checkpoints", func(t *testing.T) {
-		c, end := restorePartly(t, copyLess(t, from, gone...))
-		if losses := end.Losses; end.Epoch < last || losses.JobsThrough != 0 || len(losses.Stretches) != 3 ||
+		c, end := restorePartly(t, copyLess(t, from, append(gone, "origin", "../cluster")...))
+		if losses := end.Losses; end.Epoch < last || !losses.Origin || losses.JobsThrough != 0 || len(losses.Stretches) != 3 ||
 			losses.Stretches[0].Segments != lost || uint64(losses.Stretches[0].ThroughEpoch) < early.EndEpoch {
 			t.Fatalf("restored through epoch %d of %d, less %+v", end.Epoch, last, *losses)
 		}

@@ -15,13 +15,13 @@ import (
 type Stir struct{}
 
 // Filler keeps a worker's Window of one lane filled. It belongs to the actor at the lane's TapPort.
-// It is fed by the lane's leader, but by another replica while it catches up, which then costs the leader nothing.
+// It is fed by the lane's leader or a follower that the leader names, but by any follower while it catches up, which then costs the leader nothing.
 type Filler struct {
 	env             actor.Env
 	lane            model.LaneID
 	window          *Window
 	feed            subscription
-	leader, replica model.NodeID
+	feeder, replica model.NodeID
 	current         bool
 	shards          feed.Shards
 	// tail decides which entries enter the window before their commit, and pending are those.
@@ -36,9 +36,9 @@ func NewFiller(env actor.Env, lane model.LaneID, window *Window) *Filler {
 	return &Filler{env: env, lane: lane, window: window, feed: subscription{env: env, lane: lane, session: env.Rand().Uint64()}}
 }
 
-// Follow takes the worker's shards, the lane's leader, and the replica to catch up from.
-func (f *Filler) Follow(shards feed.Shards, leader, replica model.NodeID) {
-	if f.shards, f.leader, f.replica = shards, leader, replica; shards == 0 {
+// Follow takes the worker's shards, the replica that feeds it once it is current, and the one to catch up from.
+func (f *Filler) Follow(shards feed.Shards, feeder, replica model.NodeID) {
+	if f.shards, f.feeder, f.replica = shards, feeder, replica; shards == 0 {
 		f.stop()
 	}
 }
@@ -51,9 +51,9 @@ func (f *Filler) stop() {
 	f.current = false
 }
 
-// wanted returns the shards to be fed. Only whole entries come before their commit, which is worth up to twice the bytes.
+// wanted returns the shards to be fed.
 func (f *Filler) wanted() feed.Shards {
-	if 2*bits.OnesCount32(uint32(f.shards)) >= model.ShardsPerLane || len(f.pending) > 0 {
+	if feed.Whole(bits.OnesCount32(uint32(f.shards))) || len(f.pending) > 0 {
 		return feed.All(f.lane)
 	}
 	return f.shards
@@ -125,7 +125,7 @@ func (f *Filler) restart(index uint64) {
 
 func (f *Filler) source() model.NodeID {
 	if f.current {
-		return f.leader
+		return f.feeder
 	}
 	return f.replica
 }

@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"cmp"
+
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/exec/copies"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -12,6 +14,8 @@ import (
 type tapOrders struct {
 	shards          feed.Shards
 	leader, replica model.NodeID
+	// feeder, unless 0, feeds the tap in the leader's place.
+	feeder model.NodeID
 }
 
 type tapTick struct{}
@@ -48,7 +52,7 @@ func (t *tap) Receive(from actor.Addr, msg any) {
 		a.Reports = append(a.Reports, m)
 	case tapOrders:
 		t.leader = m.leader
-		t.filler.Follow(m.shards, m.leader, m.replica)
+		t.filler.Follow(m.shards, cmp.Or(m.feeder, m.leader), m.replica)
 	case tapTick:
 		actor.OnBeat(t.env, copies.TickEvery, m)
 		t.filler.Tick()

@@ -380,7 +380,7 @@ type Feed struct {
 	Gone bool `protobuf:"varint,7,opt,name=gone,proto3" json:"gone,omitempty"`
 	// It is sent when it has changed, and on renewals.
 	News *LaneNews `protobuf:"bytes,8,opt,name=news,proto3" json:"news,omitempty"`
-	// The term in which the replica leads, or 0. Only a leader sends entries past committed, and with a check for each.
+	// The term of the entries past committed, which the replica leads or follows, or 0. Each of those entries has a check.
 	Term          uint64   `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
 	Checks        []uint64 `protobuf:"fixed64,10,rep,packed,name=checks,proto3" json:"checks,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1244,7 +1244,9 @@ type Assignments struct {
 	// The leader's uptime.
 	Stamp int64 `protobuf:"varint,8,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The replica to load checkpoints from, and to catch up from.
-	Replica       uint32 `protobuf:"varint,3,opt,name=replica,proto3" json:"replica,omitempty"`
+	Replica uint32 `protobuf:"varint,3,opt,name=replica,proto3" json:"replica,omitempty"`
+	// The follower that feeds the worker in the leader's place once it has caught up, or 0.
+	Feeder        uint32 `protobuf:"varint,9,opt,name=feeder,proto3" json:"feeder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1303,6 +1305,13 @@ func (x *Assignments) GetStamp() int64 {
 func (x *Assignments) GetReplica() uint32 {
 	if x != nil {
 		return x.Replica
+	}
+	return 0
+}
+
+func (x *Assignments) GetFeeder() uint32 {
+	if x != nil {
+		return x.Feeder
 	}
 	return 0
 }
@@ -1872,12 +1881,13 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\x04R\asettled\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x14\n" +
-	"\x05cells\x18) \x01(\rR\x05cells\"\x86\x01\n" +
+	"\x05cells\x18) \x01(\rR\x05cells\"\x9e\x01\n" +
 	"\vAssignments\x123\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1b.reprise.mesh.v1.AssignmentR\x06shards\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05stamp\x18\b \x01(\x03R\x05stamp\x12\x18\n" +
-	"\areplica\x18\x03 \x01(\rR\areplica\"j\n" +
+	"\areplica\x18\x03 \x01(\rR\areplica\x12\x16\n" +
+	"\x06feeder\x18\t \x01(\rR\x06feeder\"j\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +

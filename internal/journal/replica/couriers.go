@@ -25,6 +25,10 @@ const (
 	trustAfter = 250 * time.Millisecond
 	// One that got nothing through its courier is sent entries directly for directFor.
 	directFor = 2 * time.Second
+	// Ending a pair adds to the leader's load, and under load every pair looks poor now and then. So one must look poor for doubtFor.
+	doubtFor = 175 * time.Millisecond
+	// Only the courier's link carries entries, so it may be slower than the passenger's by queueAllowance.
+	queueAllowance = 15 * time.Millisecond
 )
 
 // couriers is a leader's plan of who passes entries to whom.
@@ -33,39 +37,67 @@ type couriers struct {
 	// followers holds what was seen of each voter at the last plan, and furthest is the most that any had confirmed.
 	followers []*progress
 	furthest  uint64
-	// bytes have been proposed since countedFrom, and bytesPerS is the rate before that.
+	plannedAt time.Duration
+	// bytes have been proposed since countedFrom, and bytesPerS is the rate of late.
 	bytes, bytesPerS int
 	countedFrom      time.Duration
+	// The load is enough for couriers, and for followers to feed the workers.
+	pairing, feeding bool
 }
 
 type pair struct {
 	courier, passenger *progress
+	soundAt            time.Duration
 	// The appends to each that Raft has made in this round.
 	own, passed []*meshpb.RaftMessage
 }
 
 type progress struct {
 	*peer
-	match uint64
+	match    uint64
+	advanced bool
 	// prompt says that it is not behind the fastest follower, and moving that it is taking entries, however late.
-	prompt, moving      bool
-	lateAt, directUntil time.Duration
+	prompt, moving               bool
+	lateAt, movedAt, directUntil time.Duration
 }
 
 // UseCouriers has this replica, as leader, send entries through followers while it proposes that many bytes a second. 0 is never.
 func (g *Group) UseCouriers(bytesPerS int) { g.couriersAbove = bytesPerS }
 
-// heavy reports whether the lane needs couriers. They make the usual commit a little slower.
-func (g *Group) heavy() bool {
-	c := &g.lead.couriers
-	if elapsed := g.now - max(c.countedFrom, g.lead.since); elapsed >= trustAfter {
-		c.bytesPerS, c.bytes, c.countedFrom = int(float64(c.bytes)/elapsed.Seconds()), 0, g.now
-	}
-	limit := g.couriersAbove
-	if len(c.pairs) > 0 {
+// UseFeeders has this replica, as leader, name Feeders while it proposes that many bytes a second. 0 is never.
+func (g *Group) UseFeeders(bytesPerS int) { g.feedersAbove = bytesPerS }
+
+// heavy reports whether a load is above a limit, of which 0 means none. One that was stays so until it is a quarter below.
+func heavy(bytesPerS, limit int, was bool) bool {
+	if was {
 		limit -= limit / 4
 	}
-	return limit > 0 && c.bytesPerS >= limit && g.now < g.lead.busyUntil
+	return limit > 0 && bytesPerS >= limit
+}
+
+// measureLoad lets the rate rise at once and fall slowly, so that a stall does not pass for a light load.
+func (g *Group) measureLoad() {
+	c := &g.lead.couriers
+	elapsed := g.now - max(c.countedFrom, g.lead.since)
+	rate := int(float64(c.bytes) / max(elapsed, trustAfter).Seconds())
+	if elapsed >= trustAfter {
+		c.bytesPerS, c.bytes, c.countedFrom = c.bytesPerS*7/8, 0, g.now
+	}
+	if c.bytesPerS = max(c.bytesPerS, rate); g.now >= g.lead.busyUntil {
+		c.bytesPerS = 0
+	}
+	c.pairing, c.feeding = heavy(c.bytesPerS, g.couriersAbove, c.pairing), heavy(c.bytesPerS, g.feedersAbove, c.feeding)
+}
+
+// Feeders returns the followers that should feed workers in a leader's place: in a heavy lane, those that are taking its entries directly.
+func (g *Group) Feeders() (nodes []model.NodeID) {
+	c := &g.lead.couriers
+	for _, f := range c.followers {
+		if c.feeding && c.direct(f) && f.movedAt != 0 && g.now < f.movedAt+doubtFor {
+			nodes = append(nodes, f.node)
+		}
+	}
+	return nodes
 }
 
 // reviewFollowers compares them with each other, since under load all are late, and that is when couriers help most.
@@ -87,12 +119,16 @@ func (g *Group) reviewFollowers() {
 		}
 		f, replicating := c.followers[at], pr.State == tracker.StateReplicate && !g.shunsAbsent(p.node)
 		f.prompt = replicating && p.proven && !p.full && pr.Match >= furthest && p.followedAt >= heardAt-steerGap
-		f.moving, f.match = f.prompt || replicating && pr.Match > f.match, pr.Match
+		f.advanced, f.match = pr.Match > f.match, pr.Match
+		f.moving = f.prompt || replicating && f.advanced
 		c.furthest = max(c.furthest, pr.Match)
 	})
 	for _, f := range c.followers {
 		if !f.prompt {
 			f.lateAt = g.now
+		}
+		if f.moving {
+			f.movedAt = g.now
 		}
 	}
 }
@@ -108,25 +144,55 @@ func (g *Group) canSpare(a, b *progress) bool {
 	return voters >= majority(g.members)
 }
 
+// sound reports whether a pair costs the lane's commits no more than its extra hop.
+func (g *Group) sound(p *pair) bool {
+	return p.courier.prompt && p.passenger.moving && g.canSpare(p.courier, p.passenger) &&
+		!worse(p.courier.ackCost()-queueAllowance, p.passenger.ackCost())
+}
+
+// stuck reports whether only passengers have answered since the last plan, and those had nothing new. A stall of the leader's own link silences them too.
+func (c *couriers) stuck() (stuck bool) {
+	for _, f := range c.followers {
+		if f.followedAt > c.plannedAt && (c.direct(f) || f.advanced) {
+			return false
+		}
+		stuck = stuck || f.followedAt > c.plannedAt
+	}
+	return stuck
+}
+
+func (c *couriers) direct(f *progress) bool {
+	p := c.pairOf(f.peer)
+	return p == nil || p.courier == f
+}
+
+// planCouriers makes pairs only in a heavy lane, since they make the usual commit a little slower.
 func (g *Group) planCouriers() {
 	c := &g.lead.couriers
-	if g.reviewFollowers(); !g.heavy() {
+	g.reviewFollowers()
+	g.measureLoad()
+	if !c.pairing {
 		c.pairs = nil
 		return
 	}
+	stuck := c.stuck()
+	c.plannedAt = g.now
 	c.pairs = slices.DeleteFunc(c.pairs, func(p *pair) bool {
-		if p.courier.prompt && !p.passenger.moving {
+		if g.sound(p) {
+			p.soundAt = g.now
+		}
+		ends := stuck || g.now >= p.soundAt+doubtFor
+		if ends && p.courier.prompt && !p.passenger.moving {
 			p.passenger.directUntil = g.now + directFor
 		}
-		return !p.courier.prompt || !p.passenger.moving || !g.canSpare(p.courier, p.passenger) ||
-			worse(p.courier.ackCost(), p.passenger.ackCost())
+		return ends
 	})
 	single := slices.DeleteFunc(slices.Clone(c.followers), func(f *progress) bool { return !f.moving || c.pairOf(f.peer) != nil })
 	slices.SortStableFunc(single, func(a, b *progress) int { return cmp.Compare(a.ackCost(), b.ackCost()) })
 	for ; len(single) >= 2; single = single[1 : len(single)-1] {
 		fastest, slowest := single[0], single[len(single)-1]
 		if g.now >= fastest.lateAt+trustAfter && g.now >= slowest.directUntil && g.canSpare(fastest, slowest) {
-			c.pairs = append(c.pairs, &pair{courier: fastest, passenger: slowest})
+			c.pairs = append(c.pairs, &pair{courier: fastest, passenger: slowest, soundAt: g.now})
 		}
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/fence"
-	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -51,27 +50,6 @@ type fencing struct {
 type heldVote struct {
 	from     *peer
 	envelope *meshpb.ReplicaMessage
-}
-
-// Ahead returns the entries after the applied ones that a leader may let copies run, until the next Flush. A sole
-// voter has none, as it holds no election to fence. They stop at a change of members, which no worker could hand back.
-func (g *Group) Ahead() []wal.Entry {
-	entries := g.lead.unapplied
-	if g.config.Tap == 0 || len(g.members.GetVoters()) < 2 {
-		return nil
-	}
-	if at := slices.IndexFunc(entries, func(e wal.Entry) bool { return e.Members != nil }); at >= 0 {
-		return entries[:at]
-	}
-	return entries
-}
-
-// LedTerm returns the term if this replica has established itself as its leader, though it may be handing over, and otherwise 0.
-func (g *Group) LedTerm() uint64 {
-	if !g.lead.established {
-		return 0
-	}
-	return g.term
 }
 
 // Committed returns the last index that is known to be committed. It is applied only once it is also on this node's disk.

@@ -104,23 +104,24 @@ type Group struct {
 
 	voucher voucher
 
-	couriersAbove int
+	couriersAbove, feedersAbove int
 
-	now     time.Duration // read once for each call from the actor
-	alarm   time.Duration // the earliest timer that is set
-	due     time.Duration // the earliest that this Flush needs
-	guard   guard
-	roll    rollCall
-	absence absence
-	writes  writes
-	lead    leadership
-	vote    election
-	fencing fencing
-	speed   speed
-	moves   moves
-	work    work
-	repair  repair
-	reads   reads
+	now       time.Duration // read once for each call from the actor
+	alarm     time.Duration // the earliest timer that is set
+	due       time.Duration // the earliest that this Flush needs
+	guard     guard
+	roll      rollCall
+	absence   absence
+	writes    writes
+	lead      leadership
+	unapplied unapplied
+	vote      election
+	fencing   fencing
+	speed     speed
+	moves     moves
+	work      work
+	repair    repair
+	reads     reads
 }
 
 // alarm is the Group's timer message.
@@ -315,7 +316,7 @@ func (g *Group) observe() {
 		g.logger.Info("the lane has a leader", "leader", leader, "term", term)
 	}
 	g.role, g.leader, g.term = role, leader, term
-	g.lead = leadership{since: g.now, contentAt: g.now}
+	g.lead, g.unapplied = leadership{since: g.now, contentAt: g.now}, unapplied{}
 	if leader != 0 {
 		g.noteLeader()
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/journal/wal"
 )
 
 const (
@@ -36,8 +35,6 @@ type leadership struct {
 
 	pending      []proposal
 	pendingBytes int
-	// unapplied are the entries of the log that follow the applied ones.
-	unapplied []wal.Entry
 
 	beatAt, busyUntil time.Duration
 	steerAt           time.Duration
@@ -80,7 +77,6 @@ func (l *leadership) propose(index uint64, bytes int) {
 }
 
 func (l *leadership) applied(index uint64) {
-	l.unapplied = slices.DeleteFunc(l.unapplied, func(e wal.Entry) bool { return e.Index <= index })
 	for len(l.pending) > 0 && l.pending[0].index <= index {
 		l.pendingBytes -= l.pending[0].bytes
 		l.pending = l.pending[1:]

@@ -78,9 +78,7 @@ func (g *Group) save(m *raftpb.Message) {
 		}
 		g.last = position{e.Term, e.Index}
 	}
-	if g.lead.established {
-		g.lead.unapplied = append(g.lead.unapplied, w.Entries...)
-	}
+	g.unapplied.add(g.term, g.role == raft.StateLeader, w.Entries)
 	switch queue := g.writes.queue; {
 	case voted || w.Snapshot != nil || len(w.Entries) > 0:
 		g.write(w, m.GetResponses())
@@ -156,6 +154,7 @@ func (g *Group) apply(m *raftpb.Message) {
 			g.write(new(wal.Write), nil) // saves the commit index, or a restart would wait for a replica that has left
 		}
 		g.lead.applied(e.Index)
+		g.unapplied.applied(e.Index)
 		if e.Index > g.delivered {
 			g.delivered = e.Index
 			g.machine.Apply(e.Index, e.Data)

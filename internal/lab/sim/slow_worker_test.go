@@ -27,10 +27,32 @@ def main(args):
     return waits
 `
 
-// Each route has six hops, and all of them meet the worker. In a calm cluster, the longest takes about 30 ms.
+// mustDelayNoRoute runs routes of six hops, each of which meets all three workers. In a calm cluster, the longest takes about 30 ms.
+func mustDelayNoRoute(t *testing.T, w *world) {
+	t.Helper()
+	const longest = 0.05
+	w.calm, w.crew, w.linger = true, 3, 8*time.Second
+	program := compiled("calling.star", []byte(callingLoop))()
+	w.net.After(time.Second, func() {
+		for range 4 {
+			w.client.submitProgram(program, &reprisev1.JobSpec{Parts: 1, Links: []string{"calibration"}})
+			w.client.spared = append(w.client.spared, w.client.jobs[len(w.client.jobs)-1])
+		}
+	})
+	mustKeepPromises(t, w)
+	for _, j := range w.client.spared {
+		var waits []float64
+		if err := json.Unmarshal([]byte(j.job.Result.GetJson()), &waits); err != nil || len(waits) < 100 {
+			t.Fatalf("job %d is %s: %v", j.job.Id, j.job.State, j.job)
+		}
+		if waits = slices.DeleteFunc(waits, func(wait float64) bool { return wait < longest }); len(waits) > 0 {
+			t.Errorf("the long routes of job %d took %.2f s", j.job.Id, waits)
+		}
+	}
+}
+
 func TestOneSlowOrDeadWorkerOfThreeDelaysNoRoute(t *testing.T) {
 	t.Parallel()
-	const longest = 0.05
 	for name, hamper := range map[string]func(*world, *simnet.Node){
 		"30 ms slow":  func(_ *world, n *simnet.Node) { n.SendDelay = 30 * time.Millisecond },
 		"200 ms slow": func(_ *world, n *simnet.Node) { n.SendDelay = 200 * time.Millisecond },
@@ -41,25 +63,8 @@ func TestOneSlowOrDeadWorkerOfThreeDelaysNoRoute(t *testing.T) {
 			t.Run(fmt.Sprint(name, " ", worker+1), func(t *testing.T) {
 				t.Parallel()
 				w := newWorld(1, nil)
-				w.calm, w.crew, w.linger = true, 3, 8*time.Second
-				program := compiled("calling.star", []byte(callingLoop))()
-				w.net.After(time.Second, func() {
-					for range 4 {
-						w.client.submitProgram(program, &reprisev1.JobSpec{Parts: 1, Links: []string{"calibration"}})
-						w.client.spared = append(w.client.spared, w.client.jobs[len(w.client.jobs)-1])
-					}
-				})
 				w.net.After(5*time.Second, func() { hamper(w, w.workers[worker]) })
-				mustKeepPromises(t, w)
-				for _, j := range w.client.spared {
-					var waits []float64
-					if err := json.Unmarshal([]byte(j.job.Result.GetJson()), &waits); err != nil || len(waits) < 100 {
-						t.Fatalf("job %d is %s: %v", j.job.Id, j.job.State, j.job)
-					}
-					if waits = slices.DeleteFunc(waits, func(wait float64) bool { return wait < longest }); len(waits) > 0 {
-						t.Errorf("the long routes of job %d took %.2f s", j.job.Id, waits)
-					}
-				}
+				mustDelayNoRoute(t, w)
 			})
 		}
 	}

@@ -220,5 +220,9 @@ func ID(name string) model.NodeID {
 
 // LaneSettings returns the settings of the cluster's lanes.
 func (c *Cluster) LaneSettings() lane.Settings {
-	return lane.Settings{Epoch: c.Epoch.Duration, CheckpointEvery: c.CheckpointEvery.Duration}
+	settings := lane.Settings{Epoch: c.Epoch.Duration, CheckpointEvery: c.CheckpointEvery.Duration}
+	if !c.Journals[0].OnLoopback() {
+		settings.CourierBytesPerS, settings.FeederBytesPerS = heavyBytesPerS, heavyBytesPerS
+	}
+	return settings
 }

@@ -9,6 +9,8 @@ import (
 const (
 	// A lane's leader is held back by its link, and its followers' links are used too. More lanes than this only add packets.
 	machinesPerLane = 3
+	// From heavyBytesPerS, followers on separate machines share the sending. Alone, a leader of five replicas would soon fill a gigabit link.
+	heavyBytesPerS = 12 << 20
 	// On one machine there is no link. A lane is good for the work of coresPerLane, and a node leads one at most.
 	coresPerLane = 24
 )

@@ -55,6 +55,7 @@ type Crew struct {
 	stamped  map[copyID]model.Epoch
 	ticks    int
 	hearings map[model.NodeID]hearing
+	feeders  feeders
 	// straggled counts the ticks in a row for which each shard has had stragglers.
 	straggled [model.ShardsPerLane]int
 }
@@ -69,6 +70,7 @@ func New(log *logbook.Log, writer *logbook.Writer, links *reach.Links, record *R
 	c := &Crew{
 		env: log.Env, log: log, writer: writer, links: links, record: record, shards: shards,
 		hearings: map[model.NodeID]hearing{}, stamped: map[copyID]model.Epoch{},
+		feeders: feeders{restsUntil: map[model.NodeID]int{}},
 	}
 	c.upholdVerdicts()
 	return c
@@ -88,6 +90,7 @@ func (c *Crew) Tick() (news bool) {
 		c.Placement.Spoiler = c.record.Spoiler
 		c.Placement.Tick(deadTicks, &shards)
 	}
+	c.planFeeders()
 	maps.DeleteFunc(c.hearings, func(_ model.NodeID, h hearing) bool { return c.env.Uptime()-h.heardAt > deadTicks*logbook.TickEvery })
 	maps.DeleteFunc(c.stamped, func(id copyID, _ model.Epoch) bool { return !slices.Contains(c.Placement.Workers[id.shard], id.node) })
 	return news
@@ -162,7 +165,7 @@ func (c *Crew) Hello(from actor.Addr, m *meshpb.Hello) {
 
 	now, followers := c.env.Uptime(), c.links.FeedersOf(from.Node)
 	c.Placement.NoteDelay(from.Node, c.timeHello(from.Node, m))
-	reply := &meshpb.Assignments{Term: c.writer.Term, Stamp: int64(now), Replica: uint32(c.env.Self().Node)}
+	reply := &meshpb.Assignments{Term: c.writer.Term, Stamp: int64(now), Replica: uint32(c.env.Self().Node), Feeder: uint32(c.feeders.of(from.Node))}
 	if len(followers) > 0 { // A worker that catches up then costs the leader nothing.
 		reply.Replica = uint32(followers[from.Node.Number()%len(followers)])
 	}

@@ -35,7 +35,7 @@ type Feeder struct {
 	// fresh are the entries that have been committed since the last Flush.
 	fresh []wal.Entry
 	news  *meshpb.LaneNews
-	// A leader has sent its taps the entries through proposed, of which those through committed were. checks has one for each of the rest.
+	// The replica has sent its taps the entries through proposed, of which those through committed were. checks has one for each of the rest.
 	term, proposed, committed uint64
 	checks                    []uint64
 	proposedAt                time.Duration
@@ -130,10 +130,10 @@ func (f *Feeder) Flush(only model.NodeID) {
 	f.fresh = f.fresh[:0]
 }
 
-// lookAhead takes in a leader's new proposals.
+// lookAhead takes in the leader's new proposals.
 func (f *Feeder) lookAhead() {
 	raft := f.log.Raft
-	if term := raft.LedTerm(); term != f.term {
+	if term := raft.AheadTerm(); term != f.term {
 		f.term, f.proposed, f.checks = term, 0, nil
 	}
 	if f.committed = f.log.Ledger.Index; f.term != 0 {

@@ -8,6 +8,10 @@ type Shards uint32
 // All returns every shard of a lane.
 func All(lane model.LaneID) Shards { return 1<<lane.Shards() - 1 }
 
+// Whole reports whether a worker with that many of a data lane's shards is fed whole entries.
+// Only those come before their commit, which is worth up to twice the bytes.
+func Whole(shards int) bool { return 2*shards >= model.ShardsPerLane }
+
 // Has reports whether a shard is among them.
 func (s Shards) Has(shard int) bool { return s&(1<<shard) != 0 }
 

@@ -245,6 +245,9 @@ func (l *Links) Steer(advice Advice) {
 	l.log.Raft.Advise(better, unfit)
 }
 
+// Fails reports whether a worker says that it cannot reach a replica.
+func (l *Links) Fails(worker, replica model.NodeID) bool { return l.reach.fails(worker, replica) }
+
 // FeedersOf returns the followers that can feed a worker's copies: the fast ones, if there are any.
 func (l *Links) FeedersOf(worker model.NodeID) []model.NodeID {
 	feeders := slices.DeleteFunc(l.log.HealthyFollowers(), func(node model.NodeID) bool { return l.reach.fails(worker, node) })

@@ -98,7 +98,8 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 		return err
 	}
 	defer history.Close()
-	health := &journalHealth{mesh: mesh, journal: journal, history: history, files: stored, fs: fs, strays: o.identity.Problems, acceptLoss: o.AcceptLoss, founding: o.founding.Problems(journal)}
+	expiring := &expiry{mesh: mesh, history: history, files: stored}
+	health := &journalHealth{expiry: expiring, mesh: mesh, journal: journal, history: history, files: stored, fs: fs, strays: o.identity.Problems, acceptLoss: o.AcceptLoss, founding: o.founding.Problems(journal)}
 	watcher, stopWatching, err := o.startMonitor(monitor.Config{Mesh: mesh, Members: members, Probe: health.probe})
 	if err != nil {
 		return err
@@ -145,6 +146,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	beside.Go(func() { health.filling.watch(ctx, fs, o.ID.String(), o.Log) })
 	beside.Go(func() { health.scrub(ctx, cmp.Or(o.Cluster.ScrubEvery.Duration, defaultScrubEvery), o.Log) })
 	beside.Go(func() { recovery.Watch(ctx) })
+	expiring.start(ctx, api, &beside)
 	beside.Go(func() { o.inheritTokens(ctx, api) })
 	beside.Go(func() { o.tend(ctx, api, mesh, members) })
 	beside.Go(func() { o.repeatRevocations(ctx, api, told) })

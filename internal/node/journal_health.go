@@ -36,6 +36,7 @@ type journalHealth struct {
 	mesh    *live.Node
 	journal *server.Node
 	history *keeper.Keeper
+	expiry  *expiry
 	files   *files.Store
 	fs      disk.FS
 	// acceptLoss is the flag, which should not outlast the emergency.
@@ -118,7 +119,7 @@ func (h *journalHealth) marks(status *reprisev1.NodeStatus) (marks []stall.Mark)
 
 // problems lists what needs an operator, but does not keep the node from working.
 func (h *journalHealth) problems() []string {
-	problems := slices.Concat(h.founding(), h.history.Problems(), h.files.Problems())
+	problems := slices.Concat(h.founding(), h.history.Problems(), h.files.Problems(), h.expiry.problems())
 	if damage := h.damage.Load(); damage != nil && *damage != nil {
 		problems = append(problems, fmt.Sprintf("%s: %v", h.mesh.ID(), *damage))
 	}

@@ -15,7 +15,7 @@ import (
 var maintainerPaths = []string{
 	api.RepriseServiceWhoAmIProcedure, api.RepriseServiceListTokensProcedure, api.RepriseServiceRevokeTokenProcedure,
 	api.RepriseServiceGetClusterProcedure, api.RepriseServiceChangeTopologyProcedure, api.RepriseServiceDeclareLostProcedure,
-	api.RepriseServiceCheckpointProcedure, api.RepriseServiceListNodeUsageProcedure,
+	api.RepriseServiceCheckpointProcedure, api.RepriseServiceListNodeUsageProcedure, api.RepriseServiceGetHorizonProcedure,
 	api.RepriseServiceListDevicesProcedure, api.RepriseServiceDescribeDeviceProcedure, api.RepriseServiceControlDeviceProcedure,
 	api.RepriseServiceListReservationsProcedure, api.RepriseServiceSetMaintenanceProcedure, api.RepriseServiceGetVersionProcedure,
 	api.RepriseServiceSetQuotaProcedure, api.RepriseServiceListUsageProcedure, api.RepriseServiceSetShareProcedure, api.RepriseServiceListSharesProcedure,

@@ -82,7 +82,10 @@ func (g *Gateway) amend(ctx context.Context, req *reprisev1.AmendJobRequest) (*r
 		next := amendmentOf(job, req)
 		stands := proto.Equal(next, amendmentOf(job, new(reprisev1.AmendJobRequest)))
 		if stands || req.Revision != nil && *req.Revision != job.Revision {
-			job, err = g.withArgs(ctx, job, nil)
+			if stands && req.Hold != nil {
+				err = g.holdMembers(ctx, job)
+			}
+			job, err = g.withArgs(ctx, job, err)
 			return &reprisev1.AmendJobResponse{Job: job, Stale: !stands}, err
 		} else if job.Revision < saved {
 			return nil, refuse(connect.CodeFailedPrecondition, "job %d was not changed, as the jobs and windows of %s fill their share of the grid's memory", job.Id, job.Owner)

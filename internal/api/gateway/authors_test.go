@@ -10,6 +10,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
@@ -21,6 +22,7 @@ var nodesOwn = []protoreflect.Name{
 
 func TestEveryControlInputNamesWhoSentItAndForWhom(t *testing.T) {
 	c := startCampus(t, time.Hour)
+	beginning := uint64(must(operator.Checkpoint(t.Context(), c.operator)))
 	byIda := &reprisev1.Author{User: "ida", TokenId: pki.HashToken(c.logIn("ida", "staff").Config().Token).ID()}
 	token := call(t, c.operator, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: "olga", Operator: true})
 	olga := c.client(token.Token, c.endpoints...)
@@ -35,6 +37,11 @@ func TestEveryControlInputNamesWhoSentItAndForWhom(t *testing.T) {
 	call(t, olga, client.API.ChangeTopology, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Claim{
 		Claim: &reprisev1.ClaimNames{First: "worker-90", Last: "worker-90", Ticket: 1},
 	}})
+	call(t, olga, client.API.MoveHorizon, &reprisev1.MoveHorizonRequest{To: &reprisev1.MoveHorizonRequest_Epoch{Epoch: beginning}})
+	call(t, olga, client.API.SetRetention, new(reprisev1.SetRetentionRequest))
+	if err := c.gateways[0].NoteCollected(t.Context(), 1); err != nil {
+		t.Fatal(err)
+	}
 	eve := call(t, olga, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: "eve"})
 	call(t, olga, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: eve.Info.Id})
 	call(t, olga, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{User: "ida"})
@@ -44,6 +51,7 @@ func TestEveryControlInputNamesWhoSentItAndForWhom(t *testing.T) {
 	}
 	imposed, own := submit(t, olga.As("ada"), echoProgram).Id, submit(t, ada, echoProgram).Id
 	call(t, ada, client.API.Share, &reprisev1.ShareRequest{Job: own, With: []string{"eve"}})
+	call(t, ada, client.API.ReleaseJob, &reprisev1.ReleaseJobRequest{Job: own})
 	call(t, ada, client.API.Finish, &reprisev1.FinishRequest{Job: imposed})
 	call(t, olga, client.API.Cancel, &reprisev1.CancelRequest{Job: own})
 
@@ -74,6 +82,7 @@ func TestEveryControlInputNamesWhoSentItAndForWhom(t *testing.T) {
 	}
 	want := map[protoreflect.Name]*reprisev1.Author{
 		"submit": forAda, "cancel": byOlga, "finish": byAda, "amendment": byAda, "grant_token": byOlga, "revoke_token": byOlga, "quota": byOlga, "maintenance": byOlga,
+		"release": byAda, "horizon": byOlga, "retention": byOlga, "collected": {Node: "journal-1"},
 		"change_topology": byOlga, "control_device": byOlga, "allotment": byOlga, "login": byIda, "forget_user": byOlga,
 	}
 	kinds := new(journalpb.Control).ProtoReflect().Descriptor().Oneofs().ByName("kind").Fields()

@@ -52,7 +52,7 @@ func describeAct(control *journalpb.Control) (name, subject string) {
 	case *journalpb.Control_RevokeToken:
 		return "revoke_token", "token " + kind.RevokeToken
 	case *journalpb.Control_Horizon:
-		return "move_horizon", fmt.Sprint("epoch ", kind.Horizon.Epoch)
+		return "horizon", fmt.Sprint("epoch ", kind.Horizon.Epoch)
 	case *journalpb.Control_Retention:
 		return "retention", fmt.Sprint(kind.Retention.Period/1e9, " seconds")
 	case *journalpb.Control_Collected:

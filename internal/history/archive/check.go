@@ -30,6 +30,10 @@ func (a *Archive) Check(ctx context.Context, extent []uint64) error {
 	if err != nil {
 		return err
 	}
+	begins, err := a.Horizon(ctx)
+	if err != nil {
+		return err
+	}
 	partial := cmp.Or(a.CheckEnds(ctx), cut.Lag)
 	var (
 		mu      sync.Mutex
@@ -45,7 +49,7 @@ func (a *Archive) Check(ctx context.Context, extent []uint64) error {
 		}
 		for number := holes.Skip(0); number < count; number = holes.Skip(number + 1) {
 			checking.Go(func() error {
-				err := a.checkSegment(ctx, segmentID{model.LaneID(lane), number}, &checked)
+				err := a.checkSegment(ctx, segmentID{model.LaneID(lane), number}, begins.GetEpoch(), &checked)
 				if !errors.Is(err, errDamaged) && !errors.Is(err, ErrMissing) && !errors.Is(err, packs.ErrLost) {
 					return err
 				}
@@ -64,7 +68,7 @@ func (a *Archive) Check(ctx context.Context, extent []uint64) error {
 }
 
 // checkSegment passes over the packs that are keys of checked, and adds the others.
-func (a *Archive) checkSegment(ctx context.Context, id segmentID, checked *sync.Map) error {
+func (a *Archive) checkSegment(ctx context.Context, id segmentID, horizon uint64, checked *sync.Map) error {
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
 	receipt, holder, err := a.receipt(ctx, id)
@@ -84,6 +88,9 @@ func (a *Archive) checkSegment(ctx context.Context, id segmentID, checked *sync.
 	}
 	timeline, err := a.timeline(ctx, segment)
 	for _, ref := range timeline.GetCheckpoints() {
+		if ref.Epoch < horizon {
+			continue
+		}
 		for _, p := range ref.GetLayout().GetPacks() {
 			if _, seen := checked.LoadOrStore(a.packKey(id.lane, p), true); !seen && err == nil {
 				err = a.checkPack(ctx, id.lane, p)

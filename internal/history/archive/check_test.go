@@ -63,7 +63,7 @@ func TestACheckFindsABadBitAnywhereInAnObject(t *testing.T) {
 	name := filepath.Join(folder, "lane-1", "000000000002.journal-1")
 	sound, err := os.ReadFile(name)
 	if err == nil {
-		err = mustOpen(t, folder).checkSegment(t.Context(), segmentID{1, 2}, new(sync.Map))
+		err = mustOpen(t, folder).checkSegment(t.Context(), segmentID{1, 2}, 0, new(sync.Map))
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -73,7 +73,7 @@ func TestACheckFindsABadBitAnywhereInAnObject(t *testing.T) {
 		if err := os.WriteFile(name, sound, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if err := mustOpen(t, folder).checkSegment(t.Context(), segmentID{1, 2}, new(sync.Map)); !errors.Is(err, history.ErrDamaged) {
+		if err := mustOpen(t, folder).checkSegment(t.Context(), segmentID{1, 2}, 0, new(sync.Map)); !errors.Is(err, history.ErrDamaged) {
 			t.Errorf("byte %d of %d: %v", at, len(sound), err)
 		}
 		sound[at] ^= 1

@@ -31,17 +31,22 @@ func (s *Source) Head(ctx context.Context) (history.Head, error) {
 	if err != nil || history.Current(sealed) {
 		return head, err
 	}
+	return s.Announce(ctx, 0), ctx.Err()
+}
+
+// Announce is Head from every replica of the control lane. It tells them that the archive has a horizon at an epoch, unless that is 0.
+func (s *Source) Announce(ctx context.Context, horizon model.Epoch) history.Head {
 	var asking sync.WaitGroup
 	for _, r := range s.replicas(model.ControlLane) {
 		asking.Go(func() {
 			var status historypb.Status
-			if _, err := s.whole(ctx, r, &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_STATUS}, &status); err == nil {
+			if _, err := s.whole(ctx, r, &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_STATUS, FromEpoch: uint64(horizon)}, &status); err == nil {
 				s.learn(&status)
 			}
 		})
 	}
 	asking.Wait()
-	return s.learn(nil), ctx.Err()
+	return s.learn(nil)
 }
 
 // Await returns the head once hashes are saved through an epoch.

@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/history/records"
 )
 
@@ -29,7 +30,7 @@ const (
 // Collector brings an archive in line with the journal's horizon. Any number may run at once, on any nodes.
 type Collector struct {
 	Archive *archive.Archive
-	Source  records.Source
+	Source  *cluster.Source
 	// Catalog must know of every hold.
 	Catalog Catalog
 	// Archived returns once a restore would reach an epoch.
@@ -46,6 +47,7 @@ func (c *Collector) Collect(ctx context.Context, wanted *journalpb.GridHorizon) 
 			return err
 		}
 		if c.Archive.Wrote(base) && base.ChangedEpoch >= wanted.ChangedEpoch {
+			c.Source.Announce(ctx, model.Epoch(base.Epoch)) // so that no new replay begins earlier
 			return c.Archive.Sweep(ctx)
 		} else if err := c.advance(ctx, base, wanted); err != nil {
 			return err

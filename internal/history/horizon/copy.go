@@ -3,13 +3,16 @@ package horizon
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/replay/debugger"
 )
 
 const (
@@ -57,6 +60,11 @@ func (c *copier) step(ctx context.Context, jobs []*historypb.KeptJob, from, thro
 				c.cells[cell] = new(historypb.CellPast)
 			}
 		}
+		if job.StartEpoch == job.EndEpoch && ranIn(job, from, through) {
+			if err := c.copySubmission(ctx, job); err != nil {
+				return fmt.Errorf("job %d: %w", job.Id, err)
+			}
+		}
 	}
 	if len(lanes) == 0 {
 		return c.flush(ctx)
@@ -81,6 +89,24 @@ func (c *copier) step(ctx context.Context, jobs []*historypb.KeptJob, from, thro
 		return nil
 	}
 	return c.flush(ctx)
+}
+
+// copySubmission keeps the program and the items of a job that has no cells, such as an array.
+func (c *copier) copySubmission(ctx context.Context, kept *historypb.KeptJob) error {
+	answer, err := c.Catalog(ctx, &journalpb.Query{Kind: &journalpb.Query_Job{Job: kept.Id}}, model.Epoch(kept.StartEpoch))
+	if err != nil || len(answer.Jobs) == 0 || !answer.Jobs[0].Unstarted {
+		return err
+	}
+	submit, err := debugger.NewSession(c.Source, nil, nil).Submission(ctx, answer.Jobs[0])
+	if errors.Is(err, history.ErrExpired) || errors.Is(err, debugger.ErrNoInput) { // Its readers could not have found it either.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	in := model.Input{Kind: model.KindControl, Body: model.Marshal(&journalpb.Control{Kind: &journalpb.Control_Submit{Submit: submit}})}
+	c.cells[model.CellID(kept.Cells[0])] = &historypb.CellPast{Epochs: []uint64{kept.StartEpoch}, Inputs: [][]byte{in.Append(nil)}}
+	c.bytes += len(in.Body)
+	return nil
 }
 
 func (c *copier) copyLane(ctx context.Context, lane model.LaneID, from, through model.Epoch) error {

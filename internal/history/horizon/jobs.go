@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/records"
 )
@@ -91,7 +92,11 @@ func (c *Collector) keptJobs(ctx context.Context, known *census, base *historypb
 		lend(job)
 		kept[id] = &historypb.KeptJob{Id: id, StartEpoch: job.StartEpoch, EndEpoch: job.EndEpoch}
 		// A recovery may have given up the news that a job had expired, but its inputs stay deleted.
-		if !job.Unstarted && job.StartEpoch <= at.Epoch && (job.StartEpoch > base.GetEpoch() || len(archive.KeptJob(base, id).GetCells()) > 0) {
+		switch {
+		case job.StartEpoch > at.Epoch, job.StartEpoch <= base.GetEpoch() && len(archive.KeptJob(base, id).GetCells()) == 0:
+		case job.Unstarted:
+			kept[id].Cells, kept[id].EndEpoch = []uint64{uint64(history.SubmissionCell(job))}, job.StartEpoch
+		default:
 			for _, cell := range records.CellsOf(job) {
 				kept[id].Cells = append(kept[id].Cells, uint64(cell))
 			}

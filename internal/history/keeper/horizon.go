@@ -12,14 +12,20 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/horizon"
+	"github.com/reprise-grid/reprise/internal/history/index"
 )
 
-// reachEvery is how often a collector looks whether the archive has caught up.
-const reachEvery = 250 * time.Millisecond
+const (
+	// reachEvery is how often a collector looks whether the archive has caught up.
+	reachEvery      = 250 * time.Millisecond
+	firstLookWithin = 2 * time.Second
+)
 
 // knownHorizon is the latest of the archive's records that the node has read.
 type knownHorizon struct {
+	first  sync.Once
 	mu     sync.Mutex
 	record *historypb.Horizon
 }
@@ -60,13 +66,42 @@ func (k *Keeper) FollowHorizon(ctx context.Context) error {
 
 // overtaken reports whether a read that began under a record has failed because the archive has a later one.
 func (k *Keeper) overtaken(ctx context.Context, began *historypb.Horizon, err error) bool {
-	if k.archive == nil || !errors.Is(err, history.ErrExpired) && !errors.Is(err, history.ErrDamaged) && !errors.Is(err, history.ErrNoArchive) {
+	if k.archive == nil || !archive.IsLoss(err) {
 		return false
 	}
-	if record, _ := k.archive.Horizon(ctx); k.archive.Wrote(record) { // Otherwise the read's own error stands.
+	k.lookForRecord(ctx)
+	return k.Horizon() != began
+}
+
+// lookForRecord is for a read, which FollowHorizon itself may have made. An index that begins where an ancestor's record does vouches for that.
+func (k *Keeper) lookForRecord(ctx context.Context) {
+	record, _ := k.archive.Horizon(ctx) // The read goes on with the last one.
+	own := k.archive.Wrote(record)
+	for lane, first := range record.GetSegments() {
+		r := k.replica(model.LaneID(lane))
+		own = own || r != nil && first > 0 && r.index.First() == first
+	}
+	if own {
 		k.adopt(record)
 	}
-	return k.Horizon() != began
+}
+
+// horizonEpoch returns that of the record, after a look if an index or a collector knows of a later one.
+func (k *Keeper) horizonEpoch(ctx context.Context, lane *index.Lane, announced uint64) uint64 {
+	known := k.Horizon()
+	switch {
+	case k.archive == nil:
+	case announced > known.GetEpoch():
+		k.lookForRecord(ctx)
+	case known == nil && lane.Holes().At(0).GetExpired():
+		// Every reader asks for the status, also while the archive is down.
+		k.horizon.first.Do(func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), firstLookWithin)
+			defer cancel()
+			k.lookForRecord(ctx)
+		})
+	}
+	return k.Horizon().GetEpoch()
 }
 
 // Collector returns one for the node's archive, or nil if it has none. checkpoint asks for one, which closes every lane's segment.

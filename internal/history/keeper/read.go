@@ -113,7 +113,7 @@ func (k *Keeper) status(ctx context.Context, lane *index.Lane, request *historyp
 	if err != nil {
 		return nil, err
 	}
-	if status.HorizonEpoch = k.Horizon().GetEpoch(); k.end != 0 {
+	if status.HorizonEpoch = k.horizonEpoch(ctx, lane, request.FromEpoch); k.end != 0 {
 		status.Position.ChainedEpoch = min(status.Position.ChainedEpoch, uint64(k.end))
 	}
 	if status.Committed, err = k.config.Journal.Await(ctx, lane.Lane, 0); err != nil {

@@ -2,6 +2,7 @@ package debugger
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,6 +22,9 @@ import (
 
 // deferredEpochs is how far back that search goes. The grid defers answers to a cell that floods it.
 const deferredEpochs = 1024
+
+// ErrNoInput marks a decision whose input is too long before it to be found.
+var ErrNoInput = errors.New("the control lane has no input behind a decision")
 
 // gridInput is a control input, or one request of a crossing.
 type gridInput struct {
@@ -69,7 +73,7 @@ func (w *walk) findGridInput(through model.Epoch, wanted func(*gridInput) bool) 
 			return found, err
 		}
 	}
-	return nil, fmt.Errorf("the control lane has no input behind a decision of epoch %d", through)
+	return nil, fmt.Errorf("%w of epoch %d", ErrNoInput, through)
 }
 
 // decision follows one of the grid's decisions for the cell of a spot.

@@ -3,13 +3,17 @@ package debugger
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/cli/format"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/study"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
 )
 
 // subjectStart asks why a job started when it did.
@@ -25,10 +29,28 @@ func (s *Session) Submission(ctx context.Context, job *reprisev1.Job) (*journalp
 		return submit.GetPlan() != nil && submit.Owner == job.Owner && submit.RequestId == job.RequestId &&
 			submit.Spec.GetArray().GetItemsHash() == job.Spec.GetArray().GetItemsHash()
 	})
-	if err != nil {
+	if errors.Is(err, history.ErrExpired) {
+		return s.keptSubmission(ctx, job, err)
+	} else if err != nil {
 		return nil, err
 	}
 	return found.control.GetSubmit(), nil
+}
+
+func (s *Session) keptSubmission(ctx context.Context, job *reprisev1.Job, expired error) (*journalpb.Submit, error) {
+	control, epoch := new(journalpb.Control), model.Epoch(job.StartEpoch)
+	err := s.src.Tape(ctx, history.SubmissionCell(job), epoch, epoch, func(inputs []byte) error {
+		for in := range model.Inputs(inputs) {
+			if in.Kind == model.KindControl {
+				return proto.Unmarshal(in.Body, control)
+			}
+		}
+		return nil
+	})
+	if err == nil && control.GetSubmit() == nil {
+		err = expired
+	}
+	return control.GetSubmit(), err
 }
 
 // across goes on in another job, if the viewer may see that.

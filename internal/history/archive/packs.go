@@ -82,8 +82,14 @@ func (a *Archiver) securePacks(ctx context.Context, segment *historypb.Summary, 
 		return err
 	}
 	var steps []func() error
+	var begins *historypb.Horizon
+	if len(refs) > 0 && a.expired > 0 {
+		if begins, err = a.Archive.ownHorizon(ctx); err != nil {
+			return err
+		}
+	}
 	for _, ref := range refs {
-		if ref.Layout == nil && !releasing {
+		if ref.Layout == nil && !releasing || ref.Epoch < begins.GetEpoch() {
 			continue
 		}
 		previous, err := a.Index.FindCheckpoint(ctx, int(ref.Shard), model.Epoch(ref.Epoch-1))
@@ -91,7 +97,7 @@ func (a *Archiver) securePacks(ctx context.Context, segment *historypb.Summary, 
 			return err
 		}
 		due := packs.Beyond(ref.Layout, previous.GetLayout())
-		if releasing {
+		if releasing && ref.Epoch > begins.GetEpoch() {
 			due = append(due, packs.Beyond(previous.GetLayout(), ref.Layout)...)
 		}
 		for _, p := range due {

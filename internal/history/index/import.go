@@ -76,7 +76,9 @@ func (l *Lane) importSegments(ctx context.Context, first uint64) error {
 		}
 	}
 	done := *f
-	if *f = (fetched{}); !joined || start != nil && !sameSeal(done.end, start) {
+	// A log may begin among expired segments. It then holds the first that is kept, and resume compares the two.
+	overlaps := holes.At(done.count-2).GetExpired() && done.end.Index >= first
+	if *f = (fetched{}); !joined || start != nil && !overlaps && !sameSeal(done.end, start) {
 		// The index's own summaries may be the foreign ones, and the log has let go of all that they describe.
 		l.update(func() { l.rebuildFrom = 0 })
 		return errOtherHistory
@@ -91,7 +93,10 @@ func (l *Lane) importSegments(ctx context.Context, first uint64) error {
 	if err := l.dropRows(done.count); err != nil {
 		return err
 	}
-	return l.resume(ctx, none)
+	if err := l.resume(ctx, none); err != nil || !overlaps || l.open.number == done.count {
+		return err
+	}
+	return errOtherHistory
 }
 
 // importRun takes the rows of one read, and reports whether they go on from those before.

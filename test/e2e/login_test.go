@@ -57,7 +57,8 @@ projects = { chemistry = ["chem"] }
 	olga.fails("plain token", "login")
 	olga.fails("plain token", "logout")
 
-	ada.contains(ada.logIn("1", site), "confirm the code", "researcher ada", "chemistry")
+	handedOut := olga.dir + "/" + olga.json("token", "create", "ada").text("config")
+	ada.contains(ada.logIn("1", handedOut), "confirm the code", "researcher ada", "chemistry")
 	job := fmt.Sprint(ada.json("submit", examples+"/counter.star", "--project", "chemistry").number("job"))
 	ada.eventually("two renewals", func() bool { return ada.json("whoami").text("user") == "ada" && idp.Refreshes.Load() >= 2 })
 	ada.fails("only an operator", "acts")
@@ -69,6 +70,7 @@ projects = { chemistry = ["chem"] }
 	mia.fails("no access to jobs", "token", "create", "ada")
 	mia.contains(mia.ok("token", "list"), "revoked", "renewable")
 	mia.contains(mia.ok("cancel", job), "of ada")
+	mia.ok("checkpoint")
 
 	ada.logIn("1", "--browser")
 	ada.contains(ada.ok("status", job), "mia")

@@ -26,12 +26,18 @@ type Renew func(ctx context.Context, id, key string) (*journalpb.Token, error)
 func (t *Tokens) RenewBy(renew Renew) { t.renew = renew }
 
 // startRenewal joins the one that is under way, if any. Its value is when it began.
-func (t *Tokens) startRenewal(id, key string) <-chan singleflight.Result {
-	return t.renewing.DoChan(id+key, func() (any, error) {
+// Only the grid has what tells a wrong key from the right one, so a token's renewals are paced, whatever their keys.
+func (t *Tokens) startRenewal(g *grant, key string) <-chan singleflight.Result {
+	return t.renewing.DoChan(g.id+key, func() (any, error) {
+		turn, stop := context.WithTimeout(context.Background(), refreshAge)
+		defer stop()
+		if g.renewals.Wait(turn) != nil {
+			return nil, connect.NewError(connect.CodeUnavailable, errors.New("the token is being used with many renewal keys; run `reprise login` for a new one"))
+		}
 		ctx, cancel := context.WithTimeout(context.Background(), renewalWait)
 		defer cancel()
 		began := time.Now()
-		token, err := t.renew(ctx, id, key)
+		token, err := t.renew(ctx, g.id, key)
 		if token != nil {
 			t.mu.Lock()
 			defer t.mu.Unlock()
@@ -52,14 +58,14 @@ func (t *Tokens) unexpired(ctx context.Context, g *grant, key string) (*grant, e
 		renewable := t.renew != nil && renewAt != 0 && !tried
 		if !bearer.Expired(token, asked.UnixNano()) {
 			if renewable && key != "" && renewAt <= asked.UnixNano() {
-				t.startRenewal(token.Id, key)
+				t.startRenewal(g, key)
 			}
 			break
 		} else if !renewable {
 			return g, connect.NewError(connect.CodeUnauthenticated, ErrExpired)
 		}
 		select {
-		case result := <-t.startRenewal(token.Id, key):
+		case result := <-t.startRenewal(g, key):
 			if result.Err != nil {
 				return g, result.Err
 			}

@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/bearer"
@@ -28,7 +29,7 @@ const (
 	// A table is read again in the background after refreshAge, and is not trusted after
 	// trustAge. So a node that misses a revocation honours the token for trustAge at most.
 	refreshAge, trustAge = time.Second, 3 * time.Second
-	// refreshGap bounds the load that unknown tokens can put on the grid.
+	// refreshGap bounds the load that unknown tokens, or one token's wrong renewal keys, can put on the grid.
 	refreshGap = 25 * time.Millisecond
 )
 
@@ -81,6 +82,8 @@ type grant struct {
 	caller Caller
 	valid  context.Context
 	end    context.CancelCauseFunc
+
+	renewals *rate.Limiter
 }
 
 type refresh struct {
@@ -215,7 +218,7 @@ func (t *Tokens) keep(changed bool) {
 }
 
 func newGrant(token *journalpb.Token) *grant {
-	g := &grant{id: token.Id, caller: holderOf(token)}
+	g := &grant{id: token.Id, caller: holderOf(token), renewals: rate.NewLimiter(rate.Every(refreshGap), 1)}
 	if g.valid, g.end = context.WithCancelCause(context.Background()); token.Revoked {
 		g.end(ErrRevoked)
 	}
@@ -257,6 +260,15 @@ func (t *Tokens) adopt(tokens []*journalpb.Token, partial bool) {
 		}
 	}
 	t.grants = grants
+}
+
+// Look returns what the grid holds of a token, valid or not, or else nil. Like Authenticate, it is safe to offer to strangers.
+func (t *Tokens) Look(ctx context.Context, token string) (*journalpb.Token, error) {
+	g, _, err := t.find(ctx, pki.HashToken(token), false, false)
+	if g == nil {
+		return nil, err
+	}
+	return g.token.Load(), nil
 }
 
 // find returns a token's grant, or nil, and when that was last known to be so. Unless lastKnown is set, it trusts only a current table.

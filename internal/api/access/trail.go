@@ -15,6 +15,7 @@ import (
 const (
 	// repeatAfter is how long an event stands for its repeats, and how often the events that were left out are counted up.
 	repeatAfter = 10 * time.Minute
+	// Reads and refusals are paced apart, so that refusals hide no read.
 	// Each user has ownLines at once, and then one every ownGap. Callers without a known token count as one user.
 	ownLines, ownGap = 1000, 10 * time.Second
 	// All together have allLines at once, and then one every allGap.
@@ -41,17 +42,18 @@ type Trail struct {
 
 	mu      sync.Mutex
 	written *simplelru.LRU[Event, time.Time]
-	paces   *simplelru.LRU[string, *rate.Limiter]
-	pace    *rate.Limiter
-	// omitted counts, by What and User, the events that had no line.
-	omitted map[[2]string]int
+	// own has the paces by What and User, and all by What.
+	own *simplelru.LRU[[2]string, *rate.Limiter]
+	all map[string]*rate.Limiter
+	// omitted counts, by What, User and Owner, the events that had no line.
+	omitted map[[3]string]int
 }
 
 // NewTrail returns a trail that runs until ctx ends.
 func NewTrail(ctx context.Context, log *slog.Logger) *Trail {
-	t := &Trail{log: log, pace: rate.NewLimiter(rate.Every(allGap), allLines), omitted: map[[2]string]int{}}
+	t := &Trail{log: log, all: map[string]*rate.Limiter{}, omitted: map[[3]string]int{}}
 	t.written, _ = simplelru.NewLRU[Event, time.Time](trailMemory, nil) // The size is positive.
-	t.paces, _ = simplelru.NewLRU[string, *rate.Limiter](trailMemory, nil)
+	t.own, _ = simplelru.NewLRU[[2]string, *rate.Limiter](trailMemory, nil)
 	go func() {
 		for ticks := time.Tick(repeatAfter); ctx.Err() == nil; t.countUp() {
 			select {
@@ -90,13 +92,16 @@ func (t *Trail) admit(e Event, now time.Time) bool {
 	if repeated && e.cause == "" {
 		return false
 	}
-	own, known := t.paces.Get(e.User)
+	own, known := t.own.Get([2]string{e.What, e.User})
 	if !known {
 		own = rate.NewLimiter(rate.Every(ownGap), ownLines)
-		t.paces.Add(e.User, own)
+		t.own.Add([2]string{e.What, e.User}, own)
 	}
-	if repeated || !own.AllowN(now, 1) || !t.pace.AllowN(now, 1) {
-		t.omitted[[2]string{e.What, e.User}]++
+	if t.all[e.What] == nil {
+		t.all[e.What] = rate.NewLimiter(rate.Every(allGap), allLines)
+	}
+	if repeated || !own.AllowN(now, 1) || !t.all[e.What].AllowN(now, 1) {
+		t.omitted[[3]string{e.What, e.User, e.Owner}]++
 		return false
 	}
 	t.written.Add(e, now)
@@ -106,9 +111,9 @@ func (t *Trail) admit(e Event, now time.Time) bool {
 func (t *Trail) countUp() {
 	t.mu.Lock()
 	omitted := t.omitted
-	t.omitted = map[[2]string]int{}
+	t.omitted = map[[3]string]int{}
 	t.mu.Unlock()
 	for of, count := range omitted {
-		t.log.Info("access: "+of[0], "user", of[1], "more_times", count)
+		t.log.Info("access: "+of[0], "user", of[1], "owner", of[2], "more_times", count)
 	}
 }

@@ -30,3 +30,23 @@ func TestAFloodIsCountedAndHidesNobodyElse(t *testing.T) {
 		}
 	})
 }
+
+func TestNoFloodHidesWhoseJobsWereRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log bytes.Buffer
+		ctx, stop := context.WithCancel(t.Context())
+		trail := NewTrail(ctx, slog.New(slog.NewTextHandler(&log, nil)))
+		for i := range 2 * allLines {
+			trail.Note(Event{What: "refused", User: fmt.Sprint("user", i%30)}, fmt.Errorf("there is no job %d", i))
+		}
+		for job := range uint64(ownLines) {
+			trail.Note(Event{What: "read", User: "user0", Job: 1 + job, Owner: "ada"}, nil)
+		}
+		trail.Note(Event{What: "read", User: "user0", Job: 1 + ownLines, Owner: "grace"}, nil)
+		stop()
+		synctest.Wait()
+		if text := log.String(); strings.Count(text, "owner=ada") != ownLines || !strings.Contains(text, "user=user0 owner=grace more_times=1") {
+			t.Errorf("the log ends %s", text[len(text)-500:])
+		}
+	})
+}

@@ -48,7 +48,7 @@ func (g *Gateway) ExportJob(ctx context.Context, r *connect.Request[reprisev1.Ex
 	return out.Flush()
 }
 
-// earlierJobs leaves out those that have expired, or that the caller may not see, or that have expired. There may be thousands, so it asks the grid only once.
+// earlierJobs leaves out those that have expired, or that the caller may not see. There may be thousands, so it asks the grid only once.
 func (g *Gateway) earlierJobs(ctx context.Context) evidence.Earlier {
 	present := sync.OnceValues(func() (*journalpb.Answer, error) { return g.query(ctx, &journalpb.Query{}) })
 	return func(id uint64) (*reprisev1.Job, evidence.Files, error) {
@@ -59,6 +59,7 @@ func (g *Gateway) earlierJobs(ctx context.Context) evidence.Earlier {
 		if err != nil || len(answer.Jobs) == 0 || answer.Jobs[0].Expired {
 			return nil, nil, err
 		}
+		noteRead(ctx, id, answer.Jobs[0].Owner)
 		return answer.Jobs[0], g.neededFiles(ctx, answer.Jobs[0]), nil
 	}
 }

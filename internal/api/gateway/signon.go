@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -66,6 +65,13 @@ func (l logins) LogIn(ctx context.Context, r *connect.Request[reprisev1.LogInReq
 	} else if err != nil {
 		return nil, refuse(connect.CodeUnauthenticated, "the identity cannot be verified: %.300s", err)
 	}
+	if req.PlainToken != "" {
+		shown, err := l.g.tokens.Look(ctx, req.PlainToken)
+		if err != nil {
+			return nil, err
+		}
+		step.HoldsName = shown.GetUser() == step.Token.User && shown.Joins == "" && !shown.Revoked && !bearer.Expired(shown, time.Now().UnixNano())
+	}
 	held, err := l.g.heldToken(ctx, step.Token.Id)
 	if err == nil && held == nil && step.Token.Id != l.g.tokens.Bootstrap().GetId() {
 		if err = l.g.door.spend(access.Caller{User: step.Token.User}, controls, 1, proto.Size(step)); err == nil {
@@ -76,8 +82,8 @@ func (l logins) LogIn(ctx context.Context, r *connect.Request[reprisev1.LogInReq
 	case err != nil:
 		return nil, err
 	case held == nil:
-		return nil, refuse(connect.CodePermissionDenied, "%s has %d logins that have yet to expire, or the name is another identity's; "+
-			"an operator can free it with `reprise token revoke --user`", step.Token.User, bearer.MaxLogins)
+		return nil, refuse(connect.CodePermissionDenied, "the name %s is in use, or has %d logins that have yet to expire; if you have a token of that name, "+
+			"run `reprise login` on its file, or else ask an operator for one, or for `reprise token revoke --user NAME --free-name`", step.Token.User, bearer.MaxLogins)
 	case held.Revoked || held.Login.GetSubject() != step.Token.Login.Subject:
 		return nil, refuse(connect.CodeAlreadyExists, "token %s is taken; make a new one", held.Id)
 	case held.Operator:
@@ -87,14 +93,13 @@ func (l logins) LogIn(ctx context.Context, r *connect.Request[reprisev1.LogInReq
 }
 
 func (l logins) LogOut(ctx context.Context, r *connect.Request[reprisev1.LogOutRequest]) (*connect.Response[reprisev1.LogOutResponse], error) {
-	hash := pki.HashToken(r.Msg.Token)
-	held, err := l.g.heldToken(ctx, hash.ID())
-	if err != nil || !bytes.Equal(held.GetHash(), hash[:]) {
+	held, err := l.g.tokens.Look(ctx, r.Msg.Token)
+	if err != nil || held == nil {
 		return respond(&reprisev1.LogOutResponse{}, err)
 	} else if held.Login == nil {
 		return nil, refuse(connect.CodeFailedPrecondition, "the token is not a login's; an operator can end it with `reprise token revoke %s`", held.Id)
 	}
-	if ctx, held = context.WithoutCancel(ctx), bearer.Listed(held); !held.Revoked {
+	if ctx = context.WithoutCancel(ctx); !held.Revoked {
 		err = l.g.revoke(access.AsHolder(ctx, held), held)
 	} else {
 		l.g.tokens.Revoked(ctx, held) // The attempt that revoked it may not have come this far.
@@ -113,19 +118,19 @@ func (l logins) save(ctx context.Context, step *journalpb.LoginStep) (*journalpb
 // renew implements access.Renew.
 func (l logins) renew(ctx context.Context, id, key string) (_ *journalpb.Token, err error) {
 	defer func() { err = public(ctx, l.g.explain(err)) }()
-	for ; ; history.Sleep(ctx, renewalPoll) {
+	for turn := new(signon.Turn); ; history.Sleep(ctx, renewalPoll) {
 		held, err := l.g.heldToken(ctx, id)
 		if err != nil || held == nil || l.provider.Unseal(held, key) == "" {
 			return held, err
 		}
-		if now := time.Now().UnixNano(); now >= held.Login.RenewAt {
+		if turn.HasCome(held.Login) {
 			claim := signon.Claim(held)
 			if held, err = l.save(ctx, claim); err != nil {
 				return nil, err
 			} else if proto.Equal(held, claim.Token) {
 				return l.finishRenewal(ctx, held, key)
 			}
-		} else if held.Login.Ticket == 0 || !bearer.Expired(held, now) {
+		} else if held.Login.Ticket == 0 {
 			return held, nil
 		}
 	}

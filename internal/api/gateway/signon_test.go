@@ -171,7 +171,10 @@ func TestGroupsGiveRolesAndProjects(t *testing.T) {
 
 	t.Run("some identities get no token", func(t *testing.T) {
 		staff := []string{"staff"}
-		for _, person := range []signontest.Person{{Subject: "guest", Name: "guest"}, {Subject: "x", Name: "ada", Groups: staff}, {Subject: "y", Name: "operator", Groups: staff}} {
+		for _, person := range []signontest.Person{
+			{Subject: "guest", Name: "guest"}, {Subject: "x", Name: "ada", Groups: staff},
+			{Subject: "y", Name: "operator", Groups: staff}, {Subject: "y", Name: "chemistry", Groups: staff},
+		} {
 			if err := c.trade(c.identity(signontest.ClientID, person)); connect.CodeOf(err) != connect.CodePermissionDenied {
 				t.Errorf("%v: %v", person, err)
 			}
@@ -185,9 +188,23 @@ func TestGroupsGiveRolesAndProjects(t *testing.T) {
 			}
 		}
 		// One node is asked, so that no late repeat of the request ends the heir's login.
-		call(t, c.client(c.token, c.endpoints[0]), client.API.RevokeToken, &reprisev1.RevokeTokenRequest{User: "eve"})
+		call(t, c.client(c.token, c.endpoints[0]), client.API.RevokeToken, &reprisev1.RevokeTokenRequest{User: "eve", FreeName: true})
 		if err := c.trade(c.identity(signontest.ClientID, heir)); err != nil || connect.CodeOf(<-watching(ctx, eve)) != connect.CodeUnauthenticated {
 			t.Errorf("a name that was freed: %v", err)
+		}
+	})
+
+	t.Run("a name that has plain tokens goes to the one who shows such a token", func(t *testing.T) {
+		plain := func(user string) string {
+			return call(t, c.operator, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: user}).Token
+		}
+		own := plain("alan")
+		for _, shown := range []string{"", plain("joan"), own} {
+			request, config := c.identity(signontest.ClientID, signontest.Person{Subject: "w", Name: "alan", Groups: []string{"staff"}})
+			request.PlainToken = shown
+			if err := c.trade(request, config); shown == own && err != nil || shown != own && connect.CodeOf(err) != connect.CodePermissionDenied {
+				t.Errorf("with his own token: %t: %v", shown == own, err)
+			}
 		}
 	})
 

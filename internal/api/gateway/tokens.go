@@ -180,11 +180,13 @@ func (g *Gateway) RevokeToken(ctx context.Context, r *connect.Request[reprisev1.
 	switch {
 	case id != "" && user != "":
 		return nil, invalid("set id or user, and not both")
+	case r.Msg.FreeName && user == "":
+		return nil, invalid("free_name needs a user")
 	case len(ending) == 0 && user == "":
 		// The id is not repeated, in case the token itself was given by mistake.
 		return nil, refuse(connect.CodeNotFound, "no token has that id; list the tokens to find it")
 	case access.CallerOf(ctx).Maintainer && (user != "" || ending[0].Operator && !ending[0].Maintainer):
-		return nil, access.RefuseToMaintainer("free a user's name, or revoke an operator's token")
+		return nil, access.RefuseToMaintainer("revoke a user, or an operator's token")
 	case !slices.ContainsFunc(tokens, func(t *journalpb.Token) bool {
 		return stays(t) && t.Operator && !t.Maintainer && !t.Revoked && t.Expires == 0
 	}):
@@ -198,8 +200,12 @@ func (g *Gateway) RevokeToken(ctx context.Context, r *connect.Request[reprisev1.
 		}
 	}
 	if user != "" {
+		controls := []*journalpb.Control{{Kind: &journalpb.Control_ForgetUser{ForgetUser: user}}}
+		if r.Msg.FreeName {
+			controls = append(controls, &journalpb.Control{Kind: &journalpb.Control_FreeName{FreeName: user}})
+		}
 		if err = firstInvalid(access.CheckUser("user", user)); err == nil {
-			err = g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_ForgetUser{ForgetUser: user}})
+			err = g.control(ctx, controls...)
 		}
 	}
 	return respond(&reprisev1.RevokeTokenResponse{}, err)

@@ -78,8 +78,9 @@ type claims map[string]any
 
 func (s Settings) nameOf(c claims) (string, error) {
 	name, _ := c[s.userClaim()].(string)
-	switch {
-	case name == access.BootstrapUser || strings.HasPrefix(name, grid.ProjectPrefix):
+	// Everyone may charge the project of their own name.
+	switch _, isProject := s.Projects[name]; {
+	case isProject || name == access.BootstrapUser || strings.HasPrefix(name, grid.ProjectPrefix):
 		return "", fmt.Errorf("the name %q is reserved", name)
 	case s.userClaim() == "email" && fmt.Sprint(c["email_verified"]) != "true":
 		return "", fmt.Errorf("the provider has not verified the address %q", name)

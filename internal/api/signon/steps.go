@@ -89,8 +89,24 @@ func stepAfter(t *journalpb.Token) *journalpb.LoginStep {
 // Claim returns the step that gives one gateway a token's next renewal. A provider may end a login whose refresh token is used twice.
 func Claim(t *journalpb.Token) *journalpb.LoginStep {
 	step := stepAfter(t)
-	step.Token.Login.Ticket, step.Token.Login.RenewAt = rand.Uint64()|1, time.Now().Add(claimLasts).UnixNano()
+	step.Token.Login.Ticket = rand.Uint64() | 1
 	return step
+}
+
+// Turn tells a gateway when it may claim a renewal. It times another's claim from when it first saw it, since their clocks may differ.
+type Turn struct {
+	ticket uint64
+	seen   time.Time
+}
+
+// HasCome is given the login each time that the gateway reads it.
+func (t *Turn) HasCome(login *journalpb.Login) bool {
+	if login.Ticket == 0 {
+		return time.Now().UnixNano() >= login.RenewAt
+	} else if login.Ticket != t.ticket {
+		*t = Turn{login.Ticket, time.Now()}
+	}
+	return time.Since(t.seen) >= claimLasts
 }
 
 // Renew returns the step that follows a claim, also with an error. A refusal ends the token now.

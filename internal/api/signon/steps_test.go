@@ -3,12 +3,14 @@ package signon_test
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/api/signon"
 	"github.com/reprise-grid/reprise/internal/api/signon/signontest"
 	"github.com/reprise-grid/reprise/internal/cli/login"
 	"github.com/reprise-grid/reprise/internal/core/bearer"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
 func TestRenewalsThroughAnOutageAndALostGroup(t *testing.T) {
@@ -63,4 +65,22 @@ func TestUnsafeSettingsAreRefused(t *testing.T) {
 			t.Errorf("%+v passes", s)
 		}
 	}
+}
+
+func TestAClaimLastsAsLongWhateverItsGatewaysClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var turn signon.Turn
+		for _, skew := range []time.Duration{-time.Hour, 0, time.Hour} {
+			login, began := &journalpb.Login{RenewAt: time.Now().Add(skew).UnixNano()}, time.Now()
+			if turn.HasCome(login) != (skew <= 0) {
+				t.Errorf("a renewal that is due in %v is mistimed", skew)
+			}
+			for login = signon.Claim(&journalpb.Token{Login: login}).Token.Login; !turn.HasCome(login); {
+				time.Sleep(time.Second)
+			}
+			if waited := time.Since(began); waited != 15*time.Second {
+				t.Errorf("with a skew of %v, the claim lasted %v", skew, waited)
+			}
+		}
+	})
 }

@@ -23,7 +23,8 @@ func newLoginCommand() *cobra.Command {
 		Use:   "login [SITE.json]",
 		Short: "Sign in with your organisation's account",
 		Long: "Sign in at the cluster's identity provider, and save a token that is renewed as you use it.\n\n" +
-			"The first time, name the file that your operators publish. Over SSH, you confirm a code on any other device.",
+			"The first time, name the file that your operators publish, or if they gave you a token, the file that holds it.\n" +
+			"Over SSH, you confirm a code on any other device.",
 		Example: "  reprise login site.json\n  reprise login --device",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -41,6 +42,8 @@ func newLoginCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		plain := config.Token
+		config = config.Site()
 		api, err := client.New(config)
 		if err != nil {
 			return err
@@ -56,7 +59,7 @@ func newLoginCommand() *cobra.Command {
 		}
 		config.Token, config.Renewal = pki.NewToken(), pki.NewRenewalKey()
 		hash := pki.HashToken(config.Token)
-		request.Hash, request.Renewal = hash[:], config.Renewal
+		request.Hash, request.Renewal, request.PlainToken = hash[:], config.Renewal, plain
 		granted, err := client.CallSignOn(ctx, api, client.SignOn.LogIn, request)
 		if err != nil {
 			return err
@@ -73,7 +76,7 @@ func newLoginCommand() *cobra.Command {
 	return command
 }
 
-// siteFor returns the cluster to log in to, without any token, once it is clear that the login may be saved at a path.
+// siteFor returns the cluster to log in to, once it is clear that the login may be saved at a path.
 func siteFor(path string, site []string) (client.Config, error) {
 	config, err := client.LoadConfig(path)
 	switch missing := errors.Is(err, fs.ErrNotExist); {
@@ -87,7 +90,7 @@ func siteFor(path string, site []string) (client.Config, error) {
 	if err != nil {
 		return config, err
 	}
-	return config.Site(), os.MkdirAll(filepath.Dir(path), 0o700)
+	return config, os.MkdirAll(filepath.Dir(path), 0o700)
 }
 
 func newLogoutCommand() *cobra.Command {

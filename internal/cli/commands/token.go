@@ -45,7 +45,10 @@ func newTokenCommand() *cobra.Command {
 }
 
 func newTokenRevokeCommand() *cobra.Command {
-	var user string
+	var (
+		user string
+		free bool
+	)
 	command := connected(&cobra.Command{
 		Use:     "revoke [ID]",
 		Short:   "End a token for good, and every call that carries it",
@@ -55,14 +58,17 @@ func newTokenRevokeCommand() *cobra.Command {
 		id := strings.Join(args, "")
 		if (id == "") == (user == "") {
 			return errors.New("give either a token's id or --user; `reprise token list` shows both")
-		} else if _, err := client.Call(ctx, r.api, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: id, User: user}); err != nil {
+		} else if _, err := client.Call(ctx, r.api, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: id, User: user, FreeName: free}); err != nil {
 			return err
 		} else if user != "" {
-			return r.result(object("user", user, "revoked", true), "No token of "+cell(user)+" is valid now.")
+			return r.result(object("user", user, "revoked", true), "No token of "+cell(user)+" is valid now, and their schedules have ended. Their other jobs go on.")
 		}
 		return r.result(object("id", id, "revoked", true), "Token "+id+" is revoked.")
 	})
-	command.Flags().StringVar(&user, "user", "", "end all tokens of this `name`, and free it for another identity")
+	command.Flags().StringVar(&user, "user", "", "end all tokens and schedules of this `name`")
+	// Lets a name pass to another identity. Off, as its jobs pass with it: set it when the provider has given someone a new account.
+	// Gain not measured (journal/sign-on.md).
+	command.Flags().BoolVar(&free, "free-name", false, "with --user, give the name and its jobs to whoever next logs in with it")
 	return command
 }
 

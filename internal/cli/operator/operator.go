@@ -30,9 +30,15 @@ func History(api *client.Client) *cluster.Source {
 
 // Checkpoint takes a checkpoint of the whole grid, and returns its epoch once a replay can start from it.
 func Checkpoint(ctx context.Context, api *client.Client) (model.Epoch, error) {
+	list := History(api).Checkpoints
+	if me, err := client.Call(ctx, api, client.API.WhoAmI, &reprisev1.WhoAmIRequest{}); err != nil {
+		return 0, err
+	} else if me.Maintainer {
+		list = func(ctx context.Context) ([]model.Epoch, error) { return shownCheckpoint(ctx, api) }
+	}
 	var first model.Epoch
 	var askAt time.Time
-	for src, patience := History(api), askAgainAfter; ; history.Sleep(ctx, pollEvery) {
+	for patience := askAgainAfter; ; history.Sleep(ctx, pollEvery) {
 		if time.Now().After(askAt) {
 			asked, err := client.CallSlow(ctx, api, time.Second, client.API.Checkpoint, &reprisev1.CheckpointRequest{})
 			if err != nil {
@@ -43,7 +49,7 @@ func Checkpoint(ctx context.Context, api *client.Client) (model.Epoch, error) {
 			}
 			askAt, patience = time.Now().Add(patience), 2*patience
 		}
-		complete, err := src.Checkpoints(ctx)
+		complete, err := list(ctx)
 		if err != nil {
 			return 0, err
 		}
@@ -51,6 +57,19 @@ func Checkpoint(ctx context.Context, api *client.Client) (model.Epoch, error) {
 			return complete[at], nil
 		}
 	}
+}
+
+// shownCheckpoint returns the latest that the status shows for all lanes, since a maintainer may not read the history.
+func shownCheckpoint(ctx context.Context, api *client.Client) ([]model.Epoch, error) {
+	status, err := client.Call(ctx, api, client.API.GetCluster, &reprisev1.GetClusterRequest{})
+	if err != nil {
+		return nil, err
+	}
+	latest := status.Lanes[model.ControlLane].CheckpointEpoch
+	for _, lane := range status.Lanes {
+		latest = min(latest, lane.CheckpointEpoch)
+	}
+	return []model.Epoch{model.Epoch(latest)}, nil
 }
 
 // CheckpointBefore returns the latest checkpoint before an epoch, or 0 for the beginning.

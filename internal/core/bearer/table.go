@@ -15,7 +15,7 @@ import (
 // Table holds tokens. Answers to queries share them, so none is changed in place. The zero value is empty.
 type Table struct {
 	byID btree.Map[string, *journalpb.Token]
-	// People are those who have logged in, by name.
+	// People hold names: those who have logged in, and those whose plain tokens have lapsed.
 	People btree.Map[string, *journalpb.Person]
 
 	// The rest lets a gateway keep its copy current without reading all tokens, and is not saved.
@@ -107,6 +107,7 @@ func (b *Table) makeRoom(user string, now int64) bool {
 func (b *Table) Sweep(now int64) {
 	for _, t := range b.All() {
 		if Lapsed(t, now) {
+			b.keepName(t)
 			b.remove(t)
 		}
 	}

@@ -79,3 +79,26 @@ func TestALoginTooManyWaitsForAnExpiry(t *testing.T) {
 		t.Errorf("the table has %v", table.All())
 	}
 }
+
+func TestANameStaysWithItsHolderUntilItIsFreed(t *testing.T) {
+	var table Table
+	ada, other := &journalpb.Person{User: "ada", Issuer: "campus", Subject: "1"}, &journalpb.Person{User: "ada", Issuer: "campus", Subject: "2"}
+	want := func(when string, stranger, holder bool) {
+		t.Helper()
+		if table.MayName(other, false) != stranger || table.MayName(other, true) != holder {
+			t.Errorf("%s: a stranger should get it: %t, and a token's holder: %t", when, stranger, holder)
+		}
+	}
+	want("unused", true, true)
+	table.Grant(&journalpb.Token{Id: "t", User: "ada", Expires: hour}, 0)
+	want("with a plain token", false, true)
+	table.Revoke("t")
+	want("once that is revoked", false, true)
+	table.Sweep(99 * day)
+	want("once that has lapsed", false, true)
+	table.People.Set("ada", ada)
+	table.DropProjects("ada")
+	want("after another's login", false, false)
+	table.Free("ada")
+	want("freed", true, true)
+}

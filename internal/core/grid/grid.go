@@ -259,7 +259,9 @@ func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 	case *journalpb.Control_Login:
 		return g.stepLogin(kind.Login)
 	case *journalpb.Control_ForgetUser:
-		g.forgetUser(kind.ForgetUser)
+		g.forgetUser(kind.ForgetUser, in.control.Author)
+	case *journalpb.Control_FreeName:
+		g.freeName(kind.FreeName)
 	case *journalpb.Control_RemovedAgents:
 		return g.removeAgents(kind.RemovedAgents)
 	case *journalpb.Control_Overload:

@@ -34,7 +34,7 @@ func (g *Grid) stepLogin(step *journalpb.LoginStep) reprisev1.Reason {
 		return reprisev1.Reason_REASON_MALFORMED
 	}
 	known, _ := g.tokens.People.Get(token.User)
-	if person != nil && known != nil && known.Issuer == person.Issuer && known.Subject != person.Subject {
+	if person != nil && !g.tokens.MayName(person, step.HoldsName) {
 		return reprisev1.Reason_REASON_DOMAIN_BREACH
 	} else if !g.tokens.Step(token, int64(g.now())) {
 		return reprisev1.Reason_REASON_LATE
@@ -47,8 +47,18 @@ func (g *Grid) stepLogin(step *journalpb.LoginStep) reprisev1.Reason {
 	return accepted
 }
 
-func (g *Grid) forgetUser(name string) {
-	if _, known := g.tokens.People.Delete(name); known {
-		g.memberships, g.out.membersChanged = nil, true
+// forgetUser ends what would otherwise go on for ever without a token. Jobs that have been submitted run to their ends.
+func (g *Grid) forgetUser(name string, author *reprisev1.Author) {
+	g.tokens.DropProjects(name)
+	g.memberships, g.out.membersChanged = nil, true
+	for _, p := range g.plans.all.Values() {
+		if p.job.info.Owner == name && p.spec().Schedule != nil {
+			g.closePlan(p, author, false)
+		}
 	}
+}
+
+func (g *Grid) freeName(name string) {
+	g.tokens.Free(name)
+	g.memberships, g.out.membersChanged = nil, true
 }

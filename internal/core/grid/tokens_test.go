@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -61,7 +62,7 @@ func TestALoginsProjectsOutlastItsToken(t *testing.T) {
 	logIn := func(id, subject string, projects ...string) *journalpb.Control {
 		return &journalpb.Control{Kind: &journalpb.Control_Login{Login: &journalpb.LoginStep{
 			Token:  &journalpb.Token{Id: id, User: "ada", Hash: make([]byte, sha256.Size), Expires: 1 << 62, Login: &journalpb.Login{Revision: 1}},
-			Person: &journalpb.Person{User: "ada", Subject: subject, Projects: projects},
+			Person: &journalpb.Person{User: "ada", Issuer: "campus", Subject: subject, Projects: projects},
 		}}}
 	}
 	change(logIn("a", "1", "chemistry", "optics"), "[chemistry optics]")
@@ -69,4 +70,21 @@ func TestALoginsProjectsOutlastItsToken(t *testing.T) {
 	change(logIn("c", "someone else", "secrets"), "[optics]")
 	change(&journalpb.Control{Kind: &journalpb.Control_RevokeToken{RevokeToken: "b"}}, "[optics]")
 	change(&journalpb.Control{Kind: &journalpb.Control_ForgetUser{ForgetUser: "ada"}}, "[]")
+	change(logIn("c", "someone else", "secrets"), "[]")
+	change(&journalpb.Control{Kind: &journalpb.Control_FreeName{FreeName: "ada"}}, "[]")
+	change(logIn("c", "someone else", "secrets"), "[secrets]")
+}
+
+func TestARevokedUsersSchedulesEndAndTheirJobsGoOn(t *testing.T) {
+	p := newPlanner(t)
+	p.step(planned("ada", &reprisev1.JobSpec{Schedule: &reprisev1.Timetable{}}), planned("grace", &reprisev1.JobSpec{Schedule: &reprisev1.Timetable{}}),
+		planned("ada", &reprisev1.JobSpec{Array: &reprisev1.Array{Size: 1}}))
+	p.after(1000 * ms)
+	p.step()
+	p.step(control(journalSource, &journalpb.Control{Author: &reprisev1.Author{User: "olga"}, Kind: &journalpb.Control_ForgetUser{ForgetUser: "ada"}}))
+	p.after(1000 * ms)
+	p.want("her schedule", []any{p.jobs[1].State, p.jobs[1].CancelledBy.GetUser()}, []any{stateCancelled, "olga"})
+	for id := uint64(2); id <= 6; id++ {
+		p.want(fmt.Sprint("job ", id), p.jobs[id].GetState(), stateRunning)
+	}
 }

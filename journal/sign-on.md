@@ -63,8 +63,10 @@ No commercial provider has been tried.
 | Gateways' clocks over 15 s apart, by reading | One took a live claim for abandoned, and spent the refresh token again. Each now times claims itself, so an expired token whose claimant died waits 15 s. |
 | Wrong renewal keys, and `LogOut` without a known token | Each cost the grid a query. 2,000 of each now cost under 100. |
 | 1,000 refusals, and then a read | The read had no line, and its count named no owner. Fixed, as is an export's silence about the earlier jobs in it. |
-| 30 commands as a maintainer | None showed a job's name, arguments or error. `checkpoint` failed, and now waits by the cluster's status. `checkpoint --list` needs an operator. |
+| 28 commands as a maintainer | None showed a job's name, arguments or error. `checkpoint` failed, and now waits by the cluster's status. `checkpoint --list` needs an operator. |
 | A script of 20 s, with a token of 12 s | It succeeded on a runner. `reprise run` was interrupted, and said how to resume. |
+| 13 commands that read a job, as an operator | Each was logged. |
+| `acts` over 4,500 epochs with 10,000 jobs | 0.12 s, on two shared cores |
 
 Names that differ by case are different people. A name that was only ever used through `--as` is not kept, and a new issuer binds
 names anew. Someone who leaves a group, and then uses only a plain token, keeps their last login's projects until `token revoke --user`.

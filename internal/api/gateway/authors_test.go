@@ -44,7 +44,7 @@ func TestEveryControlInputNamesWhoSentItAndForWhom(t *testing.T) {
 	}
 	eve := call(t, olga, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: "eve"})
 	call(t, olga, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: eve.Info.Id})
-	call(t, olga, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{User: "ida"})
+	call(t, olga, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{User: "ida", FreeName: true})
 	inherited := pki.HashToken("inherited")
 	if err := c.gateways[0].Inherit(t.Context(), [][]byte{inherited[:]}); err != nil {
 		t.Fatal(err)
@@ -83,7 +83,7 @@ func TestEveryControlInputNamesWhoSentItAndForWhom(t *testing.T) {
 	want := map[protoreflect.Name]*reprisev1.Author{
 		"submit": forAda, "cancel": byOlga, "finish": byAda, "amendment": byAda, "grant_token": byOlga, "revoke_token": byOlga, "quota": byOlga, "maintenance": byOlga,
 		"release": byAda, "horizon": byOlga, "retention": byOlga, "collected": {Node: "journal-1"},
-		"change_topology": byOlga, "control_device": byOlga, "allotment": byOlga, "login": byIda, "forget_user": byOlga,
+		"change_topology": byOlga, "control_device": byOlga, "allotment": byOlga, "login": byIda, "forget_user": byOlga, "free_name": byOlga,
 	}
 	kinds := new(journalpb.Control).ProtoReflect().Descriptor().Oneofs().ByName("kind").Fields()
 	for i := range kinds.Len() {

@@ -210,7 +210,7 @@ func TestGroupsGiveRolesAndProjects(t *testing.T) {
 
 	t.Run("a maintainer has no way to a job", func(t *testing.T) {
 		open := strings.Fields(`WhoAmI ListTokens RevokeToken GetCluster ChangeTopology DeclareLost Checkpoint ListNodeUsage ListDevices DescribeDevice ControlDevice
-			ListReservations SetMaintenance GetVersion SetQuota ListUsage SetShare ListShares Cancel ChangeJobs GetProvider LogIn LogOut`)
+			ListReservations SetMaintenance GetVersion SetQuota ListUsage SetShare ListShares Cancel ChangeJobs GetHorizon GetProvider LogIn LogOut`)
 		tried := 0
 		protoregistry.GlobalFiles.RangeFiles(func(file protoreflect.FileDescriptor) bool {
 			for s := range file.Services().Len() {

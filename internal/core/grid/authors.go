@@ -49,6 +49,8 @@ func describeAct(control *journalpb.Control) (name, subject string) {
 		return "login", subject
 	case *journalpb.Control_ForgetUser:
 		return "forget_user", "user " + kind.ForgetUser
+	case *journalpb.Control_FreeName:
+		return "free_name", "user " + kind.FreeName
 	case *journalpb.Control_RevokeToken:
 		return "revoke_token", "token " + kind.RevokeToken
 	case *journalpb.Control_Horizon:

@@ -71,6 +71,15 @@ def test_failed_items_are_retried_alone(client):
     assert again.retry_failed().id == again.id
 
 
+def test_any_result_passes_through_a_retry_and_evidence(cluster, client, tmp_path):
+    odd = 'def main(args):\n    return [float("nan"), -math.inf, math.inf, None, b"a", "],\\"\\n", 1.0][args["i"]]\n'
+    again = client.map(source=odd, items=[{"i": i} for i in range(8)]).retry_failed()
+    echo = client.submit(source=ECHO, after=again, after_any=True)
+    expected = [math.nan, -math.inf, math.inf, None, {"base64": "YQ=="}, '],"\n', 1.0, None]
+    assert repr(again.results(PATIENCE_S, check=False)) == repr(echo.result(PATIENCE_S)) == repr(expected)
+    assert cluster.cli_json("verify", echo.export(tmp_path / "odd.evidence"))["earlier_jobs"] == 7
+
+
 def test_a_large_array_is_cancelled_whole(client):
     sweep = client.map(source=POINT, items=({"x": x} for x in range(10_000)), args={"waits": True}, at_once=3)
     member(client, sweep, 2)

@@ -52,6 +52,7 @@ In one run each, 100,000 items were accepted in 0.13 s, and the 10,000 made a Da
 - **An array without room had its members refused** when none was running, which would have used up 10,000 items in ten seconds. It waits now.
 - **A dependent could inherit a fault that the grid had forgotten,** so the fault's own list lacked it. Random control lanes found that. The catalog now adds such heirs.
 - **Jobs were assumed to start in order of id,** by a save that is under way, and by the start that brings a program to a shard. Both now allow a lower id later.
+- **A job that got its parts during a save made the grid panic,** as the save looked for their earlier state. The simulator found that at seed 10444.
 
 ## Limits
 

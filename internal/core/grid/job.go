@@ -22,7 +22,7 @@ type job struct {
 	changed     bool
 	// preserved is the job as the save that is under way needs it.
 	preserved *preservedJob
-	// made is the epoch in which this grid made it, or 0 if it was loaded.
+	// made is the epoch in which this grid made it or its parts, or 0 if it was loaded.
 	made model.Epoch
 	// plan is set while it has no parts yet, or starts other jobs.
 	plan *plan

@@ -109,6 +109,7 @@ func (g *Grid) startNext(p *plan) int {
 	p.Paced = int64(max(model.Time(p.Paced), g.now()-paceBurst) + max(model.Time(parts)*partPace, model.Time(size)*bytePace))
 	if j := p.job; id == j.id {
 		g.dropPlan(p)
+		j.made = g.Epoch() // A save that is under way has it as it was, without parts.
 		j.info.Spec, j.info.ArgsOmitted, j.info.Unstarted, j.info.StartEpoch = s.Spec, false, false, uint64(g.Epoch())
 		g.launch(j, s)
 	} else {

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/starts"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -298,6 +299,21 @@ func TestAFaultsScopeCoversThePlansThatItChanges(t *testing.T) {
 	}
 	if min(compared, dependents) < 5**seeds {
 		t.Errorf("the lanes are too tame: %d comparisons, and %d faults of dependents", compared, dependents)
+	}
+}
+
+func TestASaveIsUnmovedByWhatPlansStartBetweenItsSteps(t *testing.T) {
+	for seed := range uint64(*seeds / 2) {
+		var saving *grid.Saving
+		var want []byte
+		playLane(studyLane(*firstSeed+seed), func(d *driver) {
+			if d.Epoch()%20 != 0 {
+				return
+			} else if saving != nil && !bytes.Equal(finish(saving), want) {
+				t.Fatalf("seed %d: the save of epoch %d has changed", seed, d.Epoch()-20)
+			}
+			want, saving = d.Save(), d.BeginSave()
+		})
 	}
 }
 

@@ -73,7 +73,7 @@ func (w *walk) start(job *reprisev1.Job) move {
 			w.addText(epoch, "member", "job %d started job %d, with the index %d", job.Parent, job.Id, job.Index)
 			return w.across(job.Parent, job.StartEpoch, w.start)
 		case job.ReleasedBy != 0 && (!job.Unstarted || job.Members != nil):
-			w.addText(epoch, "dependency", "job %d waited for the results of %d jobs or arrays, last for job %d", job.Id, len(job.Spec.After), job.ReleasedBy)
+			w.addText(epoch, "dependency", "job %d started once job %d had ended, the last that it waited for", job.Id, job.ReleasedBy)
 			return w.across(job.ReleasedBy, job.StartEpoch, w.fate)
 		}
 		return w.submission(job), nil

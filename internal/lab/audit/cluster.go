@@ -87,6 +87,15 @@ func (c *cluster) dialDirect(settings client.Config, endpoint string) error {
 	return err
 }
 
+// endpoints adds the direct ones to the proxies, which lead only to founders. Those may all have left the control lane.
+func (c *cluster) endpoints() []string {
+	all := c.api.Endpoints()
+	for _, direct := range c.direct {
+		all = slices.Concat(all, direct.Endpoints())
+	}
+	return all
+}
+
 // dialSurvivors replaces the founders' direct clients by those of the journal nodes that there are now.
 func (c *cluster) dialSurvivors() (err error) {
 	for _, direct := range c.direct {

@@ -52,7 +52,7 @@ func (r *run) gather(ctx context.Context) error {
 
 	var catalogs []trials.Catalog
 	for _, direct := range r.cluster.direct {
-		catalogs = append(catalogs, remote.Dial(direct.HTTP(), slices.Concat(direct.Endpoints(), r.cluster.api.Endpoints())))
+		catalogs = append(catalogs, remote.Dial(direct.HTTP(), slices.Concat(direct.Endpoints(), r.cluster.endpoints())))
 	}
 	trials.Catalogs(ctx, r.recorder, r.cluster.api, catalogs)
 
@@ -74,7 +74,7 @@ func (r *run) gather(ctx context.Context) error {
 }
 
 func (r *run) source() history.Source {
-	return remote.Dial(r.cluster.api.HTTP(), r.cluster.api.Endpoints())
+	return remote.Dial(r.cluster.api.HTTP(), r.cluster.endpoints())
 }
 
 // findInputs looks for each input in the journal itself, where its epoch is that of the last marker before it.

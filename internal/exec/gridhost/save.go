@@ -45,5 +45,6 @@ func (h *Host) saveStep() {
 	if s.Done() {
 		h.save = nil
 		h.subscriber.AddHashedCheckpoint(stored.Join(s.pieces...), s.hash.Sum64(), nil)
+		*s = save{} // Its timer may be pending. A host that catches up passes hundreds of checkpoints before any fires.
 	}
 }

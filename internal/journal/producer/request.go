@@ -107,6 +107,7 @@ func (p *Producer) expire(s *stream, now time.Duration) {
 		case !r.Wanted():
 			p.end(o, 0, ErrUnwanted)
 		case now-max(r.began, s.progressAt) > Patience && !p.led(r.Lane):
+			p.Refresh() // The lane may have moved, and nothing may be left to stall for long enough to ask.
 			p.end(o, 0, NoMajority(r.Lane))
 		case now-r.began > cmp.Or(r.Longest, LongestWait):
 			p.end(o, 0, TooSlow(r.Lane))

@@ -62,7 +62,7 @@ def nothing_verified(client: reprise.Client) -> Iterator[None]:
 
 
 class Cluster:
-    def __init__(self, binary: Path, folder: Path, runners: int = 0) -> None:
+    def __init__(self, binary: Path, folder: Path, runners: int = 0, archive: str = "") -> None:
         self.binary, self.folder = binary, folder
         self.config_path = folder / "client.json"
         self.environment = os.environ | {
@@ -71,7 +71,7 @@ class Cluster:
         }
         # `up` founds the cluster on free ports. Its nodes then become our children, which end with us.
         try:
-            self.cli("up", "--dir", folder, "--detach", "--runners", runners)
+            self.cli("up", "--dir", folder, "--detach", "--runners", runners, *(["--archive", archive] * bool(archive)))
             # Other clusters pass over a port whose UDP twin is held, and so cannot take that of a node which is down.
             self._claims = []
             for port in set(re.findall(r"127\.0\.0\.1:(\d+)", (folder / "reprise.toml").read_text(encoding="utf-8"))):

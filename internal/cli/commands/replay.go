@@ -140,11 +140,11 @@ func (o *replayOptions) replayGrid(ctx context.Context, out *printer, src histor
 			return err
 		}
 	}
-	from, err := o.checkpoint(ctx, src)
+	head, err := src.Head(ctx)
 	if err != nil {
 		return err
 	}
-	head, err := src.Head(ctx)
+	from, err := o.checkpoint(ctx, src, head.Horizon)
 	if err != nil {
 		return err
 	}
@@ -188,13 +188,15 @@ func (o *replayOptions) placement(inProcesses bool) (replay.Options, error) {
 }
 
 // checkpoint resolves --from.
-func (o *replayOptions) checkpoint(ctx context.Context, src history.Source) (model.Epoch, error) {
+func (o *replayOptions) checkpoint(ctx context.Context, src history.Source, horizon model.Epoch) (model.Epoch, error) {
 	if o.from == "latest" {
 		return operator.CheckpointBefore(ctx, src, model.Epoch(math.MaxUint64))
 	}
 	wanted, err := strconv.ParseUint(o.from, 10, 63)
 	if err != nil {
 		return 0, fmt.Errorf("--from %q is neither an epoch nor \"latest\"; `reprise checkpoint --list` lists the epochs", o.from)
+	} else if wanted == 0 {
+		return horizon, nil
 	}
 	from, err := operator.CheckpointBefore(ctx, src, model.Epoch(wanted+1))
 	if err == nil && uint64(from) != wanted {

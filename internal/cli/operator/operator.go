@@ -77,6 +77,12 @@ func CheckpointBefore(ctx context.Context, src history.Source, epoch model.Epoch
 	complete, err := src.Checkpoints(ctx)
 	if at, _ := slices.BinarySearch(complete, epoch); at > 0 {
 		return complete[at-1], err
+	} else if err != nil {
+		return 0, err
+	}
+	head, err := src.Head(ctx)
+	if head.Horizon != 0 {
+		err = history.Expired(head.Horizon)
 	}
 	return 0, err
 }

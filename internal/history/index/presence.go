@@ -77,7 +77,7 @@ func (l *Lane) keepMapping(ctx context.Context) error {
 			looked = true
 		}
 		mark := table.Mark()
-		if mark[0] > 0 {
+		if mark[0] > l.First() {
 			last, err := l.Summary(mark[0] - 1)
 			if err != nil || last.Cells == nil {
 				return err // The index has not got that far.
@@ -155,7 +155,7 @@ func (l *Lane) mapMore(ctx context.Context, table *runs.Table) error {
 	if err := table.Write(rows, mark); err != nil {
 		return err
 	}
-	return table.Tidy(ctx)
+	return table.TidyWithout(ctx, func(key runs.Key) bool { return ^key.ID < holes.Skip(0) })
 }
 
 // next returns the first segment from a given one that the table does not rule out for a cell.

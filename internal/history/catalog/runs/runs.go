@@ -167,6 +167,11 @@ func (t *Table) Write(rows []Row, mark Mark) error {
 
 // Tidy merges the newest runs until each is larger than all later ones together, so that there are few.
 func (t *Table) Tidy(ctx context.Context) error {
+	return t.TidyWithout(ctx, func(Key) bool { return false })
+}
+
+// TidyWithout is Tidy, and leaves some rows out of what it merges.
+func (t *Table) TidyWithout(ctx context.Context, gone func(Key) bool) error {
 	from, later := len(t.runs), uint64(0)
 	for i, r := range slices.Backward(t.runs) {
 		if r.Blocks.Offset <= later {
@@ -179,7 +184,7 @@ func (t *Table) Tidy(ctx context.Context) error {
 	}
 	return t.replace(from, t.mark, func(yield func(Row, error) bool) {
 		for row, err := range merge(t.runs[from:], Key{ID: ^uint64(0)}) {
-			if !yield(row, errors.Join(err, ctx.Err())) {
+			if err = errors.Join(err, ctx.Err()); (err != nil || !gone(row.Key)) && !yield(row, err) {
 				return
 			}
 		}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
 // choreTime is about the longest that one goroutine keeps running other actors before it shares them out.
@@ -52,11 +54,37 @@ func (e *chores) run() {
 	e.write()
 }
 
+// ownWrites are made by a goroutine that has many to make. Each wakes a process, which takes about 50 µs on a virtual machine.
+const ownWrites = 3
+
+// write leaves all but the most urgent of many peers to another goroutine.
 func (e *chores) write() {
-	for _, p := range e.peers {
+	slices.SortStableFunc(e.peers, func(a, b *peer) int { return cmp.Compare(patience(a.id), patience(b.id)) })
+	if len(e.peers) > ownWrites+1 {
+		rest := slices.Clone(e.peers[ownWrites:])
+		rest[0].node.lend(func(*chores) { writeEach(rest) })
+		e.peers = e.peers[:ownWrites]
+	}
+	writeEach(e.peers)
+	e.peers = e.peers[:0]
+}
+
+// patience orders writes. A route may visit the workers many times, and waits only for its last entry's commit and its reply.
+func patience(id model.NodeID) int {
+	switch id.Role() {
+	case model.Worker:
+		return 0
+	case model.Journal:
+		return 1
+	default:
+		return 2
+	}
+}
+
+func writeEach(peers []*peer) {
+	for _, p := range peers {
 		p.writeNow()
 	}
-	e.peers = e.peers[:0]
 }
 
 // share has a goroutine for each choreTime of the actors' usual work take them in turn, this one included.

@@ -58,6 +58,7 @@ type process struct {
 	batch   []mail
 	alarm   *time.Timer
 	alarmAt time.Duration
+	nudger  nudger
 	timers  actor.Agenda[any]
 	rand    *rand.Rand
 }
@@ -106,6 +107,12 @@ func (p *process) claim() bool {
 	}
 	p.claimed = true
 	return true
+}
+
+func (p *process) release() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.claimed = false
 }
 
 // handOver passes the claim to the actor's own goroutine.
@@ -163,6 +170,7 @@ func (p *process) run(start func(actor.Env) actor.Actor) {
 	defer context.AfterFunc(p.node.ctx, p.halt)()
 	p.alarm = time.AfterFunc(time.Hour, p.poke)
 	defer p.alarm.Stop()
+	defer p.nudger.close()
 	if !p.alive() {
 		return
 	}
@@ -175,8 +183,12 @@ func (p *process) run(start func(actor.Env) actor.Actor) {
 	}
 	for p.alive() {
 		more := p.turn(deferred)
-		later.run()
-		if !more {
+		// A leader's writes take longer than its turn. Whoever brings a message meanwhile may take the next.
+		released := more && p.brief.Load() && p.alive()
+		if released {
+			p.release()
+		}
+		if later.run(); !more || released && !p.claim() {
 			<-p.wake
 		}
 	}
@@ -202,7 +214,9 @@ func (p *process) turn(later *chores) (more bool) {
 	}
 	if at, pending = p.timers.Next(); pending && at != p.alarmAt {
 		p.alarmAt = at
-		p.alarm.Reset(at - p.Uptime())
+		wait := at - p.Uptime()
+		p.alarm.Reset(wait)
+		p.nudger.after(wait)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -75,9 +75,12 @@ func (g *Governed) sendAway() {
 func (g *Governed) comeBack(sl *slot) {
 	if sl.away = false; g.closed {
 		g.abandon(sl)
-	} else {
-		g.enqueue(sl)
+		return
 	}
+	if sl.trip != nil && sl.trip.brief {
+		sl.passes = passingTurns
+	}
+	g.enqueue(sl)
 }
 
 // end returns on the Set's thread, in the cell's next turn.

@@ -27,7 +27,9 @@ type slot struct {
 	entered    bool
 	unsettled  bool  // the cell has not finished with what it was last given
 	queued     bool  // in Set.turns
+	postponed  bool  // but only among its decided cells
 	spent      int64 // fuel, since the cell last had nothing to do
+	passes     int   // turns that it may still take among the passing cells
 	chargedAt  int64 // the Set's fuel when its turn was last counted
 	listedOpen bool  // in Set.open
 
@@ -60,13 +62,14 @@ func (p *pending) size() int { return pendingBytes + len(p.input.Body) }
 // is spent. It reports whether work is left.
 func (s *Set) Run(fuel int64) (more bool) {
 	s.deciding = false
+	s.admitDecided()
 	if s.governed != nil && s.busy() {
 		s.governed.runOnStack(fuel)
 	} else {
 		s.takeTurns(fuel)
 	}
 	s.trimMarkers()
-	return s.busy()
+	return s.busy() || s.turns.decided.len() > 0
 }
 
 func (s *Set) takeTurns(fuel int64) {
@@ -113,7 +116,7 @@ func (s *Set) runTurn(sl *slot, limit int64) {
 	if s.charge(sl, s.fuel-sl.chargedAt); more {
 		s.enqueue(sl)
 	} else {
-		sl.spent = 0
+		sl.spent, sl.passes = 0, 0
 	}
 }
 
@@ -247,11 +250,10 @@ func (s *Set) digest(sl *slot, block []byte) model.CellDigest {
 	return record.Describe(at.epoch, sl.cell.ID(), block, at.rules)
 }
 
-// rouse gives a slot a turn, and brings a parked one into the open epoch.
-func (s *Set) rouse(sl *slot) {
+// unpark brings a parked slot into the open epoch. It must then be given a turn.
+func (s *Set) unpark(sl *slot) {
 	if sl.at == nil {
 		sl.at = s.current
 		sl.at.pins++
 	}
-	s.enqueue(sl)
 }

@@ -125,7 +125,11 @@ func (s *Set) queueInput(next pending) *slot {
 	if !sl.queued {
 		prefetch.Object(sl.cell)
 	}
-	s.rouse(sl)
+	if s.unpark(sl); next.input.Kind == model.KindDecision && s.governed != nil {
+		s.postpone(sl)
+	} else {
+		s.enqueue(sl)
+	}
 	return sl
 }
 
@@ -146,7 +150,8 @@ func (s *Set) pushMarker(in *model.Input) error {
 	for len(s.timers) > 0 && s.timers[0].wake <= seal.Time {
 		due := s.timers[0]
 		s.timers.set(due, 0)
-		s.rouse(due)
+		s.unpark(due)
+		s.enqueue(due)
 	}
 	return nil
 }

@@ -5,31 +5,67 @@ const (
 	sliceFuel = 200_000
 	// lightFuel is how long light cells may keep the heavy ones waiting.
 	lightFuel = 2 * sliceFuel
+	// passingTurns are enough for a cell that is back from computing to hand over what it has sent, end its epoch, and leave again.
+	passingTurns = 3
+	// decidedPerRun cells take about half a millisecond to start or to end, which their fuel does not show.
+	decidedPerRun = 8
 )
 
 // turns orders the cells that have work. A cell is heavy from when it has used up a slice until it has caught up.
 // Light cells go first, so they wait for one slice however many heavy ones there are.
 type turns struct {
 	light, heavy queue[*slot]
-	lightSpent   int64 // fuel, since the last turn of another kind
-	savedLast    bool
+	// passing cells are between two stays on other cores, and go first for passingTurns in a row. They need little here, and their core idles meanwhile.
+	passing queue[*slot]
+	// decided cells have nothing to take but decisions. An outage brings those to hundreds at once, so they join the others
+	// a few at a time, and routes pass them. One that has joined sooner, for an input, is still listed here.
+	decided    queue[*slot]
+	lightSpent int64 // fuel, since the last turn of another kind
+	savedLast  bool
+	passed     int // turns of passing cells in a row
 }
 
 func (t *turns) enqueue(sl *slot) {
-	if !sl.queued {
-		sl.queued = true
-		if sl.spent < sliceFuel {
-			t.light.push(sl)
-		} else {
-			t.heavy.push(sl)
+	switch {
+	case sl.queued && !sl.postponed, sl.away: // One that is away gets a turn when it is back.
+		return
+	case sl.passes > 0:
+		sl.passes--
+		t.passing.push(sl)
+	case sl.spent < sliceFuel:
+		t.light.push(sl)
+	default:
+		t.heavy.push(sl)
+	}
+	sl.queued, sl.postponed = true, false
+}
+
+func (t *turns) postpone(sl *slot) {
+	if !sl.queued && !sl.away {
+		sl.queued, sl.postponed = true, true
+		t.decided.push(sl)
+	}
+}
+
+// admitDecided begins each run.
+func (t *turns) admitDecided() {
+	for admitted := 0; admitted < decidedPerRun && t.decided.len() > 0; {
+		if sl := t.decided.pop(); sl.postponed {
+			t.enqueue(sl)
+			admitted++
 		}
 	}
 }
 
-func (t *turns) waiting() bool { return t.light.len() > 0 || t.heavy.len() > 0 }
+func (t *turns) waiting() bool { return t.passing.len()+t.light.len()+t.heavy.len() > 0 }
 
 // next picks a cell, or with nil, the checkpoints. They share the turns of the heavy cells, if they have work.
 func (t *turns) next(saving bool) *slot {
+	if t.passing.len() > 0 && (t.passed < passingTurns || t.light.len()+t.heavy.len() == 0 && !saving) {
+		t.passed++
+		return t.passing.pop()
+	}
+	t.passed = 0
 	if t.light.len() > 0 && (t.lightSpent < lightFuel || t.heavy.len() == 0 && !saving) {
 		return t.light.pop()
 	}

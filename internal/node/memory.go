@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"math"
-	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -22,10 +21,11 @@ const (
 	// Marking slows every route while it lasts, so a large heap may triple. But only objects with
 	// pointers take long to mark, and buffers and caches of bytes earn no headroom.
 	headroomPerLive, headroomPerScanned = 2, 4
-	// A node with memory to spare has room for what it allocates in collectEvery, up to mostTurnover.
+	// A node with memory to spare has room for what it allocates in collectEvery, up to mostTurnover and one part in turnoverOf of its limit.
 	collectEvery = 4 * time.Second
 	mostTurnover = 2 << 30
-	// A heap that is still small may be about to grow, so it gets less.
+	turnoverOf   = 8
+	// A heap that is still small may be about to grow, so it gets less. That also keeps one reader of logs from swelling a small node.
 	mostPercent = 500
 	// A goal that has been too high for lowerAfter comes down. That spans several checkpoints.
 	lowerAfter = 2 * time.Minute
@@ -64,11 +64,9 @@ func readHeap(began time.Time) heapState {
 // so at each checkpoint it takes memory from the system, and gives it back afterwards. On a virtual machine,
 // the first touch of a page can take fifty times as long as elsewhere, and a collection waits for a thread that is at it.
 type pacer struct {
-	// frugal gives no room for turnover.
-	frugal bool
-	// early, if set, returns the share of its headroom by which a cycle ends sooner.
-	early func() float64
-	last  heapState
+	// node is 0 in a process that takes no turns.
+	node model.NodeID
+	last heapState
 	// turnover is what would be allocated in collectEvery, at the rate of the last cycle.
 	turnover, goal uint64
 	// neededAt is when the goal was last not too high.
@@ -80,11 +78,9 @@ func (p *pacer) next(h heapState) (percent int, extend bool) {
 	live, cycle := h.live, h.at-p.last.at
 	turnover := uint64(float64(h.allocated-p.last.allocated) * float64(collectEvery) / float64(max(cycle, time.Millisecond)))
 	steady := min(turnover, p.turnover) // one burst earns nothing
-	if p.last, p.turnover = h, turnover; p.frugal {
-		steady = 0
-	}
+	p.last, p.turnover = h, turnover
 	most := live * mostPercent / 100
-	wanted := min(most, max(leastHeadroom, min(headroomPerLive*live, headroomPerScanned*h.scanned), min(steady, mostTurnover, h.limit/8)))
+	wanted := min(most, max(leastHeadroom, min(headroomPerLive*live, headroomPerScanned*h.scanned), min(steady, mostTurnover, h.limit/turnoverOf)))
 	if p.goal <= live+2*wanted {
 		p.neededAt = h.at
 	}
@@ -101,9 +97,6 @@ func (p *pacer) next(h heapState) (percent int, extend bool) {
 	// Setting it stops the world, so small changes are rounded away.
 	const step = 10
 	headroom := max(p.goal-min(p.goal, h.live), wanted/4)
-	if p.early != nil {
-		headroom -= uint64(float64(headroom) * p.early())
-	}
 	return int(max(1, min(100*headroom/max(h.live, 1), mostPercent)/step) * step), extend
 }
 
@@ -111,16 +104,8 @@ func (p *pacer) next(h heapState) (percent int, extend bool) {
 // A process calls it once, before it has allocated much.
 func PaceCollector(ctx context.Context) { pace(ctx, pacer{}) }
 
-// PaceNodesCollector is that for a node. Only a worker gets room for its turnover: a journal
-// node allocates most while it serves logs and replays, and one reader should not double its memory.
-func PaceNodesCollector(ctx context.Context, role model.Role) {
-	if role != model.Worker {
-		pace(ctx, pacer{frugal: true})
-		return
-	}
-	// The copies of a shard allocate alike, and a route waits whenever two of them collect together.
-	pace(ctx, pacer{early: func() float64 { return rand.Float64() / 4 }})
-}
+// PaceNodesCollector is that for a node, which takes turns with the others.
+func PaceNodesCollector(ctx context.Context, id model.NodeID) { pace(ctx, pacer{node: id}) }
 
 // processArena is as much as is ever made ready.
 var processArena = sync.OnceValue(func() arena {
@@ -150,10 +135,8 @@ func (p *pacer) follow(ctx context.Context, heap arena) {
 		if extend {
 			go heap.populate(p.goal)
 		}
-		select {
-		case <-ctx.Done():
+		if !p.await(ctx, collected, began) {
 			return
-		case <-collected:
 		}
 	}
 }

@@ -58,14 +58,17 @@ func TestANodeNearItsLimitTakesNothingInAdvance(t *testing.T) {
 	}
 }
 
-func TestAFrugalGoalIgnoresTurnover(t *testing.T) {
-	p, h := pacer{frugal: true}, heapState{live: 200 * mib, scanned: 50 * mib, limit: 16 << 30}
-	for range 3 {
-		h.at, h.allocated = h.at+time.Second, h.allocated+2000*mib
-		p.next(h)
-	}
-	if p.goal != 400*mib {
-		t.Errorf("the goal is %d MiB", p.goal/mib)
+func TestTurnoverEarnsRoomOnlyWithinTheLimitAndInProportion(t *testing.T) {
+	for _, heap := range []struct{ live, limit, goal uint64 }{{100, 16 << 10, 600}, {10, 16 << 10, 60}, {100, 3200, 500}, {100, 1 << 10, 292}} {
+		var p pacer
+		h := heapState{live: heap.live * mib, scanned: 5 * mib, limit: heap.limit * mib}
+		for range 3 {
+			h.at, h.allocated = h.at+time.Second, h.allocated+2000*mib
+			p.next(h)
+		}
+		if p.goal != heap.goal*mib {
+			t.Errorf("%+v MiB: the goal is %d", heap, p.goal/mib)
+		}
 	}
 }
 
@@ -75,12 +78,5 @@ func TestGarbageLeavesRoomForALargeArray(t *testing.T) {
 		if p.next(heapState{live: heap.live * mib, scanned: heap.scanned * mib, limit: 768 * mib}); p.goal != heap.goal*mib {
 			t.Errorf("%+v MiB: the goal is %d", heap, p.goal/mib)
 		}
-	}
-}
-
-func TestACycleThatEndsEarlyLeavesTheGoalAlone(t *testing.T) {
-	p := pacer{early: func() float64 { return 0.25 }}
-	if percent, _ := p.next(heapState{live: 1000 * mib, scanned: 700 * mib}); percent != 150 || p.goal != 3000*mib {
-		t.Errorf("the heap may grow by %d%%, with a goal of %d MiB", percent, p.goal/mib)
 	}
 }

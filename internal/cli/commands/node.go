@@ -110,6 +110,6 @@ func machineFlags(command *cobra.Command, options *node.Options) {
 func runNode(ctx context.Context, command *cobra.Command, options node.Options) error {
 	options.Log, options.Release = node.NewLog(command.ErrOrStderr(), options.ID), version()
 	node.LimitMemory(options.Cluster, options.ID.Role())
-	node.PaceNodesCollector(ctx, options.ID.Role())
+	node.PaceNodesCollector(ctx, options.ID)
 	return node.Run(ctx, options)
 }

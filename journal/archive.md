@@ -98,5 +98,5 @@ A lineage writes its own copy of each pack that it needs, so that archiving does
 
 ## When a segment is archived
 
-A lane is cut into segments at each checkpoint, after 128 MiB, or after a minute, and one is archived once its epochs are verified. One replica uploads it, reads it back, and only then writes
+A lane is cut into segments at each checkpoint, after 128 MiB, after a minute, or [5 s after activity](age.md), and one is archived once its epochs are verified. One replica uploads it, reads it back, and only then writes
 its receipt; after 15 s the next replica tries. After `keep_local`, and a later lasting checkpoint of every shard, each replica compares the object with its own log before it drops that.

@@ -11,6 +11,6 @@ That is an error too, and so is a lane that ends over three minutes before anoth
 
 **Tests.** `TestAMissingReceiptIsNotTheEnd`, `TestAnArchiveThatLacksAnEndOrAPackIsNotWhole` and `TestALaneThatEndsLongBeforeTheOthersIsNamed`.
 
-**Cost.** A listing of each lane, and one more small write for each segment. An archive that only earlier releases wrote has no such notes, so only the three minutes guard it.
+**Cost.** A listing of each lane [from its latest roll](../age.md), and one more small write for each segment. An archive that only earlier releases wrote has no such notes, so only the three minutes guard it.
 
 **What failed.** Comparing ends with lane 0's alone passed a short loss, and any loss of lane 0's own end. The library's listing of a folder fails if a temporary file goes meanwhile, so a folder is read directly (`TestAListingOutlastsFilesThatComeAndGo`).

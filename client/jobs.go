@@ -42,6 +42,7 @@ func (c *Client) Submit(ctx context.Context, req *reprisev1.SubmitRequest) (*rep
 	if err != nil {
 		return nil, err
 	}
+	c.readFrom(response.Job)
 	c.history.Load().saw(response.Job)
 	return response.Job, nil
 }

@@ -39,9 +39,16 @@ func (c *cluster) readNow(header string) {
 	}
 }
 
-// recent returns a reading of the last minute.
+// readFrom takes a job's submission as the first reading. A node that has just started states none, and answers in a pipe bring none.
+func (c *cluster) readFrom(job *reprisev1.Job) {
+	if last := c.now.Load(); last.epoch == 0 && job.GetSubmittedAt() != nil {
+		c.now.CompareAndSwap(last, &reading{job.StartEpoch, strconv.FormatInt(job.SubmittedAt.AsTime().UnixNano(), 10), last.taken})
+	}
+}
+
+// recent returns a reading of the last minute, if a node has one to give.
 func (c *Client) recent(ctx context.Context) (_ *reading, err error) {
-	if time.Since(c.now.Load().taken) > readingLife {
+	if last := c.now.Load(); last.epoch == 0 || time.Since(last.taken) > readingLife {
 		_, err = Call(ctx, c, API.WhoAmI, &reprisev1.WhoAmIRequest{})
 	}
 	return c.now.Load(), err

@@ -34,6 +34,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 func must[T any](value T, err error) T {
@@ -70,6 +71,7 @@ func startCluster(t testing.TB) *testCluster { return startClusterWith(t, nil, n
 
 // startClusterWith gives the gateways an identity provider and a log, either of which may be nil.
 func startClusterWith(t testing.TB, provider *signon.Provider, log *slog.Logger) *testCluster {
+	tier.RealClock(t)
 	c := &testCluster{t: t, provider: provider, log: log, ca: must(pki.NewAuthority()), token: pki.NewToken(), topology: &journalpb.Topology{Version: 1, Semantics: model.Semantics}}
 	var ids []uint32
 	var meshes, apis []net.Listener

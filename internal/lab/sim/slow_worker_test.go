@@ -10,6 +10,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 const callingLoop = `
@@ -52,6 +53,7 @@ func mustDelayNoRoute(t *testing.T, w *world) {
 }
 
 func TestOneSlowOrDeadWorkerOfThreeDelaysNoRoute(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for name, hamper := range map[string]func(*world, *simnet.Node){
 		"30 ms slow":  func(_ *world, n *simnet.Node) { n.SendDelay = 30 * time.Millisecond },

@@ -62,7 +62,11 @@ func (s site) handOut(name string) {
 func (s site) awaitNodes(what string, holds func(node map[string]any) bool, names ...string) (found []any) {
 	s.Helper()
 	s.eventually(fmt.Sprint(names, " ", what), func() bool {
-		found = slices.DeleteFunc(s.json("cluster").at("nodes").([]any), func(listed any) bool {
+		status, err := s.command(s.Context(), "cluster", "--json").Output()
+		if err != nil {
+			return false // No node answers yet.
+		}
+		found = slices.DeleteFunc(s.lastLine(string(status)).at("nodes").([]any), func(listed any) bool {
 			node := listed.(map[string]any)
 			return !slices.Contains(names, node["node"].(string)) || node["ready"] != true || !holds(node)
 		})
@@ -94,7 +98,7 @@ func TestMachinesJoinByTokenAndLeaveWithoutKeys(t *testing.T) {
 	for _, name := range journals {
 		s.startJournal(name)
 	}
-	s.start("founding", "cluster", "wait")
+	s.start("founding", "cluster", "wait", "--timeout", commandLimit.String())
 	s.awaitNodes("are sealed", isSealed, journals...)
 
 	// No worker has a certificate, so all that runs below runs on those that join.
@@ -106,6 +110,7 @@ func TestMachinesJoinByTokenAndLeaveWithoutKeys(t *testing.T) {
 		join(machine)
 	}
 	before := s.awaitNodes("have joined", trustsOne, joined...)
+	s.must(s.processes["founding"].Wait())
 	job := s.json("submit", s.write("one.star", "def main(args): return 1"), "--wait").text("job")
 	s.ok("export", job, "--out", "old.evidence")
 
@@ -114,6 +119,7 @@ func TestMachinesJoinByTokenAndLeaveWithoutKeys(t *testing.T) {
 	s.fails("only lets a machine become a worker", "jobs", "--config", "rack.json")
 	s.fails("no join token", "join", ".reprise/client.json", "--dir", "d")
 	s.ok("token", "create", "brief", "--join", "worker", "--expires", "1ns")
+	s.awaitRefusal("brief.json")
 	s.fails("expired", "join", "brief.json", "--dir", "d")
 	s.ok("init", "--dir", "other", s.cluster().Journals[0].API)
 	s.fails("certificate", "join", "other/client.json", "--dir", "d")

@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/reprise-grid/reprise/client"
-	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
@@ -89,7 +88,10 @@ func renewNodes(ctx context.Context, f folder, args []string) (string, error) {
 
 // joinedToRenew returns the next keys of these nodes, which must have joined by token, or with none named, of all such that are up.
 func (f folder) joinedToRenew(ctx context.Context, names []string) (map[string][]byte, error) {
-	keys, err := operator.Cluster{API: f.live.API.RetryingFor(askJoinedFor)}.NextKeys(ctx)
+	if len(names) == 0 {
+		f.live.API = f.live.API.RetryingFor(askJoinedFor)
+	}
+	keys, err := f.live.NextKeys(ctx)
 	if err != nil {
 		f.note("The cluster does not answer, so any nodes that have joined by token keep their keys, which do not expire.")
 	}

@@ -54,8 +54,10 @@ func (p *plan) renewKeys(wanted map[string][]byte) error {
 		case len(key) == 0:
 		case bytes.Equal(said.GetJoinedKey(), key) && hasKey(joined, key):
 			joined.Keys = [][]byte{key}
-		case !said.GetUp() || !bytes.Equal(said.NextKey, key):
-			return fmt.Errorf("%s has stopped or restarted meanwhile; renew it again once it is up", name(joined.Node))
+		case !said.GetUp():
+			p.await("%s must be up to take its new key", name(joined.Node))
+		case !bytes.Equal(said.NextKey, key):
+			return fmt.Errorf("%s has restarted meanwhile; renew it again", said.Node)
 		default:
 			if JoinedAs(p.next, key) == 0 && hasKey(joined, said.JoinedKey) {
 				joined.Keys = [][]byte{said.JoinedKey, key}

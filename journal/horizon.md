@@ -1,0 +1,57 @@
+# The horizon
+
+## Problem
+
+At the target load the archive grows by 1.9 TB a day, and nothing could be deleted. Segments mix all owners, checkpoints share packs with earlier ones, and jobs share the pieces of their files. So no rule of a bucket can tell what is old.
+
+## What expires
+
+The grid holds the horizon, which only moves forward. A job has expired if it ended by then and is not on hold, and the grid refuses a hold behind the horizon.
+So the control lane orders every hold and move, and any gateway can tell from a job alone whether it has expired.
+
+| Option | Against |
+|---|---|
+| The horizon in the topology, which every node has | Nothing would order a hold against a move, so an acknowledged hold could come too late. |
+| The horizon stops at the oldest running job | One service would keep everything. |
+| An evidence file for each held job | It serves no log, debugger or resume, and repeats every marker for every job. |
+| **Extracts, which share their markers** | An expired job's bytes stay until they are half of an extract. |
+
+Only the last was built. A keeper answers from the extracts before it asks its index, so no reader of one job knows of them. Such a job runs from its start, since the earlier checkpoints are gone.
+
+## The rule
+
+**Only what the archive's latest record does not need is deleted, and what one record does not need, no later record can.**
+
+A record is created only once a restore would reach the decisions behind it, and once its checkpoint, its extracts and a copy of the catalog have been read back.
+Records are numbered, each is made from the one before, and the store lets only one collector create a number. So a collector needs no lock: it may crash, run beside another, or wake up late.
+
+| Object | Why no later record needs it |
+|---|---|
+| Segment | The horizon only moves forward. |
+| Pack | A checkpoint uses only new packs, and those of the one before. |
+| Extract | Its name has the number of the record that it was written for. |
+| Claim on a file | Expiry is final. That also covers claims which no log names, and those of jobs that a recovery lost. |
+| Piece of a file | Pieces lie in a generation for each record. A writer pins its pieces and then looks for a later record, and a sweep reads the pins after its record. |
+
+The price is that a data set in steady use is archived once in each generation. A retention therefore moves the horizon by a sixteenth of its period, or a day if that is less.
+
+A lineage also deletes from the ancestors in its own archive, unless another lineage there may need them. One that has an heir deletes nothing.
+
+## What failed
+
+- A replay that began just after a move started at epoch 0, on a replica that had yet to read the record. The collector now tells the replicas before it deletes.
+- A new replica got its log from a leader that had yet to let the expired entries go, and could never index it. An index now begins with the first kept segment, and compares that with its log.
+- The segment before the horizon is kept for its final state, and names a checkpoint whose packs are gone. Checks of the archive took that for damage.
+
+## Measured
+
+On four shared cores, under `workloads/small.json`, moving the horizon over 25 s of history took 4.4 s in one run, and left 17 MB of over 40. With no load it took 2.4 s.
+A running job of 32,000 epochs then replayed from its extracts in 0.4 s. Nothing was measured at the target load. The control lane's leader reads every lane that ran a kept job, and every claim, at each move.
+
+## Limits
+
+- The catalog keeps every job's description, arguments and result, and each index keeps 512 bytes for each segment that it has seen.
+- The catalog's copies are then the only record of expired jobs outside the nodes. If all are lost, a new replica or a restore cannot build its catalog.
+- The runs of those copies are named by their bytes, so a late sweep can delete one that a new copy uses again. The next copy mends that.
+- A recovery from logs that begin before the horizon cannot archive any more, and says to restore.
+- A cluster cannot know of one that was restored from its archive, and deletes what that one inherits.

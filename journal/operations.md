@@ -85,3 +85,15 @@ Each had been changed after it failed. The first and the last have since been re
 - A copy of `client.json` from before the founding loses its right when a `reprise` command reaches the cluster with it, or finds the founding noted in the user's `~/.config/reprise/founded/`. Otherwise it can found a second cluster, if the archive and the folders of all journal nodes and running workers are empty. Workers that joined by token do not count.
 - `add-worker` and `add-agent` ask the cluster for an unused name, which makes an older copy of the folder safe. Before the founding, they need `--offline`.
 - Commands may run at once in one folder, since they lock it. On a network file system, they must run from one machine.
+- `reprise up` founds only a cluster whose folder it has created. All founders must see the same archive. If a node has a history, the right to found is given up, and if the archive has one, the founding fails. If a data folder is lost during a founding, begin again with `init`.
+- A node without a zone is used last, and counts as lost with any zone. The loss that `reprise cluster` says it would survive leaves out agents and runners. `reprise node --zone` overrides the cluster's record. A restore keeps zones if it keeps the folder and the addresses, and needs a `balance` afterwards.
+- A journal node that has missed the revocation of a token or key honours it until the node reaches the archive, or a journal node that knows. Meanwhile an operator's token gets the node's status, and `cluster lost` if a majority has missed the revocation. A journal node's key can read the node's journal.
+- A provider's maintenance also covers devices that it offers later.
+- `replace` needs another address than the old node's. A rebuilt machine starts with an empty folder instead.
+- Jobs stall while lane 0 grows from a single replica.
+- To start unaided with a replica missing, four or six replicas also need a worker, and every spare that is not drained.
+- The default is one lane for every 48 workers or three journal machines, whichever gives more, and `add-journal` keeps to it. A single machine gets one for every 24 cores, and at most one for each journal node.
+- New jobs avoid heavy lanes, and lanes that have been silent for 1.5 s, so job numbers may skip. A lane keeps to three workers until it needs more, so others may stand idle.
+- Nodes on loopback get at least 2 GiB each, and workers get the larger parts: on 128 GiB, eight nodes hold 4 GiB of live data. Journal nodes' bounds follow the node that leads the control lane, and the grid's room is half of its memory.
+- Jobs that take turns on a worker's disk leave 2 GiB free. `df` shows their files, and `du` does not.
+- A journal node reads jobs' files at four times `files_mib_per_second`.

@@ -56,3 +56,9 @@ A replica's test no longer has witnesses remember an abandoned history, because 
 - Nodes look for missing segments every 10 s, or less often if a listing takes over 100 ms.
 - If an object's checksums hold but it differs from the log, the node keeps the log and reports it.
 - An object may be damaged after `keep_local`. If the list of jobs is then built again, `reprise cluster` says which jobs it may lack, and a retry of their request ids fails with `data_loss`. If ten minutes have no sound checkpoint of the grid, any id may be among the lost. So `rerun --continue` may fail too, as may any request id of your own without [`Reprise-New-Since`](../docs/api.md#errors-and-retries).
+- Lane 0's lowest-numbered replica writes the cluster's name to a new archive, and archiving begins once a second node has seen it. Nothing is written to a place that bears another name, or that has become empty. If the name went beneath a missing mount, empty that folder before mounting over it.
+- A folder that hangs counts as down after 20 s. If a new mount hides one that still hangs, restart the journal nodes.
+- A restored cluster can replace a lost archive only while the archive that it came from is up. If an earlier release restored it, it must have read its own archive once under this one.
+- A nearly full node drops archived entries only while the archive takes writes, since the latest checkpoint goes there first. That checkpoint must fit above the last 64 MiB.
+- A restore needs a checkpoint of every shard whose packs are left. Without `--partial`, it checks only a lane's oldest segment and its last thousand, and the new cluster reports the rest. A lane that ends over three minutes before another counts as missing segments.
+- A restore keeps the first operator's token unless only the first two releases wrote the archive. Under the old certificate authority, no journal node may have a removed name.

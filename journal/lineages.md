@@ -74,3 +74,12 @@ A log lets go only of entries before each shard's lasting checkpoint, and a rest
 
 **One failure is not traced.** `TestNewJobsHaveAHistoryAfterARecoveryThatLeftNoIndexAndNoArchive` once failed on unfinished code with "its catalog lacks the jobs", and its output was not kept.
 A submission gets that error if its client has no reading of the cluster's time from the last five minutes. The test's client has one. A new client whose first answer comes before the node's first epoch has none, so its first submission can still be refused, until the archive is back.
+
+## Copies that start without flags
+
+Old copies of the folders take no input once the archive or a worker shows later entries. The later folders can then still be put back.
+
+But if the archive is down for 5 s at the start, and no running worker remembers the later history, the copies look like a restart. They serve, even if a recovery has replaced them: the later history lacks what they acknowledge, and commands may run again.
+Once the archive is back, they refuse clients: within 5 s if it shows a recovery, and otherwise from the first segment that differs. Going on with `--accept-loss --rewind` keeps all that the logs hold.
+
+After a restore, the old journal nodes can serve again, and workers that reach only those follow them.

@@ -68,6 +68,8 @@ type stream struct {
 	refused bool
 	// Refusals of what was on its way go on coming after a repeat, so repeats are further and further apart until one is saved.
 	repeatAt, repeatWait time.Duration
+	// The same goes for repeats to a node that only others have named as the leader.
+	guessAt, guessWait time.Duration
 	// repeatable is how many more bytes may be sent a second time. Each byte that is saved allows two.
 	repeatable int
 	// newLeader says that the target has had none of the requests, so all are repeated.
@@ -208,11 +210,7 @@ func (p *Producer) send(lane model.LaneID, s *stream) {
 	if len(s.offers) == 0 {
 		return
 	}
-	if reign := p.reign(lane); reign != s.target {
-		s.target, s.backoff, s.repeatAt, s.repeatWait = reign, minResend, 0, 0
-		s.goBack()
-		s.newLeader = true
-	}
+	s.turnTo(p.reign(lane), p.env.Uptime())
 	if s.inFlight == 0 {
 		s.probeAt, s.probes, s.refused = p.env.Uptime()+s.backoff, s.probes[:0], false
 	}
@@ -232,6 +230,22 @@ func (p *Producer) send(lane model.LaneID, s *stream) {
 		}
 	}
 }
+
+// turnTo has the offers sent again if the lane seems to have another leader. During a handover, the replicas name two nodes
+// in turn, whose links a repeat for each guess would flood. So guesses are further and further apart, and only a leader's own word never waits.
+func (s *stream) turnTo(next reign, now time.Duration) {
+	confirmed := next.confirmed != s.target.confirmed
+	if next == s.target || !confirmed && now < s.guessAt {
+		return
+	}
+	s.target, s.backoff, s.repeatAt, s.repeatWait = next, minResend, 0, 0
+	s.goBack()
+	s.newLeader = confirmed || s.guessWait == 0
+	s.guessWait = longer(s.guessWait)
+	s.guessAt = now + s.guessWait
+}
+
+func longer(wait time.Duration) time.Duration { return min(max(2*wait, tickEvery), minResend) }
 
 func (s *stream) flyingBytes() (bytes int) {
 	for _, o := range s.offers[:s.inFlight] {
@@ -260,6 +274,7 @@ func (p *Producer) answered(s *stream, reply *meshpb.OfferReply) {
 		if at == 0 {
 			// Offers behind one that the lane has just saved are not lost, and repeats would lengthen its queue.
 			s.backoff, s.probeAt, s.repeatWait = minResend, s.progressAt+minResend, 0
+			s.guessAt, s.guessWait = 0, 0
 		}
 		if o.request != nil {
 			o.request.Repeated = reply.Repeated
@@ -317,7 +332,7 @@ func (p *Producer) checkStalls() {
 			p.Refresh()
 		}
 		if s.refused && now >= s.repeatAt {
-			s.repeatWait = min(max(2*s.repeatWait, tickEvery), minResend)
+			s.repeatWait = longer(s.repeatWait)
 			s.repeatAt = now + s.repeatWait
 			s.goBack()
 		} else if now >= s.probeAt {

@@ -137,3 +137,21 @@ func TestASlowLeaderIsNotSentEveryRequestAgain(t *testing.T) {
 		t.Errorf("a new leader got %d requests of %d", len(sent), requests+1)
 	}
 }
+
+func TestReplicasThatNameTwoLeadersInTurnDrawFewRepeats(t *testing.T) {
+	g, _ := newGateway(t, 1)
+	hear := func(from, leader int, term uint64) {
+		g.Receive(actor.Addr{Node: journal(from), Port: actor.LanePort(0)}, &meshpb.Leader{Node: uint32(journal(leader)), Term: term})
+	}
+	repeats := 0
+	for i := range 200 {
+		hear(5, 3+i%2, 1)
+		repeats += len(g.after(time.Millisecond))
+	}
+	if repeats == 0 || repeats > 5 {
+		t.Errorf("the request was repeated %d times in 200 ms", repeats)
+	}
+	if hear(4, 4, 2); len(g.after(0)) != 1 {
+		t.Error("the winner's own word did not draw the request at once")
+	}
+}

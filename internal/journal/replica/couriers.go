@@ -59,6 +59,8 @@ type progress struct {
 	// prompt says that it is not behind the fastest follower, and moving that it is taking entries, however late.
 	prompt, moving               bool
 	lateAt, movedAt, directUntil time.Duration
+	// fastestTrip is its shortest round trip in this term.
+	fastestTrip time.Duration
 }
 
 // UseCouriers has this replica, as leader, send entries through followers while it proposes that many bytes a second. 0 is never.
@@ -93,7 +95,7 @@ func (g *Group) measureLoad() {
 func (g *Group) Feeders() (nodes []model.NodeID) {
 	c := &g.lead.couriers
 	for _, f := range c.followers {
-		if c.feeding && c.direct(f) && f.movedAt != 0 && g.now < f.movedAt+doubtFor {
+		if c.feeding && c.direct(f) && f.movedAt != 0 && g.now < f.movedAt+doubtFor && !worse(f.ackCost()-sluggish, g.commitCost(g.following)) {
 			nodes = append(nodes, f.node)
 		}
 	}
@@ -115,7 +117,7 @@ func (g *Group) reviewFollowers() {
 		p := g.peer(model.NodeID(id))
 		at := slices.IndexFunc(c.followers, func(f *progress) bool { return f.peer == p })
 		if at < 0 {
-			at, c.followers = len(c.followers), append(c.followers, &progress{peer: p, lateAt: g.now})
+			at, c.followers = len(c.followers), append(c.followers, &progress{peer: p, lateAt: g.now, fastestTrip: never})
 		}
 		f, replicating := c.followers[at], pr.State == tracker.StateReplicate && !g.shunsAbsent(p.node)
 		f.prompt = replicating && p.proven && !p.full && pr.Match >= furthest && p.followedAt >= heardAt-steerGap
@@ -128,7 +130,7 @@ func (g *Group) reviewFollowers() {
 			f.lateAt = g.now
 		}
 		if f.moving {
-			f.movedAt = g.now
+			f.movedAt, f.fastestTrip = g.now, min(f.fastestTrip, f.roundTrip)
 		}
 	}
 }
@@ -146,8 +148,16 @@ func (g *Group) canSpare(a, b *progress) bool {
 
 // sound reports whether a pair costs the lane's commits no more than its extra hop.
 func (g *Group) sound(p *pair) bool {
+	if g.lead.couriers.congested() {
+		return p.courier.moving && p.passenger.moving
+	}
 	return p.courier.prompt && p.passenger.moving && g.canSpare(p.courier, p.passenger) &&
 		!worse(p.courier.ackCost()-queueAllowance, p.passenger.ackCost())
+}
+
+// congested reports whether entries queue on the way to every follower that is sent them, so that ending a pair would help nothing.
+func (c *couriers) congested() bool {
+	return !slices.ContainsFunc(c.followers, func(f *progress) bool { return c.direct(f) && f.roundTrips.best()-f.fastestTrip < queueAllowance/2 })
 }
 
 // stuck reports whether only passengers have answered since the last plan, and those had nothing new. A stall of the leader's own link silences them too.

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/exec/copies"
@@ -15,7 +16,8 @@ type tapOrders struct {
 	shards          feed.Shards
 	leader, replica model.NodeID
 	// feeder, unless 0, feeds the tap in the leader's place.
-	feeder model.NodeID
+	feeder     model.NodeID
+	accountGap time.Duration
 }
 
 type tapTick struct{}
@@ -31,6 +33,9 @@ type tap struct {
 	// account is nil until a copy says something, and then holds about so many bytes.
 	account *meshpb.Account
 	bytes   int
+	// Accounts leave gap apart, and a timer is set for stirAt.
+	spacing     actor.Spacing
+	gap, stirAt time.Duration
 }
 
 func newTap(env actor.Env, lane model.LaneID, window *copies.Window) *tap {
@@ -51,7 +56,7 @@ func (t *tap) Receive(from actor.Addr, msg any) {
 		a := t.accountFor(len(m.Digests))
 		a.Reports = append(a.Reports, m)
 	case tapOrders:
-		t.leader = m.leader
+		t.leader, t.gap = m.leader, m.accountGap
 		t.filler.Follow(m.shards, cmp.Or(m.feeder, m.leader), m.replica)
 	case tapTick:
 		actor.OnBeat(t.env, copies.TickEvery, m)
@@ -104,7 +109,16 @@ func (t *tap) sendAccount() {
 
 func (t *tap) Flush() {
 	t.filler.Flush()
-	t.sendAccount()
+	if t.account == nil {
+		return
+	}
+	if now, due := t.env.Uptime(), t.spacing.Due(t.gap); now >= due {
+		t.spacing.Note(now, max(t.gap, time.Nanosecond))
+		t.sendAccount()
+	} else if t.stirAt <= now {
+		t.stirAt = due
+		t.env.After(due-now, copies.Stir{})
+	}
 }
 
 // Brief implements actor.Brief.

@@ -1246,7 +1246,9 @@ type Assignments struct {
 	// The replica to load checkpoints from, and to catch up from.
 	Replica uint32 `protobuf:"varint,3,opt,name=replica,proto3" json:"replica,omitempty"`
 	// The follower that feeds the worker in the leader's place once it has caught up, or 0.
-	Feeder        uint32 `protobuf:"varint,9,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	Feeder uint32 `protobuf:"varint,9,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	// The least time between two of its accounts, in nanoseconds.
+	AccountGap    int64 `protobuf:"varint,10,opt,name=account_gap,json=accountGap,proto3" json:"account_gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1312,6 +1314,13 @@ func (x *Assignments) GetReplica() uint32 {
 func (x *Assignments) GetFeeder() uint32 {
 	if x != nil {
 		return x.Feeder
+	}
+	return 0
+}
+
+func (x *Assignments) GetAccountGap() int64 {
+	if x != nil {
+		return x.AccountGap
 	}
 	return 0
 }
@@ -1881,13 +1890,16 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\x04R\asettled\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x14\n" +
-	"\x05cells\x18) \x01(\rR\x05cells\"\x9e\x01\n" +
+	"\x05cells\x18) \x01(\rR\x05cells\"\xbf\x01\n" +
 	"\vAssignments\x123\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1b.reprise.mesh.v1.AssignmentR\x06shards\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05stamp\x18\b \x01(\x03R\x05stamp\x12\x18\n" +
 	"\areplica\x18\x03 \x01(\rR\areplica\x12\x16\n" +
-	"\x06feeder\x18\t \x01(\rR\x06feeder\"j\n" +
+	"\x06feeder\x18\t \x01(\rR\x06feeder\x12\x1f\n" +
+	"\vaccount_gap\x18\n" +
+	" \x01(\x03R\n" +
+	"accountGap\"j\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +

@@ -13,6 +13,9 @@ import (
 // bypassAfter without an answer to WhoLeads, a replica counts as out of reach.
 const bypassAfter = 100 * time.Millisecond
 
+// savedWithin lets the answer to another lane's crossings share a packet with this lane's own.
+const savedWithin = 5 * time.Millisecond
+
 // bypasses is the Env through which a leader offers crossings. Two leaders may both keep their majorities while the link between
 // them is cut, so an offer to one that is out of reach goes by way of another replica of its lane.
 type bypasses struct {
@@ -104,5 +107,9 @@ func (r returnWays) Send(to actor.Addr, msg any) {
 		lane, _ := to.Port.Lane()
 		to, msg = via, &meshpb.Bypass{Sender: uint32(to.Node), Lane: uint32(lane), Receiver: uint32(r.Self().Node), Kind: &meshpb.Bypass_Reply{Reply: reply}}
 	}
-	r.Env.Send(to, msg)
+	if _, ofLane := to.Port.Lane(); isReply && ofLane && reply.Status == meshpb.OfferReply_STATUS_SAVED {
+		r.SendWithin(savedWithin, to, msg)
+	} else {
+		r.Env.Send(to, msg)
+	}
 }

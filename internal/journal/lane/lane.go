@@ -36,8 +36,8 @@ type Settings struct {
 	Limits balance.Limits
 	// CourierBytesPerS is the load above which followers pass entries on to each other.
 	CourierBytesPerS int
-	// FeederBytesPerS is the load above which followers feed the workers. 0 means none.
-	FeederBytesPerS int
+	// HeavyBytesPerS is the load from which a leader spares its link: followers feed the workers, and the lead moves less readily. 0 means none.
+	HeavyBytesPerS int
 	// MemoryBytes is the node's budget, which bounds the jobs that it admits while it leads the control lane. 0 means no limit.
 	MemoryBytes int64
 	// ClockID is as in the node's clock samples.
@@ -139,7 +139,7 @@ func (l *Lane) adopt(topology *journalpb.Topology) {
 	l.log.Raft.SetPreferred(replicas[0])
 	l.log.Raft.SetWitnesses(witness.Of(topology, l.config.Configured), topology.Version)
 	l.log.Raft.UseCouriers(cmp.Or(l.config.CourierBytesPerS, defaultCourierBytesPerS))
-	l.log.Raft.UseFeeders(l.config.FeederBytesPerS)
+	l.log.Raft.SetHeavy(l.config.HeavyBytesPerS)
 	if l.told != nil { // The store has started.
 		l.tellRoles()
 	}

@@ -38,11 +38,6 @@ type couriers struct {
 	followers []*progress
 	furthest  uint64
 	plannedAt time.Duration
-	// bytes have been proposed since countedFrom, and bytesPerS is the rate of late.
-	bytes, bytesPerS int
-	countedFrom      time.Duration
-	// The load is enough for couriers, and for followers to feed the workers.
-	pairing, feeding bool
 }
 
 type pair struct {
@@ -63,39 +58,11 @@ type progress struct {
 	fastestTrip time.Duration
 }
 
-// UseCouriers has this replica, as leader, send entries through followers while it proposes that many bytes a second. 0 is never.
-func (g *Group) UseCouriers(bytesPerS int) { g.couriersAbove = bytesPerS }
-
-// UseFeeders has this replica, as leader, name Feeders while it proposes that many bytes a second. 0 is never.
-func (g *Group) UseFeeders(bytesPerS int) { g.feedersAbove = bytesPerS }
-
-// heavy reports whether a load is above a limit, of which 0 means none. One that was stays so until it is a quarter below.
-func heavy(bytesPerS, limit int, was bool) bool {
-	if was {
-		limit -= limit / 4
-	}
-	return limit > 0 && bytesPerS >= limit
-}
-
-// measureLoad lets the rate rise at once and fall slowly, so that a stall does not pass for a light load.
-func (g *Group) measureLoad() {
-	c := &g.lead.couriers
-	elapsed := g.now - max(c.countedFrom, g.lead.since)
-	rate := int(float64(c.bytes) / max(elapsed, trustAfter).Seconds())
-	if elapsed >= trustAfter {
-		c.bytesPerS, c.bytes, c.countedFrom = c.bytesPerS*7/8, 0, g.now
-	}
-	if c.bytesPerS = max(c.bytesPerS, rate); g.now >= g.lead.busyUntil {
-		c.bytesPerS = 0
-	}
-	c.pairing, c.feeding = heavy(c.bytesPerS, g.couriersAbove, c.pairing), heavy(c.bytesPerS, g.feedersAbove, c.feeding)
-}
-
 // Feeders returns the followers that should feed workers in a leader's place: in a heavy lane, those that are taking its entries directly.
 func (g *Group) Feeders() (nodes []model.NodeID) {
 	c := &g.lead.couriers
 	for _, f := range c.followers {
-		if c.feeding && c.direct(f) && f.movedAt != 0 && g.now < f.movedAt+doubtFor && !worse(f.ackCost()-sluggish, g.commitCost(g.following)) {
+		if g.Heavy() && c.direct(f) && f.movedAt != 0 && g.now < f.movedAt+doubtFor && !worse(f.ackCost()-sluggish, g.commitCost(g.following)) {
 			nodes = append(nodes, f.node)
 		}
 	}
@@ -117,7 +84,7 @@ func (g *Group) reviewFollowers() {
 		p := g.peer(model.NodeID(id))
 		at := slices.IndexFunc(c.followers, func(f *progress) bool { return f.peer == p })
 		if at < 0 {
-			at, c.followers = len(c.followers), append(c.followers, &progress{peer: p, lateAt: g.now, fastestTrip: never})
+			at, c.followers = len(c.followers), append(c.followers, &progress{peer: p, fastestTrip: never})
 		}
 		f, replicating := c.followers[at], pr.State == tracker.StateReplicate && !g.shunsAbsent(p.node)
 		f.prompt = replicating && p.proven && !p.full && pr.Match >= furthest && p.followedAt >= heardAt-steerGap
@@ -126,7 +93,8 @@ func (g *Group) reviewFollowers() {
 		c.furthest = max(c.furthest, pr.Match)
 	})
 	for _, f := range c.followers {
-		if !f.prompt {
+		// A new leader has no time to lose, as its backlog is about to fill its link.
+		if !f.prompt && f.movedAt != 0 {
 			f.lateAt = g.now
 		}
 		if f.moving {
@@ -180,8 +148,8 @@ func (c *couriers) direct(f *progress) bool {
 func (g *Group) planCouriers() {
 	c := &g.lead.couriers
 	g.reviewFollowers()
-	g.measureLoad()
-	if !c.pairing {
+	g.weight.add(g.now, 0)
+	if !g.weight.couriers.passed || g.now >= g.lead.busyUntil {
 		c.pairs = nil
 		return
 	}
@@ -201,7 +169,7 @@ func (g *Group) planCouriers() {
 	slices.SortStableFunc(single, func(a, b *progress) int { return cmp.Compare(a.ackCost(), b.ackCost()) })
 	for ; len(single) >= 2; single = single[1 : len(single)-1] {
 		fastest, slowest := single[0], single[len(single)-1]
-		if g.now >= fastest.lateAt+trustAfter && g.now >= slowest.directUntil && g.canSpare(fastest, slowest) {
+		if fastest.prompt && g.now >= fastest.lateAt+trustAfter && g.now >= slowest.directUntil && g.canSpare(fastest, slowest) {
 			c.pairs = append(c.pairs, &pair{courier: fastest, passenger: slowest, soundAt: g.now})
 		}
 	}

@@ -104,7 +104,7 @@ type Group struct {
 
 	voucher voucher
 
-	couriersAbove, feedersAbove int
+	weight weight
 
 	now       time.Duration // read once for each call from the actor
 	alarm     time.Duration // the earliest timer that is set

@@ -73,7 +73,6 @@ func (l *leadership) propose(index uint64, bytes int) {
 	l.pending = append(l.pending, proposal{index, bytes})
 	l.pendingBytes += bytes
 	l.proposals++
-	l.couriers.bytes += bytes
 }
 
 func (l *leadership) applied(index uint64) {

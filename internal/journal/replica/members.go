@@ -23,7 +23,12 @@ func (g *Group) SetMembers(wanted []model.NodeID) { g.wanted = slices.Sorted(sli
 func (g *Group) PromoteOnly(ready func(model.NodeID) bool) { g.promotable = ready }
 
 // SetPreferred changes Config.Preferred.
-func (g *Group) SetPreferred(node model.NodeID) { g.config.Preferred = node }
+func (g *Group) SetPreferred(node model.NodeID) {
+	if g.config.Preferred != 0 && g.config.Preferred != node {
+		g.weight.orderedUntil = g.env.Uptime() + heavyProbation
+	}
+	g.config.Preferred = node
+}
 
 // Advise tells a leader what Raft cannot see: a replica that could do the lane's work while this
 // one cannot, and one that could not. Either may be 0. It holds until the next call or term.
@@ -243,7 +248,7 @@ func (g *Group) successor(keepingUp map[model.NodeID]bool) model.NodeID {
 	}
 	if node := g.config.Preferred; node != g.self && node != g.lead.unfit && isVoter(g.members, node) && g.isWanted(node) {
 		fitFor := g.now - max(g.peer(node).unfitAt, g.lead.since)
-		if fitFor >= g.wary(probation) {
+		if fitFor >= g.returnAfter() {
 			return node
 		}
 	}

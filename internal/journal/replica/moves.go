@@ -23,6 +23,9 @@ type moves struct {
 
 // noteLeader is called when a leader becomes known. A return to the preferred one is part of the move away from it.
 func (g *Group) noteLeader() {
+	if g.leader == g.config.Preferred {
+		g.weight.orderedUntil = 0
+	}
 	m, first := &g.moves, g.moves.term == 0
 	if m.term == g.term {
 		return

@@ -77,6 +77,7 @@ func (g *Group) save(m *raftpb.Message) {
 			g.lastTermFrom = e.Index
 		}
 		g.last = position{e.Term, e.Index}
+		g.weight.add(g.now, len(e.Data))
 	}
 	g.unapplied.add(g.term, g.role == raft.StateLeader, w.Entries)
 	switch queue := g.writes.queue; {

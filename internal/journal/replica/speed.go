@@ -106,6 +106,8 @@ func (g *Group) checkSpeed() {
 func (g *Group) patience(leader *peer, own time.Duration) time.Duration {
 	wait := max(g.wary(slowFor), g.vote.recent.stretch(slowFor, g.now, electionMemory))
 	switch {
+	case g.weight.heavy.passed:
+		return max(wait, heavyPatience)
 	case g.now < g.speed.passingUntil:
 		return max(wait, 2*slowFor)
 	case wait == slowFor && leader.ackCost()-own > sluggish:

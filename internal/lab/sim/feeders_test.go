@@ -22,7 +22,7 @@ type feeding struct {
 
 func withFeeders(seed uint64) *feeding {
 	f := &feeding{world: newWorld(seed, nil), fedBy: map[model.NodeID]model.NodeID{}}
-	f.crew, f.tune = 3, func(s *lane.Settings) { s.FeederBytesPerS = 1 }
+	f.crew, f.tune = 3, func(s *lane.Settings) { s.HeavyBytesPerS = 1 }
 	f.tamper = append(f.tamper, func(from, to actor.Addr, msg any) bool {
 		if m, ok := msg.(*meshpb.Feed); ok && to.Port == actor.TapPort(1) && len(m.Checks) > 0 {
 			if f.fedBy[to.Node] = from.Node; from.Node != f.leader {

@@ -165,7 +165,7 @@ func (w *world) start() {
 		CheckpointEvery:  w.between(300*time.Millisecond, 3*time.Second),
 		Limits:           w.skew(),
 		CourierBytesPerS: min(int(w.seed%4), 1), // no simulated load reaches the default
-		FeederBytesPerS:  int(w.seed / 64 % 2),
+		HeavyBytesPerS:   int(w.seed / 64 % 2),
 	}
 	if w.tune != nil {
 		w.tune(&settings)

@@ -222,7 +222,7 @@ func ID(name string) model.NodeID {
 func (c *Cluster) LaneSettings() lane.Settings {
 	settings := lane.Settings{Epoch: c.Epoch.Duration, CheckpointEvery: c.CheckpointEvery.Duration}
 	if !c.Journals[0].OnLoopback() {
-		settings.CourierBytesPerS, settings.FeederBytesPerS = heavyBytesPerS, heavyBytesPerS
+		settings.CourierBytesPerS, settings.HeavyBytesPerS = heavyBytesPerS, heavyBytesPerS
 	}
 	return settings
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -30,6 +31,8 @@ const (
 	caughtUpEpochs = 30
 	// lopsidedMillicores is the least difference between two copies' loads that is more than noise.
 	lopsidedMillicores = 50
+	// heavyAccountGap spares a heavy lane's leader most of its workers' packets.
+	heavyAccountGap = time.Millisecond
 )
 
 // Crew is a lane's workers, for one term.
@@ -166,6 +169,9 @@ func (c *Crew) Hello(from actor.Addr, m *meshpb.Hello) {
 	now, followers := c.env.Uptime(), c.links.FeedersOf(from.Node)
 	c.Placement.NoteDelay(from.Node, c.timeHello(from.Node, m))
 	reply := &meshpb.Assignments{Term: c.writer.Term, Stamp: int64(now), Replica: uint32(c.env.Self().Node), Feeder: uint32(c.feeders.of(from.Node))}
+	if c.log.Raft.Heavy() {
+		reply.AccountGap = int64(heavyAccountGap)
+	}
 	if len(followers) > 0 { // A worker that catches up then costs the leader nothing.
 		reply.Replica = uint32(followers[from.Node.Number()%len(followers)])
 	}

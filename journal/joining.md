@@ -26,7 +26,8 @@ Such a node signs its own certificate. Journal nodes accept that only for a work
 
 ## Measured
 
-MEASURED
+Three journal nodes and the callers shared two cores, in one run. One call to join took 0.02 s, 400 at once took 1.9 s, and 600 more took 2.5 s, in about ten changes of the topology. All got different names.
+The topology then had 42 KB, and one more call took 0.4 s. Those callers ran no nodes.
 
 ## Limits
 

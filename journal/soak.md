@@ -7,7 +7,7 @@ A spare is registered with its zone, but nobody drains, removes or balances. The
 
 ## Runs
 
-All ran on two cores of a busy machine. The 13 nodes and the audit kept those over 95% busy, and routes stalled for up to 617 ms without any fault.
+All ran on a busy machine, the last two on four cores, and the others on two. The 13 nodes and the audit kept two over 95% busy, and routes stalled for up to 617 ms without any fault.
 
 | Seed | Run | Outcome |
 |---|---|---|
@@ -16,33 +16,45 @@ All ran on two cores of a busy machine. The 13 nodes and the audit kept those ov
 | 2 | A start of the whole | Stopped within a minute, to lower the load from 100 messages a second to 60 and leave out the proxies between nodes |
 | 3 | **The whole**, with `--epoch 50ms --what-ifs 2` | **Nine checks passed, and `timing` and `access` failed.** |
 | 4 | 132 s, three leaders lost | All checks passed. The longest stall was 344 ms. |
+| 3 | The whole again, before the fixes below | **Seven checks passed.** `timing` failed with 1,045 ms, while other work had the machine's load above 500. `access` and `recovery` failed for the lost lane, and `answers` for the audit's addresses. |
+| 3 | All 16 faults in 23 minutes, with only the fix of probes | **Eight checks passed**, `timing` among them. `access`, `recovery` and `answers` failed as in the run before. |
 
-In the whole run, all 146,415 inputs were accounted for, no reply was lost, and the 2 million records replayed. Every lost machine was replaced unaided, and the lanes spread again after each zone returned.
-With epochs of 50 ms, no command ran in a moved window, so the run says nothing about those.
+No whole run has yet been made with all the fixes. In the last two, we moved a replica by hand after the load had ended, so that the audit could finish.
 
-| Fault | Longest route, ms |
-|---|---|
-| A journal node is lost | 260, 448, 189, 308, 622 |
-| A worker is lost | 106, 44, 106 |
-| Spares join | 89 to 122 |
-| A zone is killed, frozen, killed | 827, 721, **2,177** |
+Each run of the whole accounted for some 146,000 inputs, lost no reply, and replayed its 2 million records. Every lost machine was replaced unaided, and the lanes spread again after each zone returned.
+With epochs of 50 ms, no command ran in a moved window, so the runs say nothing about those.
 
-**Timing.** The limit is 1 s. In the last fault, two lanes had a new leader only about 1.5 s after the fault began. Their old one had been judged slow just before.
-We have not found the cause. [On idle cores](zones.md#measured) a killed zone costs under 0.1 s, but those clusters were two minutes old, so age is not ruled out.
+| Longest route, ms | Two cores | Four cores | Four, with small probes |
+|---|---|---|---|
+| A journal node is lost | 260, 448, 189, 308, 622 | **1,045**, 54, 70, 260, 292 | 26, 34, 59, 334, 73 |
+| A worker is lost | 106, 44, 106 | 16, 28, 14 | 11, 16, 3 |
+| Spares join | 89 to 122 | 15 to 97 | 24 to 84 |
+| A zone is killed, frozen, killed | 827, 721, **2,177** | 206, 390, 86 | 222, 242, 91 |
 
-**Access.** The audit's foreign agent starts from the founding layout, of which four nodes were gone. It was told to retry, and took that for the lane's answer.
-It now retries, and still demands the refusal. No run since has lost as many founders, so that cure is unconfirmed.
+## What failed
+
+**The stall of 2,177 ms** came 76 s after its zone was killed; the kill itself cost 0.1 s. The zone had returned, and three new replicas each read 28 minutes of history at once. That took both cores, and the control lane changed its leader six times in 7 s.
+On four cores, the same fault cost 86 ms. Nothing paces a new replica, so nodes that share too few cores can still meet this.
+
+**A lost lane.** The audit's foreign agent knows only the founders. A producer asked for the topology after a stall of 1 s, but a request ends after 1 s, so one that had only requests never asked. It now asks when a request finds no majority.
+Real agents and gateways also ask by themselves. Our first cure, to retry, had changed nothing.
+
+**The audit's addresses** were those of the founders, none of which still held the control lane. It now also reads through the nodes that have joined.
 
 ## What grew
 
-| | At 2 minutes | At 14 | At 28 |
-|---|---|---|---|
-| Memory of all nodes, MiB | 1,204 | 2,303 | 2,854 |
-| Files, MiB, with no archive | 64 | 717 | 1,588 |
-| Logs, KiB | 14 | 133 | 383 |
+| Memory in MiB: all nodes, and the largest | At the 1st fault | 8th | 11th, after the thaw | 16th | Peak of one node |
+|---|---|---|---|---|---|
+| Two cores | 1,204, 154 | 2,303, 401 | 3,390, 470 | 2,854, 445 | 983 |
+| Four cores | 1,129, 148 | 2,182, 353 | 2,824, 704 | 2,668, 623 | 944 |
+| Four, with small probes | 1,165, 161 | 2,020, 349 | 2,250, 365 | 2,297, 492 | 757 |
 
-Memory had not levelled off. One journal node's live heap grew from 62 to 97 MB in 13 minutes, mostly in what looks like the log's cache of entries, which is bounded at 128 MiB. A worker's grew from 24 to 40 MB, in its cache of programs.
-The peaks came as nodes filled new replicas, and rose with the history's length. The highest was 983 MiB, against the audit's limit of 1,024, so a longer soak may fail that.
+Heap profiles showed three causes.
 
-Of 3,007 lines of log, 2,227 said "cannot reach peer": every node warned of every dead one twice a minute. That warning's pauses now double up to an hour.
-"The other replicas can now restart without these" came 57 times, once for each replica of each lane that lost one, and did not repeat.
+- **Probes.** A node that thaws answers a minute's heartbeats at once, and a new leader sent it the same megabyte for each. Two leaders grew by 290 and 340 MiB within 10 s. Such a probe now has at most 1 KiB, or one entry. In the simulator, catching up takes 1.1 times the missed bytes, and took 3.3 times.
+- **Old checkpoints.** A new replica's grid saves each checkpoint that it passes, and a pending timer kept each alive. In one trial each, taking over the control lane raised a node's peak by 219 MiB before the fix, and by 55 MiB after. A wiped replica, which starts differently, gained nothing in three trials each.
+- **Bounded caches fill.** Most of a journal node's live 130 MB is the log's cache of entries, which stops at 128 MiB. The collector lets that triple. A worker's 15 to 37 MB is mostly its cache of programs.
+
+Without an archive, the log's index also grows with the history, by about 7 MB in 20 minutes, and the files grow to 1.6 GB.
+
+Of the first run's 3,007 lines of log, 2,227 said "cannot reach peer". That warning's pauses now double up to an hour, and the second run's logs had 149 KiB instead of 383.

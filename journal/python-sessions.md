@@ -76,3 +76,16 @@ silence, and the first three answers above taken out.
 - A command can be too long for the rest of a booking. The booking then goes on in a new window, a tenth of a second shorter, or more after a stall; or ends, refunded, if maintenance or a lower quota now forbids that.
 - A batch that is cancelled while its device is down gives its outcomes at once, and starts none of its commands.
 - A streamed command also runs in pieces above 65,536 shots, when a window's end cuts it, or when its shots come faster than the session takes them.
+- `HTTPS_PROXY` may be `http://`, `https://` or, with `httpx[socks]`, `socks5://`. A node that is silent for 2 s is left. A `TimeoutError` can come a second late, or five if a node falls silent.
+- Each process opens its own connections, and a `Connection` there gets the replies to what that process sends. A forked child that leaves its parent's `with` block ends nothing.
+- A service outlives its callers, so `receive` can be called again after `JobEnded`, for a reply that a service sends later.
+- Threads `ask` one at a time. The error for a rejection says if it could be another message's. After an `ask` has timed out, the program sees a new `origin`.
+- `client.describe(name)` gives a device's target. If the devices of a backend differ, or an agent does not say, the target has all gates and no durations. A job goes to a device with its gates if any lists them all.
+- `AerSimulator.from_backend(get_backend("alpha/q0"))` imitates a device's noise. Transpile for that simulator: of a simulated device's gates on several qubits, only `cx` and `cz` get noise.
+- Give no custom gate a standard gate's name, since Qiskit takes it for the standard one when it controls it.
+- Reading a failed circuit raises `QiskitError`, as does a primitive whose batch holds it. The status is `DONE` if any circuit has a result, and `ERROR` if none has. A wrong type is a `TypeError`. Memory is in the order of the shots.
+- Qiskit's `BackendSamplerV2` and `BackendEstimatorV2` work too, but make up a `job_id()` that cannot be retrieved.
+- A backend joins a `client.book` of its device that is open, has no stated time, or starts within the backend's `seconds`, unless the backend names another `project`. Circuits that outlast the booking queue for the backend's device. A backend for any device joins only an open booking.
+- A session's queue holds three eighths of `memory_mib`, and one command may take two thirds of that. A shot that is too large fails its command with `limit`. A window's end does not count as one of a command's three tries if other commands had its time.
+- A primitive's `job.shares` are its work on each device. Without names, a share moves if its device fails. A parameter in a block, delay or matrix costs a command for each point.
+- Once a session is known to be untrusted, `run`, a batch's `result` and the end of its `with` block raise `JobFailed`, and Qiskit's `result` raises `JobEnded`. `so_far` still reads.

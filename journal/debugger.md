@@ -64,3 +64,5 @@ Searches and `diff` decode every record into a message, which is the first thing
 - `why` and `inspect` replay a part from the checkpoint before, which in a busy cluster is 1 to 30 s back, at about 700,000 messages a second.
 - `reprise diff 7 8` shows how the submissions and the devices' settings differ, and then the first difference in each process and reservation. It also compares the calls and answers that each part sent to other jobs, by content and in any order. It ignores timing, how a window waited, moved or came free, and the ids of jobs, faults and sessions. If one job continues another, it also ignores windows and all that was sent. Of Python's sessions, it compares only requests, outcomes and settings, and names the first number that changed.
 - In JSON, `complete` is false if a job is still running, one is 64 MiB of records ahead, or there are over 524,288 calls and answers.
+- For a script, `basis` in each command's JSON says what was computed again and what was only read.
+- Evidence of an untrusted job fails to verify only if it was exported after the fault.

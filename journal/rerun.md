@@ -94,3 +94,5 @@ On a journal node, parts that do not fit in memory together take turns on the di
 - In a continuation, a process that is spawned in another order is given its own outcomes and random numbers, but another pid.
 - `commands` and `rerun` hold a job's commands and inputs in memory: up to 16 GiB, and on a journal node, half of its memory. Parts that do not fit together take turns on the node's disk. If the node refuses for lack of room, export the job, and rerun the file on a larger machine. A rerun returns 8 MiB of telemetry, and is stopped a million epochs or ten minutes of work after the record ends. A single command must fit [the API's limit](../docs/api.md#limits).
 - `--continue` adds the borrowed outcomes to the job's memory limit, so a part can borrow up to a quarter of a worker's memory. The program starts once they have all arrived. If you interrupt the command before that, the job fails after ten minutes, having used no device.
+- Nothing can be borrowed from a job whose device ran without commands.
+- Evidence is your own, and so needs no sandbox, if your client configuration has its cluster's key, and its owner as `user`.

@@ -94,3 +94,13 @@ until a replica restarts or hears from it.
 | A write or sync fails | Nothing is confirmed, and it is tried in a new segment every 100 ms. |
 
 A leader proposes no entry that its ledger would refuse. It gives up its term, and reports why.
+
+## What goes unnoticed
+
+Beyond a stale minority, only witnesses can notice old disks. More than five workers are witnesses if the topology would otherwise leave under three outside some zone.
+
+| Case | Goes unnoticed if |
+|---|---|
+| A sole replica is rolled back | the copy is newer than what the answering workers last heard: up to 1.2 s before the stop, or 6.2 s if they restarted too |
+| A sole replica is wiped or rolled back | every worker that answers has lost or rolled back its disk as well |
+| Old replicas return after the lane grew or moved | neither their disks nor their `reprise.toml` name two of the later replicas as undrained (one, if the lane had four or six), and no later replica, and no worker that remembers, reaches them within the wait. They then serve until a client, agent, node or archive that saw the growth reaches them, and stop for good. |

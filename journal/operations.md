@@ -97,3 +97,4 @@ Each had been changed after it failed. The first and the last have since been re
 - Nodes on loopback get at least 2 GiB each, and workers get the larger parts: on 128 GiB, eight nodes hold 4 GiB of live data. Journal nodes' bounds follow the node that leads the control lane, and the grid's room is half of its memory.
 - Jobs that take turns on a worker's disk leave 2 GiB free. `df` shows their files, and `du` does not.
 - A journal node reads jobs' files at four times `files_mib_per_second`.
+- In a data folder, `recovered/` is the log that a recovery has built, which the next start installs. `witness.spare` keeps 64 KiB, so that a witness can save on a full disk; it may be deleted. A node that has `restore-unfinished` and no journal does not start. In a folder from `reprise up`, `started` says that it has run.

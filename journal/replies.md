@@ -63,3 +63,8 @@ Reading found [two ways to skip a reply](bugs/a-reply-fell-between-the-log-and-t
 
 The scenarios are as strict as the tests of single messages, but for three promises, which are under test again. A call takes no later reply for a lost one, an agent gets only its own replies
 whatever it asks for, and a new term claims no needless loss. No test says that a gap's latest jobs are read first, which affects only a delay.
+
+## Undelivered replies
+
+A lane saves with its digests the epoch through which copies need not keep its replies (`delivered_epoch`). No hash covers that number.
+A new leader passes all later replies again. If two copies can no longer vouch for some, gateways read them from the log, and agents are told of a loss.

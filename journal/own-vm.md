@@ -114,3 +114,10 @@ of the same size.
 - Ranges: `1.5 in range(3)` is false, and `range(0, 4, 3)` prints as `range(0, 6, 3)`.
 - Hashing: `hash` takes any key, and gives 64 bits. `[] in d` is an error.
 - Builtins: they also take keywords, and any value as a flag. `math.log(x, 1)` is no error. A missing method fails after its arguments are evaluated.
+
+Formats differ from Python's in four ways:
+
+- `g` without a precision shows every digit, and `r` quotes as Starlark does.
+- A float with no verb is written as by `str`, such as `2.5e+06`.
+- Infinities and NaN are `+inf`, `-inf` and `nan`, also with `F`.
+- A complex number with a precision has no brackets.

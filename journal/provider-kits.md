@@ -61,3 +61,10 @@ kills the journal's leader, and pauses the agent until the grid gives it up. Eac
 - A `check` that hangs is tried again beside it, up to 16 at once. At its start, the agent waits up to 30 s for each device's first.
 - An isolated device gets `SIGURG` during a command, to tell a pause from work.
 - A Python provider in which no thread can run for two minutes prints its tracebacks and exits.
+- Aer, `BasicSimulator` and the fake backends are isolated by default. Subclasses of them, or of `BackendDevice`, are not.
+- An isolated process starts from the state at `serve`, but with every generator of `random` and NumPy seeded afresh. Any other kind needs `command.seed`. Programs that it starts are killed with it.
+- Aer refuses some circuits that begin with a `while` loop (`Invalid jump destination`), which fails only that command. `enable_truncation=False` avoids it.
+- Researchers see a backend's standard gates, but not its own or those of fixed angles. A backend without `memory` gives shots in random order. A circuit that names physical qubits is transpiled starting on them.
+- `command.circuit` refuses variables that change while the circuit runs, delays that are not a plain length, and conditions on over 10 bits other than `==` and `!=` with numbers.
+- A shot that comes after `run` has returned is dropped. One with a whole number past 64 signed bits, or nested over 200 deep, fails the command.
+- A command that has had a whole window and not finished fails for good, unless the process was paused. A Python device that holds the interpreter's lock looks paused, so its command gets `window_ended`, and a session tries it three times.

@@ -85,3 +85,8 @@ The crash test had come to accept `outcome_unknown` after a pause, which hid the
 
 Two tricks stay. Watching `SystemExit.code` is the only way to see `raise SystemExit(1)` from an exit handler, and if it ever stops working the ending is unknown, not a success.
 Aer and the transpiler want different answers from one property, so anything plainer would need scripts to change.
+
+## Fine points
+
+- After the cluster has been out of reach, a script's new commands wait 7 s more, so that none goes to an agent that has died.
+- A script's processes end with it, unless they leave its process group.

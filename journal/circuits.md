@@ -108,8 +108,6 @@ inputs found no panic and no unsound operation.
   expression, after `&&` or `||`, or as the value of a `switch`. One with a result type must reach a `return`; otherwise the circuit is refused, or fails when the run gets there.
 - Nothing may be named `pi`, or in version 3 `true` or `false`, since exporters write those constants even beside a variable of the same name. A variable may hide `tau` or another constant, but not from gates and subroutines that were defined before it.
 - For noise, `swap` counts as three controlled gates, and `rzz` as two. `id` gets a one-qubit error, unless it has a modifier. Qubits that have only `id` are simulated, and so can fail, if that makes at most 12 in all.
-- Integers wrap where they are compared, cast or stored at their width. An input that its type cannot hold is refused, as are conversions between bits and floats.
-- A `def` sees constants and qubits, but no other outer variable.
 - `cu3` is refused under `hqslib1.inc`, which defines it differently.
 - `reprise circuit` takes bits as `--input s=0b0110`, and refuses digits with a leading zero. `--exact` drops branches below 10⁻¹⁸.
 - A shot of too many operations is refused at once, unless a measurement decides how many there are.

@@ -97,7 +97,7 @@ In the simulator, crossings go around a one-way cut between any two leaders, and
 
 ## The rules in force
 
-- Copies repeat an output to each new leader until its epoch is settled or [delivered](../docs/specification.md#undelivered-replies), and a command until its outcome is in the lane.
+- Copies repeat an output to each new leader until its epoch is settled or [delivered](replies.md#undelivered-replies), and a command until its outcome is in the lane.
 - While a lane's marker is overdue, for up to 6 s, copies also send commands to the relays on the control lane's nodes, which apply the same rule.
 
 A new leader passes all later replies again. If no two copies have some of them, because the others began from later checkpoints, it gives those up. Gateways read them from the log, and agents are told of a loss.

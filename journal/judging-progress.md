@@ -89,4 +89,4 @@ If both workers of a shard are starved alike, but keep up with lighter shards, t
 | Two copies of a cell have a second of backlog, which still grows | Its leader [rations its client messages](shedding-overload.md), and judges such a worker slow only if its twins are four times as fast. |
 | A lane is slow | It delays the cells that are in it or call into it, and the hash chain. |
 | A data lane is down | For up to 6 s, copies also send queued commands by way of the control lane's nodes. |
-| A leader or gateway fails with replies on their way | A new leader [passes them again](../docs/specification.md#undelivered-replies). Every gateway keeps a tail of all sessions' replies, so a client goes on from its [cursor](../docs/api.md#messages-and-replies) at any node. |
+| A leader or gateway fails with replies on their way | A new leader [passes them again](replies.md#undelivered-replies). Every gateway keeps a tail of all sessions' replies, so a client goes on from its [cursor](../docs/api.md#messages-and-replies) at any node. |

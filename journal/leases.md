@@ -59,5 +59,4 @@ a successor loses them. An old agent never confirms: it counts as silent, and it
 - If you cancel, finish, or release a window with commands open, or after results without a command: up to 5 s of it stay closed to other jobs until the agent confirms, which usually takes two epochs.
 - If your job's lane stalls or is down: queued commands still reach their agent for 5 s. After that, or with fewer than two copies of the job up, they fail with `window_ended` as their windows pass.
 - If the cluster holds up a command or outcome while your device stands idle: up to a second of each stall is charged. So is all the time in which your own client is slow or cannot send.
-- If an earlier window's command is slow to stop, the next holder's wait is refunded, and a `device_timeout` fault lists its job without disturbing it.
 - A line to the provider that takes over 0.4 s one way can log `agent_silent` faults. A simulated device always finishes its command when news stops.

@@ -18,26 +18,26 @@ At `78745875` the standard set passed, 20 of 20, and so did the 10 new scenarios
 
 ## The promises
 
-Numbers are those of the checker's list. "Not checked" means not by this check, whatever the repository's own tests cover.
+"Not checked" means not by this check, whatever the repository's own tests cover.
 
 | Promise | Since `09fbddb7` | Checked by |
 |---|---|---|
-| Inputs are saved once, and survive crashes and a minority of bad disks; a minority refuses (P1 to P8) | The same | The standard set; S3 not checked |
-| Replays, hashes, evidence and reruns agree (P9 to P12, P15 to P17) | Loans are exact | The standard set; loans among several processes not checked |
-| Delivery, answers and logs (P18 to P22, P25, P26, P38, P39) | The same | The standard set |
-| Devices, time and containment (P28 to P31, P33, P34, P36) | Stalls are refunded | The standard set; refunds and the grid's room not checked |
-| A majority serves and mends itself; nodes can be replaced (P40 to P43, P45) | The same | The standard set, `rules-drain` |
-| A client hears the jobs that it wrote to or named, and the services that those called. It loses none of their replies, and hears no others (P23, P24). | Changed | `rules-mix-3`, `rules-replies`, `rules-partition-3`: a bare stream, `ReadReplies`, Go and Python, against the log |
+| Inputs are saved once, and survive crashes and a minority of bad disks; a minority refuses | The same | The standard set; S3 not checked |
+| Replays, hashes, evidence and reruns agree | Loans are exact | The standard set; loans among several processes not checked |
+| Delivery, answers and logs | The same | The standard set |
+| Devices, time and containment | Stalls are refunded | The standard set; refunds and the grid's room not checked |
+| A majority serves and mends itself; nodes can be replaced | The same | The standard set, `rules-drain` |
+| A client hears the jobs that it wrote to or named, and the services that those called. It loses none of their replies, and hears no others. | Changed | `rules-mix-3`, `rules-replies`, `rules-partition-3`: a bare stream, `ReadReplies`, Go and Python, against the log |
 | Rival, late and repeated changes get true verdicts | New | The same three: three callers race to raise one quota. Races for maintenance and settings not checked. |
 | Every control input names who sent it, and for whom | New | The same three: acts, statuses and jobs' logs, against the sender. Evidence files not checked. |
 | A session keeps its device, and outcomes name it | New | The same three: each session's device fails midway. Qiskit jobs, `settings` and `noisy` not checked. |
-| Nothing leaves a job on one worker's word, and the job goes on with a second (P14) | Stronger | `rules-lone`: replies, crossings, commands and ends. Flipped bits and wrong checkpoints not checked. |
+| Nothing leaves a job on one worker's word, and the job goes on with a second | Stronger | `rules-lone`: replies, crossings, commands and ends. Flipped bits and wrong checkpoints not checked. |
 | One dead, paused or cut-off worker of three delays no job | New | `rules-spare`: no reply is 150 ms slower than the slowest just before. A worker that is short of cores not checked. |
 | Empty folders found nothing | New | `rules-empty`: before the founding, after it, with an unspent right beside the archive, and with the archive unmounted |
 | After a recovery every `client.json` works, and no id names another job | New | `rules-recover`: three recoveries from one disk, the last on an earlier clock. `rules-recover-archive`: three in a row. Only jobs and submissions run meanwhile. |
 | A lineage that was given up can be restored; `--rewind`; returning nodes | New | Not checked |
-| Old data replays, and running jobs survive the upgrade (P13, P44) | A full stop | Not checked |
-| The language and Qiskit, quotas' sums, large outages, overload, scale and access (P27, P32, P35, P37, P46 to P52) | Names, NaN and error bars | Not checked |
+| Old data replays, and running jobs survive the upgrade | A full stop | Not checked |
+| The language and Qiskit, quotas' sums, large outages, overload, scale and access | Names, NaN and error bars | Not checked |
 
 ### What got weaker
 

@@ -561,7 +561,7 @@ No failure is put down to that: each has a cause in the record. Lengths of stall
 
 **Kept: the lease.** The checker only counted commands that start after their window was revoked or released. [A patch](experiments/promise-checker.patch) holds them to the
 [lease](leases.md): at most a second later, plus the 250 ms that the checker allows everywhere, and never in another job's window. It adds two planted bugs, for 36. Both selftests
-pass with it, and a second reader found it as strict. It judged all the runs below as they ran, or from their saved records, if they had a counted device. The exceptions are the first
+pass with it, and a second reading found it as strict. It judged all the runs below as they ran, or from their saved records, if they had a counted device. The exceptions are the first
 `mix-all-3` and `device-kills-stale`, and the two runs at `517c736` on the unchanged checker, none of which counted a late command.
 
 Only two commands in all began after their window was given up, by 1 ms and 26 ms. So the bound held, but these scenarios hardly press on it. The directed case of a second agent, which

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A review by an operator found that 2,000 researchers would need 2,000 files, handed out and revoked by hand. Tokens never expired, every
+A site with 2,000 researchers would need 2,000 files, handed out and revoked by hand. Tokens never expired, every
 operator read every job, and no log said who had read one.
 
 ## What was chosen

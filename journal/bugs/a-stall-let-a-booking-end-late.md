@@ -16,5 +16,5 @@ ended later than it had been booked to, by about the length of the pause.
 **Cost.** After a stall, the log shows a further window that is granted and released at once, and the booking ends earlier by 0.14 s, or by up to twice a lag that lasts.
 
 **A test that this made wrong.** `test_a_booking_that_moves_after_the_switch_does_not_grow` looked at every grant, and failed on that further window when the workers were paused for 0.8 s.
-The window gets no command, and is paid for only until the next one starts, so a second reader found no promise broken. The test now passes over a window only if it was released, had no command, and has a successor.
+The window gets no command, and is paid for only until the next one starts, so a second reading found no promise broken. The test now passes over a window only if it was released, had no command, and has a successor.
 It still fails without its fix, with a pause or without. It also waits for the log now: a reply can come first, and it could then pass with no grant to look at.

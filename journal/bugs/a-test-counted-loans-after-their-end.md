@@ -9,4 +9,4 @@ Of the first 60 such worlds, 5 ran past 7.7 s before that change and 6 after it,
 
 **Fix.** It counts them under load, and again 3 s later, which is later than before. Seed and load are the same.
 
-**Test.** A second reader planted a loan that ends too early, and the new test fails on it.
+**Test.** The new test fails on a planted loan that ends too early.

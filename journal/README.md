@@ -54,6 +54,7 @@ from, and *early trials* are the measurements behind it.
 | [reads](reads.md) | Lists from the catalog, and a share of each node for each researcher |
 | [gateway](gateway.md) | Taking any request at any node, and telling slow from cut off |
 | [operations](operations.md) | Moving replicas and workers under load, and the scrub |
+| [joining](joining.md) | Why the topology lists joined nodes' keys, and no machine can make nodes |
 
 ## Programs and the two machines
 
@@ -79,6 +80,7 @@ from, and *early trials* are the measurements behind it.
 | [freed-time](freed-time.md) | Windows that survive faults, sharing the time that faults free, and a calendar of a million windows |
 | [movable-windows](movable-windows.md) | Closing the gaps in a device's queue without letting the calendar see faults |
 | [spread-results](spread-results.md) | Sending a result straight to its part, and how many parts a job should have |
+| [studies](studies.md) | Arrays, dependencies and schedules as jobs without parts |
 
 ## Devices
 
@@ -114,6 +116,8 @@ from, and *early trials* are the measurements behind it.
 | [search](search.md) | Columns in the catalog, how devices and settings reach it, and a metric across runs |
 | [amendments](amendments.md) | Changing tags and sharing at any age, and taking access back |
 | [evidence](evidence.md) | What to sign, and what a file must not reveal |
+| [age](age.md) | Why repairs and restores hardly slow with age, and what a disaster loses |
+| [horizon](horizon.md) | Deleting old history: what expires, and the rule that makes deleting safe |
 
 ## Ways in
 
@@ -133,6 +137,10 @@ from, and *early trials* are the measurements behind it.
 | [python-speed](python-speed.md) | Where the Python client's time went |
 | [web](web.md) | Signing in, summaries on the server, and no framework |
 | [manual](manual.md) | Pages for one reader each, and one meaning for each word in the code |
+| [mitigation](mitigation.md) | Readout correction, extrapolation and twirls as sweeps; their error bars and cost |
+| [cirq](cirq.md) | Why the Cirq sampler writes its own OpenQASM |
+| [waiting-for-a-service](waiting-for-a-service.md) | How a status learns which services owe a job an answer |
+| [sign-on](sign-on.md) | A login is one token that gateways renew in place; what a maintainer may do |
 
 ## Speed
 
@@ -167,6 +175,7 @@ from, and *early trials* are the measurements behind it.
 | [short-jobs](short-jobs.md) | Packed vouches, sessions in pages, and a shorter beat |
 | [catching-up](catching-up.md) | An early checkpoint for a shard that lacks its third copy |
 | [hundreds-on-one-machine](hundreds-on-one-machine.md) | Why workers beyond a lane's copies are spares |
+| [separate-machines](separate-machines.md) | The route on real links, at ten times the load and on 400 nodes |
 
 ## Checking
 

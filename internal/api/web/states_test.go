@@ -66,3 +66,20 @@ func TestAJobSaysWhichServiceItWaitsFor(t *testing.T) {
 	b.until(`!document.querySelector(".facts").textContent.includes("an answer")`)
 	b.sees(".title", "running")
 }
+
+func TestAStudysPagesLeadToEachOther(t *testing.T) {
+	c := startCluster(t)
+	array, err := c.Client.Submit(t.Context(), &reprisev1.SubmitRequest{Source: "def main(args): recv()", ItemsJson: "[{}, {}]"})
+	must(t, err)
+	fit, err := c.Client.Submit(t.Context(), &reprisev1.SubmitRequest{Source: "def main(args): pass", Spec: &reprisev1.JobSpec{After: []uint64{array.Id}, AfterAny: true}})
+	must(t, err)
+	b := browse(t, c, fmt.Sprint("jobs/", array.Id))
+	b.sees(".facts", "2 running, 0 succeeded")
+	b.sees("main", "Its members have the records")
+	b.visit(fmt.Sprint("jobs/", fit.Id))
+	b.sees("main", "has not started")
+	b.until(fmt.Sprintf(`!!document.querySelector('.facts a[href$="jobs/%d"]')`, array.Id))
+	_, err = c.Client.Cancel(t.Context(), array.Id)
+	must(t, err)
+	b.sees("main", "Timeline")
+}

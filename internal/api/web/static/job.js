@@ -38,12 +38,12 @@ import { age, faultLinks, jobName, jobPills, lastList, tagsOf } from "./jobs.js"
 import { lanes, spanIn } from "./lanes.js";
 import { plots } from "./plots.js";
 import { commandLine, scriptView } from "./script.js";
+import { studyFacts, whyNoRecords } from "./study.js";
 import { endOfQueueing, faultMarkers, spanOf, timelineRows } from "./timeline.js";
 
 /** @typedef {import("./lanes.js").Span} Span */
 /** @typedef {{marker: import("./lanes.js").Marker, place?: api.Place}} Meeting Where a fault reached a job. */
 
-const EXPIRED = "This job has expired: it ended before the cluster's horizon, and was not on hold.";
 const ALL_KINDS = "All kinds";
 const KINDS = [
   ALL_KINDS,
@@ -82,6 +82,7 @@ function describe(/** @type {api.Job} */ job) {
       Duration: age(job),
       Epochs: job.startEpoch && `${count(job.startEpoch)} to ${job.endEpoch ? count(job.endEpoch) : "now"}`,
       Parts: number(spec.parts) > 1 && spec.parts,
+      ...studyFacts(job),
       "On fault": word(spec.onFault) || "retry",
       Group: spec.group,
       Project: spec.project,
@@ -362,7 +363,7 @@ export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
   const notice = h("div", { role: "status" });
   const startReplay = worker(verdict, signal);
   const why = button("Why did it end?", () => explain({ job: id }));
-  const started = !job.expired && job.state !== "JOB_STATE_REFUSED";
+  const started = !whyNoRecords(job);
   const past = started ? pastOf(visit, await findFault(visit)) : undefined;
   const script = started && commandLine(job) ? scriptView(id, signal) : undefined;
   fill(
@@ -388,13 +389,7 @@ export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
     ),
     notice,
     verdict,
-    h(
-      "div",
-      "stack",
-      summary,
-      script?.element,
-      past?.element ?? empty(job.expired ? EXPIRED : "This job never started, so it has no records."),
-    ),
+    h("div", "stack", summary, script?.element, past?.element ?? empty(whyNoRecords(job))),
   );
   worker(
     notice,
@@ -402,7 +397,7 @@ export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
   )(async (signal) => {
     // The rest of the page reports a cluster that does not answer.
     const { lanes } = await call("RepriseService/GetCluster", {}, signal).catch(() => ({ lanes: undefined }));
-    const reason = lanes && whyRecordsWait(job, lanes);
+    const reason = started && lanes && whyRecordsWait(job, lanes);
     fill(
       notice,
       reason &&
@@ -416,6 +411,7 @@ export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
   )(async (signal, again) => {
     if (again) ({ job = {} } = await call("RepriseService/GetJob", { job: id }, signal));
     if (holdsSelection(summary)) return 1; // It was made while the answer was on its way.
+    if (!started && !whyNoRecords(job)) return void dispatchEvent(new Event("hashchange")); // Its wait is over.
     fill(state, jobPills(job));
     fill(summary, describe(job));
     why.hidden = isLive(job);

@@ -112,6 +112,7 @@ func (g *Grid) startNext(p *plan) int {
 		j.made = g.Epoch() // A save that is under way has it as it was, without parts.
 		j.info.Spec, j.info.ArgsOmitted, j.info.Unstarted, j.info.StartEpoch = s.Spec, false, false, uint64(g.Epoch())
 		g.launch(j, s)
+		g.exposeHeir(j)
 	} else {
 		g.startMember(p, id, s)
 	}

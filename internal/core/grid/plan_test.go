@@ -129,6 +129,16 @@ func TestAFailureRefusesDependentsUnlessTheyTakeAny(t *testing.T) {
 	p.want("arguments", p.args[5], `{"results":[7,null,7],"sources":[1,null,1]}`)
 }
 
+func TestAnHeirThatWaitedExposesItsShareAndServices(t *testing.T) {
+	p := newPlanner(t)
+	p.step(submit("ada", "", program, &reprisev1.JobSpec{ReadableBy: []string{"bob"}}), submit("bob", "", program, &reprisev1.JobSpec{Serves: "fitter"}),
+		planned("bob", &reprisev1.JobSpec{After: []uint64{1}, AfterAny: true, Links: []string{"fitter"}}))
+	p.step(crashes(1))
+	p.step(returns(1, stateFailed, ""))
+	fault := p.Query(&journalpb.Query{Kind: &journalpb.Query_Faults{Faults: new(reprisev1.ListFaultsRequest)}}).Faults[0]
+	p.want("the exposure", []any{fault.ExposedShares, fault.ExposedJobs}, "[[ada bob] [2]]")
+}
+
 func TestADependentGetsOnlyWhatItsOwnerMayRead(t *testing.T) {
 	p := newPlanner(t)
 	p.step(submit("ada", "", program, &reprisev1.JobSpec{ReadableBy: []string{"bob", "cy"}}))

@@ -72,13 +72,15 @@ func (f *fault) snapshot() *reprisev1.Fault {
 	}
 }
 
-// enterScope puts a job in a fault's scope, and adds its project, the devices that it holds
-// or is queued for, and the jobs that it is linked with to the exposure.
 func (g *Grid) enterScope(f *fault, j *job) {
 	f.scope[uint64(j.id)] = true
 	g.touchFault(f)
 	g.nameFault(f.info.Id, j)
+	g.expose(f, j)
+}
 
+// expose adds a job's project, the devices that it holds or is queued for, and the jobs that it is linked with to a fault's exposure.
+func (g *Grid) expose(f *fault, j *job) {
 	for _, p := range j.parts {
 		if g.Rules().FollowsOutages() {
 			for _, h := range p.devices {
@@ -182,6 +184,16 @@ func (g *Grid) inherit(j *job) (heir bool) {
 		heir = g.widenScope(id, j, nil, true) || heir
 	}
 	return heir
+}
+
+// exposeHeir follows the start of a job that inherited faults while it waited, and so had no parts or links.
+func (g *Grid) exposeHeir(j *job) {
+	for _, id := range j.info.Faults {
+		if f, known := g.faults.Get(id); known {
+			g.touchFault(f)
+			g.expose(f, j)
+		}
+	}
 }
 
 func (g *Grid) keepFault(id uint64, until model.Time) {

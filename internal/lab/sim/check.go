@@ -30,10 +30,9 @@ func (w *world) check() {
 	w.checkContainment(past)
 	w.checkTelemetry(past)
 	w.checkCatalog(past)
-	if w.studies() { // Its plans take ids that no submission shows.
+	w.checkSteering(past)
+	if w.studies() {
 		w.checkStudy(past)
-	} else {
-		w.checkSteering(past)
 	}
 	w.result.Coverage.Jobs = len(w.client.jobs)
 	w.result.Coverage.Divergences = len(past.head.Divergences)

@@ -55,22 +55,7 @@ func (w *world) checkSteering(p *past) {
 	var passes []uint32
 	var until model.Time
 	var last model.JobID
-	for _, in := range p.inputs[model.ControlLane] {
-		if in.Kind != model.KindControl {
-			continue
-		}
-		control, now := must[journalpb.Control](in.Body), p.times[in.in-1]
-		if steer := control.GetSteer(); steer != nil {
-			if passes, until = steer.Passes, now+steerLife; !slices.Contains(passes, 0) {
-				w.violated(Progress, "in epoch %d, every lane is to be passed over: %v", in.in, passes)
-			}
-		}
-		job := jobs[control.GetSubmit().GetRequestId()]
-		// A submission that waited through a long stop takes no number. Its retry does.
-		since := model.Time(control.GetSubmit().GetNewSince())
-		if job == nil || model.JobID(job.Id) <= last || since != 0 && since <= now-staleAfter {
-			continue
-		}
+	number := func(job *reprisev1.Job, now model.Time) model.JobID {
 		parts, lanes, due := int(max(1, job.Spec.GetParts())), int(job.Lanes), last+1
 		if now < until && parts < lanes {
 			passes = append(passes, make([]uint32, max(0, lanes-len(passes)))...)
@@ -82,9 +67,43 @@ func (w *world) checkSteering(p *past) {
 				due = clearOfSilentLanes(due, parts, lanes, passes)
 			}
 		}
+		return due
+	}
+	var schedule *reprisev1.Job
+	var open model.Epoch
+	for _, in := range p.inputs[model.ControlLane] {
+		if in.Kind != model.KindControl {
+			continue
+		}
+		// A study's schedule takes a number at the first seal of each second.
+		for ; open < in.in; open++ {
+			if schedule != nil && uint64(open) > schedule.StartEpoch && p.times[open-1]/model.Time(time.Second) > p.times[open-2]/model.Time(time.Second) {
+				last = number(schedule, p.times[open-1])
+			}
+		}
+		control, now := must[journalpb.Control](in.Body), p.times[in.in-1]
+		if steer := control.GetSteer(); steer != nil {
+			if passes, until = steer.Passes, now+steerLife; !slices.Contains(passes, 0) {
+				w.violated(Progress, "in epoch %d, every lane is to be passed over: %v", in.in, passes)
+			}
+		}
+		if id := schedule.GetId(); id == control.GetCancel() || id == control.GetFinish() {
+			schedule = nil
+		}
+		job := jobs[control.GetSubmit().GetRequestId()]
+		// A submission that waited through a long stop takes no number. Its retry does.
+		since := model.Time(control.GetSubmit().GetNewSince())
+		if job == nil || model.JobID(job.Id) <= last || since != 0 && since <= now-staleAfter {
+			continue
+		}
+		if job.Spec.GetSchedule() != nil {
+			schedule = job
+		}
+		due := number(job, now)
 		if last = model.JobID(job.Id); last != due {
 			w.violated(Replay, "job number %d in epoch %d: skipped is %t, but the journal leaves the lanes these turns to give up: %v", min(last, due), in.in, last > due, passes)
 		}
+		last += model.JobID(job.Spec.GetArray().GetSize() * (1 + job.Spec.GetArray().GetRetries()))
 	}
 }
 

@@ -102,9 +102,39 @@ def test_one_file_proves_a_figure_back_to_its_shots(cluster, client, user, tmp_p
         partial = reader.job(figure.id).export(tmp_path / "partial.evidence")
         with pytest.raises(reprise.NotFound):
             reader.submit(source=ECHO, after=sweep.id)
-    assert len(cluster.cli_json("verify", partial)["missing_jobs"]) == 3
+    with pytest.raises(AssertionError, match="not verified: it lacks job"):
+        cluster.cli("verify", partial)
+    assert len(cluster.cli_json("verify", partial, "--partial")["missing_jobs"]) == 3
     with zipfile.ZipFile(partial) as file:
         assert not [name for name in file.namelist() if name.startswith("jobs/")]
+
+
+def test_sharing_and_tags_reach_the_members_that_have_started(cluster, client, user):
+    first = client.map(source=POINT, items=[{"x": 1}, {}], readable_by=[f"{user}-reader"])
+    again = first.retry_failed()
+    again.wait(PATIENCE_S)
+    with reprise.connect(cluster.config, user=f"{user}-reader") as reader:
+        assert len(reader.runs()) == 5
+        again.unshare(f"{user}-reader")
+        assert not reader.runs()
+        again.share(f"{user}-reader")
+        again.tag(figure="3")
+        assert [run.tags for run in reader.job(again.id).runs()] == [{"figure": "3"}] * 2
+
+
+def test_a_hold_keeps_all_that_a_jobs_evidence_needs(client):
+    def held():
+        return {run.id for run in client.runs("hold = true")}
+
+    fit = client.submit(
+        source=ECHO, after=client.map(source=POINT, items=[{"x": 1}, {}]).retry_failed(), after_any=True
+    )
+    figure = client.submit(source=ECHO, after=fit)
+    figure.wait(PATIENCE_S)
+    figure.hold()
+    assert len(study := held()) == 7
+    figure.unhold()
+    assert held() == study - {figure.id}
 
 
 def test_a_schedule_starts_jobs_and_logs_its_misses(client):

@@ -52,6 +52,14 @@ func (g *Gateway) AmendJob(ctx context.Context, r *connect.Request[reprisev1.Ame
 }
 
 func (g *Gateway) amend(ctx context.Context, req *reprisev1.AmendJobRequest) (*reprisev1.AmendJobResponse, error) {
+	amended, err := g.amendOne(ctx, req)
+	if err == nil && !amended.Stale {
+		err = g.amendStudy(ctx, amended.Job, req, map[uint64]bool{})
+	}
+	return amended, err
+}
+
+func (g *Gateway) amendOne(ctx context.Context, req *reprisev1.AmendJobRequest) (*reprisev1.AmendJobResponse, error) {
 	caller, named := access.CallerOf(ctx), len(req.SharedWith)+len(req.ReadableBy)+len(req.Unshare)
 	if err := firstInvalid(checkTags(req.Tags), checkNames("remove_tags", req.RemoveTags, access.CheckName),
 		checkReaders("shared_with", req.SharedWith), checkReaders("readable_by", req.ReadableBy), checkNames("unshare", req.Unshare, access.CheckUser)); err != nil {
@@ -80,17 +88,14 @@ func (g *Gateway) amend(ctx context.Context, req *reprisev1.AmendJobRequest) (*r
 			return nil, err
 		}
 		next := amendmentOf(job, req)
-		stands := proto.Equal(next, amendmentOf(job, new(reprisev1.AmendJobRequest)))
+		stands := changesNothing(next, job)
 		if stands || req.Revision != nil && *req.Revision != job.Revision {
-			if stands && req.Hold != nil {
-				err = g.holdMembers(ctx, job)
-			}
 			job, err = g.withArgs(ctx, job, err)
 			return &reprisev1.AmendJobResponse{Job: job, Stale: !stands}, err
 		} else if job.Revision < saved {
 			return nil, refuse(connect.CodeFailedPrecondition, "job %d was not changed, as the jobs and windows of %s fill their share of the grid's memory", job.Id, job.Owner)
 		}
-		err = firstInvalid(checkTags(next.Tags), atMost("the number of names to share with", max(len(next.SharedWith), len(next.ReadableBy)), maxNames))
+		err = firstInvalid(checkAmendment(next))
 		if err = cmp.Or(err, g.door.spend(caller, controls, 0, proto.Size(next))); err == nil {
 			err = g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_Amendment{Amendment: next}})
 		}
@@ -98,6 +103,14 @@ func (g *Gateway) amend(ctx context.Context, req *reprisev1.AmendJobRequest) (*r
 			return nil, err
 		}
 	}
+}
+
+func changesNothing(next *journalpb.Amendment, job *reprisev1.Job) bool {
+	return proto.Equal(next, amendmentOf(job, new(reprisev1.AmendJobRequest)))
+}
+
+func checkAmendment(next *journalpb.Amendment) error {
+	return cmp.Or(checkTags(next.Tags), atMost("the number of names to share with", max(len(next.SharedWith), len(next.ReadableBy)), maxNames))
 }
 
 // amendmentOf returns a job's next revision. A name that is given twice gets the lesser right.

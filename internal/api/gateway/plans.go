@@ -10,10 +10,12 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/tidwall/gjson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/timetable"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/study"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -21,7 +23,11 @@ import (
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
-const maxItemsBytes = 4 << 20
+const (
+	maxItemsBytes = 4 << 20
+	// retryMargin is for what a submission gains besides its program.
+	retryMargin = 1 << 10
+)
 
 // planFor returns what the grid needs for an array, a schedule or a job that waits for others, and nil for any other job. It completes an array's spec.
 func (g *Gateway) planFor(ctx context.Context, req *reprisev1.SubmitRequest) (plan *journalpb.Plan, err error) {
@@ -153,12 +159,16 @@ func (g *Gateway) RetryArray(ctx context.Context, r *connect.Request[reprisev1.R
 	}
 	spec := first.Spec
 	spec.Array.RetryOf, spec.Tags, spec.SharedWith, spec.ReadableBy = job.Id, job.Spec.Tags, job.Spec.SharedWith, job.Spec.ReadableBy
+	spec.Hold = job.Spec.Hold
 	again, err := g.submit(ctx, &reprisev1.SubmitRequest{
 		RequestId: r.Msg.RequestId, Filename: first.Program.GetFilename(), Source: first.Program.GetSource(), Spec: spec,
 		ItemsJson: "[" + strings.ReplaceAll(first.Plan.Items, "\n", ",") + "]",
 	}, r.Header().Get(NewSinceHeader), func(s *journalpb.Submit) {
 		if s.Plan.Kept, s.Plan.AwaitsFiles = kept, false; spec.Hosting != nil {
 			s.Plan.FilesOf = cmp.Or(job.FilesOf, job.Id)
+		}
+		if proto.Size(s)+proto.Size(first.Program) > grid.MaxSubmit-retryMargin {
+			kept.Results = nil // Their sources still have them.
 		}
 	})
 	if err != nil {

@@ -81,6 +81,9 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 		}
 		err = sameSubmission(submit, job, compiledUnder, sameProgram)
 	}
+	if err == nil && plan != nil && job.Spec.GetHold() {
+		err = g.amendStudy(ctx, job, &reprisev1.AmendJobRequest{Hold: new(true)}, map[uint64]bool{})
+	}
 	if err != nil {
 		return nil, err
 	}

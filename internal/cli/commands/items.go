@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,6 +18,8 @@ import (
 )
 
 var errManyItems = fmt.Errorf("an array may have %d items", study.MaxItems)
+
+var looksLikeRange = regexp.MustCompile(`^-?\d[\d.e-]*\.\.-?\d[\d.e-]*$`)
 
 // itemOptions give those of an array.
 type itemOptions struct {
@@ -38,8 +41,13 @@ func (o *itemOptions) list(command *cobra.Command, forScript bool) (string, erro
 		values, combined := valuesOf(text), []format.Object{}
 		if len(values)*len(items) > study.MaxItems {
 			return "", errManyItems
+		} else if len(values) == 0 || slices.ContainsFunc(values, looksLikeRange.MatchString) {
+			return "", fmt.Errorf("--each %s needs a list such as 0.1,0.2,0.3, or one range of whole numbers such as 1..100", name)
 		}
 		for _, item := range items {
+			if slices.ContainsFunc(item, func(field format.Field) bool { return field.Key == name }) {
+				return "", fmt.Errorf("--each names %s, which the items have already; give all its values in one place", name)
+			}
 			for _, value := range values {
 				combined = append(combined, append(slices.Clip(item), argument(name, value)))
 			}

@@ -20,6 +20,10 @@ func TestTheItemsOfAnArray(t *testing.T) {
 		{"\uFEFF{\"z\": 1.0, \"a\": 2}\r\n[{}]\r\n", nil, false, `[{"z":1.0,"a":2},{}]`},
 		{`{"max_x": -1e-9, "fast": true, "slow": false, "none": null, "at": [1, "a b"], "name": "true"}`, nil, true,
 			`[{"argv":["--max-x=-1e-9","--fast","--at","1","a b","--name=true"]}]`},
+		{`{"a": 1}`, []string{"a=2,3"}, false, "the items have already"},
+		{"", []string{"a=0.1..0.3"}, false, "range of whole numbers"},
+		{"", []string{"a=1..3,7"}, false, "range of whole numbers"},
+		{"", []string{`a="1..3"`, "b=../x"}, false, `[{"a":"1..3","b":"../x"}]`},
 		{"[{}, 3]", nil, false, "item 1 of - is not a JSON object"},
 		{"", []string{"a=1..1000", "b=0..100"}, false, "may have 100000 items"},
 	} {

@@ -106,7 +106,11 @@ func (o *submitOptions) run(ctx context.Context, r remote, request *reprisev1.Su
 		if job.WaitingFor != "" && bundle != nil {
 			doing = "waits for " + format.Text(job.WaitingFor)
 		}
-		r.note("Job %d %s. Ctrl-C stops only the wait; `reprise logs %d --follow` shows its records.", job.Id, doing, job.Id)
+		further := fmt.Sprintf("`reprise logs %d --follow` shows its records", job.Id)
+		if job.Spec.GetArray() != nil || job.Spec.GetSchedule() != nil {
+			further = fmt.Sprintf("`reprise jobs 'parent = %d'` lists its members", job.Id)
+		}
+		r.note("Job %d %s. Ctrl-C stops only the wait; %s.", job.Id, doing, further)
 		if job, err = r.await(ctx, job.Id); err != nil {
 			return err
 		}

@@ -27,12 +27,15 @@ func newVerifyCommand() *cobra.Command {
 		Long: "Check that a cluster signed an evidence file, and replay its job against the digests saved live.\n\n" +
 			"No cluster is contacted. The key to trust comes from --key, or else from the client configuration,\n" +
 			"and never from the file. The exit code is 1 if any byte was changed or any record differs,\n" +
-			"or if a faulty worker touched the job.",
+			"if a faulty worker touched the job, or if the file lacks a job whose result it rests on.",
 		Example: "  reprise verify vqe.evidence\n  reprise verify vqe.evidence --key \"$(jq -r .cluster_key client.json)\"",
 		Args:    cobra.ExactArgs(1),
 	}
 	configFlag(command)
 	keyFlag(command)
+	// Lets the rest of a file be relied on. Off, as a result that was taken from a missing job is not proved: set it if you trust those
+	// results. It has no gain to measure (journal/studies.md).
+	partial := command.Flags().Bool("partial", false, "accept a file that lacks some of the jobs whose results it rests on")
 	out := newPrinter(command)
 	command.RunE = func(_ *cobra.Command, args []string) error {
 		began := time.Now()
@@ -54,7 +57,8 @@ func newVerifyCommand() *cobra.Command {
 		if !client.Final(verdict.Job.State) {
 			text.detail("covers", fmt.Sprintf("only the run through epoch %d", verdict.Through))
 		}
-		report := format.Message(verdict.Job).With("verified", verdict.Divergence == nil && verdict.Job.Mismatch == nil).With("through_epoch", verdict.Through)
+		enough := *partial || len(verdict.Missing) == 0
+		report := format.Message(verdict.Job).With("verified", enough && verdict.Divergence == nil && verdict.Job.Mismatch == nil).With("through_epoch", verdict.Through)
 		if len(verdict.Outputs) > 0 {
 			report = report.With("outputs", verdict.Outputs)
 		}
@@ -70,6 +74,9 @@ func newVerifyCommand() *cobra.Command {
 		err = out.showVerdict(report, text.String()+"\nThe signature is the cluster's.\n", replayed)
 		if verdict.Job.Mismatch != nil {
 			err = errors.Join(err, fmt.Errorf("%s is not verified: %s", args[0], untrusted(verdict.Job)))
+		}
+		if !enough {
+			err = errors.Join(err, fmt.Errorf("%s is not verified: it lacks job %d, which had expired or which the exporter could not read; --partial accepts that", args[0], verdict.Missing[0]))
 		}
 		return err
 	}

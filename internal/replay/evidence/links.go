@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -68,7 +69,7 @@ func linksOf(job *reprisev1.Job) (links []link) {
 
 // checkLinks replays the earlier jobs, and compares what each returned with what was taken from it.
 func (v *Verdict) checkLinks(ctx context.Context, members fs.FS) error {
-	links, returned := linksOf(v.Job), map[uint64]string{}
+	links, returned, hashes := linksOf(v.Job), map[uint64]string{}, sha256.New()
 	err := eachSource(v.Job, func(id uint64) ([]uint64, error) {
 		folder, _ := fs.Sub(members, folderOf(id)) // The name is valid.
 		if _, err := fs.Stat(folder, manifestName); errors.Is(err, fs.ErrNotExist) {
@@ -84,6 +85,7 @@ func (v *Verdict) checkLinks(ctx context.Context, members fs.FS) error {
 		case v.Divergence == nil:
 			v.Divergence = earlier.Divergence
 		}
+		hashes.Write(earlier.Hash[:])
 		v.EpochsVerified += earlier.EpochsVerified
 		links, returned[id] = append(links, linksOf(earlier.Job)...), study.Text(earlier.Job.Result)
 		return study.Sources(earlier.Job), nil
@@ -96,7 +98,9 @@ func (v *Verdict) checkLinks(ctx context.Context, members fs.FS) error {
 			return fmt.Errorf("job %d took a result that job %d did not return", l.taker, l.source)
 		}
 	}
-	v.Earlier = len(returned)
+	if v.Earlier = len(returned); v.Job.Unstarted { // An array has no records of its own.
+		copy(v.Hash[:], hashes.Sum(nil))
+	}
 	slices.Sort(v.Missing)
 	return nil
 }

@@ -78,7 +78,7 @@ class Members:
 
 @dataclass(frozen=True)
 class Status:
-    """A job at one moment. ``waiting_for`` says why it has no device time just now."""
+    """A job at one moment. ``waiting_for`` says what holds it up, such as the queue, a runner or a service."""
 
     id: int
     name: str

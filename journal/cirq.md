@@ -21,3 +21,7 @@ Seconds for four qubits, from `python/bench/mitigation.py`, in one run each. The
 | 2,000 × 1,000 | 4.3 | 10.4 |
 | 1 × 1,000,000 | 2.2 | 4.9 |
 | 20,000 × 1 | 4.5 | 22.8 |
+
+## Second reading
+
+250 random circuits without superpositions gave exactly the records of `cirq.Simulator`. They had repeated keys, invert masks, resets, repeated subcircuits, and nested conditions on keys, indexes, bit masks and SymPy's expressions.

@@ -57,6 +57,29 @@ In one run each, 100,000 items were accepted in 0.13 s, and the 10,000 made a Da
 ## Limits
 
 - A dependent gets results, and not saved files.
-- A change to an array's sharing or tags does not reach members that have started.
+- A change to an array's sharing, tags or hold reaches its members in batches, before the call returns. If the call fails, make it again.
+- A job lists its last 256 faults, so a dependent that is submitted later inherits only those.
+- A waiting job that was cancelled still counts toward its array's 64.
 - Members' ids are fixed, so they cannot be steered away from a busy or silent lane.
 - A schedule starts single jobs, and cannot be edited or paused.
+
+## Second reading
+
+These held, in one run each on nine real nodes that shared two cores:
+
+- An array of 10,000, with 5,000 failing tries and eight dependents, went through three kills of the leader and a worker, and one of every node. Each try ran once, the results were in order, and the grid replayed.
+  A schedule beside it accounted for each of its 25 seconds.
+- A restore in the middle of an array ended it and its dependent, and a retry completed it. The schedule listed the lost times, and went on.
+- Waiting scripts, arrays and schedules kept their files and programs across moves of the horizon.
+
+| What broke | Now |
+|---|---|
+| Unsharing an array left its members readable. | A change goes to all members, and to the arrays before a retry. For 12,500 members that took 1.1 to 2.5 s. |
+| [A figure on hold lost its shots](bugs/a-held-figure-lost-its-shots.md), and `verify` passed. | The hold goes on to earlier jobs. Moving the horizon past 12,502 held jobs took 28 s, and exporting 7,500 of them afterwards 22 s. |
+| A job that inherited a fault while it waited never added its share or services to the exposure. | It does so at its start. |
+| `--each a=1,2 --each a=3` ran `a=3` twice, and `a=0.1..0.3` ran once with a text. | Both are refused. |
+| An array could not be retried if its items, given results and own results passed 8 MiB. | The retry keeps only the results' sources. |
+| The web page knew nothing of plans, and an array's evidence had a hash of zeros. | The page shows members, dependencies and misses. The hash covers those of the replayed jobs. |
+
+The changed tests are as strict. Containment test 1 now counts late heirs as in scope, and each of those is logged. Test 2 has paths only from a job to its dependents, and between a plan and its own members.
+The simulator had skipped its check of steered ids in runs with studies; it now follows the ids that plans take.

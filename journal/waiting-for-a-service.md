@@ -14,3 +14,8 @@ The first version kept what it found until the job's next record. That was wrong
 as long as the replay took. A job that is owed nothing needs no more replays, since a new call leaves a record.
 
 A job that logs something every second is never said to wait.
+
+## Second reading
+
+With 2,000 jobs waiting for one service, on a cluster with two cores, five lists in turn took 2.4, 6.0, 1.2, 0.6 and 1.2 s. The third was the first to name the service for all of them.
+A caller who lists those without a pause keeps the node's one turn for these replays busy. The web page's changed test is stricter, as it tells three services apart.

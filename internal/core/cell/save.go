@@ -10,6 +10,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/core/vm"
 )
 
@@ -76,7 +77,7 @@ func (s *Saver) spill(e *vm.Encoder) {
 }
 
 // Load restores a cell from the pieces of a Saver, joined.
-func Load(id model.CellID, program *Program, state []byte, env *Env) (*Cell, error) {
+func Load(id model.CellID, program *Program, state stored.Bytes, env *Env) (*Cell, error) {
 	c := New(id, env)
 	if err := c.load(program, state); err != nil {
 		return nil, err
@@ -84,13 +85,17 @@ func Load(id model.CellID, program *Program, state []byte, env *Env) (*Cell, err
 	return c, nil
 }
 
-func (c *Cell) load(program *Program, state []byte) error {
-	memoryMiB, n := binary.Uvarint(state)
+func (c *Cell) load(program *Program, state stored.Bytes) error {
+	head, err := stored.Read(stored.Section(state, 0, min(state.Size(), binary.MaxVarintLen64)))
+	if err != nil {
+		return err
+	}
+	memoryMiB, n := binary.Uvarint(head)
 	if n <= 0 || memoryMiB == 0 || memoryMiB > MaxMemoryMiB {
 		return errInconsistent
 	}
 	c.job = job{live: true, program: program, settings: settings{memoryMiB: int64(memoryMiB)}}
-	decoder, err := vm.NewDecoder(program.compiled, c.machineConfig(), state[n:])
+	decoder, err := vm.NewDecoder(program.compiled, c.machineConfig(), stored.Section(state, int64(n), state.Size()-int64(n)))
 	if err != nil {
 		return err
 	}

@@ -60,11 +60,7 @@ func (c *Cell) ShelvedBytes() int64 {
 // Unshelve undoes Shelve. After an error the cell must not be used further.
 func (c *Cell) Unshelve() error {
 	calls := c.shelf.calls
-	state, err := stored.Read(c.shelf.state)
-	if err != nil {
-		return err
-	}
-	if err := c.load(c.program, state); err != nil {
+	if err := c.load(c.program, c.shelf.state); err != nil {
 		return err
 	}
 	if sink, listens := c.env.Sink.(DealingSink); listens {

@@ -157,13 +157,9 @@ func (g *Governed) recall(sl *slot) {
 }
 
 func read(id model.CellID, saved *image, env *cell.Env) (*cell.Cell, error) {
-	state, err := stored.Read(saved.state)
-	if err != nil {
-		return nil, err
-	}
 	program, err := env.Programs.Decode([]byte(saved.bytecode))
 	if err != nil {
 		return nil, err
 	}
-	return cell.Load(id, program, state, env)
+	return cell.Load(id, program, saved.state, env)
 }

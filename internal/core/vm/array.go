@@ -33,17 +33,17 @@ func arrayFromBytes(m *Machine, kind Kind, data []byte) Value {
 	if len(data)%8 != 0 {
 		raise(CodeValue, "an array needs a multiple of 8 bytes, not %d", len(data))
 	}
-	return fillArray(m.newArray(kind, len(data)/8), data)
+	v := m.newArray(kind, len(data)/8)
+	fillArray(kind, v.array(), data)
+	return v
 }
 
-func fillArray(v Value, data []byte) Value {
-	elems := v.array()
-	if model.ReadWords(elems, data); v.tag() == KindFloats {
+func fillArray(kind Kind, elems []uint64, data []byte) {
+	if model.ReadWords(elems, data); kind == KindFloats {
 		for i, bits := range elems {
 			elems[i] = canonicalBits(bits)
 		}
 	}
-	return v
 }
 
 func arrayFunctions() []definition {

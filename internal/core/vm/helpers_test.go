@@ -124,7 +124,11 @@ func (r *runner) save() []byte {
 }
 
 func (r *runner) restore(p *Program, saved []byte) error {
-	d, err := NewDecoder(p, r.config(), saved)
+	return r.restoreFrom(p, reader{data: saved})
+}
+
+func (r *runner) restoreFrom(p *Program, from reader) error {
+	d, err := newDecoder(p, r.config(), from)
 	if err != nil {
 		return err
 	}

@@ -249,7 +249,7 @@ func (w *writer) matrix(a *matrix, between func()) {
 // matrix reads one, once pay has been told of its size.
 func (r *reader) matrix(pay func(rows, cols int)) Value {
 	rows, cols, isComplex := r.Count(), r.Count(), r.Bool()
-	if rows == 0 || cols == 0 || product(rows, product(cols, complexBytes)) > int64(len(r.data)) {
+	if rows == 0 || cols == 0 || product(rows, product(cols, complexBytes)) > int64(r.left()) {
 		r.fail(errTruncated)
 		return None
 	}

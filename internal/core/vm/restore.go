@@ -1,9 +1,12 @@
 package vm
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
+
+	"github.com/reprise-grid/reprise/internal/core/stored"
 )
 
 // Decoder restores what an Encoder saved. After its first error its methods
@@ -20,17 +23,21 @@ type Decoder struct {
 
 // NewDecoder restores a machine's globals and accounts. The program and the
 // memory limit must be those that it was saved with.
-func NewDecoder(program *Program, config Config, data []byte) (*Decoder, error) {
+func NewDecoder(program *Program, config Config, data stored.Bytes) (*Decoder, error) {
+	return newDecoder(program, config, newReader(data, windowBytes))
+}
+
+func newDecoder(program *Program, config Config, from reader) (*Decoder, error) {
 	m, err := NewMachine(program, config)
 	if err != nil {
 		return nil, err
 	}
-	d := &Decoder{reader: reader{data: data}, m: m}
+	d := &Decoder{reader: from, m: m}
 	if _, err := d.preamble(stateMagic, "saved machine", program.rules); err != nil {
-		return nil, err
+		return nil, cmp.Or(d.err, err)
 	}
 	if d.word() != program.checksum {
-		return nil, fmt.Errorf("the saved machine belongs to another program than %s", program.filename)
+		return nil, cmp.Or(d.err, fmt.Errorf("the saved machine belongs to another program than %s", program.filename))
 	}
 	m.frozen, m.fuel, m.used, m.threshold = d.Bool(), d.Int(), d.Int(), d.Int()
 	if m.fuel < 0 || m.fuel > 1<<62 || m.used < 0 || m.used > 1<<62 || m.threshold < m.limit || m.threshold > (2+maxExcusedLimits)*m.limit {
@@ -55,7 +62,7 @@ func (d *Decoder) Thread() *Thread {
 		return nil
 	}
 	t := &Thread{status: Status(d.upTo(int(Failed))), top: d.Bool(), random: d.word(), peak: int32(d.upTo(math.MaxInt32))}
-	t.frames = append(t.first[:0], make([]frame, d.upTo(min(MaxCallDepth, len(d.data))))...)
+	t.frames = append(t.first[:0], make([]frame, d.upTo(min(MaxCallDepth, d.left())))...)
 	if (len(t.frames) == 0) != (t.status >= Done) {
 		d.fail(errTruncated)
 	}
@@ -79,7 +86,7 @@ func (d *Decoder) Thread() *Thread {
 		}
 		base += int(code[pc-1].b) + 1
 	}
-	if top > int(t.peak) || top > len(d.data) {
+	if top > int(t.peak) || top > d.left() {
 		d.fail(errTruncated)
 	}
 	if d.err != nil {
@@ -126,7 +133,7 @@ func pick[T any](r *reader, list []T) (item T) {
 
 // promise accounts for n elements that must follow, at a byte or more each.
 func (d *Decoder) promise(n int) int {
-	if d.promised += n; d.promised > len(d.data) {
+	if d.promised += n; d.promised > d.left() {
 		d.fail(errTruncated)
 		return 0
 	}
@@ -175,8 +182,7 @@ func (d *Decoder) emptyObject(kind Kind) Value {
 	case KindString, KindBytes:
 		return textValue(kind, d.String())
 	case KindInts, KindFloats, KindWords:
-		data := d.take(8 * d.Count())
-		return fillArray(arrayValue(kind, len(data)/8), data)
+		return d.array(kind)
 	case KindBuiltin, KindModule:
 		if v := library[d.name()]; v.Kind() == kind {
 			return v

@@ -51,6 +51,8 @@ func writeList[T any](w *writer, list []T, write func(T)) {
 type reader struct {
 	data []byte
 	err  error
+	// window is nil if data is all that there is.
+	window *window
 }
 
 var errTruncated = errors.New("the data is cut short or damaged")
@@ -59,7 +61,7 @@ func (r *reader) fail(err error) {
 	if r.err == nil {
 		r.err = err
 	}
-	r.data = nil
+	r.data, r.window = nil, nil
 }
 
 // Err returns the first error so far.
@@ -67,8 +69,8 @@ func (r *reader) Err() error { return r.err }
 
 // Finish returns the first error, or an error if any data is left.
 func (r *reader) Finish() error {
-	if len(r.data) > 0 {
-		r.fail(fmt.Errorf("%d bytes are left over", len(r.data)))
+	if r.left() > 0 {
+		r.fail(fmt.Errorf("%d bytes are left over", r.left()))
 	}
 	return r.err
 }
@@ -76,6 +78,9 @@ func (r *reader) Finish() error {
 // Uint reads an unsigned integer.
 func (r *reader) Uint() uint64 {
 	n, size := binary.Uvarint(r.data)
+	for size == 0 && r.refill(len(r.data)+1) {
+		n, size = binary.Uvarint(r.data)
+	}
 	if size <= 0 || size > 1 && r.data[size-1] == 0 { // only the shortest form is canonical
 		r.fail(errTruncated)
 		return 0
@@ -95,10 +100,16 @@ func (r *reader) Bool() bool { return r.upTo(1) == 1 }
 
 // Count reads a Uint that counts things of at least one byte each, so that a
 // damaged count cannot cause a huge allocation.
-func (r *reader) Count() int { return r.upTo(max(0, len(r.data)-1)) }
+func (r *reader) Count() int { return r.upTo(max(0, r.left()-1)) }
 
 // String reads a string.
-func (r *reader) String() string { return string(r.take(r.Count())) }
+func (r *reader) String() string {
+	n := r.Count()
+	if n > len(r.data) {
+		return r.longText(n)
+	}
+	return string(r.take(n))
+}
 
 // Bytes reads a byte slice into new memory.
 func (r *reader) Bytes() []byte { return bytes.Clone(r.take(r.Count())) }
@@ -122,9 +133,9 @@ func (r *reader) int32() int32 {
 	return int32(n)
 }
 
+// take returns bytes that, if they come from a file, last only until the next are read.
 func (r *reader) take(n int) []byte {
-	if n > len(r.data) {
-		r.fail(errTruncated)
+	if n > len(r.data) && !r.refill(n) {
 		return nil
 	}
 	taken := r.data[:n]

@@ -19,19 +19,7 @@ a place in the catalog, `status` and `cancel`, with no second mechanism for any 
 
 The parser is `netresearch/go-cron`, the maintained fork of `robfig/cron`. The grid's own search for the next time is tested against that library's.
 
-## The rules in force
-
-1. An array of `n` items with `r` retries takes the `n × (1 + r)` ids after its own. Try `k` of item `i`, both from 0, has the array's id plus `1 + k × n + i`. First tries start in order, and then the others in the order of the failures.
-2. Plans start jobs after an epoch's inputs. Owners take turns, from one that the epoch's number chooses, and each one's oldest plan goes first. They stop at 32 parts or 1 MiB of starts.
-3. A start takes 1 ms of its plan's time for each part, or 64 ns for each byte if that is more. A plan saves up 10 ms at most.
-4. An owner's plans start nothing while 32 of the jobs that they started are live and began after the seal's chained epoch; while the grid's room is short; or for 3 s after the control lane's leader has said that the owner's submissions would have to wait.
-5. A start is then admitted like a submission. A member begins slowly if another member runs.
-6. A plan is charged three times its program, arguments, items and gathered results, with 48 bytes for each item. An owner has up to 1,024 plans. Up to 64 jobs wait for one array, also through others, since each member's fault reaches them all.
-7. A dependent takes a result only if its owner may read the source at submission, and again at the source's end. Bytes arrive as `{"base64": ...}`. An array whose results pass 4 MiB keeps only their sources, and its dependents are refused.
-8. When a job enters a scope, its array or schedule and its dependents become heirs. A new dependent inherits the faults of the jobs that the grid still holds, and a member those that its array had before its first member. Later members are only exposed: the fault changes when they start, and for a schedule whether they do.
-9. After a loss of the control lane, arrays and waiting jobs start nothing more, and end as `terminated`. A schedule misses every time up to then.
-
-The 32 parts of an epoch are a shared bound, which only containment test 2 can notice.
+The specification has [the rules in force](../docs/specification.md#plans).
 
 ## Measurements
 

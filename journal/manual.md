@@ -48,3 +48,18 @@ The wire protocol and the appendix stayed, since a provider needs the one, and s
 
 Those took the pages to 49,500 words. A page now gives the ordinary case and what to do. Thresholds and corner cases, such as OpenQASM's wrapping and the table of wrong clocks, end the journal entries of their subjects.
 That move is again most of the saving, and leaves about 46,000 words. The specification lost no rule.
+
+## With sign-on, the horizon, joining, studies and mitigation
+
+Those took the pages to 47,600 words, and they now have under 44,000. The saving came in three ways:
+
+| Way | Examples |
+|---|---|
+| Saying a thing once | The API's headers became one table. Flags, fields and the start of a replica were already in `--help`, the `.proto` files or the journal. |
+| Moving rare cases to the journal entries of their subjects | Old copies that start while the archive is down, Qiskit's choice of a booking, the kits' isolation |
+| Putting layouts beside their code | The [log](../internal/journal/wal/FORMAT.md) and the [archive](../internal/history/archive/FORMAT.md), 700 words that only their packages' authors read |
+
+So more was moved than was deleted. The specification lost no rule that replay depends on, and gained the rules of plans.
+
+Running the new sections' commands found omissions, and no wrong command. The API's page did not say that a command finds a login. The table of conditions lacked `hold`,
+and that a search counts waiting and scheduled jobs as running. The promise of replay did not except expired jobs.

@@ -27,7 +27,6 @@ type slot struct {
 	entered    bool
 	unsettled  bool  // the cell has not finished with what it was last given
 	queued     bool  // in Set.turns
-	postponed  bool  // but only among its decided cells
 	spent      int64 // fuel, since the cell last had nothing to do
 	passes     int   // turns that it may still take among the passing cells
 	chargedAt  int64 // the Set's fuel when its turn was last counted
@@ -62,14 +61,13 @@ func (p *pending) size() int { return pendingBytes + len(p.input.Body) }
 // is spent. It reports whether work is left.
 func (s *Set) Run(fuel int64) (more bool) {
 	s.deciding = false
-	s.admitDecided()
 	if s.governed != nil && s.busy() {
 		s.governed.runOnStack(fuel)
 	} else {
 		s.takeTurns(fuel)
 	}
 	s.trimMarkers()
-	return s.busy() || s.turns.decided.len() > 0
+	return s.busy()
 }
 
 func (s *Set) takeTurns(fuel int64) {
@@ -250,10 +248,11 @@ func (s *Set) digest(sl *slot, block []byte) model.CellDigest {
 	return record.Describe(at.epoch, sl.cell.ID(), block, at.rules)
 }
 
-// unpark brings a parked slot into the open epoch. It must then be given a turn.
-func (s *Set) unpark(sl *slot) {
+// rouse gives a slot a turn, and brings a parked one into the open epoch.
+func (s *Set) rouse(sl *slot) {
 	if sl.at == nil {
 		sl.at = s.current
 		sl.at.pins++
 	}
+	s.enqueue(sl)
 }

@@ -125,11 +125,7 @@ func (s *Set) queueInput(next pending) *slot {
 	if !sl.queued {
 		prefetch.Object(sl.cell)
 	}
-	if s.unpark(sl); next.input.Kind == model.KindDecision && s.governed != nil {
-		s.postpone(sl)
-	} else {
-		s.enqueue(sl)
-	}
+	s.rouse(sl)
 	return sl
 }
 
@@ -150,8 +146,7 @@ func (s *Set) pushMarker(in *model.Input) error {
 	for len(s.timers) > 0 && s.timers[0].wake <= seal.Time {
 		due := s.timers[0]
 		s.timers.set(due, 0)
-		s.unpark(due)
-		s.enqueue(due)
+		s.rouse(due)
 	}
 	return nil
 }

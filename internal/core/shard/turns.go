@@ -7,8 +7,6 @@ const (
 	lightFuel = 2 * sliceFuel
 	// passingTurns are enough for a cell that is back from computing to hand over what it has sent, end its epoch, and leave again.
 	passingTurns = 3
-	// decidedPerRun cells take about half a millisecond to start or to end, which their fuel does not show.
-	decidedPerRun = 8
 )
 
 // turns orders the cells that have work. A cell is heavy from when it has used up a slice until it has caught up.
@@ -16,10 +14,7 @@ const (
 type turns struct {
 	light, heavy queue[*slot]
 	// passing cells are between two stays on other cores, and go first for passingTurns in a row. They need little here, and their core idles meanwhile.
-	passing queue[*slot]
-	// decided cells have nothing to take but decisions. An outage brings those to hundreds at once, so they join the others
-	// a few at a time, and routes pass them. One that has joined sooner, for an input, is still listed here.
-	decided    queue[*slot]
+	passing    queue[*slot]
 	lightSpent int64 // fuel, since the last turn of another kind
 	savedLast  bool
 	passed     int // turns of passing cells in a row
@@ -27,7 +22,7 @@ type turns struct {
 
 func (t *turns) enqueue(sl *slot) {
 	switch {
-	case sl.queued && !sl.postponed, sl.away: // One that is away gets a turn when it is back.
+	case sl.queued, sl.away: // One that is away gets a turn when it is back.
 		return
 	case sl.passes > 0:
 		sl.passes--
@@ -37,24 +32,7 @@ func (t *turns) enqueue(sl *slot) {
 	default:
 		t.heavy.push(sl)
 	}
-	sl.queued, sl.postponed = true, false
-}
-
-func (t *turns) postpone(sl *slot) {
-	if !sl.queued && !sl.away {
-		sl.queued, sl.postponed = true, true
-		t.decided.push(sl)
-	}
-}
-
-// admitDecided begins each run.
-func (t *turns) admitDecided() {
-	for admitted := 0; admitted < decidedPerRun && t.decided.len() > 0; {
-		if sl := t.decided.pop(); sl.postponed {
-			t.enqueue(sl)
-			admitted++
-		}
-	}
+	sl.queued = true
 }
 
 func (t *turns) waiting() bool { return t.passing.len()+t.light.len()+t.heavy.len() > 0 }

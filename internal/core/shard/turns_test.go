@@ -7,31 +7,11 @@ import (
 
 // takeAll returns the cells in the order in which one run would give them turns.
 func takeAll(t *turns) (order []*slot) {
-	for t.admitDecided(); t.waiting(); {
+	for t.waiting() {
 		sl := t.next(false)
 		sl.queued, order = false, append(order, sl)
 	}
 	return order
-}
-
-func TestACellWithAnInputPassesThoseWithOnlyDecisions(t *testing.T) {
-	var order turns
-	cells := make([]*slot, 2*decidedPerRun+1)
-	for i := range cells {
-		cells[i] = new(slot)
-		order.postpone(cells[i])
-		order.postpone(cells[i])
-	}
-	fed := cells[len(cells)-1]
-	order.enqueue(fed)
-	for run, want := range [][]*slot{append([]*slot{fed}, cells[:decidedPerRun]...), cells[decidedPerRun : 2*decidedPerRun], nil} {
-		if got := takeAll(&order); !slices.Equal(got, want) {
-			t.Fatalf("run %d gives turns to %v; want %v", run, got, want)
-		}
-	}
-	if order.decided.len() > 0 {
-		t.Error("a cell that has had its turn is still listed")
-	}
 }
 
 func TestCellsThatAreBackFromOtherCoresGoFirstAndStarveNobody(t *testing.T) {

@@ -22,7 +22,8 @@ const (
 	// pointers take long to mark, and buffers and caches of bytes earn no headroom.
 	headroomPerLive, headroomPerScanned = 2, 4
 	// A node with memory to spare has room for what it allocates in collectEvery, up to mostTurnover and one part in turnoverOf of its limit.
-	collectEvery = 4 * time.Second
+	// A node that collects in its turn uses as little as half of that.
+	collectEvery = 8 * time.Second
 	mostTurnover = 2 << 30
 	turnoverOf   = 8
 	// A heap that is still small may be about to grow, so it gets less. That also keeps one reader of logs from swelling a small node.

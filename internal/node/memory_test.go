@@ -36,11 +36,11 @@ func TestTheGoalStaysThroughCheckpointsAndComesDownWithTheLoad(t *testing.T) {
 	if run(200*mib, 2000*mib); p.goal != 400*mib {
 		t.Errorf("one burst raised the goal to %d MiB", p.goal/mib)
 	}
-	if ready := run(200*mib, 200*mib); p.goal != 1000*mib || !ready {
+	if ready := run(200*mib, 100*mib); p.goal != 1000*mib || !ready {
 		t.Fatalf("under load the goal is %d MiB, and ready: %v", p.goal/mib, ready)
 	}
 	for i := range uint64(100) {
-		if run((200+i%15/8*150)*mib, 200*mib); p.goal != 1000*mib {
+		if run((200+i%15/8*150)*mib, 100*mib); p.goal != 1000*mib {
 			t.Fatalf("a checkpoint moved the goal to %d MiB", p.goal/mib)
 		}
 	}

@@ -87,7 +87,7 @@ func writeEach(peers []*peer) {
 	}
 }
 
-// share has a goroutine for each choreTime of the actors' usual work take them in turn, this one included.
+// share has a goroutine for each choreTime of the actors' usual work take them in turn. This one takes none, as a long turn would hold up the connection that it reads.
 // It returns false, and does nothing, if one goroutine is enough.
 func (e *chores) share() bool {
 	var work time.Duration
@@ -103,9 +103,7 @@ func (e *chores) share() bool {
 	slices.SortFunc(r.actors, func(a, b *process) int { return cmp.Compare(b.usualTurn.Load(), a.usualTurn.Load()) })
 	clear(e.actors)
 	e.actors = e.actors[:0]
-	r.enlist(min(helpers, runtime.GOMAXPROCS(0)-1))
-	e.write()
-	r.work(e)
+	r.enlist(min(helpers+1, max(2, runtime.GOMAXPROCS(0)-1)))
 	return true
 }
 
@@ -136,13 +134,8 @@ func (r *round) work(e *chores) {
 }
 
 // runActors looks for work to share before each turn, since one actor may make many ready, as a tap does its shards.
-// It shares only once, so that the goroutine gets back to its own work.
 func (e *chores) runActors() {
-	for began, shared := time.Now(), false; len(e.actors) > 0; {
-		if !shared && e.share() {
-			began, shared = time.Now(), true
-			continue
-		}
+	for began := time.Now(); len(e.actors) > 0 && !e.share(); {
 		p := e.actors[0]
 		e.actors = slices.Delete(e.actors, 0, 1)
 		switch {

@@ -12,6 +12,8 @@ import (
 const (
 	shortestBeat = 250 * time.Microsecond
 	longestBeat  = 5 * time.Millisecond
+	// A lane that logs heavyBytes in a tick stirs most of its shards with each entry. A beat under heavyBeat then only costs cores.
+	heavyBytes, heavyBeat = 1 << 20, 600 * time.Microsecond
 	// A control input does nothing before its seal.
 	controlBeat   = DefaultEpoch
 	offersPerBeat = 10
@@ -34,6 +36,9 @@ type pace struct {
 	usual  time.Duration
 	floors [2]time.Duration
 	ticks  int
+	// bytes have been proposed since the last tick, and heavy says that many were in the one before.
+	bytes int
+	heavy bool
 	// heard holds the workers and agents that have made offers since the last tick, and producers counts those before it.
 	heard     map[model.NodeID]struct{}
 	producers int
@@ -59,7 +64,7 @@ func (p *pace) offered(by model.NodeID) {
 }
 
 func (p *pace) tick() {
-	p.producers = len(p.heard)
+	p.producers, p.heavy, p.bytes = len(p.heard), p.bytes >= heavyBytes, 0
 	clear(p.heard)
 	if p.ticks++; p.ticks%floorTicks == 0 {
 		p.floors = [2]time.Duration{time.Hour, p.floors[0]}
@@ -75,7 +80,11 @@ func (p *pace) calmBeat() time.Duration {
 
 // beat is the mean time between two entries of a busy lane. The distance between the replicas is in the floor, so it counts as no queue.
 func (p *pace) beat() time.Duration {
-	return max(p.calmBeat(), min((p.usual-p.floor())/beatsPerQueue, longestBeat))
+	beat := max(p.calmBeat(), min((p.usual-p.floor())/beatsPerQueue, longestBeat))
+	if p.heavy {
+		return max(beat, heavyBeat)
+	}
+	return beat
 }
 
 // window is how many entries may be uncommitted. Those that are merely on their way to distant replicas are no queue.

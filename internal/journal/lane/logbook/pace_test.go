@@ -52,3 +52,17 @@ func TestDistanceAloneFillsNoWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAHeavyLaneGivesUpTheShortestBeat(t *testing.T) {
+	p := newPace(1)
+	p.committed(time.Millisecond)
+	for _, tick := range []struct {
+		bytes int
+		beat  time.Duration
+	}{{heavyBytes / 2, shortestBeat}, {heavyBytes, heavyBeat}, {heavyBytes / 2, shortestBeat}} {
+		p.bytes += tick.bytes
+		if p.tick(); p.beat() != tick.beat {
+			t.Errorf("after a tick of %d bytes the beat is %v; want %v", tick.bytes, p.beat(), tick.beat)
+		}
+	}
+}

@@ -203,6 +203,7 @@ func (w *Writer) Propose() {
 		return
 	}
 	now := w.env.Uptime()
+	w.pace.bytes += len(w.entry)
 	w.proposed, w.entry = index, w.entry[:0]
 	w.spacing.Note(now, w.pace.beat())
 	if w.uncommitted = append(w.uncommitted, proposal{index, now}); cap(w.entry) > 4*entryBytes {

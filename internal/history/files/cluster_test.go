@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -34,7 +35,30 @@ type node struct {
 	disk   *disk.Mem
 	// serving is nil while the node is down.
 	serving atomic.Pointer[http.Handler]
+	// runs counts its starts.
+	runs    atomic.Int64
 	address string
+}
+
+const runHeader = "Test-Run"
+
+func (n *node) run() string { return strconv.FormatInt(n.runs.Load(), 10) }
+
+// network addresses each request to the current run of its node. A real node's sockets end with
+// it, but these stay open, and a request that nobody waits for could reach the next run.
+type network struct {
+	*cluster
+	sockets http.RoundTripper
+}
+
+func (w network) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	for _, n := range w.nodes {
+		if n.address == r.URL.Host {
+			r.Header.Set(runHeader, n.run())
+		}
+	}
+	return w.sockets.RoundTrip(r)
 }
 
 var alice, bob = Job{ID: 1, Owner: "alice", Lanes: 1}, Job{ID: 2, Owner: "bob", Lanes: 1}
@@ -45,14 +69,15 @@ func newCluster(t *testing.T, config Config) *cluster {
 		n := &node{config: config, disk: disk.NewMem(uint64(i))}
 		server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			handler := n.serving.Load()
-			if handler == nil {
+			if handler == nil || r.Header.Get(runHeader) != n.run() {
 				panic(http.ErrAbortHandler)
 			}
 			(*handler).ServeHTTP(w, r)
 		}))
 		t.Cleanup(server.Close)
 		n.config.Self, n.config.Disk, n.config.Topology = model.NodeID(i+1), n.disk, c.topology.Load
-		n.config.Client, n.config.Log, n.address = server.Client(), slog.New(slog.DiscardHandler), server.Listener.Addr().String()
+		n.config.Client = &http.Client{Transport: network{c, server.Client().Transport}}
+		n.config.Log, n.address = slog.New(slog.DiscardHandler), server.Listener.Addr().String()
 		n.disk.SetCapacity(1 << 40)
 		n.start()
 		c.nodes = append(c.nodes, n)
@@ -73,6 +98,7 @@ func (n *node) start() {
 	n.Store = Open(n.config)
 	n.reads, n.writes = newPace(1<<40), newPace(1<<40)
 	_, handler := n.Handler()
+	n.runs.Add(1)
 	n.serving.Store(&handler)
 }
 

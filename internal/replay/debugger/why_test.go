@@ -94,6 +94,8 @@ def main(args):
 	_, err = alice.Cancel(t.Context(), service)
 	alice.must(err)
 	alice.wait(service)
+	// A call is rejected only once the caller's lane has the news. Each lane takes decisions in order, and this job starts on both.
+	bob.run("def main(args):\n    send(pid(0, 0), 1) if part() else recv()\n", &reprisev1.JobSpec{Parts: 2})
 	bob.send(caller, 0, "42")
 	down := &reprisev1.WhyRequest{Job: caller, What: "rejection"}
 	bob.wantChain(bob.await(down), "private", "rejection: link_down", "link_down: job 1", "private: job 1")

@@ -10,6 +10,7 @@
 
 # Each task keeps its key and name in a folder that outlasts it, so only its first allocation needs a valid token.
 # For more runners at once, submit other numbers, such as --array=5-8.
+# A new allocation finds the cluster by the reprise.toml in that folder, so copy the present one there when journal nodes change.
 # The runner itself keeps a tenth of the memory, for its scripts' records.
 exec reprise join "$1" --dir "$HOME/reprise-runners/$SLURM_ARRAY_TASK_ID" \
   --data "${TMPDIR:-/tmp}/reprise-runner-$SLURM_JOB_ID" --metrics 127.0.0.1:0 \

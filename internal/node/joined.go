@@ -3,8 +3,10 @@ package node
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
+	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
@@ -46,6 +49,19 @@ func AskToJoin(ctx context.Context, token client.Config, key []byte) (*reprisev1
 			return nil, fmt.Errorf("no journal node of the token's cluster has let this machine in: %w", err)
 		}
 	}
+}
+
+// holdOwnKey keeps a second process from running a node that has joined, as Slurm would start one from a shared folder, with other data.
+// A file system that has no locks keeps no node from starting.
+func holdOwnKey(cluster *config.Cluster, credentials *pki.Credentials) (release func(), _ error) {
+	if folder := cluster.Resolve(cluster.Credentials); credentials.Summary().JoinedKey != nil {
+		if release, err := announce(folder); err == nil {
+			return release, nil
+		} else if errors.Is(err, syscall.EAGAIN) {
+			return nil, fmt.Errorf("%s already runs with the key in %s; stop it, or join as another node with another --dir", credentials.Node, folder)
+		}
+	}
+	return func() {}, nil
 }
 
 // renewOwnKey keeps a next key ready for a node that has joined, and saves it once the cluster lists it.

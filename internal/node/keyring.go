@@ -64,10 +64,7 @@ func (k *keyring) loadForClients(next *pki.Credentials) error {
 	if err != nil {
 		return err
 	}
-	keys, err := k.cluster.PlainKeys(next.Node)
-	if boxed, _ := k.cluster.UsesBox(next.Node); boxed {
-		keys, err = k.pads.Box.Open()
-	}
+	keys, err := k.cluster.Keys(next.Node, k.pads.Box)
 	if err != nil {
 		return err
 	}
@@ -88,6 +85,10 @@ func keepCredentials(cluster *config.Cluster, credentials *pki.Credentials, log 
 	} else if err := k.renewOwnKey(); err != nil {
 		return nil, nil, err
 	}
+	release, err := holdOwnKey(cluster, credentials)
+	if err != nil {
+		return nil, nil, err
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan struct{})
 	go func() {
@@ -99,7 +100,7 @@ func keepCredentials(cluster *config.Cluster, credentials *pki.Credentials, log 
 			log.Warn(sealed.ErrLocked.Error())
 		}
 	})
-	return k, func() { warning.Stop(); cancel(); <-stopped }, nil
+	return k, func() { warning.Stop(); cancel(); <-stopped; release() }, nil
 }
 
 func (k *keyring) follow(ctx context.Context, seen []byte, failure error, log *slog.Logger) {

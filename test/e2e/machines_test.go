@@ -117,6 +117,7 @@ func TestMachinesJoinByTokenAndLeaveWithoutKeys(t *testing.T) {
 	s.fails("only a worker or a runner", "token", "create", "more", "--join", "journal")
 	s.fails("only a worker or a runner", "token", "create", "more", "--join", "agent")
 	s.fails("only lets a machine become a worker", "jobs", "--config", "rack.json")
+	s.fails("runner-1 already runs", "join", "slurm.json", "--dir", "r", "--data", "elsewhere")
 	s.fails("no join token", "join", ".reprise/client.json", "--dir", "d")
 	s.ok("token", "create", "brief", "--join", "worker", "--expires", "1ns")
 	s.awaitRefusal("brief.json")

@@ -29,14 +29,24 @@ func (c *Cluster) Box(id model.NodeID) *sealed.Box {
 	return sealed.New(id, c.credential(keysFile(id)), c.credential(id.String()+".pads"))
 }
 
-// UsesBox reports whether a node takes its keys from there, and whether the folder has one of them in a plain file all the same.
+// UsesBox reports whether a node needs its box for its keys, and whether the folder has one of them in a plain file all the same.
 func (c *Cluster) UsesBox(id model.NodeID) (uses, exposed bool) {
 	api, signing := c.has(plainKeyFiles(id)[0]), c.has(signingKeyFile)
 	return c.has(keysFile(id)) && (!api || !signing), api || signing
 }
 
-// PlainKeys reads a journal node's keys from the files that the operator keeps.
-func (c *Cluster) PlainKeys(id model.NodeID) (sealed.Keys, error) {
+// Keys returns a journal node's. On a machine, its box comes before the plain files of an earlier release, since new keys are handed out only there.
+// The operator's folder, which has the authority's key, fills the boxes from its plain files.
+func (c *Cluster) Keys(id model.NodeID, box *sealed.Box) (sealed.Keys, error) {
+	keys, err := box.Open()
+	unusable := errors.Is(err, fs.ErrNotExist) || errors.Is(err, sealed.ErrLocked)
+	if needed, _ := c.UsesBox(id); !needed && (unusable || c.has(authorityName+".key")) {
+		return c.plainKeys(id)
+	}
+	return keys, err
+}
+
+func (c *Cluster) plainKeys(id model.NodeID) (sealed.Keys, error) {
 	var texts []string
 	for _, name := range plainKeyFiles(id) {
 		text, err := os.ReadFile(c.credential(name))
@@ -55,7 +65,7 @@ func (c *Cluster) packKeys(nodes ...model.NodeID) error {
 		if id.Role() != model.Journal {
 			continue
 		}
-		keys, err := c.PlainKeys(id)
+		keys, err := c.plainKeys(id)
 		if err != nil {
 			return err
 		}

@@ -47,4 +47,17 @@ At a removal, the others erase the node's pad, and what its pads would open. So 
 - A running member has both keys in memory. If a machine was broken into, or swaps to a plain disk, they have leaked, and must be replaced.
 - Two partners that are both lost before either is removed open each other. So does a partner that has missed the removal, until it hears.
 - The old file's blocks are overwritten, but flash and copy-on-write file systems may keep them.
-- A machine that still has `signing.key` and `NAME-api.key`, as earlier releases demanded, uses those, and its node deletes neither. `remove` says so.
+- A machine that still has `signing.key` and `NAME-api.key`, as earlier releases demanded, seals nothing, and its node deletes neither. It uses them until it is given a `NAME.keys`.
+  `remove` says so, but judges a node that is down by the others.
+
+### Second reading of the sealed keys
+
+Clusters of three journal nodes ran from separate folders, with only the files that the manual hands out. Each of these ended with a cluster that served:
+
+- A power cut, and one with a node missing and `cluster lost`. A wiped machine, and an old image of one.
+- `--accept-loss` with two machines wiped, with two data folders wiped, and with all three. Only the first needed `NAME.keys` again.
+- A restore with the old folder, and one onto new machines after `init`.
+- Every founder replaced, then `renew`, a new signing key, a new authority and a power cut. The founders had emptied both of their files.
+- An upgrade from 09fbddb7, and its sealing. [Upgraded machines ignored new keys](bugs/an-upgraded-machine-kept-a-replaced-key.md), which is fixed.
+
+A locked node has no certificate for clients, so they see only `tls: internal error`, and the cause is in its log.

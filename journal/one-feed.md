@@ -63,7 +63,7 @@ The host took up to 70 s of processor time from some runs, and the worst figures
 ### What lost
 
 [The patch](experiments/punctual-rounds.patch) has both. Go's timers wait whole milliseconds in an idle process, and a kernel timer took a wait of 300 µs from 1,107 µs to 360.
-But a loaded node is woken by packets anyway, and no route gained. Letting only a round's last goroutine send the account saved about 3% of the packets, which was not worth having shards wait for each other.
+But a loaded node is woken by packets anyway, and no route gained until [closed loops were timed](where-routes-wait.md#the-usual-load). Letting only a round's last goroutine send the account saved about 3% of the packets, which was not worth having shards wait for each other.
 
 ## Faults
 

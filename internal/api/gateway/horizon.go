@@ -87,7 +87,8 @@ func (g *Gateway) MoveHorizon(ctx context.Context, r *connect.Request[reprisev1.
 		through, at = model.Epoch(present.Epoch), model.Time(when.AsTime().Sub(time.Unix(0, 0))) // Sub does not overflow.
 	}
 	from := present.Horizon.GetAt().GetEpoch()
-	to, err := horizon.Latest(ctx, g.history, model.Epoch(from), through, at)
+	g.collector.Source.CatchUp(ctx) // The caller may have its checkpoint from a replica that is ahead of this node's.
+	to, err := horizon.Latest(ctx, g.collector.Source, model.Epoch(from), through, at)
 	if err != nil || to == nil {
 		return respond(&reprisev1.MoveHorizonResponse{Horizon: describeHorizon(present.Horizon)}, err)
 	} else if r.Msg.DryRun {

@@ -135,7 +135,7 @@ type ReadRequest struct {
 	ProbeValue uint64 `protobuf:"varint,22,opt,name=probe_value,json=probeValue,proto3" json:"probe_value,omitempty"`
 	// For TOPIC_CATALOG.
 	Query *journalpb.Query `protobuf:"bytes,12,opt,name=query,proto3" json:"query,omitempty"`
-	// For TOPIC_CHECKPOINT: an entry that the replica must have reached.
+	// For TOPIC_CHECKPOINT and TOPIC_CHECKPOINTS: an entry that the replica must have reached.
 	MinIndex uint64 `protobuf:"varint,13,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	// For TOPIC_CHECKPOINT: if any are given, other cells and the outbox may be left out.
 	Cells []uint64 `protobuf:"varint,14,rep,packed,name=cells,proto3" json:"cells,omitempty"`

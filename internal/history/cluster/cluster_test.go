@@ -32,11 +32,16 @@ type testNode struct {
 	server  *httptest.Server
 	fault   func(ctx context.Context, piece int) error
 	frozen  atomic.Bool
+	// listedFrom is the entry that the last reader of each lane's checkpoints demanded.
+	listedFrom [2]atomic.Uint64
 }
 
 func (n *testNode) Read(ctx context.Context, request *historypb.ReadRequest, emit Emit) error {
 	lane := n.lanes[request.Lane]
-	if request.Topic == historypb.Topic_TOPIC_STATUS {
+	if request.Topic == historypb.Topic_TOPIC_CHECKPOINTS {
+		n.listedFrom[request.Lane].Store(request.MinIndex)
+		return emit(model.Marshal(lane.Status()), 0)
+	} else if request.Topic == historypb.Topic_TOPIC_STATUS {
 		status, err := lane.Await(ctx, (*historypb.Position).GetChainedEpoch, request.ThroughEpoch)
 		if err != nil {
 			return err

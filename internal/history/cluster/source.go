@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
@@ -36,17 +37,52 @@ func (s *Source) Head(ctx context.Context) (history.Head, error) {
 
 // Announce is Head from every replica of the control lane. It tells them that the archive has a horizon at an epoch, unless that is 0.
 func (s *Source) Announce(ctx context.Context, horizon model.Epoch) history.Head {
+	s.poll(ctx, model.ControlLane, horizon, func(status *historypb.Status) { s.learn(status) })
+	return s.learn(nil)
+}
+
+// CatchUp has later lists of checkpoints hold each one that another reader has seen by now, unless only a silent replica has it.
+func (s *Source) CatchUp(ctx context.Context) {
+	const patience = 3 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	s.catchUp(ctx)
+}
+
+func (s *Source) catchUp(ctx context.Context) {
 	var asking sync.WaitGroup
-	for _, r := range s.replicas(model.ControlLane) {
+	for lane := range model.LaneID(len(s.topology().GetLanes())) {
+		asking.Go(func() {
+			s.poll(ctx, lane, 0, func(status *historypb.Status) {
+				if s.reach(lane, status); lane == model.ControlLane {
+					s.learn(status)
+				}
+			})
+		})
+	}
+	asking.Wait()
+}
+
+// poll asks all of a lane's replicas for their status at once.
+func (s *Source) poll(ctx context.Context, lane model.LaneID, horizon model.Epoch, take func(*historypb.Status)) {
+	var asking sync.WaitGroup
+	for _, r := range s.replicas(lane) {
 		asking.Go(func() {
 			var status historypb.Status
-			if _, err := s.whole(ctx, r, &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_STATUS, FromEpoch: uint64(horizon)}, &status); err == nil {
-				s.learn(&status)
+			if _, err := s.whole(ctx, r, &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_STATUS, Lane: uint32(lane), FromEpoch: uint64(horizon)}, &status); err == nil {
+				take(&status)
 			}
 		})
 	}
 	asking.Wait()
-	return s.learn(nil)
+}
+
+// reach returns the entry that a replica must have to speak for a lane's checkpoints, counting this status.
+func (s *Source) reach(lane model.LaneID, status *historypb.Status) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reached[lane] = max(s.reached[lane], status.GetPosition().GetIndex())
+	return s.reached[lane]
 }
 
 // Await returns the head once hashes are saved through an epoch.
@@ -84,12 +120,12 @@ func (s *Source) Checkpoints(ctx context.Context) ([]model.Epoch, error) {
 			continue
 		}
 		var status historypb.Status
-		request := &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_CHECKPOINTS, Lane: uint32(lane), ThroughEpoch: uint64(head.Chained)}
+		request := &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_CHECKPOINTS, Lane: uint32(lane), ThroughEpoch: uint64(head.Chained), MinIndex: s.reach(model.LaneID(lane), nil)}
 		if _, err := s.ask(ctx, request, &status); err != nil {
 			return nil, err
 		}
+		s.reach(model.LaneID(lane), &status)
 		s.mu.Lock()
-		s.reached[model.LaneID(lane)] = max(s.reached[model.LaneID(lane)], status.GetPosition().GetIndex())
 		s.horizon = max(s.horizon, model.Epoch(status.HorizonEpoch))
 		head.Horizon = s.horizon
 		s.mu.Unlock()
@@ -117,13 +153,10 @@ func (s *Source) checkpoint(ctx context.Context, lane model.LaneID, shard int, c
 	if err != nil {
 		return 0, nil, err
 	}
-	s.mu.Lock()
-	reached := s.reached[lane]
-	s.mu.Unlock()
 	checkpoint := new(journalpb.ShardCheckpoint)
 	epoch, err := s.ask(ctx, &historypb.ReadRequest{
 		Topic: historypb.Topic_TOPIC_CHECKPOINT, Lane: uint32(lane), Shard: uint32(shard),
-		FromEpoch: uint64(head.Chained), ThroughEpoch: uint64(at), MinIndex: reached, Cells: cells,
+		FromEpoch: uint64(head.Chained), ThroughEpoch: uint64(at), MinIndex: s.reach(lane, nil), Cells: cells,
 	}, checkpoint)
 	return epoch, checkpoint, err
 }

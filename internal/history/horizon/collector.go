@@ -108,6 +108,7 @@ func (c *Collector) checkpoints(ctx context.Context, base *historypb.Horizon, th
 	if _, err := c.Source.Await(ctx, model.Epoch(through)); err != nil {
 		return nil, err
 	}
+	c.Source.CatchUp(ctx)
 	epochs, err := c.Source.Checkpoints(ctx)
 	epochs = slices.DeleteFunc(epochs, func(epoch model.Epoch) bool {
 		return uint64(epoch) < base.GetEpoch() || uint64(epoch) > max(through, base.GetEpoch())

@@ -83,7 +83,9 @@ func (c cluster) move(dryRun bool) *reprisev1.MoveHorizonResponse {
 	c.must(err)
 	request := &reprisev1.MoveHorizonRequest{To: &reprisev1.MoveHorizonRequest_Epoch{Epoch: uint64(epoch)}, DryRun: dryRun}
 	moved, err := client.CallSlow(c.Context(), c.Client, time.Minute, client.API.MoveHorizon, request)
-	if c.must(err); !dryRun {
+	if c.must(err); moved.Horizon.Epoch < uint64(epoch) {
+		c.Fatalf("the horizon moved to epoch %d, and not to %d", moved.Horizon.Epoch, epoch)
+	} else if !dryRun {
 		c.awaitCollected(uint64(epoch))
 	}
 	return moved

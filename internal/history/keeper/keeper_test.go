@@ -92,6 +92,26 @@ func TestACheckpointIsNotTakenFromAReplicaThatTrailsTheHead(t *testing.T) {
 	}
 }
 
+func TestCheckpointsAreNotListedByAReplicaThatTrailsTheReader(t *testing.T) {
+	journal := historytest.NewJournal(&journalpb.Topology{Lanes: []*journalpb.LaneConfig{{}}})
+	entries := historytest.NewScript(1, 0, 0, 70, 10).Entries
+	journal.Append(0, entries[:len(entries)/2]...)
+	k, err := Start(Config{Dir: t.TempDir(), Journal: journal})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer k.Close()
+	if _, err := k.Source().Await(t.Context(), 1); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	request := &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_CHECKPOINTS, MinIndex: uint64(len(entries))}
+	if k.Read(ctx, request, func([]byte, model.Epoch) error { return nil }) == nil {
+		t.Error("a replica with half of the entries answered")
+	}
+}
+
 func TestBadRequestsAreRefused(t *testing.T) {
 	journal := historytest.NewJournal(&journalpb.Topology{Lanes: []*journalpb.LaneConfig{{}, {}}})
 	k, err := Start(Config{Dir: t.TempDir(), Journal: journal})

@@ -109,6 +109,11 @@ func validate(request *historypb.ReadRequest) error {
 }
 
 func (k *Keeper) status(ctx context.Context, lane *index.Lane, request *historypb.ReadRequest) (*historypb.Status, error) {
+	if request.MinIndex > 0 {
+		if _, err := lane.Await(ctx, (*historypb.Position).GetIndex, request.MinIndex); err != nil {
+			return nil, err
+		}
+	}
 	status, err := lane.Await(ctx, index.Vouched(lane.Lane), request.ThroughEpoch)
 	if err != nil {
 		return nil, err

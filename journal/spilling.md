@@ -63,7 +63,7 @@ The load varied between the rows. We did not find why the last is worse; a runne
 
 ## Still open
 
-- The margin in address space is thin. A part that comes back from the disk is read whole before it is decoded, which takes twice its size.
+- Nothing bounds the [address space](bugs/a-worker-ran-out-of-address-space.md) that large arrays take.
 - A journal node does not spill. With 1 GiB and 400 MiB of jobs, deriving the *whole grid's* records for the audit was refused for lack of room, so
   the `memory` scenario shrinks only the workers. One job's logs and replay load only its own parts.
 - Parts that are all busy and do not fit together take turns at the disk's speed, and fall behind if their inputs come faster.

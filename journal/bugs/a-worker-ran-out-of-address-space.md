@@ -16,6 +16,8 @@ That also accounts for the test's spills of about 10 GB: its jobs keep 3,020 MiB
 | [Reading a returning part outside the heap](../experiments/recall-outside-the-heap.patch) | 4 | 915 to 1,302 |
 | That, and a soft limit of 512 MiB | 3 | 982 to 1,290 |
 
+**What was kept.** A returning part is decoded through a window of 2 MiB, so it needs no second block of its own size. On three or four shared cores, the two surviving workers peaked at 872 to 973 MiB in two runs, which were ended before the test's replays. One run before had 1,105 and 1,141. Peaks were sampled, and may read 30 MiB low. So few runs do not show that the bug is gone.
+
 **Left to try.** Two profiles of the heap showed only the jobs' arrays and the buffer of a returning part, so nothing leaks. Large arrays could live outside the heap.
 
-**Tests.** It shows only by chance, so no test is marked.
+**Tests.** It shows only by chance, so no test is marked. `TestALargeStateIsNeverReadWhole` covers the window.

@@ -44,12 +44,18 @@ func (s *Store) search(lane uint32, atNode func(model.NodeID, time.Duration) err
 		}
 	}
 	var unanswered error
-	if s.config.Archive != nil {
-		if err := inArchive(); err == nil {
-			return nil
-		} else if !absent(err) {
+	archived := func() bool {
+		if s.config.Archive == nil {
+			return false
+		}
+		err := inArchive()
+		if !absent(err) {
 			unanswered = err
 		}
+		return err == nil
+	}
+	if archived() {
+		return nil
 	}
 	for _, node := range far {
 		if err := atNode(node, piecePatience); err == nil {
@@ -58,7 +64,10 @@ func (s *Store) search(lane uint32, atNode func(model.NodeID, time.Duration) err
 			unanswered = cmp.Or(unanswered, fmt.Errorf("%s: %w", node, err))
 		}
 	}
-	if unanswered != nil {
+	// A node lets go only of what the archive has, so the archive must have the last word.
+	if unanswered == nil && len(far) > 0 && archived() {
+		return nil
+	} else if unanswered != nil {
 		return unavailable("whatever has the file does not answer", unanswered)
 	}
 	return errAbsent

@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
@@ -229,6 +230,17 @@ func TestTheArchiveHasASegmentsFilesAndIsMendedBeforeNodesLetThemGo(t *testing.T
 	c.expect(c.nodes[0], alice, large)
 	_, err = c.nodes[0].read(bob, layoutOf(large).Sha256)
 	expectCode(t, err, connect.CodeNotFound, "has no file")
+}
+
+func TestAFileThatMovesToTheArchiveDuringASearchIsFound(t *testing.T) {
+	c, _ := newArchivingCluster(t)
+	inArchive := archive.ErrMissing
+	c.must(c.nodes[0].search(1, func(node model.NodeID, _ time.Duration) error {
+		if node == c.nodes[3].config.Self {
+			inArchive = nil
+		}
+		return errAbsent
+	}, func() error { return inArchive }))
 }
 
 func TestAHolderIsAwaitedUntilItHasItsFilesBack(t *testing.T) {

@@ -1243,7 +1243,7 @@ type Explanation struct {
 	Omitted   uint64 `protobuf:"varint,2,opt,name=omitted,proto3" json:"omitted,omitempty"`
 	OmittedAt uint32 `protobuf:"varint,3,opt,name=omitted_at,json=omittedAt,proto3" json:"omitted_at,omitempty"`
 	// What the last step is: "input" (journaled), "private" (in a job that the caller may not
-	// see), or "limit" (the chain goes on; ask again about that step).
+	// see), "expired" (before the horizon), or "limit" (the chain goes on; ask again about that step).
 	Root          string `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
 	Basis         *Basis `protobuf:"bytes,20,opt,name=basis,proto3" json:"basis,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -75,6 +75,8 @@ func describeExplanation(e *reprisev1.Explanation) string {
 		text += fmt.Sprintf("The chain begins with the last line: an input journaled in epoch %d, at %s.\n", last.Epoch, cell(last.Time))
 	case "private":
 		text += "The chain goes on in a job that you may not see; its owner or an operator can follow it.\n"
+	case "expired":
+		text += "The chain goes on in history that has been deleted; `reprise horizon` shows what is kept.\n"
 	default:
 		text += fmt.Sprintf("The chain goes on: reprise why %s\n", placeText(last.Place))
 	}

@@ -65,6 +65,7 @@ export const basisOf = (/** @type {api.Basis | undefined} */ basis) =>
 const roots = new Map([
   ["input", "The last step is an input in the journal."],
   ["private", "The cause lies in a job that you may not see."],
+  ["expired", "The cause lies in history that has been deleted."],
   ["limit", "The chain goes on. Ask about its last step to follow it further."],
 ]);
 

@@ -26,6 +26,8 @@ const (
 	collectedEvery = 200 * time.Millisecond
 	// After collectedSoon, a move says what it is waiting for.
 	collectedSoon = 15 * time.Second
+
+	alsoRestored = ", and any cluster that was restored from this archive loses it too"
 )
 
 func newHoldCommand() *cobra.Command {
@@ -57,7 +59,7 @@ func newHorizonCommand() *cobra.Command {
 		Use:     "horizon",
 		Short:   "Show where the cluster's history begins, or delete old history",
 		Long:    "Show where the cluster's history begins. A job that ended before the horizon has expired, unless it is on hold.",
-		Example: "  reprise horizon\n  reprise horizon move 90d --dry-run\n  reprise horizon keep 90d",
+		Example: "  reprise horizon\n  reprise horizon move 90d --dry-run\n  reprise horizon keep 90d --yes",
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, r remote, _ []string) error { return r.showHorizon(ctx) })
 	command.AddCommand(newMoveHorizonCommand(), newKeepCommand())
@@ -104,7 +106,7 @@ func newMoveHorizonCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, r remote, args []string) error {
 		if !confirmed && !request.DryRun {
-			return errors.New("deleted history cannot be brought back; see what would go with --dry-run, and then add --yes")
+			return errors.New("deleted history cannot be brought back" + alsoRestored + "; see what would go with --dry-run, and then add --yes")
 		} else if err := r.aimHorizon(ctx, request, args[0]); err != nil {
 			return err
 		}
@@ -173,11 +175,12 @@ func describePreview(preview *reprisev1.MoveHorizonResponse) *table {
 }
 
 func newKeepCommand() *cobra.Command {
-	return connected(&cobra.Command{
+	var confirmed bool
+	command := connected(&cobra.Command{
 		Use:     "keep PERIOD",
 		Short:   "Have the cluster delete history once it is this old",
 		Long:    "Have the cluster move the horizon by itself, starting at once. `reprise horizon move PERIOD --dry-run` lists what would go. Operators only.",
-		Example: "  reprise horizon keep 90d\n  reprise horizon keep forever",
+		Example: "  reprise horizon keep 90d --yes\n  reprise horizon keep forever",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, r remote, args []string) error {
 		request := new(reprisev1.SetRetentionRequest)
@@ -185,6 +188,9 @@ func newKeepCommand() *cobra.Command {
 			period, err := search.ParseAge(args[0])
 			if err != nil {
 				return fmt.Errorf("%q is no period; write 90d, 36h or forever", args[0])
+			} else if !confirmed {
+				return fmt.Errorf("this deletes the history before %s at once, and for good%s; see what would go with `reprise horizon move %s --dry-run`, and then add --yes",
+					time.Now().Add(-period).Format(time.RFC3339), alsoRestored, args[0])
 			}
 			request.Retention = durationpb.New(period)
 		}
@@ -193,4 +199,7 @@ func newKeepCommand() *cobra.Command {
 		}
 		return r.showHorizon(ctx)
 	})
+	// Deletes. Off, as that cannot be undone, and 6m is six minutes: set it after a dry run (journal/horizon.md).
+	command.Flags().BoolVar(&confirmed, "yes", false, "confirm that the history is to be deleted")
+	return command
 }

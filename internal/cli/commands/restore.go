@@ -120,6 +120,8 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 			return fmt.Errorf("restoring %s: %w%s", name, err, howToGoOn(names, dirOf))
 		}
 	}
+	fmt.Fprintln(command.ErrOrStderr(), "The earlier history stays in the old archive, and is lost if the old cluster deletes it. "+
+		"If that cluster runs, or may start again, give it `reprise horizon keep forever`, and do not move its horizon.")
 	at, hash := end.Time.Format(time.RFC3339Nano), hex.EncodeToString(end.Hash[:])
 	if r.asJSON {
 		result := map[string]any{"epoch": end.Epoch, "time": at, "hash": hash}

@@ -51,7 +51,28 @@ A running job of 32,000 epochs then replayed from its extracts in 0.4 s. Nothing
 ## Limits
 
 - The catalog keeps every job's description, arguments and result, and each index keeps 512 bytes for each segment that it has seen.
-- The catalog's copies are then the only record of expired jobs outside the nodes. If all are lost, a new replica or a restore cannot build its catalog.
+- The catalog's copies are then the only record of expired jobs outside the nodes. If all are lost, a new replica waits for the next copy, and a restore needs `--partial`, which gives up the jobs that the grid had forgotten.
 - The runs of those copies are named by their bytes, so a late sweep can delete one that a new copy uses again. The next copy mends that.
-- A recovery from logs that begin before the horizon cannot archive any more, and says to restore.
-- A cluster cannot know of one that was restored from its archive, and deletes what that one inherits.
+- A rewind to logs that need expired segments is refused. A recovery without the `archive` setting cannot tell, and such a cluster then archives nothing.
+- A cluster cannot know of one that was restored from its archive, and deletes what that one inherits. A mark in the old archive would let every forgotten drill stop the retention, so `restore` and `horizon` only say so.
+- If some of a kept job's history is lost, nothing is collected until an operator gives that job up.
+
+## Second reading
+
+On real processes, these jobs replayed, exported and verified after three moves, an added lane, new disks in every journal node and worker, and a restore: split jobs, a caller of an expired service,
+dependents, continued jobs, scripts with files, steps and helpers, a held member of an expired array, and a script that resumed after two moves. Request ids and a revocation held, and a schedule kept its files.
+Archives of all three releases were collected and restored. Under a retention of 1 s and ten kills, wipes and pauses, 102 holds were acknowledged and 10 refused. All 102 jobs replayed after a restore, as did 55 held scripts that shared one file with expiring ones.
+
+Nothing that the cluster needed was deleted. These broke, and are mended:
+
+| What | Now |
+|---|---|
+| `horizon keep 6m` would delete all but six minutes, unasked. | It needs `--yes`, and otherwise names the time. |
+| A recovery or rewind from logs that began among expired segments served, and archived nothing. | Logs that continue the archive inherit through its first kept segment. Others are refused. |
+| An index that was cut back to an expired segment never recovered. | It starts again from the archive. |
+| A restored cluster could not compact its log once the old one had collected. It could also take the old one's later record for its own. | It follows the old archive's holes, and takes only a record from before the two parted. |
+| Without a sound copy of the catalog, a restored cluster would never have had one. | The restore refuses, or with `--partial` goes on from the horizon's checkpoint. |
+| After a partial restore, a loss within 512 epochs of any kept job stopped collecting. | Steps begin and end with the jobs' lives, and the problem names the jobs. |
+| `reprise why` crashed when a cause had expired. | It says so. |
+
+The changed tests only follow new signatures and tiers, and are as strict.

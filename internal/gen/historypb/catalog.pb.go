@@ -30,7 +30,9 @@ type Gap struct {
 	// Some jobs' request ids may be lost too, since the grid had let them go by its next sound checkpoint.
 	LacksRequests bool `protobuf:"varint,3,opt,name=lacks_requests,json=lacksRequests,proto3" json:"lacks_requests,omitempty"`
 	// Some epochs were passed over only because the node had no archive.
-	Unarchived    bool `protobuf:"varint,4,opt,name=unarchived,proto3" json:"unarchived,omitempty"`
+	Unarchived bool `protobuf:"varint,4,opt,name=unarchived,proto3" json:"unarchived,omitempty"`
+	// The epochs had expired, and a restore found no copy of the catalog. Nothing can fill such a gap.
+	Expired       bool `protobuf:"varint,5,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,18 +95,26 @@ func (x *Gap) GetUnarchived() bool {
 	return false
 }
 
+func (x *Gap) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
+}
+
 var File_reprise_history_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" reprise/history/v1/catalog.proto\x12\x12reprise.history.v1\"}\n" +
+	" reprise/history/v1/catalog.proto\x12\x12reprise.history.v1\"\x97\x01\n" +
 	"\x03Gap\x12\x19\n" +
 	"\blast_job\x18\x01 \x01(\x04R\alastJob\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12%\n" +
 	"\x0elacks_requests\x18\x03 \x01(\bR\rlacksRequests\x12\x1e\n" +
 	"\n" +
 	"unarchived\x18\x04 \x01(\bR\n" +
-	"unarchivedB8Z6github.com/reprise-grid/reprise/internal/gen/historypbb\x06proto3"
+	"unarchived\x12\x18\n" +
+	"\aexpired\x18\x05 \x01(\bR\aexpiredB8Z6github.com/reprise-grid/reprise/internal/gen/historypbb\x06proto3"
 
 var (
 	file_reprise_history_v1_catalog_proto_rawDescOnce sync.Once

@@ -121,6 +121,9 @@ func (a *Archiver) Run(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
+		if IsLoss(err) && a.followAncestors(ctx) {
+			continue
+		}
 		a.report(err)
 		if err != nil {
 			history.Sleep(ctx, retryAfter)
@@ -198,11 +201,25 @@ func unlessBehind(err error) error {
 
 // checkUnexpired comes before a segment is written, since a replica that has been down may still hold one that has since been deleted.
 func (a *Archiver) checkUnexpired(ctx context.Context, number uint64) error {
-	holes, err := a.Archive.ownHoles(ctx, a.Index.Lane)
+	list := a.Archive.ownHoles
+	if number < a.Archive.inherited(a.Index.Lane) {
+		list = a.Archive.Holes
+	}
+	holes, err := list(ctx, a.Index.Lane)
 	if a.expired = max(a.expired, holes.Skip(0)); err == nil && holes.At(number) != nil {
 		return index.Gone(holes.At(number))
 	}
 	return err
+}
+
+// followAncestors gives up the inherited segments that another cluster has deleted, and reports whether there were any.
+func (a *Archiver) followAncestors(ctx context.Context) bool {
+	first := a.Index.First()
+	if first >= a.Archive.inherited(a.Index.Lane) {
+		return false
+	}
+	holes, err := a.Archive.Holes(ctx, a.Index.Lane)
+	return err == nil && holes.At(0).GetExpired() && a.Index.Expire(holes.Skip(0)) == nil && a.Index.First() > first
 }
 
 // noteReleased counts the segments that the log has let go. It also shrinks when the leader sends a snapshot, and may have before a restart.

@@ -87,6 +87,18 @@ func (a *Archive) Horizon(ctx context.Context) (*historypb.Horizon, error) {
 // Wrote reports whether a record is this lineage's own.
 func (a *Archive) Wrote(h *historypb.Horizon) bool { return h.GetLineage() == a.Lineage() }
 
+// Shares reports whether a record's checkpoint is of this lineage's history. That is not known across a recovery that did not compare its logs with the archive.
+func (a *Archive) Shares(h *historypb.Horizon) (shares, known bool) {
+	switch origin, parent := a.descent(); {
+	case h == nil || a.Wrote(h) || parent == nil:
+		return a.Wrote(h), true
+	case origin.Epoch < h.Epoch:
+		return false, origin.Epoch != 0
+	default:
+		return parent.Shares(h)
+	}
+}
+
 // ProposeHorizon creates a record, unless another has taken its number.
 func (a *Archive) ProposeHorizon(ctx context.Context, h *historypb.Horizon) error {
 	if _, err := a.sweepable(ctx); err != nil {

@@ -30,6 +30,8 @@ func (a *Archiver) patrol(ctx context.Context) {
 		began := time.Now()
 		if rest = patrolEvery; a.takeStock(ctx) != nil {
 			rest = retryAfter
+		} else {
+			a.followAncestors(ctx)
 		}
 		rest = max(rest, min(patrolRest*time.Since(began), time.Duration(a.segments.Load())*time.Second))
 	}

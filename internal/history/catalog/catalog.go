@@ -38,6 +38,9 @@ type Catalog struct {
 	// Copies, if there are any, are set before Run too.
 	Copies *Copies
 
+	// passesExpired is for a partial restore, where no replica is left to write a copy.
+	passesExpired bool
+
 	fs   disk.FS
 	src  history.Source
 	live *history.Changes

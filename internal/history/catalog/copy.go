@@ -103,7 +103,7 @@ func (c *Catalog) Freeze(ctx context.Context, atLeast model.Epoch, lostForGood b
 	c.Secure(ctx, atLeast)
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	if c.store == nil || c.saved < atLeast || c.store.gap != nil && !lostForGood {
+	if c.store == nil || c.saved < atLeast || c.store.gap != nil && !c.store.gap.Expired && !lostForGood {
 		return nil, history.ErrBehind
 	}
 	return c.store.Freeze()

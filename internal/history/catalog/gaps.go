@@ -29,13 +29,14 @@ func (c *Catalog) deriveAround(ctx context.Context, from, through model.Epoch, v
 			from = seal.Epoch + 1
 			return visit(seal, outcome)
 		})
+		expired := c.passesExpired && errors.Is(damage, history.ErrExpired)
 		if c.NoArchive && errors.Is(damage, cluster.ErrArchiveDown) {
 			var err error
 			if from, err = c.skipUnarchived(ctx, from, through); err != nil {
 				return err
 			}
 			continue
-		} else if !cluster.Damaged(damage) {
+		} else if !expired && !cluster.Damaged(damage) {
 			return damage
 		}
 		g, err := c.gridAfter(ctx, from, through)
@@ -43,6 +44,9 @@ func (c *Catalog) deriveAround(ctx context.Context, from, through model.Epoch, v
 			return errors.Join(damage, err)
 		}
 		c.mu.Lock()
+		if expired {
+			c.store.gap = &historypb.Gap{Expired: true, LacksRequests: c.store.gap.GetLacksRequests()}
+		}
 		err = c.store.noteGap(g, max(passed, c.seal.Time, c.store.opened.Time), fmt.Sprintf("epochs %d to %d cannot be read: %v", max(from, 1), g.Epoch(), damage))
 		c.mu.Unlock()
 		if from, passed = g.Epoch()+1, g.Time(); err != nil {
@@ -97,7 +101,7 @@ func (s *store) noteGap(g *grid.Grid, began model.Time, cause string) error {
 		}
 	}
 	whole := before+s.noteRequests(g, before) >= lastJob || g.KnowsRequestsSince(began)
-	s.gap = &historypb.Gap{LastJob: lastJob, Cause: cause, LacksRequests: s.gap.GetLacksRequests() || !whole, Unarchived: s.gap.GetUnarchived()}
+	s.gap = &historypb.Gap{LastJob: lastJob, Cause: cause, LacksRequests: s.gap.GetLacksRequests() || !whole, Unarchived: s.gap.GetUnarchived(), Expired: s.gap.GetExpired()}
 	s.bulk[gapKey] = model.Marshal(s.gap)
 	return v.err
 }
@@ -124,11 +128,11 @@ func (s *store) lostWith(query *journalpb.Query, answer *journalpb.Answer) error
 	return nil
 }
 
-// Problem says what the catalog lacks, if anything.
+// Problem says what the catalog lacks, if an operator may yet mend that.
 func (c *Catalog) Problem() error {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	if c.store == nil || c.store.gap == nil {
+	if c.store == nil || c.store.gap == nil || c.store.gap.Expired {
 		return nil
 	} else if c.store.gap.Unarchived {
 		return errUnarchived

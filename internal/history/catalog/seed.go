@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -17,8 +18,8 @@ import (
 const mostSeeding = time.Minute
 
 // Seed builds a catalog for a node that has yet to start, through an epoch that lies in the control lane's first so many segments.
-// It returns the catalog's gap, if it has one.
-func Seed(ctx context.Context, fs disk.FS, src history.Source, copies runs.Shelf, segments uint64, through model.Epoch) (*historypb.Gap, error) {
+// It returns the catalog's gap, if it has one. Only if partial is set does it go on without a copy of what has expired.
+func Seed(ctx context.Context, fs disk.FS, src history.Source, copies runs.Shelf, segments uint64, through model.Epoch, partial bool) (*historypb.Gap, error) {
 	if err := adopt(ctx, fs, src, copies, segments, through); err != nil {
 		return nil, err
 	}
@@ -27,11 +28,13 @@ func Seed(ctx context.Context, fs disk.FS, src history.Source, copies runs.Shelf
 		return nil, err
 	}
 	c := New(fs, src, new(history.Changes), slog.New(slog.DiscardHandler))
-	c.store, c.savedAt = s, time.Now()
+	c.store, c.savedAt, c.passesExpired = s, time.Now(), partial
 	limited, cancel := context.WithTimeout(ctx, mostSeeding)
 	defer cancel()
 	// The node goes on from there, and reports whatever has stopped this.
-	if stopped := c.derive(limited, s.opened.Epoch+1, through); stopped != nil && c.seal.Epoch > 0 {
+	if stopped := c.derive(limited, s.opened.Epoch+1, through); errors.Is(stopped, history.ErrExpired) {
+		err = fmt.Errorf("the archive has no sound copy of the catalog, and %w", stopped)
+	} else if stopped != nil && c.seal.Epoch > 0 {
 		err = s.save(c.seal)
 	}
 	return s.gap, errors.Join(err, s.Close(), ctx.Err())

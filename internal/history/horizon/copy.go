@@ -1,6 +1,7 @@
 package horizon
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/replay/debugger"
 )
 
@@ -21,6 +23,8 @@ const (
 	extractBytes = 16 << 20
 	// extractEpochs bounds the markers that a reader unpacks at once.
 	extractEpochs = 1 << 16
+	// mostNamed jobs stand in an error.
+	mostNamed = 20
 )
 
 // copier adds to a record the extracts of the epochs that it passes.
@@ -39,35 +43,72 @@ type copier struct {
 func (c *Collector) copyOut(ctx context.Context, record *historypb.Horizon, after uint64) error {
 	running := slices.DeleteFunc(slices.Clone(record.Jobs), func(job *historypb.KeptJob) bool { return !ranIn(job, after+1, record.Epoch) })
 	out := &copier{Collector: c, record: record}
-	for from := after + 1; from <= record.Epoch; from += stepEpochs {
-		through := min(from+stepEpochs-1, record.Epoch)
-		if err := out.step(ctx, running, from, through); err != nil {
-			return fmt.Errorf("copy epochs %d to %d of the jobs that are kept: %w", from, through, err)
+	for {
+		jobs, from, through := nextStep(running, after+1, record.Epoch)
+		if len(jobs) == 0 {
+			return out.flush(ctx)
+		} else if err := out.step(ctx, jobs, from, through); err != nil {
+			return stuckOn(jobs, from, through, err)
+		}
+		after = through
+	}
+}
+
+// nextStep returns the next epochs in which any of some jobs ran, and those jobs. It begins and ends with one of them running, so that a loss beside them stops nothing.
+func nextStep(all []*historypb.KeptJob, earliest, latest uint64) (jobs []*historypb.KeptJob, from, through uint64) {
+	from = latest + 1
+	for _, job := range all {
+		if ranIn(job, earliest, latest) {
+			from = min(from, max(earliest, job.StartEpoch))
 		}
 	}
-	return out.flush(ctx)
+	if from > latest {
+		return nil, from, latest
+	}
+	latest = min(latest, from+stepEpochs-1)
+	for _, job := range all {
+		if ranIn(job, from, latest) {
+			jobs, through = append(jobs, job), max(through, min(latest, cmp.Or(job.EndEpoch, latest)))
+		}
+	}
+	return jobs, from, through
+}
+
+// stuckOn names the jobs that an operator must give up if their history is gone for good. A collector never decides that.
+func stuckOn(jobs []*historypb.KeptJob, from, through uint64, err error) error {
+	var ids []uint64
+	for _, job := range jobs[:min(len(jobs), mostNamed)] {
+		ids = append(ids, job.Id)
+	}
+	err = fmt.Errorf("copy epochs %d to %d of the kept jobs %v: %w", from, through, ids, err)
+	if cluster.Damaged(err) || errors.Is(err, history.ErrExpired) {
+		return fmt.Errorf("%w. If that is for good, cancel and unhold those jobs, and move the horizon past their end", err)
+	}
+	return err
 }
 
 func (c *copier) step(ctx context.Context, jobs []*historypb.KeptJob, from, through uint64) error {
+	if c.span != nil && c.span.ThroughEpoch+1 < from {
+		if err := c.flush(ctx); err != nil {
+			return err
+		}
+	}
 	if c.span == nil {
 		c.markers, c.cells, c.bytes = map[model.LaneID][]byte{}, map[model.CellID]*historypb.CellPast{}, 0
 	}
 	lanes := map[model.LaneID]bool{}
 	for _, job := range jobs {
-		for i := 0; i < len(job.Cells) && ranIn(job, from, through); i++ {
-			cell := model.CellID(job.Cells[i])
+		for _, id := range job.Cells {
+			cell := model.CellID(id)
 			if lanes[cell.Lane()] = true; c.cells[cell] == nil {
 				c.cells[cell] = new(historypb.CellPast)
 			}
 		}
-		if job.StartEpoch == job.EndEpoch && ranIn(job, from, through) {
+		if job.StartEpoch == job.EndEpoch {
 			if err := c.copySubmission(ctx, job); err != nil {
 				return fmt.Errorf("job %d: %w", job.Id, err)
 			}
 		}
-	}
-	if len(lanes) == 0 {
-		return c.flush(ctx)
 	}
 	times, err := c.Source.Times(ctx, model.Epoch(from), model.Epoch(through))
 	if err != nil {

@@ -1,7 +1,9 @@
 package horizon
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -83,7 +85,12 @@ func (c *Collector) keptJobs(ctx context.Context, known *census, base *historypb
 	}
 	for id := range candidates {
 		answer, err := known.ask(ctx, &journalpb.Query{Kind: &journalpb.Query_Job{Job: id}})
-		if err != nil {
+		if errors.Is(err, history.ErrDamaged) {
+			// A partial restore has lost the job's description, so nobody can tell whether it is on hold. What has been copied stays.
+			old := archive.KeptJob(base, id)
+			kept[id] = &historypb.KeptJob{Id: id, StartEpoch: old.GetStartEpoch(), EndEpoch: cmp.Or(old.GetEndEpoch(), base.GetEpoch()), Cells: old.GetCells()}
+			continue
+		} else if err != nil {
 			return nil, err
 		} else if len(answer.Jobs) == 0 || grid.Expired(answer.Jobs[0], horizon) {
 			continue

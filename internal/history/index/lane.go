@@ -240,7 +240,7 @@ func (l *Lane) resume(ctx context.Context, keep uint64) error {
 			count = h.From
 		}
 		next, err := l.builderAfter(ctx, count)
-		if errors.Is(err, errOtherHistory) {
+		if errors.Is(err, errOtherHistory) || l.hasExpired(ctx, count-1, err) {
 			count = 0
 			next, err = l.builderAfter(ctx, count)
 		}
@@ -255,6 +255,15 @@ func (l *Lane) resume(ctx context.Context, keep uint64) error {
 		l.update(func() { l.open, l.unfiled = next, nil })
 		return errors.Join(l.dropRows(count), l.changeHoles(func(holes Holes) Holes { return holes.Before(count) }))
 	}
+}
+
+// hasExpired reports whether a segment could not be read because the archive has deleted it, unknown to the index.
+func (l *Lane) hasExpired(ctx context.Context, segment uint64, failure error) bool {
+	if failure == nil || errors.Is(failure, errDamaged) || l.Archive == nil {
+		return false
+	}
+	holes, _ := l.Archive.Holes(ctx, l.Lane) // The first failure is the one to report.
+	return holes.At(segment).GetExpired()
 }
 
 // builderAfter returns the builder that follows the first count segments.

@@ -73,13 +73,13 @@ func (k *Keeper) overtaken(ctx context.Context, began *historypb.Horizon, err er
 	return k.Horizon() != began
 }
 
-// lookForRecord is for a read, which FollowHorizon itself may have made. An index that begins where an ancestor's record does vouches for that.
+// lookForRecord is for a read, which FollowHorizon itself may have made. If the archive cannot tell whose an ancestor's record is, an index that begins where it does vouches for it.
 func (k *Keeper) lookForRecord(ctx context.Context) {
 	record, _ := k.archive.Horizon(ctx) // The read goes on with the last one.
-	own := k.archive.Wrote(record)
+	own, known := k.archive.Shares(record)
 	for lane, first := range record.GetSegments() {
 		r := k.replica(model.LaneID(lane))
-		own = own || r != nil && first > 0 && r.index.First() == first
+		own = own || !known && r != nil && first > 0 && r.index.First() == first
 	}
 	if own {
 		k.adopt(record)

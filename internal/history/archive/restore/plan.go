@@ -126,9 +126,13 @@ func (r *Recovery) planCuts(ctx context.Context, s survey, b backup) (*historypb
 	for _, config := range plan.Topology.Lanes {
 		config.AfterEpoch = min(config.AfterEpoch, control.Epoch)
 	}
+	continues := b.at != nil && r.holdsArchived(ctx, s, b)
+	if err := r.clearHorizon(ctx, s.lineage, cuts, ends, continues); err != nil {
+		return nil, err
+	}
 	plan.Origin = archive.Descend(&journalpb.ClusterName{Lineage: s.lineage}, s.origin(), cuts)
 	// Until the new lineage has archived as much again, a restore of it goes by what the archive holds now.
-	if b.at != nil && !b.at.AsBegun && r.holdsArchived(ctx, s, b) {
+	if continues && !b.at.AsBegun {
 		plan.Origin.Epoch, plan.Origin.Extent, plan.Origin.Forks = b.at.Epoch, b.at.Extent, b.at.Forks
 	}
 	return plan, nil

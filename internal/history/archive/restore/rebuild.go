@@ -106,7 +106,7 @@ func (r *rebuilder) writeLog(ctx context.Context, log *wal.Log) (err error) {
 }
 
 // writeHistory gives the node its indexes and its catalog, so that new work does not depend on the old archive. It returns the catalog's gap, if any.
-func (r *rebuilder) writeHistory(ctx context.Context) (*historypb.Gap, error) {
+func (r *rebuilder) writeHistory(ctx context.Context, partial bool) (*historypb.Gap, error) {
 	if err := disk.WriteFile(r.files, seeding, nil); err != nil {
 		return nil, err
 	}
@@ -119,5 +119,5 @@ func (r *rebuilder) writeHistory(ctx context.Context) (*historypb.Gap, error) {
 	if err != nil || !r.replicates(model.ControlLane) {
 		return nil, err
 	}
-	return catalog.Seed(ctx, folder, r.Source(), r.Archive().Copies(model.ControlLane), r.At.Extent[model.ControlLane], r.End)
+	return catalog.Seed(ctx, folder, r.Source(), r.Archive().Copies(model.ControlLane), r.At.Extent[model.ControlLane], r.End, partial)
 }

@@ -130,9 +130,9 @@ func (o Options) prepare(ctx context.Context, own *archive.Archive, begun *histo
 		return End{}, err
 	}
 	builder := from.rebuilder(plan, o.Node)
-	gap, err := builder.writeHistory(ctx)
+	gap, err := builder.writeHistory(ctx, o.Partial)
 	if err != nil {
-		return End{}, err
+		return End{}, suggestPartial(err, o.Partial)
 	}
 	end.Losses = from.losses(ctx, gap)
 	return end, stage(o.FS, plan, func(log *wal.Log) (bool, error) { return false, builder.writeLog(ctx, log) })

@@ -1,0 +1,52 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/history/archive"
+)
+
+var errBehindHorizon = errors.New("the folders go on from history that has been deleted from the archive; use later folders, or go on from the archive's end without --rewind")
+
+// clearHorizon sees to it that no lane's cut lies among expired segments, since the new lineage could never be archived.
+// Logs that continue the archive inherit more of it instead, and others are refused.
+func (r *Recovery) clearHorizon(ctx context.Context, lineage string, cuts []*historypb.Position, ends []*historypb.ReachResponse, continues bool) error {
+	inherits := slices.ContainsFunc(cuts, func(cut *historypb.Position) bool { return cut.GetIndex() > 0 })
+	if r.Archive == "" || !continues && !inherits {
+		return nil
+	}
+	kept, err := archive.OpenLineage(r.Archive, inArchive(lineage))
+	if err != nil {
+		return err
+	}
+	defer kept.Close()
+	// A rewind asks nothing else of the archive, which may be damaged.
+	record, _ := kept.Horizon(ctx)
+	if shares, known := kept.Shares(record); known && !shares {
+		return nil
+	} else if ends[model.ControlLane].Epoch < record.Epoch && shares {
+		return refusal{errBehindHorizon}
+	}
+	for lane := range cuts {
+		holes, err := kept.Holes(ctx, model.LaneID(lane))
+		if err != nil {
+			return err
+		} else if !holes.At(0).GetExpired() {
+			continue
+		}
+		switch first, err := kept.Summary(ctx, model.LaneID(lane), holes.Skip(0)); {
+		case err != nil:
+			return err
+		case cuts[lane].GetIndex() >= first.Start.Index:
+		case continues && first.End.Index < ends[lane].Last.GetIndex():
+			cuts[lane] = &historypb.Position{Index: first.End.Index, Time: first.End.Time}
+		default:
+			return refusal{errBehindHorizon}
+		}
+	}
+	return nil
+}

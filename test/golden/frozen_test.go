@@ -30,7 +30,7 @@ var frozen = map[string]string{
 }
 
 func TestTheFixturesOfReleasesNeverChange(t *testing.T) {
-	for version := 1; version < model.Semantics; version++ {
+	for version := 1; version < model.Semantics || frozen[fmt.Sprintf("semantics%d.json", version)] != ""; version++ {
 		for _, pattern := range []string{"semantics%d.json", "semantics%d" + suffix, "corpus/semantics%d" + suffix, "folders/semantics%d" + suffix} {
 			name := fmt.Sprintf(pattern, version)
 			data, err := os.ReadFile(filepath.Join("testdata", name))

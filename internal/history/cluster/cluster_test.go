@@ -38,10 +38,11 @@ type testNode struct {
 
 func (n *testNode) Read(ctx context.Context, request *historypb.ReadRequest, emit Emit) error {
 	lane := n.lanes[request.Lane]
-	if request.Topic == historypb.Topic_TOPIC_CHECKPOINTS {
+	switch request.Topic {
+	case historypb.Topic_TOPIC_CHECKPOINTS:
 		n.listedFrom[request.Lane].Store(request.MinIndex)
 		return emit(model.Marshal(lane.Status()), 0)
-	} else if request.Topic == historypb.Topic_TOPIC_STATUS {
+	case historypb.Topic_TOPIC_STATUS:
 		status, err := lane.Await(ctx, (*historypb.Position).GetChainedEpoch, request.ThroughEpoch)
 		if err != nil {
 			return err

@@ -290,6 +290,18 @@ func (in *incarnation) conclude(ctx context.Context, cause error) (*reprisev1.Jo
 	}
 	patience, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewell)
 	defer cancel()
-	_, _ = in.link.confirm(patience, message{Interrupt: cause.Error()}) // See farewell.
+	// A runner's job resumes by itself, so it may never read as interrupted.
+	if _, err := in.link.confirm(patience, message{Interrupt: cause.Error()}); err == nil && in.job.Spec.GetHosting() == nil {
+		in.awaitShown(patience)
+	}
 	return in.job, &Interruption{cause}
+}
+
+// awaitShown returns once the job's status agrees that it is interrupted. That comes from its log, which lags on a busy cluster.
+func (in *incarnation) awaitShown(ctx context.Context) {
+	for range time.Tick(farewell / 100) {
+		if job, err := in.api.Job(ctx, in.job.Id); err != nil || job.ShownState == record.Interrupted || client.Final(job.State) {
+			return
+		}
+	}
 }

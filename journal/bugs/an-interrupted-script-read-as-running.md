@@ -1,0 +1,11 @@
+# A script that had just been interrupted read as running
+
+**How it showed.** While the disk took 2 s to sync, `test_a_dead_script_reads_interrupted_everywhere_until_it_is_resumed` failed. `reprise run` had said that the job was interrupted, and its status then said `running`.
+
+**Cause, by reading.** A script's state comes from its verified log. A status waits half a second for the present epoch's hash, and then goes by what it has.
+
+**Fix.** `reprise run` returns only once the status agrees, within the 3 s that it already allowed for its last message.
+
+**Limit.** If hashes lag for longer, a status still shows the earlier state. Waiting for them without bound would make `status` hang while a lane is down.
+
+**Test.** The same, unchanged. The failure was not reproduced.

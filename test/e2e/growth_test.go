@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -49,6 +50,23 @@ func (u user) wantNoJobFrom(image string) {
 	}
 }
 
+// hideSegments takes away those that an archive was given after some time.
+func (u user) hideSegments(archive string, after time.Time) (putBack func()) {
+	hidden := map[string]string{}
+	for _, name := range must(filepath.Glob(filepath.Join(archive, "lineage-*", "lane-*", "*")))(u.T) {
+		if must(os.Stat(name))(u.T).ModTime().After(after) {
+			hidden[name] = filepath.Join(u.TempDir(), "hidden")
+			u.must(os.Rename(name, hidden[name]))
+		}
+	}
+	u.Logf("%d objects are hidden", len(hidden))
+	return func() {
+		for name, aside := range hidden {
+			u.must(os.Rename(aside, name))
+		}
+	}
+}
+
 func TestTheArchiveStopsAnOldCopyOfAGrownClustersFounder(t *testing.T) {
 	t.Parallel()
 	archive := t.TempDir()
@@ -58,9 +76,12 @@ func TestTheArchiveStopsAnOldCopyOfAGrownClustersFounder(t *testing.T) {
 		return len(posted) > 0
 	})
 	u.ok("down")
+	// Only that word is to tell. A later segment, which a slow run has by now, would hold the copy back before it judged the word.
+	putBack := u.hideSegments(archive, must(os.Stat(image))(t).ModTime())
 	u.wantNoJobFrom(image)
 	u.ok("down", "--dir", image)
 	u.fails("its disk is an old copy", "node", "journal-1", "--cluster", filepath.Join(image, "reprise.toml"))
+	putBack()
 	u.ok("up", "--detach")
 	u.ok("submit", "one.star", "--wait")
 }

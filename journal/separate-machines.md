@@ -43,7 +43,10 @@ A lane took 34 MB/s, so its leader's link was full. [Couriers](one-beat.md#couri
 - **Followers feed the workers,** ahead of the commit and one worker each, in a lane of over 12 MiB/s on separate machines. We call such a lane heavy. A follower feeds only entries of its present term, once it has applied one, so it says nothing that its leader could not have said, and [the fence](fence.md) is unchanged.
   A worker whose copies stand still for 0.3 s gets another feeder.
 
-With two lanes at `--scale 0.1` on one machine, a leader sent 10.5 MB/s, and 4.8 with both changes. The price is half a round trip at each visit to the workers. On one machine, followers feed nobody.
+With two lanes at `--scale 0.1` on one machine, a leader sent 10.5 MB/s, and 4.8 with both changes. On one machine, followers otherwise feed nobody.
+
+The price is half a round trip at each visit to the workers. With `--round-trip 20ms` on an idle machine, in three checked runs each, an unlinked route's median rose from 45 to 54 ms, and a linked one's p99 from 133–136 to 163–164.
+Packets for each message fell from 1.01 to 0.83. The choice of feeders ignores distance, so a heavy lane that spans sites pays that price too.
 
 ### A handover drew a flood of repeats
 
@@ -94,10 +97,10 @@ Why the waits stayed long after the leader's death was not traced. Its followers
 
 ## What lost
 
-[The patch](experiments/placements.patch) has all three.
+[The patch](experiments/placements.patch) has all three. Figures in threes are from checked runs of 8 s, made in turn on an idle machine with 32 cores. The others are single runs on a starved one.
 
 | Design | Measured | Why not |
 |---|---|---|
 | Workers beside replicas | A leader sent 7.6 MB/s for 10.5, of which 1.4 stayed on its machine. The prototype's pinned workers never let the cluster of 30 machines become healthy. | Any follower can feed a worker, which spares the leader as much, and needs no knowledge of machines. Being beside it would only save the extra hop. A machine's failure would then take a replica and a copy together. |
-| Callers in their service's lane | Leaders' offers fell from 0.15 to 0.02 MB/s at `--scale 0.1`, and packets by 8%. One lane then had four times the other's bytes. At ×10 one trial was much better, and one was not. | A job keeps its lane for life, so one popular service would fill its lane for good. It changes the semantics, and does nothing for the split job, which is the worst class. |
-| A split job in few lanes | Built, and not measured | Crossings already take [most of one leader's thread](wide-shapes.md) at the reference load. |
+| Callers in their service's lane | At `--scale 0.1 --round-trip 20ms` on two lanes, the linked p99 was 114, 115 and 113 ms, against 136, 133 and 136: one round trip less. One lane then had four times the other's bytes, where it had twice. At ×10 one trial was much better, and one was not. | A job keeps its lane for life, so one popular service would fill its lane for good. It changes the semantics, and does nothing for the split job, which is the worst class. |
+| A split job in few lanes | `split-job` on three lanes with `--round-trip 2ms`. In one lane, the job's p99 was 78, 82 and 91 ms, against 79, 75 and 79. That saved 4% of the bytes, and about one core. | It is no faster, and crossings already take [most of one leader's thread](wide-shapes.md) at the reference load. |

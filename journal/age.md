@@ -64,3 +64,9 @@ With packs written one by one, and 2 s of waiting for a paused replica at every 
 - **Cutting every lane each 5 s** would give an idle cluster twelve times as many objects.
 - **Ending a partial restore at the first loss**, or starting it after the last, gives up one side for nothing. Only a loss after the latest checkpoints has to end the history.
   If some shard has lost a pack of every checkpoint that the segments go on from, nothing is restored, since no rule lets a grid go on without a shard.
+
+## Second reading
+
+Under `workloads/small.json`, at 2,700 inputs a second on four shared cores and with a folder as the archive, the last restorable seal was 3.6 s old at the median, and at most 6.3 s.
+With a replica killed, those were 3.1 s and 5.7 s. That is one run, with about 50 samples in each state. The target load was not tried.
+[The horizon's entry](horizon.md#second-reading) has what broke in indexes and partial restores, and the verdict on the changed tests.

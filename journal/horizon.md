@@ -55,6 +55,7 @@ A running job of 32,000 epochs then replayed from its extracts in 0.4 s. Nothing
 - The runs of those copies are named by their bytes, so a late sweep can delete one that a new copy uses again. The next copy mends that.
 - A rewind to logs that need expired segments is refused. A recovery without the `archive` setting cannot tell, and such a cluster then archives nothing.
 - A cluster cannot know of one that was restored from its archive, and deletes what that one inherits. A mark in the old archive would let every forgotten drill stop the retention, so `restore` and `horizon` only say so.
+- A kept job's extracts stop at its end. So once the horizon passes an input that was rejected later, the job's log lacks that record, and does not say so.
 - If some of a kept job's history is lost, nothing is collected until an operator gives that job up.
 
 ## Second reading
@@ -63,7 +64,7 @@ On real processes, these jobs replayed, exported and verified after three moves,
 dependents, continued jobs, scripts with files, steps and helpers, a held member of an expired array, and a script that resumed after two moves. Request ids and a revocation held, and a schedule kept its files.
 Archives of all three releases were collected and restored. Under a retention of 1 s and ten kills, wipes and pauses, 102 holds were acknowledged and 10 refused. All 102 jobs replayed after a restore, as did 55 held scripts that shared one file with expiring ones.
 
-Nothing that the cluster needed was deleted. These broke, and are mended:
+Nothing that those runs needed was deleted, but the outside checker found the lost rejections above. These broke, and are mended:
 
 | What | Now |
 |---|---|

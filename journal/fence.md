@@ -11,7 +11,7 @@ A replica takes the lead only once two workers of each shard have promised that 
 A worker that has run further hands those entries back instead. The replica adds them to its log, and asks again.
 
 - **Raft is untouched.** The entries keep their term and index, so to Raft they are the old leader's append, come late. No acknowledgement is sent, and only a replica that has [proved its disk current](stale-disks.md) stands.
-- **No worker can change the log.** The leader sends a checksum of each entry, its term and its index, and the replica checks that.
+- **No worker can change the log.** The replica that feeds a worker sends a checksum of each entry, its term and its index, and the candidate checks that.
 - **No clock ends a promise.** A later commit shows that the asker can no longer win. So a needless fence costs one commit, and a replica that is cut off stops nobody.
 - **It costs an election no time,** as it is asked for along with the pre-votes. One silent worker of three is not waited for, and may go back alone.
 - **No result rests on it.** A vouch names the last entry that its copy had run, and the leader keeps it from the gate until that is committed. Digests and all other claims speak only of committed epochs.

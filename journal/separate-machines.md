@@ -104,3 +104,20 @@ Why the waits stayed long after the leader's death was not traced. Its followers
 | Workers beside replicas | A leader sent 7.6 MB/s for 10.5, of which 1.4 stayed on its machine. The prototype's pinned workers never let the cluster of 30 machines become healthy. | Any follower can feed a worker, which spares the leader as much, and needs no knowledge of machines. Being beside it would only save the extra hop. A machine's failure would then take a replica and a copy together. |
 | Callers in their service's lane | At `--scale 0.1 --round-trip 20ms` on two lanes, the linked p99 was 114, 115 and 113 ms, against 136, 133 and 136: one round trip less. One lane then had four times the other's bytes, where it had twice. At ×10 one trial was much better, and one was not. | A job keeps its lane for life, so one popular service would fill its lane for good. It changes the semantics, and does nothing for the split job, which is the worst class. |
 | A split job in few lanes | `split-job` on three lanes with `--round-trip 2ms`. In one lane, the job's p99 was 78, 82 and 91 ms, against 79, 75 and 79. That saved 4% of the bytes, and about one core. | It is no faster, and crossings already take [most of one leader's thread](wide-shapes.md) at the reference load. |
+
+## Second reading
+
+Nothing was found that loses, repeats or reorders an entry, or passes the fence. The fence's model has no follower that feeds. But a follower's feed is one that its leader could have sent, come late, and the model has those.
+
+| Run | What it reached | Result |
+|---|---|---|
+| 555 fresh seeds, of the half that count every lane as heavy | Followers fed ahead in all, and 245 had a fence within 0.3 s of that | No violation |
+| 354 seeds with 1,127 faults aimed at a feeder, its leader or both | In 235, workers that followers fed handed entries back | No violation |
+| Three runs of real processes with `--round-trip 10ms --node-faults`, on a build that counts every lane as heavy | A lane's leader was killed in each. One had the race detector, and was overloaded by it. | All six checks passed, and no race showed |
+
+A cluster on loopback has no heavy lane, even with `--round-trip`, so in the tests only the simulator takes this path. The test of a slow worker only gave its body to a helper, and is as strict.
+
+The five minutes before a lead returns have two more costs, found by reading. They begin again whenever the preferred node falls behind. A drain does not wait for them.
+
+- While any lane's lead is away from its preferred node, the cluster moves no lead to even out the load.
+- Preferring a zone waits for them too, if the lane's preferred node is already in that zone and its leader is not.

@@ -32,7 +32,7 @@ type Feed struct {
 	// Committed is the last entry that the sender knows to be. Checks has one for each of the entries after it.
 	Committed uint64
 	Checks    []uint64
-	// Term is the one in which the sender leads, or 0.
+	// Term is that of the leader whose log the sender has, or 0.
 	Term uint64
 }
 

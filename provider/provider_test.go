@@ -80,6 +80,7 @@ def main(args):
 `
 
 func TestAModuleOfItsOwnServesADevice(t *testing.T) {
+	tier.RealClock(t)
 	binary, c := buildOutside(t), newCluster(t)
 	c.Start(c.Nodes()...)
 	var log bytes.Buffer

@@ -11,10 +11,12 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
 	"github.com/reprise-grid/reprise/test/knownbug"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // The wait guards saved inputs against old disks; journal/bugs/waiting-for-a-lost-machine.md has the argument.
 func TestAMajorityGoesOnUnaidedAfterACleanStop(t *testing.T) {
+	tier.RealClock(t)
 	knownbug.Fails(t, "still refuses")
 	const program = "def main(args): return 1"
 	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2})

@@ -32,6 +32,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 	"github.com/reprise-grid/reprise/internal/platform/ports"
 	"github.com/reprise-grid/reprise/test/knownbug"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 const returnsOne = "def main(args): return 1"
@@ -122,6 +123,7 @@ func TestALoneNodeThatMissedARevocationRefusesTheCredential(t *testing.T) {
 
 // With no archive it cannot differ from a node that has missed nothing, which must answer an operator and its peers.
 func TestALoneNodeWithNoArchiveRefusesWhatWasRevokedInItsAbsence(t *testing.T) {
+	tier.RealClock(t)
 	knownbug.Fails(t, `at a node that was down, the revoked`)
 	c, ended, valid := revokedWithoutFirst(t)
 	c.Archive = ""

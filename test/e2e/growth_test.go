@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/test/knownbug"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // grownFromOne returns the operator of a cluster that has grown from one journal node to three, and a copy of its folder from before.
@@ -36,6 +37,7 @@ func grownFromOne(t *testing.T, flags ...string) (u user, image string) {
 
 // Nothing that reaches the copy is newer than it, so it cannot differ from a cluster that never grew.
 func TestAnOldCopyOfAGrownClustersFounderRefusesAClientAsOld(t *testing.T) {
+	tier.RealClock(t)
 	knownbug.Fails(t, `the copy has taken a job`)
 	u, image := grownFromOne(t)
 	u.ok("down")

@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/starts"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/test/golden/tape"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // Shows where a tape differs. Off, as it prints every record: set it to compare two builds. Gain not measured
@@ -33,6 +34,7 @@ func corpus(t *testing.T, name string) []tape.Tape {
 }
 
 func TestCorpus(t *testing.T) {
+	tier.Long(t)
 	eachVersion(t, corpusFolder, func(t *testing.T, name string) {
 		tapes := corpus(t, name)
 		t.Run("compiled", func(t *testing.T) { wantSameBytecode(t, tapes) })
@@ -45,9 +47,6 @@ func TestCorpus(t *testing.T) {
 
 func wantSameMarks(t *testing.T, recorded tape.Tape) {
 	t.Parallel()
-	if recorded.Heavy() && testing.Short() {
-		t.Skip("heavy")
-	}
 	if *showRecords {
 		must(t, recorded.Check(tape.Manner{Log: os.Stdout}))
 		return

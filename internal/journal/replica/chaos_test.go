@@ -30,6 +30,7 @@ type chaos struct {
 }
 
 func TestChaos(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	eachSeed(t, *chaosSeeds, func(t *testing.T, seed uint64) {
 		t.Parallel()

@@ -10,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 func TestAnEvenLaneStartsUnaidedAfterAPowerCutTakesItsLeader(t *testing.T) {
@@ -112,6 +113,7 @@ func TestAReplicaThatAloneCannotHearTheLeaderDoesNotDeposeIt(t *testing.T) {
 
 // Here faults last long enough for starts without a silent replica.
 func TestChaosOnEvenLanes(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	eachSeed(t, *chaosSeeds/6, func(t *testing.T, seed uint64) {
 		t.Parallel()

@@ -35,6 +35,7 @@ func TestFairness(t *testing.T) {
 }
 
 func TestLightUsersWaitATenthAsLongInACrowd(t *testing.T) {
+	tier.Long(t)
 	knownbug.Fails(t, "missed: a tenth")
 	compareRules(t, func(booked, queued figures) map[string]bool {
 		return map[string]bool{"a tenth of the p99": 10*queued.waits[light].quantile(0.99) <= booked.waits[light].quantile(0.99)}

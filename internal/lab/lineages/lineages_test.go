@@ -92,6 +92,7 @@ func (f forgetsAncestors) Origin() *historypb.Origin {
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
+	tier.Long(t)
 	for name, bug := range map[string]struct {
 		plant  func(*world, *identity.Record) archive.Cluster
 		breaks Rule

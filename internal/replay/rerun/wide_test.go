@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/replay"
 	"github.com/reprise-grid/reprise/internal/replay/rerun"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 func liveBytes() int64 {
@@ -62,6 +63,7 @@ def main(args):
 }
 
 func TestPartsOnTheDiskChangeNothing(t *testing.T) {
+	tier.Long(t)
 	var shelved atomic.Int64
 	t.Cleanup(func() {
 		if shelved.Load() == 0 {

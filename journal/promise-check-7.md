@@ -58,6 +58,23 @@ Every earlier check also judges each new scenario. So that they can, a client co
 | A job's own chain stops at its end. | It does so only for the ended jobs that `years-horizon` reads. |
 | The log of such a job may lack rejections that lie after its end and behind the horizon. | **It is looser**, by just the stated limit. A planted loss of an earlier record is still caught. |
 
+## Second reading
+
+A reader compared each test and check that changed since `811417a5` with its earlier form, read the last fixes, and ran none of them.
+
+| Change | Verdict |
+|---|---|
+| The first two changes above | As strict in every earlier scenario |
+| The excused rejections | Looser, by the stated limit. The promise was narrowed after the product failed it. |
+| `TestTheArchiveStopsAnOldCopyOfAGrownClustersFounder` hides later segments. | The test was wrong. A copy that finds later segments waits instead of exiting, as it did before, and `internal/node/old_folders_test.go` tests that. The word of growth must now stop the copy alone. |
+| The outside case of a data lane that lost two disks waits up to 60 s for leaders before its restarts. | Its verdict is unchanged, and a stalled lane still fails it. |
+| The garbage collector's tests | Two left with their mechanisms. Another allocates half as fast over a period twice as long, and expects the same goal. |
+| Containment excuses late heirs, and the simulator replays no job that never ran. | Both follow the new rules. An heir is compared until its entry into the scope is logged. |
+| All other changed tests | As strict. No mark skips a test without `-short`. |
+| `9fb465d2`, `a43f2a67`, `c4862050`, `01c78de1`, `b31bbf5b`, `48d03125` and `8bec53f9` | No fault found |
+| `3657c97b` | No fault found in the product. It left the gateway's test cluster with a collector that has no source, which a move now needs. |
+| `b50ac74b` | No loss found. A recovery that cannot read the horizon's record skips its check for expired segments, and may then archive nothing. |
+
 ## Every run
 
 Every seed was fresh, but for the one that was repeated on its fix. `mix-*` used the patch, except `mix-all-3`. Load is that of the 32 shared cores at the run's end. A scenario had one to two cores, and `GOMAXPROCS=2`. A failed scenario ran again only after the change above.

@@ -43,6 +43,7 @@ Three cases failed in their set-up for other reasons than a new rule:
 | A later field in an old journal | There is no rolling upgrade | Upgrades with a full stop |
 | Python's timeout while nothing is verified | One worker alone gives no reply | Asks with one worker, and also while another lane lacks a majority |
 | A recovery that poisons a sound lane | The nodes waited for a missing one, so no recovery ran | Names that node in `--lost`, and requires a replay |
+| A recovery that stalls a data lane | It killed recovering nodes after 3 s | First waits up to a minute for leaders, as the manual says |
 | A late repeat of a change | The command reads a version first, so may avoid the stalled node | Also sends the stalled attempt by hand |
 | A worker with bad memory (six), and a false divergence | The gate hides the wrong copy, and no wrong crossing is stamped | Requires a logged `divergence`, unless the worker is killed first. No fault excuses a wrong reply or call. |
 | A deleted segment | A restore still needs every segment | Requires only that `reprise cluster` reports it |
@@ -92,3 +93,34 @@ Three open bugs or groups of them have steps and no script:
 | `fd6ba1fb` | 400 from 1338140645 | None |
 | `2db4c1f6` | 800 from 1304050574 | None |
 | `fd34e104` | 600 from 808186107 | None. A time limit cut their recoveries short, and cut a second run of only the recoveries after 595 seeds. |
+
+## After the horizon, sign-on, joining and studies
+
+A fourth reader, who wrote none of those, ran the cases on six cores at a load of up to 390, where a sync could take over 2 s. Each repeat is listed.
+
+| Commit | Cases | Verdicts |
+|---|---|---|
+| `a953c0f0` | The 28 of bugs that were open at `09fbddb7` | 27 clear. Reading history serially showed: each of 214 segments added 24 ms, against a limit of 20. |
+| `a953c0f0` | 84 of earlier bugs | 80 clear. Submitting beside a paused replica showed, and so did a recovery that stalls a data lane. The two large schedules could not book their windows in 200 s. Six more were ended, as the next build had begun them. |
+| `b50ac74b`, `09fbddb7` | Submitting beside a paused replica | Clear, and shows on `09fbddb7`. Both builds exceeded the case's limit of 1.5 s before any pause, so it decides nothing at this load. |
+| `a953c0f0`, `811417a5` | The stalled data lane, with its logs printed | Both clear. The case kills a recovering node after 3 s, which most likely ended the first run's recovery. That run's logs were not kept. |
+| `b50ac74b` | Its port, and the recovery that poisons a lane | Both clear. The lanes took 8 s to have leaders. |
+| `8f1e9c15` | 29 on Python and agents | All clear |
+| `96efe111` | The two large schedules and reading history serially, once the cores were free | All clear. Each segment added 2 ms. |
+
+**Not run**, for lack of time: many sessions, many large programs, a lane without a majority, long lists of names, and wide jobs that fail.
+
+### Upgrades and documents
+
+Each release ran a cluster from `up` and one from `init`, with four running jobs, an open window and a later one, and was upgraded by the changelog's steps.
+The check compares hashes, records, the jobs' state and the later window's times, uses an old token, request id and evidence file, restarts once more, and replays everything.
+
+| Commit | Check | Result |
+|---|---|---|
+| `a953c0f0` | Six upgrades | All failed. Three called `rerun` without `--program`. In the others an example's window of 2 s ended too soon, once under the old release. |
+| `162291dc` | The same, with that flag, and not relying on such a window | All passed |
+| `a953c0f0` | The README, from a release archive and from a clone | Both passed |
+| `a953c0f0` | 16 tests of `09fbddb7`'s documents and examples | 13 passed with its Python package, and 14 with the new one. The others failed with `window_ended`. |
+| `b50ac74b`, `09fbddb7` | The same, side by side | 14 and 15 passed, and 15 on `09fbddb7`. The supervised example failed with `window_ended` in all three. The old package cannot set a quota, as the changelog says. |
+| `96efe111`, `20b56b3a` | The same on free cores: the new package, and then the old one, now requiring that refusal | All 16 passed with each |
+| `a953c0f0` | `scripts/record-corpus --new` | A first run was ended in slow tests, and time limits cut two trials of its steps. The second finished, and the golden tests of semantics 4 passed with its output. |

@@ -53,7 +53,7 @@ A running job of 32,000 epochs then replayed from its extracts in 0.4 s. Nothing
 - The catalog keeps every job's description, arguments and result, and each index keeps 512 bytes for each segment that it has seen.
 - The catalog's copies are then the only record of expired jobs outside the nodes. If all are lost, a new replica waits for the next copy, and a restore needs `--partial`, which gives up the jobs that the grid had forgotten.
 - The runs of those copies are named by their bytes, so a late sweep can delete one that a new copy uses again. The next copy mends that.
-- A rewind to logs that need expired segments is refused. A recovery without the `archive` setting cannot tell, and such a cluster then archives nothing.
+- A rewind to logs that need expired segments is refused. A recovery cannot tell without the `archive` setting, or if it fails to read the horizon's record, and such a cluster then archives nothing.
 - A cluster cannot know of one that was restored from its archive, and deletes what that one inherits. A mark in the old archive would let every forgotten drill stop the retention, so `restore` and `horizon` only say so.
 - A kept job's extracts stop at its end. So once the horizon passes an input that was rejected later, the job's log lacks that record, and does not say so.
 - If some of a kept job's history is lost, nothing is collected until an operator gives that job up.

@@ -159,7 +159,7 @@ func (c *testCluster) startJournal(id model.NodeID, meshPort, apiPort net.Listen
 		Client: &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.APIClient(), ForceAttemptHTTP2: true}},
 	}))
 	g := Start(Config{Node: mesh, Topology: c.topology, Bootstrap: pki.HashToken(c.token), History: history.Source(), Log: c.log})
-	g.ServeHorizon(new(horizon.Collector))
+	g.ServeHorizon(&horizon.Collector{Source: history.Source()})
 	g.ServeLogins(c.provider)
 	g.MountInternal(history.Handler())
 	c.gateways = append(c.gateways, g)

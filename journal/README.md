@@ -192,7 +192,7 @@ from, and *early trials* are the measurements behind it.
 | [simulator](simulator.md) | Whole clusters under seeded faults, and what they found |
 | [independent-check](independent-check.md) | The audit of real processes, from outside |
 | [promise-check](promise-check.md) | Every run of the outside checker and the directed cases against the fixes, the failed ones too |
-| [soak](soak.md) | Half an hour of lost machines and zones without an operator, and its two failed checks |
+| [soak](soak.md) | Half an hour of lost machines and zones without an operator, and the checks that it fails |
 | [slow-machines](slow-machines.md) | Why tests failed under load, and how the checks overlap |
 | [review](review.md) | What a close reading found that no seed could |
 

@@ -7,7 +7,7 @@ A spare is registered with its zone, but nobody drains, removes or balances. The
 
 ## Runs
 
-All ran on a busy machine, the last two on four cores, and the others on two. The 13 nodes and the audit kept two over 95% busy, and routes stalled for up to 617 ms without any fault.
+All ran on a busy machine, the first five on two cores, and the others on four. The 13 nodes and the audit kept two over 95% busy, and routes stalled for up to 617 ms without any fault.
 
 | Seed | Run | Outcome |
 |---|---|---|
@@ -18,8 +18,10 @@ All ran on a busy machine, the last two on four cores, and the others on two. Th
 | 4 | 132 s, three leaders lost | All checks passed. The longest stall was 344 ms. |
 | 3 | The whole again, before the fixes below | **Seven checks passed.** `timing` failed with 1,045 ms, while other work had the machine's load above 500. `access` and `recovery` failed for the lost lane, and `answers` for the audit's addresses. |
 | 3 | All 16 faults in 23 minutes, with only the fix of probes | **Eight checks passed**, `timing` among them. `access`, `recovery` and `answers` failed as in the run before. |
+| 3 | The whole, at e285da47, with all the fixes | Stopped at a joining of spares, while another process took all of the machine's memory |
+| 3 | **The same again** | **Nine checks passed.** `timing` failed with 2,401 ms for a lost leader, while the machine's disk took 2 s to sync, and with 1,873 ms for a frozen zone, which is untraced. `limits` failed, as two nodes peaked at 1,047 and 1,094 MiB, where 1,024 is allowed. |
 
-No whole run has yet been made with all the fixes. In the last two, we moved a replica by hand after the load had ended, so that the audit could finish.
+No whole run has passed. In the two runs before e285da47, we moved a replica by hand after the load had ended, so that the audit could finish. Busy nodes have since been given [more room for garbage](where-routes-wait.md), which no soak has had.
 
 Each run of the whole accounted for some 146,000 inputs, lost no reply, and replayed its 2 million records. Every lost machine was replaced unaided, and the lanes spread again after each zone returned.
 With epochs of 50 ms, no command ran in a moved window, so the runs say nothing about those.

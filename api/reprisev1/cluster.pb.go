@@ -66,6 +66,9 @@ type NodeStatus struct {
 	FilesOwed uint32 `protobuf:"varint,112,opt,name=files_owed,json=filesOwed,proto3" json:"files_owed,omitempty"`
 	// Of a journal node: the others that should have some of its files, and have not said that they do.
 	FilesAwaitedBy []string `protobuf:"bytes,113,rep,name=files_awaited_by,json=filesAwaitedBy,proto3" json:"files_awaited_by,omitempty"`
+	// Of a journal node: how long ago it opened its files, and for how long it has taken each other holder's on trust.
+	FilesOpenMs    uint64            `protobuf:"varint,114,opt,name=files_open_ms,json=filesOpenMs,proto3" json:"files_open_ms,omitempty"`
+	FilesAssumedMs map[string]uint64 `protobuf:"bytes,115,rep,name=files_assumed_ms,json=filesAssumedMs,proto3" json:"files_assumed_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Nodes of one zone may fail together. Empty if it has been given none.
 	Zone string `protobuf:"bytes,50,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The lanes of a worker's copies.
@@ -282,6 +285,20 @@ func (x *NodeStatus) GetFilesOwed() uint32 {
 func (x *NodeStatus) GetFilesAwaitedBy() []string {
 	if x != nil {
 		return x.FilesAwaitedBy
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetFilesOpenMs() uint64 {
+	if x != nil {
+		return x.FilesOpenMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetFilesAssumedMs() map[string]uint64 {
+	if x != nil {
+		return x.FilesAssumedMs
 	}
 	return nil
 }
@@ -1717,7 +1734,8 @@ var File_reprise_v1_cluster_proto protoreflect.FileDescriptor
 const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18reprise/v1/cluster.proto\x12\n" +
-	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd7\b\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x94\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -1748,7 +1766,9 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\x06offers\x18o \x01(\tR\x06offers\x12\x1d\n" +
 	"\n" +
 	"files_owed\x18p \x01(\rR\tfilesOwed\x12(\n" +
-	"\x10files_awaited_by\x18q \x03(\tR\x0efilesAwaitedBy\x12\x12\n" +
+	"\x10files_awaited_by\x18q \x03(\tR\x0efilesAwaitedBy\x12\"\n" +
+	"\rfiles_open_ms\x18r \x01(\x04R\vfilesOpenMs\x12T\n" +
+	"\x10files_assumed_ms\x18s \x03(\v2*.reprise.v1.NodeStatus.FilesAssumedMsEntryR\x0efilesAssumedMs\x12\x12\n" +
 	"\x04zone\x182 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05lanes\x183 \x03(\rR\x05lanes\x12\x1a\n" +
 	"\bhandover\x184 \x01(\tR\bhandover\x12\x1d\n" +
@@ -1756,7 +1776,10 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"joined_key\x18F \x01(\fR\tjoinedKey\x12\x19\n" +
 	"\bnext_key\x18G \x01(\fR\anextKey\x12\x1f\n" +
 	"\vkeys_sealed\x18H \x01(\bR\n" +
-	"keysSealed\"\xfa\x02\n" +
+	"keysSealed\x1aA\n" +
+	"\x13FilesAssumedMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfa\x02\n" +
 	"\fLocalReplica\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -1870,7 +1893,7 @@ func file_reprise_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_cluster_proto_rawDescData
 }
 
-var file_reprise_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_reprise_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_reprise_v1_cluster_proto_goTypes = []any{
 	(*NodeStatus)(nil),             // 0: reprise.v1.NodeStatus
 	(*LocalReplica)(nil),           // 1: reprise.v1.LocalReplica
@@ -1892,36 +1915,38 @@ var file_reprise_v1_cluster_proto_goTypes = []any{
 	(*ChangeTopologyResponse)(nil), // 17: reprise.v1.ChangeTopologyResponse
 	(*DeclareLostRequest)(nil),     // 18: reprise.v1.DeclareLostRequest
 	(*DeclareLostResponse)(nil),    // 19: reprise.v1.DeclareLostResponse
-	nil,                            // 20: reprise.v1.RenewKeys.NextKeysEntry
-	(*timestamppb.Timestamp)(nil),  // 21: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 22: google.protobuf.Duration
+	nil,                            // 20: reprise.v1.NodeStatus.FilesAssumedMsEntry
+	nil,                            // 21: reprise.v1.RenewKeys.NextKeysEntry
+	(*timestamppb.Timestamp)(nil),  // 22: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 23: google.protobuf.Duration
 }
 var file_reprise_v1_cluster_proto_depIdxs = []int32{
-	21, // 0: reprise.v1.NodeStatus.started_at:type_name -> google.protobuf.Timestamp
+	22, // 0: reprise.v1.NodeStatus.started_at:type_name -> google.protobuf.Timestamp
 	1,  // 1: reprise.v1.NodeStatus.replicas:type_name -> reprise.v1.LocalReplica
-	21, // 2: reprise.v1.NodeStatus.credentials_expire_at:type_name -> google.protobuf.Timestamp
-	21, // 3: reprise.v1.NodeStatus.certificate_ends_at:type_name -> google.protobuf.Timestamp
-	9,  // 4: reprise.v1.ChangeTopologyRequest.replicas:type_name -> reprise.v1.SetReplicas
-	10, // 5: reprise.v1.ChangeTopologyRequest.add_journal:type_name -> reprise.v1.AddJournal
-	15, // 6: reprise.v1.ChangeTopologyRequest.drain:type_name -> reprise.v1.DrainNode
-	16, // 7: reprise.v1.ChangeTopologyRequest.balance:type_name -> reprise.v1.BalanceReplicas
-	7,  // 8: reprise.v1.ChangeTopologyRequest.revoke:type_name -> reprise.v1.RevokeCertificates
-	21, // 9: reprise.v1.ChangeTopologyRequest.true_time:type_name -> google.protobuf.Timestamp
-	4,  // 10: reprise.v1.ChangeTopologyRequest.claim:type_name -> reprise.v1.ClaimNames
-	22, // 11: reprise.v1.ChangeTopologyRequest.pause_repair:type_name -> google.protobuf.Duration
-	3,  // 12: reprise.v1.ChangeTopologyRequest.lease_stop:type_name -> reprise.v1.LeaseStop
-	11, // 13: reprise.v1.ChangeTopologyRequest.zone:type_name -> reprise.v1.SetZone
-	8,  // 14: reprise.v1.ChangeTopologyRequest.renew_keys:type_name -> reprise.v1.RenewKeys
-	22, // 15: reprise.v1.LeaseStop.lasts:type_name -> google.protobuf.Duration
-	6,  // 16: reprise.v1.NodeNames.agents:type_name -> reprise.v1.ProviderAgent
-	21, // 17: reprise.v1.RevokeCertificates.ending_before:type_name -> google.protobuf.Timestamp
-	20, // 18: reprise.v1.RenewKeys.next_keys:type_name -> reprise.v1.RenewKeys.NextKeysEntry
-	13, // 19: reprise.v1.Tolerance.zones:type_name -> reprise.v1.ZoneStatus
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	22, // 2: reprise.v1.NodeStatus.credentials_expire_at:type_name -> google.protobuf.Timestamp
+	22, // 3: reprise.v1.NodeStatus.certificate_ends_at:type_name -> google.protobuf.Timestamp
+	20, // 4: reprise.v1.NodeStatus.files_assumed_ms:type_name -> reprise.v1.NodeStatus.FilesAssumedMsEntry
+	9,  // 5: reprise.v1.ChangeTopologyRequest.replicas:type_name -> reprise.v1.SetReplicas
+	10, // 6: reprise.v1.ChangeTopologyRequest.add_journal:type_name -> reprise.v1.AddJournal
+	15, // 7: reprise.v1.ChangeTopologyRequest.drain:type_name -> reprise.v1.DrainNode
+	16, // 8: reprise.v1.ChangeTopologyRequest.balance:type_name -> reprise.v1.BalanceReplicas
+	7,  // 9: reprise.v1.ChangeTopologyRequest.revoke:type_name -> reprise.v1.RevokeCertificates
+	22, // 10: reprise.v1.ChangeTopologyRequest.true_time:type_name -> google.protobuf.Timestamp
+	4,  // 11: reprise.v1.ChangeTopologyRequest.claim:type_name -> reprise.v1.ClaimNames
+	23, // 12: reprise.v1.ChangeTopologyRequest.pause_repair:type_name -> google.protobuf.Duration
+	3,  // 13: reprise.v1.ChangeTopologyRequest.lease_stop:type_name -> reprise.v1.LeaseStop
+	11, // 14: reprise.v1.ChangeTopologyRequest.zone:type_name -> reprise.v1.SetZone
+	8,  // 15: reprise.v1.ChangeTopologyRequest.renew_keys:type_name -> reprise.v1.RenewKeys
+	23, // 16: reprise.v1.LeaseStop.lasts:type_name -> google.protobuf.Duration
+	6,  // 17: reprise.v1.NodeNames.agents:type_name -> reprise.v1.ProviderAgent
+	22, // 18: reprise.v1.RevokeCertificates.ending_before:type_name -> google.protobuf.Timestamp
+	21, // 19: reprise.v1.RenewKeys.next_keys:type_name -> reprise.v1.RenewKeys.NextKeysEntry
+	13, // 20: reprise.v1.Tolerance.zones:type_name -> reprise.v1.ZoneStatus
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_cluster_proto_init() }
@@ -1952,7 +1977,7 @@ func file_reprise_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_cluster_proto_rawDesc), len(file_reprise_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,7 +35,9 @@ type spreader struct {
 type peerState struct {
 	// stock is its last answer, or nil if it has not answered since.
 	stock *historypb.ClaimStock
-	busy  bool
+	// askedAt is when the last comparison that it answered began.
+	askedAt time.Time
+	busy    bool
 	// refusal says why it does not take what it lacks.
 	refusal error
 }
@@ -112,8 +114,14 @@ func (s *spreader) compare(ctx context.Context, node model.NodeID, claims []*cla
 	for _, c := range claims {
 		question.Ids = append(question.Ids, c.id[:])
 	}
+	began := time.Now()
 	stock, err := ask(ctx, s.store, node, askedWithin, "Stock", s.store.stock, question)
-	return s.take(node, stock, claims), err == nil
+	if lacking = s.take(node, stock, claims); err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.peers[node].askedAt = began
+	}
+	return lacking, err == nil
 }
 
 // take notes a node's answer about some claims, which is nil if it gave none, and returns those that it lacks.
@@ -191,6 +199,27 @@ func (s *spreader) awaitedBy() (names []string) {
 	}
 	slices.Sort(names)
 	return names
+}
+
+func (s *spreader) assumed() map[string]uint64 {
+	topology, longest := s.store.config.Topology(), map[model.NodeID]time.Duration{}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range s.store.shelf.all() {
+		for _, id := range holdersIn(topology, c.Lane) {
+			node, since := model.NodeID(id), c.since
+			if s.has(node, c) {
+				since = s.peers[node].askedAt
+			}
+			longest[node] = max(longest[node], time.Since(since))
+		}
+	}
+	delete(longest, s.store.config.Self)
+	millis := map[string]uint64{}
+	for node, age := range longest {
+		millis[node.String()] = uint64(age.Milliseconds())
+	}
+	return millis
 }
 
 func (s *spreader) problems() (problems []string) {

@@ -49,6 +49,7 @@ type Store struct {
 	shelf         *shelf
 	reads, writes pace
 	spread        spreader
+	opened        time.Time
 	// adopting lets one claim at a time be fetched, so that two holders who offer it do not cause two copies.
 	adopting chan struct{}
 	// failedAt has the time at which each node last failed to answer, and lost has the key of each file that nothing holds whole.
@@ -66,7 +67,7 @@ func Open(config Config) *Store {
 		config.Log.Warn("some files cannot be read, and will come from their other holders", "error", err)
 	}
 	writes := cmp.Or(config.WritesPerSecond, defaultWritesPerSecond)
-	s := &Store{config: config, shelf: own, reads: newPace(max(leastReadsPerSecond, 4*writes)), writes: newPace(writes), adopting: make(chan struct{}, 1)}
+	s := &Store{config: config, opened: time.Now(), shelf: own, reads: newPace(max(leastReadsPerSecond, 4*writes)), writes: newPace(writes), adopting: make(chan struct{}, 1)}
 	s.spread = spreader{store: s, peers: map[model.NodeID]*peerState{}}
 	return s
 }
@@ -125,6 +126,12 @@ func (s *Store) Owed() int { return s.spread.owed() }
 
 // AwaitedBy names the holders that are not known to have all of this node's files that they should.
 func (s *Store) AwaitedBy() []string { return s.spread.awaitedBy() }
+
+// Ages returns, in milliseconds, how long the store has been open, and for how long each other holder may have lacked a file unnoticed.
+// Call it before AwaitedBy, so that an answer which comes between the two shows in one.
+func (s *Store) Ages() (open uint64, assumed map[string]uint64) {
+	return uint64(time.Since(s.opened).Milliseconds()), s.spread.assumed()
+}
 
 func holdersIn(topology *journalpb.Topology, lane uint32) []uint32 {
 	if lanes := topology.GetLanes(); int(lane) < len(lanes) {

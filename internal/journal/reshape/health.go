@@ -130,14 +130,14 @@ func packProblems(node *reprisev1.NodeStatus) (problems []string) {
 
 // FileProblems names the nodes that are up, but are not yet known to have all the jobs' files that they should.
 func FileProblems(status *reprisev1.GetClusterResponse) (problems []string) {
-	awaits := map[string]bool{}
-	for _, node := range status.Nodes {
-		for _, other := range node.FilesAwaitedBy {
-			awaits[other] = awaits[other] || node.Up && roleOf(node) == model.Journal
-		}
-	}
-	for _, node := range status.Nodes {
-		if node.Up && awaits[node.Node] {
+	const askedApartMs = 500 // The nodes do not answer at one instant.
+	journals := slices.DeleteFunc(slices.Clone(status.Nodes), func(node *reprisev1.NodeStatus) bool { return !node.Up || roleOf(node) != model.Journal })
+	for _, node := range journals {
+		if slices.ContainsFunc(journals, func(giver *reprisev1.NodeStatus) bool {
+			// What was known of a node before its start says nothing of its disk.
+			assumed, holds := giver.FilesAssumedMs[node.Node]
+			return holds && assumed+askedApartMs > node.FilesOpenMs || slices.Contains(giver.FilesAwaitedBy, node.Node)
+		}) {
 			problems = append(problems, node.Node+" has yet to fetch some jobs' files; keep the other disks until it has")
 		}
 	}

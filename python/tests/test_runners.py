@@ -400,7 +400,8 @@ reprise.set_result(float(pathlib.Path(given.file).read_text()) / given.max_x)
 """
 
 
-def test_scripts_run_as_arrays_dependents_and_schedules(grid, submit, tmp_path):
+def test_scripts_run_as_arrays_dependents_and_schedules(grid, submit, tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", grid.environment["PATH"])
     (point := tmp_path / "point.py").write_text(POINT)
     (data := tmp_path / "data").write_text("6")
     with researcher(grid, "planner") as client:

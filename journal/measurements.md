@@ -1,7 +1,177 @@
-# Measurements between the first release and the second
+# Measurements
 
-The full runs, scorecards and comparisons from the round of work that followed `6c412bb`, each with its method and its commit where that was noted. They are not kept up to date:
-[the manual](../docs/performance.md) has the present figures.
+The full runs behind [the manual's figures](../docs/performance.md), each with its method and its commit where that was noted. The fourth release's runs come first, and then figures that the manual used to have.
+The sections from [Performance on one machine](#performance-on-one-machine) on are from between the first release (`6c412bb`) and the second. None is kept up to date.
+
+## The fourth release
+
+Every command had `--journals 5 --replicas 5 --json`, the file's own seed and all checks, on a virtual AMD EPYC with 32 processors that ran nothing else. Each table had a fresh machine.
+The builds took turns, the older first. Values are in the order run, and no run was dropped. Times are in ms. "Stolen" is the processor time, in seconds, that the host took from a run, its start and its checks, by `/proc/stat`.
+
+### The reference load, against the third release
+
+| `reprise bench workloads/corvane.json` | Figure | `19a63438` | `09fbddb7` |
+|---|---|---|---|
+| `--duration 10` | Stolen | 26, 14, 0 | 46, 96, 47 |
+| | Route p99 | 19.0, 18.6, 11.7 | 74.9, 119.6, 69.2 |
+| | Linked median | 8.7, 8.0, 6.2 | 35.2, 57.8, 38.5 |
+| | Longest route | 41, 45, 26 | 101, 169, 94 |
+| | Cores | 14.2, 14.3, 14.6 | 16.3, 14.4, 16.1 |
+| | Of which journal nodes | 6.0, 6.0, 6.4 | 9.4, 7.8, 9.0 |
+| | Memory, GB | 8.0, 7.7, 8.1 | 4.0, 4.0, 5.1 |
+| | Replay, times real time | 4.3, 3.6, 3.7 | 3.3, 3.4, 3.5 |
+| | Journal, MB/s | 22.2, 22.1, 22.1 | 22.1, 22.0, 22.0 |
+| | Frames for each message | 0.16, 0.17, 0.19 | |
+| | Packets for each message | 0.11, 0.12, 0.13 | |
+| | Allocations for each message | 9.2, 9.2, 10.1 | |
+| `--duration 15 --node-faults` | Stolen | 31, 9, 1 | 34, 119, 29 |
+| | Route p99 | 26.6, 22.7, 12.7 | 112, 235, 120 |
+| | In calm seconds | 18.8, 13.4, 9.7 | 56, 92, 49 |
+| | Longest route | 59, 82, 45 | 231, 340, 288 |
+| | The slow node | A follower in each | A data lane's leader in each |
+| | The busiest node, which was killed | Worker, worker, data lane's leader | A worker in each |
+| | Cores | 14.7, 15.2, 14.4 | 16.5, 15.2, 16.7 |
+| | Memory, GB | 10.0, 9.6, 8.1 | 5.8, 4.5, 5.6 |
+| | Replay, times real time | 4.2, 6.1, 4.9 | 3.7, 3.6, 3.9 |
+| `--duration 10 --scale 2.5` | Stolen | 232, 27, 1 | 11, 63, 24 |
+| | Thousands of messages a second | 403, 750, 752 | 748, 667, 747 |
+| | Route p99 | 11,062, 193, 61 | 472, 1,920, 305 |
+| | Longest route | 13,327, 279, 117 | 786, 2,090, 403 |
+| | Cores | 18.6, 20.6, 21.1 | 22.9, 21.2, 21.6 |
+| | Memory, GB | 12.9, 11.9, 13.9 | 7.4, 7.4, 7.3 |
+| | Replay, times real time | 1.1, 1.5, 1.9 | 1.4, 1.5, 1.6 |
+
+The first run of `19a63438` at `--scale 2.5` failed the check of containment, for a lapse that "has no cause". [Earlier overloads](tuning-the-route.md#overload-loses-nothing-but-fails-a-check) gave that message too, but this one was not traced. All other runs passed.
+
+Two things flatter the gain. The host took more from the third release in eight pairs of nine; [on a quiet host](#before-the-last-work-on-the-route) its p99 was 32 to 41. And the same seed slowed a leader there, but a follower here.
+
+### Other loads, against the third release
+
+| Command | Figure | `4c7e5324` | `09fbddb7` |
+|---|---|---|---|
+| `bench-loops --jobs 90 --duration 4` | Stolen | 1, 0, 0 | 10, 9, 0 |
+| | p99 | 5.64, 4.90, 4.39 | 11.20, 10.65, 8.06 |
+| | Thousands of iterations a second | 27.6, 29.2, 32.2 | 13.5, 14.6, 18.1 |
+| | Cores | 6.3, 6.6, 6.1 | 7.7, 8.2, 8.4 |
+| `stream.json --scale 4 --duration 10` | Stolen | 140, 17, 8 | 197, 83, 0 |
+| | Millions of messages a second | 1.08, 1.25, 1.25 | 0.78, 1.14, 1.24 |
+| | Route p99 | 1,721, 84, 67 | 10,115, 3,319, 113 |
+| | Cores | 20.6, 20.0, 20.7 | 21.0, 21.0, 22.5 |
+| | Memory, GB | 14.5, 13.5, 13.8 | 9.8, 8.6, 7.9 |
+| | Replay, times real time | 1.7, 2.6, 3.1 | 1.4, 2.7, 2.6 |
+| `stream.json --scale 6 --duration 10` | Stolen | 233, 0, 12 | Not run |
+| | Millions of messages a second | 0.83, 1.50, 1.25 | |
+| | Route p99 | 9,915, 1,978, 4,608 | |
+| | Cores | 20.9, 26.1, 27.0 | |
+| | Memory, GB | 16.8, 18.1, 20.3 | |
+| `corvane.json --workers 395 --node-faults --duration 15` | Stolen | 159, 1, 12 | Not run |
+| | Route p99 | 194.7, 20.3, 28.8 | |
+| | Longest route | 220, 63, 76 | |
+| | The busiest node, which was killed | Worker, then twice the data lane's leader | |
+| | Cores | 15.8, 16.9, 16.9 | |
+| | Memory, GB | 24.4, 24.2, 24.1 | |
+| `corvane.json --scale 0.1 --round-trip 40ms --lanes 1 --duration 5` | Stolen | 17, 0, 1 | Not run |
+| | Unlinked median | 87, 84, 84 | |
+| | Linked median | 173, 168, 168 | |
+| The same with `--scale 0.5 --lanes 4` | Stolen | 92, 1, 1 | Not run |
+| | Unlinked median | 101, 86, 87 | |
+| | Linked median | 255, 217, 217 | |
+
+The last row stands for the route across lanes, although it also counts the calls that stay in one.
+Three runs failed a check. The first of `09fbddb7` at `--scale 4` and the third at `--scale 6` failed containment, with the message above, and the former also missed a reply.
+The first at `--scale 6` lost 7.3% of its results to idle time, where 5% is allowed.
+
+## Figures that left the manual
+
+These are of the second release (`ed40cd2`), unless they name another build. "One machine" is the kind above.
+
+### Before the last work on the route
+
+Each cell has three runs of 2db4c1f6, made in turn with the third release (09fbddb7) on a quiet host. All passed their checks. The closed loops are of 80a30aa2.
+A host that takes processors away [multiplies these waits](tuning-the-route.md#on-a-very-busy-host).
+
+| | `2db4c1f6` | The third release |
+|---|---|---|
+| `corvane`'s route p99, ms | 14, 16, 15 | 38, 32, 41 |
+| The same with node faults | 32, 23, 65 | 104, 144, 130 |
+| The longest route with node faults, ms | 89, 79, 99 | 221, 269, 228 |
+| Cores | 14.0, 14.3, 14.2 | 18.9, 18.2, 18.1 |
+| Replay of the grid, times real time | 4.4, 4.2, 4.3 | 3.2, 4.1, 3.7 |
+| Route p99 at `--scale 2.5`, ms | 110, 160, 152 | 238, 235, 164 |
+| p99 of 90 closed loops, ms | 5.0, 5.2, 5.1 | 8.7, 8.6, 8.6 |
+
+### Faults on real links
+
+This is the second release on `corvane` without its events, on 10 journal nodes and 4 workers, with one lane and `--outside-faults`. It is one run, whose checks were not left to finish.
+
+| Condition | Route p99 in its first second, ms | In later seconds |
+|---|---|---|
+| Calm | | 22 to 41 |
+| 5, 20 or 200 ms added to what the leader sends | 94; 224; 161 | 34 to 50; 34 to 73; 38 to 63 |
+| 20 or 200 ms added at a worker | 66; 32 | 26 to 36; 31 to 46, and 158 as it ends |
+| 2% loss at the leader | 54 | 29 to 48 |
+| The leader's disk does 100 operations a second | 139 | 91 to 290, until the lead moves after 4 s |
+| A worker is cut off for 5 s | 65 | 45 to 54, and 222 as it returns |
+| The leader loses power | 257 | 35 to 58, and 80 as it returns |
+
+### Through faults
+
+The longest wait of a route in `reprise audit`, at about 600 inputs a second, on one busy machine and on separate ones of 8 cores. The aim is 1 s for a
+node's fault, and 200 ms beside a hostile job. "Overloaded" means three to five runnable threads for each core. Losses of power and packets were measured on the separate machines, with earlier builds.
+
+| Fault | Longest wait |
+|---|---|
+| A journal node is killed, paused, cut off, slowed, wiped, damaged or full | 403 ms; 5.5 s for a damaged node's restart on an overloaded machine |
+| One machine loses power | 250 ms; 787 on crowded machines |
+| A leader loses 20% of its packets | 820 ms; 1.3 s on crowded machines |
+| A leader is cut off from the agents | 511 ms; 643 on a busier machine |
+| A node fails while nodes or lanes are being changed | 204 ms; 416 on a busier machine |
+| Every node is killed for 1.5 s | 2.6 s; 3.5 on a busier machine |
+| Every machine loses power for 2 s | 3.3 s; 4.8 on crowded machines |
+| An outage revokes 3,200 windows | 24 ms; 1.3 s on an overloaded machine |
+| A hostile program, or a flood of messages | 89 ms; 325 on four cores, which it saturates (244 for the second release, one run each); 1.4 s on an overloaded machine |
+
+### History, clients and programs
+
+These ran on one machine that was busy with other work, so take them as upper bounds.
+
+| Operation | Figure | Method |
+|---|---|---|
+| Replay an archived job that calls a service; read its log | 51 to 87 ms; 87 to 240 ms | Six jobs from 30 s of `corvane`, with no cache |
+| Replay a job of a month that woke each hour; each minute | 0.1 s; 1.9 to 2.2 s | `go test -run XXX -bench Month -benchtime 1x ./internal/history/keeper` |
+| Replay three days of the latter from an archive in a folder | 0.5 to 0.8 s | The same, with `-bench ThreeArchived`, on a busy machine |
+| `why`; `inspect`; `why --tag` | Up to 0.6 s; 0.6 s; 0.7 s | A job that took 10 million messages, at 250,000 a second |
+| The same | Up to 4 s; 7.4 s; 3.7 s | At a million a second, which is more than the job can run |
+| Python: a reply; a circuit in a session; `backend.run` outside one | 9 ms; 12 ms; 96 ms | `python bench/timings.py` in `python/` |
+| 2,000 closed loops of command and result | 76,000 to 83,000 iterations/s; p99 58 to 67 ms | `reprise bench-loops --duration 6` |
+| The web page's views, under `corvane` | 50 to 250 ms; 660 for its widest job | Headless Chromium, median of three |
+| One message on a worker | 2 to 4.4 µs | `GOGC=200 go test ./internal/lab/bench/traffic -run '^$' -bench Fleet -cpu 1` |
+| Eighteen programs' time, as a share of CPython 3.11's | 0.27 to 2.1; twelve were faster in each of three runs | `GOGC=500 go test ./internal/core/vm -run '^$' -bench CPython -benchtime 1x -cpu 4` |
+
+### Bursts of submissions
+
+An outage ends thousands of jobs, and all are submitted again at once. The aim is a p99 of 100 ms, and is missed. These ran on one machine
+that other work overloaded, without the benchmark's checks. The `corvane` rows keep its jobs, devices and outage, with few messages.
+
+| Workload | Jobs that end at once | Submit p99 of each run, ms |
+|---|---|---|
+| `tiny-jobs` | 3,000 | 164, 279 |
+| `corvane` ×10 | 6,400 | 332, 379, 864 |
+| `corvane` ×20 | 13,000 | 657 |
+
+At ×33 the grid takes 2 ms to decide an ordinary epoch, and 84 to 112 ms for an outage's: `go test ./internal/core/grid -run - -bench 'Epoch|Outage'`.
+
+### Beside other users
+
+| Beside | A light job's route p99 | Method, on one machine |
+|---|---|---|
+| Busy jobs that want twice the cores | 7 to 9 ms, and up to 60 while they start; cancelling one takes up to 0.2 s | `go test ./internal/lab/bench/neighbours -run - -bench Busy -timeout 0 -binary FILE -for 7s`, three runs |
+| A flood of reads or connections | 8 to 28 ms | 40,000 live jobs on eight cores of a busy machine, one or two runs of 4 s for each kind |
+| A flood of submissions or messages | 56 to 360 ms | The same |
+| 5.4 GB of state, and 105 MB/s of results | 20 ms | `reprise bench workloads/other/bulk.json --duration 25 --lanes 1`, one run |
+
+In an hour beside busy jobs on two cores of an overloaded machine, the p99 was 138 ms for a route, and under 0.4 s for logs, replays and cancellations. While other work took
+half of those cores and stalled the disk, a route took up to 2.4 s, and two cancellations over 10 s.
 
 ## Performance on one machine
 

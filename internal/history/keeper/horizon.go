@@ -140,10 +140,15 @@ func (k *Keeper) wholeControl() (*replica, error) {
 }
 
 func (k *Keeper) unfitToCollect(control *replica) error {
-	if k.archive.AcceptedLoss() {
-		return k.OtherRun()
+	return cmp.Or(k.OtherRun(), k.catalogProblem(control))
+}
+
+// catalogProblem passes over what a partial restore has given up, since nothing could mend that.
+func (k *Keeper) catalogProblem(r *replica) error {
+	if r.catalog == nil || k.archive != nil && k.archive.AcceptedLoss() {
+		return nil
 	}
-	return cmp.Or(k.OtherRun(), control.catalog.Problem())
+	return r.catalog.Problem()
 }
 
 func (k *Keeper) wholeCatalog(ctx context.Context, query *journalpb.Query, atLeast model.Epoch) (*journalpb.Answer, error) {

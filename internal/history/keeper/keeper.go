@@ -201,10 +201,8 @@ func (k *Keeper) Problems() []string {
 		if err := r.index.Gap(); err != nil {
 			problems = append(problems, fmt.Sprintf("%s: lane %d is indexed only in part: %v", k.config.Self, id, err))
 		}
-		if r.catalog != nil {
-			if err := r.catalog.Problem(); err != nil {
-				problems = append(problems, fmt.Sprintf("%s: %v", k.config.Self, err))
-			}
+		if err := k.catalogProblem(r); err != nil {
+			problems = append(problems, fmt.Sprintf("%s: %v", k.config.Self, err))
 		}
 		if r.archiver != nil {
 			for _, err := range []error{r.archiver.Problem(), r.archiver.Unrestorable()} {

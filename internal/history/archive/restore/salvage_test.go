@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
@@ -137,8 +138,17 @@ func TestAPartialRestoreSavesWhatLiesAroundALoss(t *testing.T) {
 		awaitHashed(t, c, c.Wait(c.Submit(nodetest.Relay, ring("5"))).EndEpoch)
 	})
 	t.Run("and with the copies of the catalog", func(t *testing.T) {
-		if _, end := restorePartly(t, copyLess(t, from, append(gone, "tables-0")...)); end.Losses.JobsThrough < early.Id {
+		c, end := restorePartly(t, copyLess(t, from, append(gone, "tables-0")...))
+		if end.Losses.JobsThrough < early.Id {
 			t.Errorf("got %+v", *end.Losses)
+		}
+		c.Start(c.Nodes()...)
+		if _, err := c.History().Catalog(t.Context(), &journalpb.Query{Kind: &journalpb.Query_Job{Job: late.Id}}, end.Epoch); err != nil {
+			t.Fatal(err)
+		}
+		status, err := operator.Cluster{API: c.Client}.Status(t.Context())
+		if problems := strings.Join(status.GetProblems(), "\n"); err != nil || strings.Contains(problems, "catalog may lack") {
+			t.Errorf("the accepted loss is still a problem: %s, %v", problems, err)
 		}
 	})
 	t.Run("after the checkpoints", func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
 )
 
 const (
@@ -26,7 +27,9 @@ const (
 	collectEvery = 8 * time.Second
 	mostTurnover = 2 << 30
 	turnoverOf   = 8
-	// A heap that is still small may be about to grow, so it gets less. That also keeps one reader of logs from swelling a small node.
+	// A journal node has that room only while it logs so many bytes a second. It allocates more for a reader, who must not double its memory.
+	busyLog = 2 << 20
+	// A heap that is still small may be about to grow, so it gets less.
 	mostPercent = 500
 	// A goal that has been too high for lowerAfter comes down. That spans several checkpoints.
 	lowerAfter = 2 * time.Minute
@@ -42,8 +45,8 @@ const (
 type heapState struct {
 	// Of the live bytes, scanned have pointers.
 	live, scanned uint64
-	// allocated counts from the start of the process.
-	allocated uint64
+	// allocated and logged count from the start of the process.
+	allocated, logged uint64
 	// limit is Go's soft limit on memory, or 0 if there is none.
 	limit uint64
 	at    time.Duration
@@ -57,7 +60,7 @@ func readHeap(began time.Time) heapState {
 	bytes := func(i int) uint64 { return samples[i].Value.Uint64() }
 	return heapState{
 		live: bytes(0), scanned: bytes(1), allocated: bytes(2), limit: bytes(3) % math.MaxInt64,
-		at: time.Since(began),
+		logged: wal.Logged(), at: time.Since(began),
 	}
 }
 
@@ -78,6 +81,9 @@ type pacer struct {
 func (p *pacer) next(h heapState) (percent int, extend bool) {
 	live, cycle := h.live, h.at-p.last.at
 	turnover := uint64(float64(h.allocated-p.last.allocated) * float64(collectEvery) / float64(max(cycle, time.Millisecond)))
+	if p.node != 0 && p.node.Role() == model.Journal && float64(h.logged-p.last.logged) < busyLog*cycle.Seconds() {
+		turnover = 0
+	}
 	steady := min(turnover, p.turnover) // one burst earns nothing
 	p.last, p.turnover = h, turnover
 	most := live * mostPercent / 100

@@ -3,6 +3,8 @@ package node
 import (
 	"testing"
 	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
 const mib = 1 << 20
@@ -68,6 +70,19 @@ func TestTurnoverEarnsRoomOnlyWithinTheLimitAndInProportion(t *testing.T) {
 		}
 		if p.goal != heap.goal*mib {
 			t.Errorf("%+v MiB: the goal is %d", heap, p.goal/mib)
+		}
+	}
+}
+
+func TestReadersEarnAJournalNodeNoRoom(t *testing.T) {
+	for logged, want := range map[uint64]uint64{mib: 400, 20 * mib: 1200} {
+		p, h := pacer{node: model.NodeOf(model.Journal, 1)}, heapState{live: 200 * mib, scanned: 50 * mib, limit: 16 << 30}
+		for range 3 {
+			h.at, h.allocated, h.logged = h.at+time.Second, h.allocated+2000*mib, h.logged+logged
+			p.next(h)
+		}
+		if p.goal != want*mib {
+			t.Errorf("logging %d MiB a second, the goal is %d MiB", logged/mib, p.goal/mib)
 		}
 	}
 }

@@ -83,6 +83,7 @@ func (l *Log) append(batch []record) error {
 	switch {
 	case err == nil:
 		l.synced = l.size + len(l.buffer)
+		logged.Add(uint64(len(l.buffer)))
 		return nil
 	case l.synced == 0:
 		return errors.Join(err, l.Close(), l.fs.Remove(fileName(segmentPattern, l.segment)))

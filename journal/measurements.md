@@ -81,6 +81,33 @@ The last row stands for the route across lanes, although it also counts the call
 Three runs failed a check. The first of `09fbddb7` at `--scale 4` and the third at `--scale 6` failed containment, with the message above, and the former also missed a reply.
 The first at `--scale 6` lost 7.3% of its results to idle time, where 5% is allowed.
 
+### The reference load, against the baseline
+
+The baseline had `--replay-workers 16`. All runs passed all checks.
+
+| `reprise bench workloads/corvane.json` | Figure | `03c025ff` | `7741ad2` |
+|---|---|---|---|
+| `--duration 10` | Stolen | 0, 25, 0 | 1, 118, 53 |
+| | Route p99 | 25.6, 34.1, 11.2 | 95, 224, 137 |
+| | Linked median | 6.2, 7.5, 5.8 | 18.1, 72.7, 29.4 |
+| | Longest route | 90, 57, 30 | 286, 553, 273 |
+| | Cores | 14.7, 13.5, 13.9 | 17.7, 14.4, 15.5 |
+| | Memory, GB | 8.3, 7.4, 8.1 | 4.0, 3.9, 3.9 |
+| | Replay, times real time | 3.8, 4.2, 4.3 | 1.7, 1.7, 1.7 |
+| `--duration 15 --node-faults` | Stolen | 1, 47, 1 | 2, 302, 115 |
+| | Route p99 | 16.7, 30.3, 24.3 | 281, 4,214, 808 |
+| | Longest route | 49, 67, 75 | 449, 4,273, 837 |
+| | Cores | 15.2, 14.1, 14.7 | 17.1, 15.1, 16.7 |
+| | Memory, GB | 9.8, 10.0, 10.7 | 4.7, 6.4, 5.6 |
+| | Replay, times real time | 4.8, 6.1, 5.5 | 1.5, 1.4, 1.1 |
+
+The host does not explain the first run's 25.6. Its slow routes fell in seconds without an event, and were not traced. The busiest node was a worker in every run with faults.
+
+### The reference load at full length
+
+`03c025ff` ran all 120 s once with `--node-faults`, with 6 s stolen, and passed all checks. The route p99 was 17.4, and 13.4 in calm seconds. The longest route took 103.
+It used 14.8 cores and 9.4 GB, and replayed at 7.4 times real time. The p99 was 12 beside a slow follower, 52 while the data lane's leader was dead, and 15 while the control lane's was.
+
 ## Figures that left the manual
 
 These are of the second release (`ed40cd2`), unless they name another build. "One machine" is the kind above.
@@ -131,9 +158,19 @@ node's fault, and 200 ms beside a hostile job. "Overloaded" means three to five 
 | An outage revokes 3,200 windows | 24 ms; 1.3 s on an overloaded machine |
 | A hostile program, or a flood of messages | 89 ms; 325 on four cores, which it saturates (244 for the second release, one run each); 1.4 s on an overloaded machine |
 
-### History, clients and programs
+### Operations, history and programs
 
 These ran on one machine that was busy with other work, so take them as upper bounds.
+
+These are medians of five on a busy machine, from `GOMAXPROCS=6 go test ./internal/lab/bench/operations -bench . -benchtime 5x -v`:
+
+| Operation, in ms | 10 live jobs | 20,000 live jobs |
+|---|---|---|
+| Submit a trivial job, and get its result | 20 | 20 |
+| A job's status; a list of 100 | 2; 22 | 2; 19 |
+| Read 1,000 telemetry records; read 5 million | 5 | 424 |
+| Restart a worker; restart every node | 166; 835 | 637; 4,160 |
+| Refill a journal node's empty disk with 1 MB; with 900 MB | 811 | 4,700 |
 
 | Operation | Figure | Method |
 |---|---|---|

@@ -75,6 +75,13 @@ A reader compared each test and check that changed since `811417a5` with its ear
 | `3657c97b` | No fault found in the product. It left the gateway's test cluster with a collector that has no source, which a move now needs. |
 | `b50ac74b` | No loss found. A recovery that cannot read the horizon's record skips its check for expired segments, and may then archive nothing. |
 
+## The repeat
+
+At `03c025ff`, the sets `standard`, `users`, `study` and `years` ran with fresh seeds, and `heavy-5-stale` ran twice. Of those 43 runs, 41 passed.
+
+- `years-disaster` found that [a partial restore was never healthy](bugs/a-partial-restore-was-never-healthy.md). With the fix, the same seed passed.
+- `users-mix-3` tried to damage a disk that it had wiped half a second before, and found no file. That is the checker's fault, and it found no other. A fresh seed passed.
+
 ## Every run
 
 Every seed was fresh, but for the one that was repeated on its fix. `mix-*` used the patch, except `mix-all-3`. Load is that of the 32 shared cores at the run's end. A scenario had one to two cores, and `GOMAXPROCS=2`. A failed scenario ran again only after the change above.
@@ -189,3 +196,48 @@ Every seed was fresh, but for the one that was repeated on its fix. `mix-*` used
 | `b50ac74b` | `checkpoints-moves-stale` | 976847210 | 99 | Passed |
 | `b50ac74b` | `late-retry-stale` | 13304939 | 85 | Passed |
 | `b50ac74b` | `checkpoints-damage-stale` | 328293655 | 61 | Passed |
+| `03c025ff` | `study-full` | 135665052 | 141 | Passed |
+| `03c025ff` | `users-selftest` | 247604121 | 161 | Passed |
+| `03c025ff` | `users-elections-5` | 159572005 | 161 | Passed |
+| `03c025ff` | `users-replies` | 26172948 | 162 | Passed |
+| `03c025ff` | `study-sweeps` | 809037425 | 162 | Passed |
+| `03c025ff` | `study-stale` | 511224665 | 164 | Passed |
+| `03c025ff` | `users-elections-3` | 34890068 | 171 | Passed |
+| `03c025ff` | `users-runners` | 682589975 | 176 | Passed |
+| `03c025ff` | `study-repair` | 161086621 | 175 | Passed |
+| `03c025ff` | `users-devices` | 916088323 | 171 | Passed |
+| `03c025ff` | `study-zones` | 802570212 | 167 | Passed |
+| `03c025ff` | `users-mix-3` | 772822922 | 164 | **Failed** |
+| `03c025ff` | `study-mix-3` | 323572371 | 154 | Passed |
+| `03c025ff` | `users-runners-mix` | 587459129 | 154 | Passed |
+| `03c025ff` | `study-dead-lane` | 639926536 | 154 | Passed |
+| `03c025ff` | `study-power-4` | 811253264 | 142 | Passed |
+| `03c025ff` | `years-horizon` | 843056337 | 142 | Passed |
+| `03c025ff` | `study-selftest` | 585244241 | 142 | Passed |
+| `03c025ff` | `years-signon` | 329791870 | 142 | Passed |
+| `03c025ff` | `years-join` | 32268473 | 138 | Passed |
+| `03c025ff` | `years-plans` | 886923150 | 139 | Passed |
+| `03c025ff` | `years-disaster` | 873460252 | 146 | **Failed** |
+| `03c025ff` | `late-retry` | 134786907 | 156 | Passed |
+| `03c025ff` | `replies` | 451756686 | 156 | Passed |
+| `03c025ff` | `corrupt-3` | 83893605 | 156 | Passed |
+| `03c025ff` | `member-3` | 528905853 | 156 | Passed |
+| `03c025ff` | `partition-5` | 838667154 | 156 | Passed |
+| `03c025ff` | `crash-3` | 788844921 | 156 | Passed |
+| `03c025ff` | `device-kills-stale` | 861073620 | 153 | Passed |
+| `03c025ff` | `stale-3` | 43505649 | 153 | Passed |
+| `03c025ff` | `device-one-clock` | 283324958 | 153 | Passed |
+| `03c025ff` | `device-cut` | 971289208 | 146 | Passed |
+| `03c025ff` | `archive-3` | 1010741507 | 145 | Passed |
+| `03c025ff` | `reimage` | 760102285 | 140 | Passed |
+| `03c025ff` | `mix-all-3` | 127038457 | 140 | Passed |
+| `03c025ff` | `selftest-real-loss` | 548441632 | 122 | Passed |
+| `03c025ff` | `selftest` | 654282699 | 101 | Passed |
+| `03c025ff` | `full-3` | 532819849 | 101 | Passed |
+| `03c025ff` | `device-twin` | 242541492 | 96 | Passed |
+| `03c025ff` | `device-clocks-back` | 318900140 | 96 | Passed |
+| `03c025ff` | `power-3` | 151401639 | 90 | Passed |
+| `03c025ff` | `heavy-5-stale` | 451976107 | 44 | Passed |
+| `03c025ff` | `heavy-5-stale` | 1016000927 | 30 | Passed |
+| `d07e086f` | `years-disaster` | 873460252 | 41 | Passed |
+| `d07e086f` | `users-mix-3` | 643030805 | 38 | Passed |

@@ -108,6 +108,33 @@ The host does not explain the first run's 25.6. Its slow routes fell in seconds 
 `03c025ff` ran all 120 s once with `--node-faults`, with 6 s stolen, and passed all checks. The route p99 was 17.4, and 13.4 in calm seconds. The longest route took 103.
 It used 14.8 cores and 9.4 GB, and replayed at 7.4 times real time. The p99 was 12 beside a slow follower, 52 while the data lane's leader was dead, and 15 while the control lane's was.
 
+`bab6a81e` ran it once without faults, while its processors waited 7 s for the host, and passed all checks. The route p99 was 12.7, and the longest route took 102. Two seconds without a burst or an outage had p99s of 54 and 92, which were not traced.
+It used 15.7 cores and 10.1 GB, and replayed at 11.1 times real time. No older build ran at full length in turn with these.
+
+### After the last change to the collector
+
+Since `6271ad58`, a journal node gets its room for garbage only while its log is busy. All runs passed all checks.
+
+| `reprise bench workloads/corvane.json` | Figure | `bab6a81e` | `19a63438` |
+|---|---|---|---|
+| `--duration 10` | Stolen | 29, 27, 1 | 1, 2, 4 |
+| | Route p99 | 30.9, 17.9, 11.9 | 23.4, 12.7, 13.0 |
+| | Linked median | 9.5, 9.0, 6.4 | 6.7, 6.4, 6.8 |
+| | Longest route | 62, 35, 33 | 59, 35, 32 |
+| | Cores | 13.9, 14.2, 14.6 | 16.3, 14.8, 15.1 |
+| | Memory, GB | 7.8, 8.0, 7.8 | 8.9, 7.9, 8.2 |
+| | Replay, times real time | 4.2, 4.0, 4.5 | 3.2, 4.3, 4.4 |
+| `--duration 15 --node-faults` | Stolen | 6, 6, 3 | 1, 9, 2 |
+| | Route p99 | 23.2, 24.3, 19.6 | 15.1, 22.0, 13.5 |
+| | Longest route | 74, 97, 61 | 52, 75, 55 |
+| | The busiest node, which was killed | A worker in each | Data lane's leader, worker, data lane's leader |
+| | Cores | 15.5, 15.4, 15.1 | 14.2, 15.3, 14.8 |
+| | Memory, GB | 10.3, 10.0, 11.0 | 8.4, 10.1, 8.4 |
+| | Replay, times real time | 4.1, 6.4, 4.9 | 4.7, 6.5, 4.8 |
+
+The later build's medians are higher, but its runs had the busier host, or the worse victim. Like runs agree: 11.9 against 12.7 to 23.4 on a quiet host, and 20 to 24 against 22 with a worker killed.
+So these runs show no cost, and are too few to rule out a small one. When a worker is killed, the worst second is the one after it returns, with a p99 of 47 to 75.
+
 ## Figures that left the manual
 
 These are of the second release (`ed40cd2`), unless they name another build. "One machine" is the kind above.

@@ -82,6 +82,15 @@ At `03c025ff`, the sets `standard`, `users`, `study` and `years` ran with fresh 
 - `years-disaster` found that [a partial restore was never healthy](bugs/a-partial-restore-was-never-healthy.md). With the fix, the same seed passed.
 - `users-mix-3` tried to damage a disk that it had wiped half a second before, and found no file. That is the checker's fault, and it found no other. A fresh seed passed.
 
+After the last change to the product, `6271ad58`, all 42 passed with fresh seeds. The simulator [did not](bugs/five-fresh-seeds-break-promises.md).
+
+| `reprise audit`, on a busy machine | At `03c025ff` | At `6271ad58` |
+|---|---|---|
+| `outage` | Passed | |
+| `telemetry` | **Failed** its limit on memory | Passed the same seed |
+| `hostile` | **Failed** its limit on memory | **Failed** `timing` with seed 4210605206: up to 606 ms, where 200 is allowed |
+| `nodes`, `members`, `zones`, `disks`, `memory` | | Passed |
+
 ## Every run
 
 Every seed was fresh, but for the one that was repeated on its fix. `mix-*` used the patch, except `mix-all-3`. Load is that of the 32 shared cores at the run's end. A scenario had one to two cores, and `GOMAXPROCS=2`. A failed scenario ran again only after the change above.
@@ -241,3 +250,45 @@ Every seed was fresh, but for the one that was repeated on its fix. `mix-*` used
 | `03c025ff` | `heavy-5-stale` | 1016000927 | 30 | Passed |
 | `d07e086f` | `years-disaster` | 873460252 | 41 | Passed |
 | `d07e086f` | `users-mix-3` | 643030805 | 38 | Passed |
+| `6271ad58` | `study-full` | 673627217 | 150 | Passed |
+| `6271ad58` | `users-selftest` | 200671713 | 170 | Passed |
+| `6271ad58` | `users-elections-5` | 632607035 | 171 | Passed |
+| `6271ad58` | `users-replies` | 1044503049 | 169 | Passed |
+| `6271ad58` | `study-stale` | 92069276 | 169 | Passed |
+| `6271ad58` | `users-devices` | 304217286 | 182 | Passed |
+| `6271ad58` | `study-sweeps` | 197719045 | 180 | Passed |
+| `6271ad58` | `users-elections-3` | 326633209 | 180 | Passed |
+| `6271ad58` | `users-runners` | 683158177 | 187 | Passed |
+| `6271ad58` | `study-repair` | 462838574 | 187 | Passed |
+| `6271ad58` | `users-mix-3` | 536351676 | 184 | Passed |
+| `6271ad58` | `study-zones` | 131861987 | 178 | Passed |
+| `6271ad58` | `study-dead-lane` | 493578038 | 166 | Passed |
+| `6271ad58` | `years-disaster` | 886697218 | 166 | Passed |
+| `6271ad58` | `users-runners-mix` | 320591389 | 166 | Passed |
+| `6271ad58` | `study-selftest` | 657093198 | 155 | Passed |
+| `6271ad58` | `years-signon` | 234243599 | 155 | Passed |
+| `6271ad58` | `study-mix-3` | 595290425 | 155 | Passed |
+| `6271ad58` | `study-power-4` | 811576734 | 155 | Passed |
+| `6271ad58` | `years-plans` | 210899461 | 150 | Passed |
+| `6271ad58` | `years-horizon` | 980611640 | 150 | Passed |
+| `6271ad58` | `years-join` | 21216397 | 158 | Passed |
+| `6271ad58` | `replies` | 1010584641 | 166 | Passed |
+| `6271ad58` | `device-cut` | 11660731 | 166 | Passed |
+| `6271ad58` | `crash-3` | 159492258 | 166 | Passed |
+| `6271ad58` | `member-3` | 57135628 | 161 | Passed |
+| `6271ad58` | `stale-3` | 787570336 | 161 | Passed |
+| `6271ad58` | `corrupt-3` | 487225370 | 161 | Passed |
+| `6271ad58` | `partition-5` | 975051091 | 161 | Passed |
+| `6271ad58` | `device-one-clock` | 869881086 | 161 | Passed |
+| `6271ad58` | `late-retry` | 1047056855 | 157 | Passed |
+| `6271ad58` | `archive-3` | 813438509 | 157 | Passed |
+| `6271ad58` | `device-kills-stale` | 515525864 | 151 | Passed |
+| `6271ad58` | `reimage` | 237167723 | 151 | Passed |
+| `6271ad58` | `mix-all-3` | 863993244 | 151 | Passed |
+| `6271ad58` | `selftest-real-loss` | 37243441 | 132 | Passed |
+| `6271ad58` | `full-3` | 871528426 | 108 | Passed |
+| `6271ad58` | `selftest` | 147884079 | 102 | Passed |
+| `6271ad58` | `device-twin` | 767685509 | 102 | Passed |
+| `6271ad58` | `power-3` | 897834305 | 102 | Passed |
+| `6271ad58` | `device-clocks-back` | 526409095 | 102 | Passed |
+| `6271ad58` | `heavy-5-stale` | 85420505 | 42 | Passed |

@@ -29,7 +29,7 @@ type release struct {
 	build func() (string, error)
 }
 
-var releases = []release{newRelease("6c412bb", 1), newRelease("ed40cd2", 2), newRelease("09fbddb7", 3)}
+var releases = []release{newRelease("6c412bb", 1), newRelease("ed40cd2", 2), newRelease("09fbddb7", 3), newRelease("6b0dee3a", 4)}
 
 func newRelease(commit string, semantics int) release {
 	return release{commit, semantics, sync.OnceValues(func() (string, error) {

@@ -27,6 +27,11 @@ var frozen = map[string]string{
 	"semantics3.tar.zst":         "b6d88d31b11e80096da18c6146e08722f5a9195efd48755e747347c77322e705",
 	"corpus/semantics3.tar.zst":  "6d93eb4b536ab163be12a23dc04dc32297ed91b4b754dc2e767436bd070d5423",
 	"folders/semantics3.tar.zst": "50d45ddc425663e648491be40a8892f182e3edcef2a61139032ae09dbf8a19af",
+	// 6b0dee3a
+	"semantics4.json":            "e1071fb514f65d1eacd39c168de23da54d93f3210be70f91670d7846cf5e4c32",
+	"semantics4.tar.zst":         "1e00136c58aa1b7a6363d35f4a8b87f3640755b1f220e8192b12d3e7462345c9",
+	"corpus/semantics4.tar.zst":  "9d42c59f426625823d7d7431f2910975c6465d928c2b22abe922ad47439d5ee5",
+	"folders/semantics4.tar.zst": "a0bb50dab0cac86b4e7bf511460f9998c73d1452c27be89ae8729681eec77368",
 }
 
 func TestTheFixturesOfReleasesNeverChange(t *testing.T) {

@@ -172,10 +172,10 @@ func (a *Authority) Credentials(id Identity) (*Credentials, error) {
 
 // MeshProtocol names, in the TLS handshake, the version of the frames and messages between nodes.
 // Nodes talk only under the same one.
-const MeshProtocol = "reprise-mesh/2"
+const MeshProtocol = "reprise-mesh/3"
 
 // meshProtocols adds the earlier ones. A handshake under those serves only to learn whom this node refuses.
-var meshProtocols = []string{MeshProtocol, "reprise-mesh/1"}
+var meshProtocols = []string{MeshProtocol, "reprise-mesh/2", "reprise-mesh/1"}
 
 // MeshServer returns the configuration of a mesh port, which admits only the cluster's nodes.
 func (c *Credentials) MeshServer() *tls.Config {

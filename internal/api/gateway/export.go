@@ -26,7 +26,7 @@ func (g *Gateway) ExportJob(ctx context.Context, r *connect.Request[reprisev1.Ex
 		return err
 	}
 	defer g.door.release(caller, openReplays, 1)
-	job, err := unlessExpired(g.wholeJob(ctx, r.Msg.Job))
+	job, err := unlessLost(unlessExpired(g.wholeJob(ctx, r.Msg.Job)))
 	switch {
 	case err != nil:
 		return err
@@ -48,7 +48,7 @@ func (g *Gateway) ExportJob(ctx context.Context, r *connect.Request[reprisev1.Ex
 	return out.Flush()
 }
 
-// earlierJobs leaves out those that have expired, or that the caller may not see. There may be thousands, so it asks the grid only once.
+// earlierJobs leaves out those that have expired or lost their results, or that the caller may not see. There may be thousands, so it asks the grid only once.
 func (g *Gateway) earlierJobs(ctx context.Context) evidence.Earlier {
 	present := sync.OnceValues(func() (*journalpb.Answer, error) { return g.query(ctx, &journalpb.Query{}) })
 	return func(id uint64) (*reprisev1.Job, evidence.Files, error) {
@@ -56,7 +56,7 @@ func (g *Gateway) earlierJobs(ctx context.Context) evidence.Earlier {
 		if err == nil {
 			answer, err = g.catalog(ctx, &journalpb.Query{Kind: &journalpb.Query_Job{Job: id}}, answer)
 		}
-		if err != nil || len(answer.Jobs) == 0 || answer.Jobs[0].Expired {
+		if err != nil || len(answer.Jobs) == 0 || answer.Jobs[0].Expired || answer.Jobs[0].ResultOmitted {
 			return nil, nil, err
 		}
 		noteRead(ctx, id, answer.Jobs[0].Owner)

@@ -63,12 +63,20 @@ func (g *Gateway) job(ctx context.Context, id uint64) (*reprisev1.Job, error) {
 	return answer.Jobs[0], nil
 }
 
+// unlessLost refuses a job that was asked for by its id, and has come without its result.
+func unlessLost(job *reprisev1.Job, err error) (*reprisev1.Job, error) {
+	if err == nil && job.ResultOmitted {
+		return nil, refuse(connect.CodeDataLoss, "the result of job %d is lost: an earlier release erased it when the job was tagged, shared or held, and the journal no longer gives it", job.Id)
+	}
+	return job, err
+}
+
 // GetJob returns a job, after waiting for its end if asked to.
 func (g *Gateway) GetJob(ctx context.Context, r *connect.Request[reprisev1.GetJobRequest]) (*connect.Response[reprisev1.GetJobResponse], error) {
 	deadline := time.Now().Add(min(time.Duration(r.Msg.WaitMs)*time.Millisecond, maxJobWait))
 	pushed, stop := g.uplink.Jobs.Await(uplink.JobKey{ID: r.Msg.Job})
 	defer stop()
-	job, err := g.job(ctx, r.Msg.Job)
+	job, err := unlessLost(g.job(ctx, r.Msg.Job))
 	for err == nil && !final(job) && time.Now().Before(deadline) {
 		endTurn(ctx)
 		select {

@@ -114,7 +114,7 @@ func itemsOf(req *reprisev1.SubmitRequest) (string, error) {
 
 // givenBy returns what a job hands to its dependents, which is nothing until it has ended.
 func (g *Gateway) givenBy(ctx context.Context, id uint64) (*journalpb.Given, error) {
-	switch job, err := g.job(ctx, id); {
+	switch job, err := unlessLost(g.job(ctx, id)); {
 	case err != nil:
 		return nil, err
 	case job.Spec.GetSchedule() != nil:
@@ -138,7 +138,7 @@ func (g *Gateway) ReleaseJob(ctx context.Context, r *connect.Request[reprisev1.R
 
 // RetryArray submits an array that keeps the results of one that has ended, and runs its other items again.
 func (g *Gateway) RetryArray(ctx context.Context, r *connect.Request[reprisev1.RetryArrayRequest]) (*connect.Response[reprisev1.RetryArrayResponse], error) {
-	job, err := unlessExpired(g.job(ctx, r.Msg.Job))
+	job, err := unlessLost(unlessExpired(g.job(ctx, r.Msg.Job)))
 	if err != nil {
 		return nil, err
 	}

@@ -73,6 +73,8 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 	job, err := g.earlierJob(ctx, submit, newSince)
 	if job == nil && err == nil {
 		job, err = g.admitOnce(ctx, submit, p)
+	} else if job.GetResultOmitted() {
+		job, err = unlessLost(g.job(ctx, job.Id))
 	}
 	if job, err = g.withArgs(ctx, job, err); err == nil {
 		compiledUnder, sameProgram := rules.Latest(), bytes.Equal(job.ProgramHash, p.hash)

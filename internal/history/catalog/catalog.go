@@ -112,16 +112,26 @@ func (c *Catalog) follow(ctx context.Context) error {
 	c.mu.Unlock()
 
 	err = c.derive(ctx, c.resume(ctx, s.opened), max(s.opened.Epoch, c.live.Since()))
+	var mender sync.WaitGroup
+	mended := make(chan func(*store))
+	if err == nil && !s.mending.saved {
+		mender.Go(func() { c.mend(ctx, s.Table, mended) })
+	}
 	for err == nil && ctx.Err() == nil {
 		if err = c.keepUp(ctx); err == nil {
 			select {
 			case <-time.After(history.UntilBeat(takeEvery)):
 			case <-c.hurry:
+			case change := <-mended:
+				c.mu.Lock()
+				change(s)
+				c.mu.Unlock()
 			case <-ctx.Done():
 			}
 		}
 	}
 	abandon(err)
+	mender.Wait()
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -318,5 +328,5 @@ func (c *Catalog) answer(query *journalpb.Query) (_ *journalpb.Answer, sound boo
 	if v.answer(query, answer); v.err != nil {
 		c.abandon(v.err)
 	}
-	return answer, v.err == nil
+	return answer, v.err == nil && !v.unmended
 }

@@ -105,6 +105,8 @@ func (c *Catalog) Freeze(ctx context.Context, atLeast model.Epoch, lostForGood b
 	defer c.mu.RUnlock()
 	if c.store == nil || c.saved < atLeast || c.store.gap != nil && !c.store.gap.Expired && !lostForGood {
 		return nil, history.ErrBehind
+	} else if m := c.store.mending; !m.saved && (!lostForGood || !cluster.Damaged(m.failure)) {
+		return nil, history.ErrBehind
 	}
 	return c.store.Freeze()
 }

@@ -79,7 +79,10 @@ func (s *store) noteGap(g *grid.Grid, began model.Time, cause string) error {
 			break
 		}
 		for _, job := range answer.Jobs {
-			if earlier := v.job(job.Id); !job.ResultOmitted && (earlier == nil || !ended(earlier) || job.Revision > earlier.Revision) {
+			if earlier := v.job(job.Id); earlier == nil || !ended(earlier) || job.Revision > earlier.Revision {
+				if job.ResultOmitted {
+					job = g.Query(&journalpb.Query{Kind: &journalpb.Query_Job{Job: job.Id}}).Jobs[0]
+				}
 				job.WaitingFor, known[job.Id] = "", true
 				s.noteJob(job)
 			}
@@ -132,8 +135,10 @@ func (s *store) lostWith(query *journalpb.Query, answer *journalpb.Answer) error
 func (c *Catalog) Problem() error {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	if c.store == nil || c.store.gap == nil || c.store.gap.Expired {
+	if c.store == nil {
 		return nil
+	} else if c.store.gap == nil || c.store.gap.Expired {
+		return c.store.mending.problem()
 	} else if c.store.gap.Unarchived {
 		return errUnarchived
 	}

@@ -34,6 +34,8 @@ const (
 	settingsTable
 	// searchableTable has one row, unless the catalog is from a release without columns.
 	searchableTable
+	// mendedTable has one row, unless the catalog is from a release that erased results.
+	mendedTable
 )
 
 // listedBytes is the largest job that its owner's index repeats, so that a listing reads it in passing.
@@ -64,6 +66,7 @@ type store struct {
 	gap *historypb.Gap
 	// unsound is the damage that kept a change from being taken, if any has. Nothing is then answered or saved.
 	unsound error
+	mending mending
 
 	jobs   map[uint64]*reprisev1.Job
 	faults map[uint64]*reprisev1.Fault
@@ -98,6 +101,12 @@ func openStore(fs disk.FS) (*store, error) {
 	}
 	v := &view{store: s}
 	s.gap = load[historypb.Gap](v, gapKey, nil)
+	if s.opened.Epoch == 0 {
+		s.bulk[mendedKey] = []byte{1}
+	}
+	if len(v.value(mendedKey)) > 0 {
+		s.mending = mending{tried: true, saved: true}
+	}
 	for ids, id := v.value(runs.Key{Table: liveTable}), uint64(0); len(ids) > 0 && v.err == nil; {
 		step, n := binary.Uvarint(ids)
 		id, ids = id+step, ids[n:]
@@ -114,18 +123,37 @@ func openStore(fs disk.FS) (*store, error) {
 	return s, nil
 }
 
-// noteJob takes a job's new state. The grid gives large arguments only with the first.
+// abridged is a job as the catalog has it, without large arguments or a large result. Nothing is ever taken from it for those.
+type abridged reprisev1.Job
+
+func (s *store) keep(key runs.Key, value []byte) {
+	s.bulk[key], s.bulkBytes = value, s.bulkBytes+len(value)
+}
+
+// noteJob takes a job's new state from the grid, which gives large arguments only with the first.
 func (s *store) noteJob(job *reprisev1.Job) {
 	short := grid.Abridge(job)
-	keep := func(table uint64, value []byte) {
-		s.bulk[runs.Key{Table: table, ID: job.Id}], s.bulkBytes = value, s.bulkBytes+len(value)
-	}
 	if short.ArgsOmitted && !job.ArgsOmitted {
-		keep(argsTable, []byte(job.Spec.ArgsJson))
+		s.keep(runs.Key{Table: argsTable, ID: job.Id}, []byte(job.Spec.ArgsJson))
 	}
-	if short.ResultOmitted {
-		keep(resultsTable, model.Marshal(job.Result))
+	if short.ResultOmitted && !job.ResultOmitted {
+		s.keep(runs.Key{Table: resultsTable, ID: job.Id}, model.Marshal(job.Result))
 	}
+	s.put((*abridged)(short))
+}
+
+// stored returns a copy of a job to change, or nil.
+func (s *store) stored(id uint64) *abridged {
+	v := &view{store: s, err: s.unsound}
+	job := v.job(id)
+	if s.unsound = v.err; job == nil || v.err != nil || s.isStale(job) {
+		return nil
+	}
+	return (*abridged)(proto.CloneOf(job))
+}
+
+func (s *store) put(short *abridged) {
+	job := (*reprisev1.Job)(short)
 	if s.jobs[job.Id] == nil {
 		table := submittedAs(job.Owner, job.RequestId)
 		s.requests[table] = append(s.requests[table], job.Id)
@@ -136,27 +164,26 @@ func (s *store) noteJob(job *reprisev1.Job) {
 			s.reshared[job.Id] = true
 		}
 	}
-	s.jobs[job.Id] = short
-	s.live.note(short)
+	s.jobs[job.Id] = job
+	s.live.note(job)
 }
 
 func (s *store) noteSettings(settings grid.Settings) {
 	if key := (runs.Key{Table: settingsTable, ID: settings.ID}); s.bulk[key] == nil {
-		s.bulk[key], s.bulkBytes = []byte(settings.JSON), s.bulkBytes+len(settings.JSON)
+		s.keep(key, []byte(settings.JSON))
 	}
 }
 
 // amend changes a job that the grid has forgotten.
 func (s *store) amend(a *journalpb.Amendment) {
-	v := &view{store: s, err: s.unsound}
-	job := v.job(a.Job)
-	if s.unsound = v.err; job == nil || v.err != nil {
+	short := s.stored(a.Job)
+	if short == nil {
 		return
 	}
-	if spec := grid.Amended(job, a); spec != nil && !s.isStale(job) {
-		job = proto.CloneOf(job)
+	job := (*reprisev1.Job)(short)
+	if spec := grid.Amended(job, a); spec != nil {
 		job.AskedHash, job.Spec, job.Revision = grid.AskedHash(job), spec, a.Revision
-		s.noteJob(job)
+		s.put(short)
 	}
 }
 
@@ -214,6 +241,7 @@ func (s *store) forgetSaved() {
 	for id, fault := range s.faults {
 		s.indexed[id] = scopeSize{len(fault.Affected), len(fault.Joined), len(fault.Heirs)}
 	}
+	s.mending.saved = s.mending.saved || s.bulk[mendedKey] != nil
 	clear(s.jobs)
 	clear(s.requests)
 	clear(s.reshared)

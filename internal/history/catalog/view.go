@@ -18,6 +18,8 @@ const idsAtOnce = 256
 type view struct {
 	*store
 	err error
+	// unmended says that it has missed a result which may yet be mended.
+	unmended bool
 	// projects are those of the researcher who asks.
 	projects []string
 }
@@ -57,7 +59,7 @@ func (v *view) listedJob(id uint64, value []byte) *reprisev1.Job {
 	return load[reprisev1.Job](v, runs.Key{Table: jobsTable, ID: id}, value)
 }
 
-// Whole puts back what an abridged job leaves out.
+// Whole puts back what an abridged job leaves out. A result that is lost stays omitted.
 func (v *view) Whole(job *reprisev1.Job) *reprisev1.Job {
 	if !job.ArgsOmitted && !job.ResultOmitted {
 		return job
@@ -68,7 +70,12 @@ func (v *view) Whole(job *reprisev1.Job) *reprisev1.Job {
 		job.Spec.ArgsJson, job.ArgsOmitted = string(args), args == nil
 	}
 	if job.ResultOmitted {
-		job.Result, job.ResultOmitted = load[reprisev1.Payload](v, runs.Key{Table: resultsTable, ID: job.Id}, nil), false
+		key := runs.Key{Table: resultsTable, ID: job.Id}
+		if result := v.value(key); len(result) > 0 {
+			job.Result, job.ResultOmitted = load[reprisev1.Payload](v, key, result), false
+		} else if !v.mending.tried {
+			v.unmended = true
+		}
 	}
 	return job
 }

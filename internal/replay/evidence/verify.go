@@ -119,7 +119,7 @@ func replayFolder(ctx context.Context, members fs.FS, progress func(verified, to
 			logged = append(logged, bytes.Clone(records))
 		}
 		if d.Cell == cells[0] {
-			result = lastResult(records, result)
+			result = record.LastResult(records, result)
 		}
 	}})
 	switch {
@@ -183,16 +183,4 @@ func readDescription(members fs.FS) (*reprisev1.Job, *journalpb.Program, model.E
 		return nil, nil, 0, fmt.Errorf("%s: the lanes, parts or last epoch are out of range", manifestName)
 	}
 	return job, &journalpb.Program{Filename: m.Filename, Source: string(source), Bytecode: bytecode}, m.Through, nil
-}
-
-// lastResult returns the result of a block's last job event, or if it has none, the one before.
-func lastResult(records []byte, before *reprisev1.Payload) *reprisev1.Payload {
-	for packed := range record.All(records) {
-		if packed.Kind() == record.KindJob {
-			if r, err := packed.Decode(); err == nil {
-				before = r.GetJob().GetResult()
-			}
-		}
-	}
-	return before
 }

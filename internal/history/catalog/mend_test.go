@@ -1,0 +1,112 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
+	"github.com/reprise-grid/reprise/internal/history/historytest"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/internal/replay/journaltest"
+)
+
+const largeResult = 20_002
+
+// amendedJournal has two jobs with large results, which are amended once the grid has forgotten them. The second is on hold.
+func amendedJournal(t *testing.T) *journaltest.Journal {
+	j := journaltest.New(1, 1)
+	for range 2 {
+		_, err := j.Submit("ada", "def main(args):\n    return 'a' * 20000\n", new(reprisev1.JobSpec))
+		check(t, err)
+	}
+	j.Run(20)
+	j.Step(j.Now()+3600e9, false)
+	j.Run(2)
+	if len(j.Grid.Query(jobQuery(1)).Jobs) > 0 {
+		t.Fatal("the grid has not forgotten the job")
+	}
+	for job := uint64(1); job <= 2; job++ {
+		j.Control(&journalpb.Control{Kind: &journalpb.Control_Amendment{Amendment: &journalpb.Amendment{Job: job, Revision: 1, Hold: job == 2}}})
+	}
+	j.Run(5)
+	return j
+}
+
+func jobQuery(id uint64) *journalpb.Query {
+	return &journalpb.Query{Kind: &journalpb.Query_Job{Job: id}}
+}
+
+func runToEnd(t *testing.T, files disk.FS, src history.Source, end model.Epoch) (*Catalog, func()) {
+	live := new(history.Changes)
+	live.Restart(end)
+	c, stop := runBeside(t, files, src, live)
+	ask(t, c, nil, end)
+	return c, stop
+}
+
+func TestAnAmendmentKeepsALargeResult(t *testing.T) {
+	j, files := amendedJournal(t), disk.NewMem(1)
+	for life := range 2 {
+		c, stop := runToEnd(t, files, j, j.Epoch())
+		if job := ask(t, c, jobQuery(1), j.Epoch()).Jobs[0]; job.Revision != 1 || len(job.Result.GetJson()) != largeResult {
+			t.Errorf("in life %d, the job is %v", life, job)
+		}
+		stop()
+	}
+}
+
+// shaky is a history that can be out of reach, and whose grid's inputs begin at a horizon.
+type shaky struct {
+	*journaltest.Journal
+	horizon model.Epoch
+	down    atomic.Bool
+}
+
+func (s *shaky) Head(ctx context.Context) (history.Head, error) {
+	head, err := s.Journal.Head(ctx)
+	if head.Horizon = s.horizon; s.down.Load() {
+		err = history.ErrNoArchive
+	}
+	return head, err
+}
+
+func TestErasedResultsAreMendedBeforeTheCatalogIsCopied(t *testing.T) {
+	for name, horizon := range map[string]model.Epoch{"from the grid": 0, "behind the horizon": 20} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			j, files := amendedJournal(t), disk.NewMem(1)
+			_, stop := runToEnd(t, files, j, j.Epoch())
+			stop()
+			table, err := runs.Open(files, folder)
+			check(t, err)
+			erased := []runs.Row{{Key: mendedKey}, {Key: runs.Key{Table: resultsTable, ID: 1}}, {Key: runs.Key{Table: resultsTable, ID: 2}}}
+			check(t, errors.Join(table.Write(erased, table.Mark()), table.Close()))
+
+			src := &shaky{Journal: j, horizon: horizon}
+			src.down.Store(true)
+			c, _ := runToEnd(t, files, src, j.Epoch())
+			historytest.Eventually(t, "a problem", func() bool { return c.Problem() != nil })
+			if _, err := c.Freeze(t.Context(), j.Epoch(), true); !errors.Is(err, history.ErrBehind) {
+				t.Errorf("a copy of the spoiled catalog gave %v", err)
+			} else if answer, err := c.Query(t.Context(), jobQuery(1), j.Epoch()); !errors.Is(err, history.ErrBehind) {
+				t.Errorf("the spoiled catalog answered %v, %v", answer, err)
+			}
+			src.down.Store(false)
+			historytest.Eventually(t, "a copy", func() bool {
+				frozen, err := c.Freeze(t.Context(), j.Epoch(), false)
+				return err == nil && frozen.Close() == nil
+			})
+			for id, lost := range map[uint64]bool{1: horizon > 0, 2: false} {
+				if job := ask(t, c, jobQuery(id), j.Epoch()).Jobs[0]; job.ResultOmitted != lost || !lost && len(job.Result.GetJson()) != largeResult {
+					t.Errorf("job %d is %v", id, job)
+				}
+			}
+		})
+	}
+}

@@ -281,7 +281,7 @@ func (g *Group) forgetLeader() {
 
 // canCampaign also requires all committed entries to be applied, or Raft would read them back to look for changes of members.
 func (g *Group) canCampaign() bool {
-	return g.guard.proven && g.applied == g.commit && isVoter(g.members, g.self) && !g.lostSuffix()
+	return g.guard.proven && g.applied == g.commit && isVoter(g.members, g.self) && !g.lostSuffix() && g.knowsEarlierChanges()
 }
 
 func (g *Group) checkElection() {

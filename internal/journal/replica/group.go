@@ -234,6 +234,7 @@ func (g *Group) Flush() {
 		g.restore(g.config.Log.Snapshot(g.config.Lane))
 	}
 	g.commitHeld()
+	g.learnEarlierChanges()
 	g.drain()
 	g.checkGuard()
 	g.checkDamage()

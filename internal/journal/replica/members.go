@@ -10,6 +10,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
 )
 
 // probation is how long the preferred leader must look fit before it is handed the lead.
@@ -138,12 +139,37 @@ func (g *Group) learnRemoval(node model.NodeID, committed position) {
 		return
 	}
 	if g.durable(g.last.index) == g.last && g.durable(committed.index) == committed && !isVoter(g.membersAt(committed.index), node) {
-		g.step(&raftpb.Message{
-			Type: raftpb.MsgHeartbeat.Enum(), From: new(raft.None), To: new(uint64(g.self)),
-			Term: new(g.term), Commit: new(committed.index), Context: ownCommit,
-		})
+		g.learnCommit(committed.index)
 	}
 }
+
+// learnCommit gives Raft a commit index that no leader has sent.
+func (g *Group) learnCommit(index uint64) {
+	g.step(&raftpb.Message{
+		Type: raftpb.MsgHeartbeat.Enum(), From: new(raft.None), To: new(uint64(g.self)),
+		Term: new(g.term), Commit: new(index), Context: ownCommit,
+	})
+}
+
+// Majorities overlap only if a candidate counts by voters that are at most one change behind the end of its log. A leader's
+// appends see to that, as they carry its commit index. A copy from a peer carries none, so the log itself must tell:
+// each change in it shows that the one before is committed.
+
+// learnEarlierChanges takes that commit index from the log.
+func (g *Group) learnEarlierChanges() {
+	if g.leader == 0 && g.loggedCommit() > g.commit {
+		g.learnCommit(g.loggedCommit())
+	}
+}
+
+// knowsEarlierChanges reports whether every change of members in the log but the last is known to be committed.
+func (g *Group) knowsEarlierChanges() bool {
+	isChange := func(e wal.Entry) bool { return e.Members != nil }
+	unsaved := slices.ContainsFunc(g.writes.queue, func(w pendingWrite) bool { return slices.ContainsFunc(w.write.Entries, isChange) })
+	return !unsaved && g.loggedCommit() <= g.commit
+}
+
+func (g *Group) loggedCommit() uint64 { return g.config.Log.State(g.config.Lane).Commit }
 
 // phantom is a replica that only this one's Raft knows of. Nothing is ever sent to it.
 const phantom = 1 << 40

@@ -35,7 +35,7 @@ func (w *world) scheduleBurst() {
 		}
 	})
 	if !w.calm && w.rand.IntN(2) == 0 {
-		w.faultsEnd = max(w.faultsEnd, at+length)
+		w.faultsEnd, w.crampedUntil = max(w.faultsEnd, at+length), at+length
 		for _, n := range w.workers {
 			w.net.After(at, func() { n.Disk().SetCapacity(n.Disk().Used()) })
 			w.net.After(at+length, func() { n.Disk().SetCapacity(1 << 40) })

@@ -125,11 +125,13 @@ func (w *world) loseOneWhileANewcomerFills() {
 		return !filling || to != actor.Addr{Node: newcomer, Port: actor.LanePort(model.ControlLane)} || len(m.GetRaft().GetEntries()) == 0
 	})
 	w.onChange(func(*meshpb.SetTopology) {
-		w.faultsEnd = w.net.Now() + time.Second + within
+		// Workers with neither memory nor disk to spare hold up epochs too, so the time counts from when they have room.
+		deadline := max(w.net.Now()+time.Second, w.crampedUntil) + within
+		w.faultsEnd = max(w.faultsEnd, deadline)
 		w.net.After(time.Second, func() {
 			w.lose(model.NodeID(pick(w.rand, stay...)))
 			sealed := w.journal.ledgers[0].Seal.Epoch
-			w.net.After(within, func() {
+			w.net.After(deadline-w.net.Now(), func() {
 				if filling = false; w.journal.ledgers[0].Chained <= sealed+1 {
 					w.violated(Progress, "epochs stopped while a newcomer filled: %s", w.journal.describe())
 				}

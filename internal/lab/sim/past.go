@@ -30,6 +30,7 @@ type past struct {
 	digests     [][]model.CellDigest // by lane: what was saved live
 	hashes      []model.Hash         // by epoch less 1
 	times       []model.Time         // likewise
+	lanes       []int                // likewise
 	checkpoints map[shardID][]savedCheckpoint
 
 	// What the machines derive from inputs.
@@ -147,7 +148,7 @@ func (p *past) runGrid() {
 			g.Apply(&in.Input)
 			continue
 		}
-		p.times = append(p.times, seal.Time)
+		p.times, p.lanes = append(p.times, seal.Time), append(p.lanes, seal.Lanes)
 		outcome := g.Seal(seal)
 		if len(outcome.Records) > 0 {
 			p.Block(model.CellDigest{Epoch: seal.Epoch, Digest: record.Digest(outcome.Records)}, outcome.Records)

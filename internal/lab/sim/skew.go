@@ -55,8 +55,8 @@ func (w *world) checkSteering(p *past) {
 	var passes []uint32
 	var until model.Time
 	var last model.JobID
-	number := func(job *reprisev1.Job, now model.Time) model.JobID {
-		parts, lanes, due := int(max(1, job.Spec.GetParts())), int(job.Lanes), last+1
+	number := func(job *reprisev1.Job, lanes int, now model.Time) model.JobID {
+		parts, due := int(max(1, job.Spec.GetParts())), last+1
 		if now < until && parts < lanes {
 			passes = append(passes, make([]uint32, max(0, lanes-len(passes)))...)
 			for ; passes[model.CellOf(due, 0, lanes).Lane()-1] > 0; due++ {
@@ -78,7 +78,7 @@ func (w *world) checkSteering(p *past) {
 		// A study's schedule takes a number at the first seal of each second.
 		for ; open < in.in; open++ {
 			if schedule != nil && uint64(open) > schedule.StartEpoch && p.times[open-1]/model.Time(time.Second) > p.times[open-2]/model.Time(time.Second) {
-				last = number(schedule, p.times[open-1])
+				last = number(schedule, p.lanes[open-1], p.times[open-1])
 			}
 		}
 		control, now := must[journalpb.Control](in.Body), p.times[in.in-1]
@@ -99,7 +99,7 @@ func (w *world) checkSteering(p *past) {
 		if job.Spec.GetSchedule() != nil {
 			schedule = job
 		}
-		due := number(job, now)
+		due := number(job, int(job.Lanes), now)
 		if last = model.JobID(job.Id); last != due {
 			w.violated(Replay, "job number %d in epoch %d: skipped is %t, but the journal leaves the lanes these turns to give up: %v", min(last, due), in.in, last > due, passes)
 		}

@@ -76,6 +76,8 @@ type world struct {
 	crew int
 	// spared begins the names of the faults that are not drawn.
 	spared string
+	// crampedUntil is when the disks of workers that have more than they can hold have room again.
+	crampedUntil time.Duration
 	// faultsEnd is when the last fault runs out.
 	faultsEnd time.Duration
 	healed    bool

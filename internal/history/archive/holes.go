@@ -54,12 +54,22 @@ func Remains(ctx context.Context, location, lineage string) (*historypb.Origin, 
 		}
 		if lane == model.ControlLane {
 			_, topology, err := a.controlEnd(ctx)
-			if lanes = len(topology.GetLanes()); err != nil {
+			if lanes = len(topology.GetLanes()); err != nil && !errors.Is(err, ErrEmpty) {
 				return nil, err
 			}
 		}
 	}
 	at, err := a.latest(ctx)
+	// A lineage that has archived less than it began with is read from more of its parent's segments than it inherits.
+	if at.GetAsBegun() {
+		a.Pin(at)
+		for lane := range at.Extent {
+			if err := a.acceptLosses(ctx, model.LaneID(lane)); err != nil {
+				return nil, err
+			}
+		}
+		at.Lost = a.lost
+	}
 	if len(a.lost) > 0 && len(at.GetExtent()) > 0 && IsLoss(err) {
 		return at, nil
 	}

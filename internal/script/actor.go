@@ -171,7 +171,7 @@ func (a *actor) carryOut(ctx context.Context, asked *request) (answer []byte, ef
 			answer = encode(Emitted{asked.Name, asked.Body})
 		}
 	case record.OpSave:
-	case record.OpStep, record.OpOrder:
+	case record.OpStep, record.OpOrder, record.OpResult:
 		answer = asked.Body
 	case record.OpNow:
 		answer = encode(float64(time.Now().UnixMicro()) / 1e6)

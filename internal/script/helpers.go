@@ -27,7 +27,7 @@ const mapMark = "/mapped:"
 const mapsAtOnce = 16
 
 // mappable are the requests that may be made twice, by a helper and by its job.
-var mappable = map[string]bool{record.OpStep: true, record.OpEmit: true, record.OpSave: true, record.OpOrder: true, record.OpNow: true, record.OpSleep: true}
+var mappable = map[string]bool{record.OpStep: true, record.OpEmit: true, record.OpSave: true, record.OpOrder: true, record.OpNow: true, record.OpSleep: true, record.OpResult: true}
 
 // helpers starts the jobs that compute a script's mapped steps, and brings their work into its record.
 type helpers struct {
@@ -172,7 +172,7 @@ func (s *helpers) collect(ctx context.Context, h *helper) (*work, error) {
 	}
 	w.steps, w.lines = newPlayback(w.Entries).entries, linesWithin(w.Output)
 	for i := range w.Entries {
-		if e := &w.Entries[i]; e.Op == record.OpEmit || e.Output() != nil {
+		if e := &w.Entries[i]; e.Op == record.OpEmit || e.Op == record.OpResult || e.Output() != nil {
 			for _, strand := range lineage(e.Strand) {
 				w.entries[strand] = append(w.entries[strand], e)
 			}
@@ -181,7 +181,8 @@ func (s *helpers) collect(ctx context.Context, h *helper) (*work, error) {
 	return w, nil
 }
 
-// bring answers the look-up of a step that a helper has computed, and records all that it did as if the script had. Otherwise it returns nil.
+// bring answers the look-up of a step that a helper has computed, and otherwise returns nil.
+// Once the script takes that offer, it records all that the step did as if the script had.
 func (s *helpers) bring(ctx context.Context, asked *request) (answer []byte, err error) {
 	if s == nil || !strings.Contains(asked.Strand, mapMark) {
 		return nil, nil
@@ -202,9 +203,16 @@ func (s *helpers) bring(ctx context.Context, asked *request) (answer []byte, err
 	if step == nil || !step.SameRequest(&asked.Entry) {
 		return nil, nil
 	}
+	if !asked.Takes {
+		if answer, err = h.work.AnswerOf(ctx, step); err != nil || !json.Valid(answer) {
+			return nil, err
+		}
+		return encode(map[string]json.RawMessage{"offer": answer}), nil
+	}
 	for _, line := range h.work.lines[asked.Name] {
 		s.host.reach(record.Place{Strand: line.Strand, Position: line.Position - 1})
 		s.host.Print(line.Stream, line.Strand, []byte(line.Text))
+		s.host.turn(line.Strand, line.Strand)
 	}
 	for _, e := range h.work.entries[asked.Name] {
 		if _, err := s.repeat(ctx, h.work.Record, e, &request{Entry: *e}); err != nil {

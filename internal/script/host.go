@@ -48,15 +48,20 @@ func (o Options) note(format string, args ...any) {
 
 // These requests have no place and no entry, since the record settles their answers, or they want none.
 const (
-	opHello  = "hello"
-	opWait   = "wait"
-	opResult = "result"
-	opRaised = "raised"
-	opFetch  = "fetch"
-	opMap    = "map"
-	opHelped = "helped"
-	opGiven  = "given"
+	opHello   = "hello"
+	opWait    = "wait"
+	opTurn    = "turn"
+	opNote    = "note"
+	opBatches = "batches"
+	opRaised  = "raised"
+	opFetch   = "fetch"
+	opMap     = "map"
+	opHelped  = "helped"
+	opGiven   = "given"
 )
+
+// maxNotes bounds the reasons that are shown for computing steps again.
+const maxNotes = 20
 
 // request is what python/src/reprise/_script/host.py sends.
 type request struct {
@@ -72,6 +77,8 @@ type request struct {
 	Name string            `json:"name"`
 	Body json.RawMessage   `json:"body"`
 	Many []json.RawMessage `json:"many"`
+	// Takes says that the script has seen what the record or a helper has of a step, and that it is the same call.
+	Takes bool `json:"takes"`
 
 	// passed is the open file that came with it, if any, and content is what that held if it is to be saved.
 	passed  *os.File
@@ -116,6 +123,10 @@ type host struct {
 	raised  record.End
 	results results
 	outcome Outcome
+	noted   []string
+	// lastSaved, by name, and submitted include what skipped steps did.
+	lastSaved map[string]record.Entry
+	submitted map[sessionKey][]int64
 }
 
 func newHost(r *record.Record, replies *batches, o Options, keep func([]record.Line)) *host {
@@ -129,7 +140,8 @@ func newHost(r *record.Record, replies *batches, o Options, keep func([]record.L
 	}
 	return &host{
 		transcript: newTranscript(r.Output, o, keep), options: o, record: r, playback: newPlayback(r.Entries), batches: replies,
-		outputs: outputs{recorded: r.Outputs()}, moving: semaphore.NewWeighted(filesAtOnce),
+		outputs: outputs{recorded: r.Outputs(), logged: map[string]record.File{}}, moving: semaphore.NewWeighted(filesAtOnce),
+		lastSaved: map[string]record.Entry{}, submitted: map[sessionKey][]int64{},
 	}
 }
 
@@ -145,7 +157,7 @@ func (h *host) run(ctx context.Context, python *process.Python, manifest *record
 	defer func() { h.finishLines(err == nil) }()
 	ending, err := python.Run(ctx, process.Script{
 		Path: filepath.Join(at.folder, manifest.Main), Dir: at.working, Args: manifest.Args, Threads: manifest.Threads, Sandbox: h.options.Sandbox,
-		Setting: settingOf(h.record.Job), Isolation: h.options.Hosted.isolation(), MemoryMiB: h.options.Hosted.MemoryMiB, Cores: h.options.Hosted.Cores,
+		Setting: h.setting(), Isolation: h.options.Hosted.isolation(), MemoryMiB: h.options.Hosted.MemoryMiB, Cores: h.options.Hosted.Cores,
 	}, h)
 	switch {
 	case ctx.Err() != nil:
@@ -166,8 +178,9 @@ func (h *host) run(ctx context.Context, python *process.Python, manifest *record
 	return end, nil
 }
 
-// settingOf is what a script knows of its job from the start, and so has nothing that changes.
-func settingOf(job *reprisev1.Job) any {
+// setting is what a script knows of its job from the start, and so has nothing that changes.
+func (h *host) setting() any {
+	job := h.record.Job
 	spec := proto.CloneOf(job.Spec)
 	spec.ArgsJson, spec.SharedWith, spec.Project = "", nil, cmp.Or(job.AskedProject, spec.Project)
 	spec.ReadableBy, spec.Tags = nil, nil
@@ -175,7 +188,7 @@ func settingOf(job *reprisev1.Job) any {
 		Id: job.Id, Owner: job.Owner, Spec: spec, State: reprisev1.JobState_JOB_STATE_RUNNING,
 		ProgramHash: job.ProgramHash, StartEpoch: job.StartEpoch, SubmittedAt: job.SubmittedAt,
 	}
-	return map[string]any{"seed": record.SeedOf(job), "job": jsonOf(begun)}
+	return map[string]any{"seed": record.SeedOf(job), "job": jsonOf(begun), "format": h.record.Manifest.Format, "helps": h.share != nil}
 }
 
 // jsonOf writes a message that has come from the API or the journal, and so is valid.
@@ -216,7 +229,20 @@ func (h *host) respond(ctx context.Context, asked *request) (given response, err
 	switch asked.Op {
 	case opWait:
 		return h.wait(ctx, asked)
-	case opHello, opResult, opRaised:
+	case opTurn:
+		if h.checksSteps() {
+			h.turn(asked.Strand, asked.Name)
+		}
+		return given, nil
+	case opBatches:
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		return response{Answer: encode(h.submitted[sessionKey{asked.Session, asked.Key}])}, nil
+	case record.OpResult:
+		if asked.Strand == "" { // The main strand is never skipped, so its result needs no entry.
+			return given, h.hear(asked)
+		}
+	case opHello, opRaised, opNote:
 		return given, h.hear(asked)
 	case opFetch:
 		return given, h.fetch(ctx, asked)
@@ -230,12 +256,15 @@ func (h *host) respond(ctx context.Context, asked *request) (given response, err
 	if strings.Contains(asked.Strand, mapMark) && !mappable[asked.Op] {
 		return response{Answer: refusal(connect.CodeFailedPrecondition, "a mapped step may run twice, so it cannot use devices or the cluster; use a pool for those")}, nil
 	}
+	if asked.Op == record.OpStep && h.checksSteps() {
+		h.turn(asked.Strand, asked.Strand)
+	}
 	h.reach(asked.Place)
 	if given.Answer, err = h.answer(ctx, asked); err != nil {
 		return given, err
 	}
 	switch given.File = asked.File; {
-	case asked.Op == record.OpEmit:
+	case asked.Op == record.OpEmit, asked.Op == record.OpResult:
 		err = h.hear(asked)
 	case hasReplies(&asked.Entry):
 		b, _ := h.batches.get(asked.Tag())
@@ -263,61 +292,52 @@ func (h *host) answer(ctx context.Context, asked *request) ([]byte, error) {
 	if refused, err := h.takeFile(ctx, asked); refused != nil || err != nil {
 		return refused, err
 	}
-	computed := isComputed(asked.Op)
-	var found *record.Entry
-	if !computed || !h.changed {
-		var err error
-		if found, err = h.playback.play(&asked.Entry); err != nil {
-			return nil, err
-		}
+	if asked.Op == record.OpStep {
+		h.playback.enter(asked.Name)
+	}
+	found, err := h.recorded(ctx, asked)
+	if err != nil {
+		return nil, err
 	}
 	if found == nil && asked.Op == record.OpStep && asked.onlyLooks() {
 		if answer, err := h.helpers.bring(ctx, asked); answer != nil || err != nil {
 			return answer, err
 		}
 	}
-	h.count(asked, found)
+	skips := found != nil && asked.Op == record.OpStep && asked.onlyLooks() && (asked.Takes || !h.checksSteps())
+	if h.count(asked, found, skips); skips {
+		if err := h.skip(ctx, asked.Name); err != nil {
+			return nil, err
+		}
+	}
 	switch {
 	case found != nil:
-		if asked.Op == record.OpStep {
-			h.skip(asked.Name)
-		}
-		if now, then := asked.Output(), found.Output(); h.act != nil && now != nil && then != nil && *now != *then {
-			h.options.note("The script saved other bytes as %s than it did before. The job keeps the earlier ones.", now.Name)
-		}
 		asked.File = found.File
+		h.follows(found)
 		return h.record.AnswerOf(ctx, found)
 	case h.act != nil:
-		return h.act(ctx, asked)
-	case computed || asked.Op == record.OpOrder:
+		answer, err := h.act(ctx, asked)
+		if err == nil {
+			h.follows(&asked.Entry)
+			h.outputs.log(asked.Output())
+		}
+		return answer, err
+	case isComputed(asked.Op) || asked.Op == record.OpOrder:
 		return nil, nil
 	}
 	return nil, &Difference{Asked: &asked.Entry}
 }
 
-// isComputed reports whether requests of a kind only tell what the script has worked out.
-func isComputed(op string) bool {
-	return op == record.OpStep || op == record.OpEmit || op == record.OpSave || op == record.OpAmend
-}
-
-func (h *host) count(asked *request, found *record.Entry) {
+func (h *host) count(asked *request, found *record.Entry, skips bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	switch {
-	case asked.Op == record.OpStep && found != nil:
+	case skips:
 		h.outcome.StepsRead++
 	case asked.Op == record.OpStep && asked.Body != nil:
 		h.outcome.StepsComputed++
 	case found != nil && hasReplies(found):
 		h.outcome.Commands += found.Commands
-	}
-}
-
-// skip passes over the strand of a step whose result the record has.
-func (h *host) skip(step string) {
-	h.playback.skip(step)
-	if lines := h.repeat(step); h.act == nil {
-		h.keep(lines)
 	}
 }
 
@@ -341,7 +361,12 @@ func (h *host) hear(asked *request) error {
 	switch asked.Op {
 	case opRaised:
 		return json.Unmarshal(asked.Body, &h.raised)
-	case opResult:
+	case opNote:
+		if text := fmt.Sprintf("%.500s", asked.Name); len(h.noted) < maxNotes && !slices.Contains(h.noted, text) {
+			h.noted = append(h.noted, text)
+			h.options.note("%s", text)
+		}
+	case record.OpResult:
 		h.results.stated = asked.Body
 	case record.OpEmit:
 		h.results.emit(asked)

@@ -42,6 +42,7 @@ func newLender(ctx context.Context, api *client.Client, old uint64, own []record
 // ownOps are always carried out by the continuation itself.
 var ownOps = map[string]bool{
 	record.OpOpen: true, record.OpClose: true, record.OpCancel: true, record.OpStep: true, record.OpEmit: true, record.OpSave: true, record.OpAmend: true,
+	record.OpResult: true,
 }
 
 func (l *lender) same(e *record.Entry) bool {

@@ -36,6 +36,8 @@ type outputs struct {
 	// recorded has the record's last file of each name, and saved this start's. added counts the names that only saved has.
 	recorded, saved map[string]record.File
 	added           int
+	// logged has the last file of each name that this start has added to the record.
+	logged map[string]record.File
 }
 
 // add reports whether there is room for the file's name.
@@ -53,6 +55,22 @@ func (o *outputs) add(file record.File) bool {
 	}
 	o.saved[file.Name] = file
 	return true
+}
+
+// log notes that the record has got a file, unless that is nil.
+func (o *outputs) log(file *record.File) {
+	if file != nil {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.logged[file.Name] = *file
+	}
+}
+
+// latest returns the file that the job now has under a name.
+func (o *outputs) latest(name string) record.File {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return cmp.Or(o.logged[name], o.recorded[name])
 }
 
 // spool gives a request a file without a name, in a runner's folder, or if that is empty, in the system's.

@@ -72,16 +72,23 @@ type playback struct {
 	submitted map[string][]record.Place
 	// skipped has the strands of the steps whose results were read.
 	skipped map[string]bool
+	// within has the earlier entries of each strand and of all that it started, and steps says which of those strands are steps'.
+	within map[string][]*record.Entry
+	steps  map[string]bool
 }
 
 func newPlayback(earlier []record.Entry) *playback {
 	p := &playback{
 		entries: map[record.Place]*record.Entry{}, ends: map[string]int{}, earlier: earlier,
 		unplayed: map[record.Place]bool{}, submitted: map[string][]record.Place{}, skipped: map[string]bool{},
+		within: map[string][]*record.Entry{}, steps: map[string]bool{},
 	}
 	for i := range earlier {
 		e := &earlier[i]
 		p.entries[e.Place], p.unplayed[e.Place], p.ends[e.Strand] = e, true, max(p.ends[e.Strand], e.Position+1)
+		for _, strand := range lineage(e.Strand) {
+			p.within[strand] = append(p.within[strand], e)
+		}
 		if e.Op == record.OpSubmit {
 			p.submitted[e.Hash] = append(p.submitted[e.Hash], e.Place)
 		}
@@ -95,7 +102,10 @@ func (p *playback) play(asked *record.Entry) (*record.Entry, error) {
 	defer p.mu.Unlock()
 	found := p.entries[asked.Place]
 	if found != nil && !found.SameRequest(asked) {
-		return nil, &Difference{asked, found}
+		if !p.mayDiffer(asked) {
+			return nil, &Difference{asked, found}
+		}
+		found = nil
 	}
 	// A step that raised, or a wait that a signal broke, leaves a gap. A command never does.
 	if found == nil && asked.Position < p.ends[asked.Strand] && asked.Op == record.OpSubmit {
@@ -103,6 +113,21 @@ func (p *playback) play(asked *record.Entry) (*record.Entry, error) {
 	}
 	delete(p.unplayed, asked.Place)
 	return found, nil
+}
+
+// mayDiffer reports whether a request need not be as in an earlier start: a save, a result, or a value that a step emits.
+func (p *playback) mayDiffer(e *record.Entry) bool {
+	return e.Op == record.OpSave || e.Op == record.OpResult ||
+		e.Op == record.OpEmit && slices.ContainsFunc(lineage(e.Strand), func(strand string) bool { return p.steps[strand] })
+}
+
+// enter notes that a strand is a step's.
+func (p *playback) enter(strand string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.within[strand] != nil {
+		p.steps[strand] = true
+	}
 }
 
 // reaches reports whether the record has so many requests of a strand.
@@ -113,11 +138,12 @@ func (p *playback) entryOf(tag int64) *record.Entry {
 	return &p.earlier[slices.IndexFunc(p.earlier, func(e record.Entry) bool { return e.Tag() == tag })]
 }
 
-// skip notes that a strand, and all that it started, will not run.
-func (p *playback) skip(strand string) {
+// skip notes that a strand, and all that it started, will not run. It returns their entries.
+func (p *playback) skip(strand string) []*record.Entry {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.skipped[strand] = true
+	return p.within[strand]
 }
 
 func (p *playback) awaited(place record.Place) bool {
@@ -159,12 +185,24 @@ func (p *playback) paidElsewhere(asked *record.Entry) (other *record.Entry) {
 	return other
 }
 
+// unused counts the recorded commands that a script has not asked for.
+func (p *playback) unused() (commands int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i := range p.earlier {
+		if e := &p.earlier[i]; e.Op == record.OpSubmit && p.awaited(e.Place) {
+			commands += e.Commands
+		}
+	}
+	return commands
+}
+
 // shortfall says whether a script that has ended fell short of its record. One that succeeds need not wait for its threads.
 func (p *playback) shortfall(succeeded bool) *Difference {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i, e := range p.earlier {
-		if p.awaited(e.Place) && (!succeeded || e.Strand == record.MainStrand || e.Strand == mainEmits) {
+		if p.awaited(e.Place) && !p.mayDiffer(&e) && (!succeeded || e.Strand == record.MainStrand || e.Strand == mainEmits) {
 			return &Difference{Recorded: &p.earlier[i]}
 		}
 	}

@@ -184,11 +184,24 @@ func (in *incarnation) lead(ctx context.Context, r *record.Record, b *Bundle) (e
 	defer cancel()
 	h.helpers = &helpers{host: h, link: in.link, beside: func(task func(context.Context)) { mapping.Go(func() { task(limited) }) }}
 	end, err = in.runAtSite(limited, h, b)
+	if err == nil {
+		in.settle(h)
+	}
 	// Commands that a script leaves behind still run, unless it has failed.
 	if in.result = h.results.value(); err == nil && end.Error == "" && !in.batches.await(limited, new(request)) {
 		err = context.Cause(limited)
 	}
 	return end, err
+}
+
+// settle logs where a script that has ended took another course than its earlier starts.
+func (in *incarnation) settle(h *host) {
+	for _, e := range h.outdatedSaves() {
+		in.link.post(logged(record.EntryName, e))
+	}
+	if commands := h.playback.unused(); commands > 0 {
+		h.say(fmt.Sprintf("the script ended without asking for %d commands that its threads or tasks had run before it was resumed", commands))
+	}
 }
 
 // runAtSite runs the script in a runner's folder, among the user's own files, or from a copy beside those.

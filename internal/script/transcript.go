@@ -17,8 +17,8 @@ import (
 
 const (
 	maxLineBytes = 64 << 10
-	// A job logs maxOutputBytes, where each line counts its strand's name and lineOverhead more.
-	maxOutputBytes, lineOverhead = 64 << 20, 64
+	// A job logs so much. A strand's name counts only if it passes freeStrandBytes, as none does that the script's client gives.
+	maxOutputBytes, maxOutputLines, freeStrandBytes = 64 << 20, 4_000_000, 300
 	// While maxUnfinished lines wait for their ends, the start of another is logged as it is.
 	maxUnfinished = 1024
 	// The start of a line is shown after this long, as for a progress bar.
@@ -28,10 +28,21 @@ const (
 // source is one strand's use of one stream.
 type source struct{ strand, stream string }
 
-// tail is the end of what earlier incarnations logged of a source: the lines since its last request, counted by shape.
+// tail is the end of what earlier incarnations logged of a source: the lines since its last request, by their texts withoutReadings.
 type tail struct {
 	position int
-	shapes   map[string]int
+	texts    map[string][]string
+}
+
+// take reports whether a line is one of the tail's that has not been printed again before.
+func (t *tail) take(text string) bool {
+	key := withoutReadings(text)
+	alike := t.texts[key]
+	if len(alike) == 0 || alike[0] != text && !tellsThePresent(text, time.Now()) {
+		return false
+	}
+	t.texts[key] = alike[1:]
+	return true
 }
 
 type partialLine struct {
@@ -50,14 +61,16 @@ type transcript struct {
 	tails     map[source]*tail
 	// within has the recorded lines of each strand.
 	within map[string][]*record.Line
-	bytes  int
-	timer  *time.Timer
+	// unmarked is the strand that the main thread is in. It gets the output that names none, as that of other programs.
+	unmarked     string
+	bytes, lines int
+	timer        *time.Timer
 }
 
 func newTranscript(earlier []record.Line, o Options, keep func([]record.Line)) *transcript {
 	return &transcript{
 		screens: map[string]io.Writer{record.Stdout: cmp.Or(o.Stdout, io.Discard), record.Stderr: cmp.Or(o.Stderr, io.Discard)}, keep: keep,
-		positions: map[string]int{}, partial: map[source]*partialLine{}, tails: map[source]*tail{}, within: linesWithin(earlier),
+		positions: map[string]int{}, partial: map[source]*partialLine{}, tails: map[source]*tail{}, within: linesWithin(earlier), unmarked: record.MainStrand,
 	}
 }
 
@@ -77,23 +90,49 @@ func (t *transcript) follow(logged []record.Line) {
 	for _, line := range logged {
 		from := source{line.Strand, line.Stream}
 		if t.tails[from] == nil || t.tails[from].position < line.Position {
-			t.tails[from] = &tail{line.Position, map[string]int{}}
+			t.tails[from] = &tail{line.Position, map[string][]string{}}
 		}
-		t.tails[from].shapes[shapeOf(line.Text)]++
-		t.bytes += costOf(line)
+		key := withoutReadings(line.Text)
+		t.tails[from].texts[key] = append(t.tails[from].texts[key], line.Text)
+		t.count(line)
 	}
 }
 
-func costOf(line record.Line) int { return len(line.Text) + len(line.Strand) + lineOverhead }
+// count adds a line to those that are logged.
+func (t *transcript) count(line record.Line) {
+	if t.bytes += len(line.Text); len(line.Strand) > freeStrandBytes {
+		t.bytes += len(line.Strand)
+	}
+	t.lines++
+}
 
-// shapeOf leaves out a line's numbers, so that one which tells the time is known again.
-func shapeOf(text string) string {
-	return strings.Map(func(r rune) rune {
-		if '0' <= r && r <= '9' || strings.ContainsRune(" .+-\n", r) {
-			return -1
+func (t *transcript) isFull() bool { return t.bytes > maxOutputBytes || t.lines > maxOutputLines }
+
+// turn notes that a thread goes on in another strand. The start of a line is logged as it is, so that it comes before the rest.
+func (t *transcript) turn(from, to string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, stream := range []string{record.Stdout, record.Stderr} {
+		if each := (source{from, stream}); t.partial[each] != nil {
+			t.finishLine(each, true)
 		}
-		return r
-	}, strings.ReplaceAll(text, "e-", ""))
+	}
+	if t.unmarked == from {
+		t.unmarked = to
+	}
+}
+
+// say shows and logs a line of the host's own.
+func (t *transcript) say(text string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.keep([]record.Line{t.remark(record.Place{Strand: record.MainStrand, Position: t.positions[record.MainStrand]}, text)})
+}
+
+func (t *transcript) remark(at record.Place, text string) record.Line {
+	line := record.Line{Place: at, Stream: record.Stderr, Text: "reprise: " + text + "\n"}
+	t.write(line.Stream, []byte(line.Text))
+	return line
 }
 
 // reach notes that a strand has made the request at a place.
@@ -107,7 +146,7 @@ func (t *transcript) reach(place record.Place) {
 func (t *transcript) Print(stream, strand string, text []byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	from := source{cmp.Or(strings.ToValidUTF8(strand, "?"), record.MainStrand), stream}
+	from := source{cmp.Or(strings.ToValidUTF8(strand, "?"), t.unmarked), stream}
 	p := cmp.Or(t.partial[from], new(partialLine))
 	p.text = append(p.text, text...)
 	var lines []record.Line
@@ -146,19 +185,16 @@ func (t *transcript) appendIfNew(lines []record.Line, from source, text []byte) 
 		if line.Position < logged.position {
 			return lines
 		}
-		if shape := shapeOf(line.Text); logged.shapes[shape] > 0 {
-			logged.shapes[shape]--
+		if logged.take(line.Text) {
 			return lines
 		}
 	}
-	if t.bytes > maxOutputBytes {
+	if t.isFull() {
 		return lines
 	}
 	lines = append(lines, line)
-	if t.bytes += costOf(line); t.bytes > maxOutputBytes {
-		line.Stream, line.Text = record.Stderr, fmt.Sprintf("reprise: the script has printed %d MiB, and no more is logged\n", maxOutputBytes>>20)
-		lines = append(lines, line)
-		t.write(line.Stream, []byte(line.Text))
+	if t.count(line); t.isFull() {
+		lines = append(lines, t.remark(line.Place, fmt.Sprintf("the script has printed %d MiB in %d lines, and no more is logged", t.bytes>>20, t.lines)))
 	}
 	return lines
 }
@@ -181,7 +217,7 @@ func (t *transcript) showPartial() {
 	defer t.mu.Unlock()
 	t.timer = nil
 	for from, p := range t.partial {
-		if from.strand == record.MainStrand {
+		if from.strand == t.unmarked {
 			t.show(from, p, len(p.text))
 		}
 	}
@@ -203,10 +239,14 @@ func (t *transcript) finishLines(ended bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, from := range slices.SortedFunc(maps.Keys(t.partial), func(a, b source) int { return cmp.Compare(a.strand+a.stream, b.strand+b.stream) }) {
-		p := t.partial[from]
-		if t.show(from, p, len(p.text)); ended {
-			t.keep(t.appendIfNew(nil, from, p.text))
-		}
+		t.finishLine(from, ended)
 	}
-	clear(t.partial)
+}
+
+func (t *transcript) finishLine(from source, keeps bool) {
+	p := t.partial[from]
+	if t.show(from, p, len(p.text)); keeps {
+		t.keep(t.appendIfNew(nil, from, p.text))
+	}
+	delete(t.partial, from)
 }

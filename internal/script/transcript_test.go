@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 	"unicode/utf8"
 
 	"github.com/reprise-grid/reprise/internal/script/record"
@@ -41,9 +42,17 @@ func TestEachLineIsLoggedOnceWhereverAScriptDies(t *testing.T) {
 }
 
 func TestALineThatOnlyOneIncarnationPrintsHidesNoOther(t *testing.T) {
-	logged := printAgain(nil, "building a cache\ntook 12.5 s\n", false)
-	logged = printAgain(logged, "took 3e-05 s\ndone\n", true)
-	if got := textOf(logged); got != "building a cache\ntook 12.5 s\ndone\n" {
+	logged := printAgain(nil, "building a cache\nepoch 0\nepoch 1\n", false)
+	logged = printAgain(logged, "epoch 1\nepoch 2\ndone\n", true)
+	if got := textOf(logged); got != "building a cache\nepoch 0\nepoch 1\nepoch 2\ndone\n" {
+		t.Errorf("the log has %q", got)
+	}
+}
+
+func TestALineIsKnownAgainWhateverTheClockSays(t *testing.T) {
+	const first = "2020-01-01 10:00:00,5 began\nsample 1500000000\n"
+	logged := printAgain(printAgain(nil, first, false), time.Now().Format(time.DateTime)+" began\nsample 1500000001\n", true)
+	if got := textOf(logged); got != first+"sample 1500000001\n" {
 		t.Errorf("the log has %q", got)
 	}
 }

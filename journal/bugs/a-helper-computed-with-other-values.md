@@ -5,6 +5,5 @@
 - **Cause.** A helper's result was taken if the arguments matched. But a helper lacks the script's environment, its other files, and the side effects of the steps that it skips.
 - **Fix.** On coming to its share, a helper logs a hash of what the function reads: its globals, closure, defaults and named environment variables, and those of the script's functions, classes and modules that it uses.
   The script waits only for a helper that has logged the script's own hash, takes nothing from any other, and computes the share itself.
-  A step's own hash leaves all that out, or a global that is only printed would stop a resume.
-- **Limit.** Values are compared [as arguments are](a-step-gave-the-result-of-other-arguments.md). Files that the function opens, and libraries' settings and versions, are not compared.
+- **Since.** [Each call is compared too](../same-work.md), with its files, settings and packages.
 - **Test.** `test_a_map_gives_the_scripts_own_results_whatever_its_helpers_lack`, and `test_script_steps.py`.

@@ -16,7 +16,8 @@ import (
 )
 
 // Version is the format that this build writes, and the latest that it reads. Format 1 had its files in the log.
-const Version = 2
+// Formats 1 and 2 have a strand for each chunk of a pool, other seeds for tasks and mapped calls, and only a step's result in its entry.
+const Version = 3
 
 // These name the telemetry that makes up a record. A script cannot emit a name that starts with Prefix.
 const (
@@ -177,9 +178,10 @@ const (
 	OpSave    = "save"
 	OpOrder   = "order"
 	OpAmend   = "amend"
+	OpResult  = "result"
 )
 
-// Entry is one request of the script, with its answer.
+// Entry is one request of the script, with its answer. It replaces any earlier one at its place.
 type Entry struct {
 	Place
 	Op string `json:"op"`

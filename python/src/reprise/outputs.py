@@ -1,5 +1,6 @@
 """The files that a script has saved, and how values become files."""
 
+import gc
 import io
 import json
 import os
@@ -7,18 +8,19 @@ import shutil
 import sys
 import tempfile
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import IO, Any
 
-from ._wire import Json, encode_json
+from ._wire import Json, decode_payload, encode_json
 
 
 def write_value(value: Any, file: IO[bytes]) -> str:
     """Returns the kind by which the file is read back."""
     numpy = sys.modules.get("numpy")
     if numpy and isinstance(value, numpy.ndarray):
+        _check_bare(value)
         numpy.save(file, value, allow_pickle=False)
         return "array"
     if isinstance(value, str):
@@ -29,14 +31,72 @@ def write_value(value: Any, file: IO[bytes]) -> str:
     elif isinstance(value, os.PathLike):
         with Path(value).open("rb") as source:
             shutil.copyfileobj(source, file)
-    elif isinstance(value, io.BytesIO):  # Whatever has filled it has left it at its end.
-        file.write(value.getbuffer())
     elif hasattr(value, "read"):
-        shutil.copyfileobj(value, file)
+        return _copy_whole(value, file)
     else:
-        file.write(encode_json(value, allow_nan=True).encode())
+        text = encode_json(value, allow_nan=True)
+        _check_json(value)
+        file.write(text.encode())
         return "json"
     return "bytes"
+
+
+def _check_bare(value: Any) -> None:
+    """Refuses what has more to it than its numbers, such as a mask, an index or a unit."""
+    kind = type(value)
+    if kind.__module__.partition(".")[0] not in ("numpy", "array", "builtins") or hasattr(value, "mask"):
+        ways = (
+            "its filled() and its mask" if hasattr(value, "filled") else "plain arrays, or a file that it has written"
+        )
+        raise TypeError(f"only the numbers of a {kind.__name__} would be saved; save {ways}")
+
+
+def _check_json(value: Any) -> None:
+    if isinstance(value, dict):
+        if len(json.loads(json.dumps(dict.fromkeys(value)))) < len(value):
+            raise ValueError("two keys of a dict would be saved as the same text; make them all strings")
+        value = list(value.values())
+    if isinstance(value, list | tuple):
+        for each in value:
+            if not isinstance(each, int | float | str):
+                _check_json(each)
+    elif hasattr(value, "tolist"):
+        _check_bare(value)
+
+
+def _copy_whole(source: Any, file: IO[bytes]) -> str:
+    """Copies an open file from its start, as whatever has filled it has left it at its end. It stays where it was."""
+    position = None
+    with suppress(AttributeError, OSError):  # A stream has only what is yet to come.
+        position = source.tell()
+        source.seek(0)
+    if position and source.tell():
+        raise ValueError("a part of this stream has been read, and it cannot seek; save its bytes")
+    try:
+        while piece := source.read(1 << 20):
+            file.write(piece.encode() if isinstance(piece, str) else piece)
+    except io.UnsupportedOperation as error:
+        raise ValueError("this file is not open for reading; close it, and save its Path") from error
+    finally:
+        if position is not None:
+            with suppress(AttributeError, OSError):
+                source.seek(position)
+    return "text" if isinstance(piece, str) else "bytes"
+
+
+def flush_writers(path: Path) -> None:
+    """Writes out what this process's open files still hold for a path."""
+    wanted, descriptors = path.stat(), set()
+    with suppress(OSError):
+        for each in list(Path("/dev/fd").iterdir()):
+            with suppress(OSError):
+                if os.path.samestat(os.fstat(int(each.name)), wanted):
+                    descriptors.add(int(each.name))
+    for held in gc.get_objects() if descriptors else ():
+        if type(held) in (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom):
+            with suppress(ValueError, AttributeError):  # It is closed, or has no descriptor.
+                if held.fileno() in descriptors:
+                    held.flush()
 
 
 @contextmanager
@@ -98,7 +158,7 @@ class Outputs(Mapping[str, Any]):
             case "text":
                 return content.getvalue().decode()
             case "json":
-                return json.loads(content.getvalue())
+                return decode_payload({"json": content.getvalue().decode()})
         return content.getvalue()
 
     # overwrite saves removing the old file. Off, so that a mistyped name destroys nothing: set it to refresh a file on

@@ -2,6 +2,7 @@
 
 import functools
 import os
+import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterable
@@ -11,8 +12,9 @@ from typing import Any, ParamSpec, TypeVar, cast
 
 from ._amending import Tags, tagging
 from ._script import host, mapping, steps
+from ._script.strands import MAIN, here
 from ._wire import MAX_PAYLOAD_BYTES, Seconds, decode_payload, encode_json, seconds_of
-from .outputs import drafted, write_value
+from .outputs import drafted, flush_writers, write_value
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -20,6 +22,9 @@ T = TypeVar("T")
 _MAX_NAME_BYTES = 255
 # The rest of a message is for the entry that goes with the value.
 _MAX_VALUE_BYTES = MAX_PAYLOAD_BYTES // 2
+
+_saved_files: dict[Path, tuple[Path, bool]] = {}
+"""Has the file behind each output that is named after one, and whether the script called it otherwise."""
 
 
 def _plain(value: object) -> object:
@@ -46,7 +51,9 @@ def emit(name: str, value: object) -> None:
 def set_result(value: object) -> None:
     """Sets the job's result. By default, that has the last value of each name that the main thread has emitted."""
     value = _plain(value)
-    if host.SETTING:
+    if (strand := here.strand) and strand.name != MAIN:  # A resume may skip it.
+        host.ask("result", None, (f"{strand.name}/result", strand.next("result")), body=value)
+    elif host.SETTING:
         host.tell("result", body=value)
 
 
@@ -65,6 +72,20 @@ def tag(tags: Tags = (), /, **more: object) -> None:
         amend_own_job(change)
 
 
+def _name_of(path: Path) -> str:
+    """A file is named by its path from the working folder or the script's, or else by its last part."""
+    whole, name = path.parent.resolve() / path.name, path
+    if path.is_absolute() or ".." in path.parts:
+        homes = (Path.cwd(), Path(sys.argv[0]).parent.resolve())
+        within = (each.relative_to(home) for each in (whole, path) for home in homes if each.is_relative_to(home))
+        name = next((each for each in within if ".." not in each.parts), Path(path.name))
+    earlier, was_renamed = _saved_files.setdefault(name, (whole, name != path))
+    if earlier != whole and (was_renamed or name != path):
+        advice = f"name it, as in save('other/{path.name}', path)"
+        raise ValueError(f"{whole} would replace {earlier} as the output {name}; {advice}")
+    return str(name)
+
+
 def save(name: str | os.PathLike[str], value: object = ...) -> None:
     """Gives the job an output, and returns once that is safe. Without a value, it saves the file of that name.
 
@@ -73,13 +94,15 @@ def save(name: str | os.PathLike[str], value: object = ...) -> None:
     """
     if value is ...:
         value = Path(name)
-        name = value.name if value.is_absolute() or ".." in value.parts else value
+        name = _name_of(value)
     name = os.fspath(name)
     if not name.isprintable() or len(name.encode()) > _MAX_NAME_BYTES or {"", ".", ".."} & set(name.split("/")):
         raise ValueError(f"{name!r} cannot name an output; give a relative path of up to 255 bytes, like 'fit/a.csv'")
     source = Path(value) if isinstance(value, os.PathLike) else None
     if source and not source.is_file():
         raise FileNotFoundError(f"{source} is not a file; to save a folder, save each file in it")
+    if source:
+        flush_writers(source)
     if host.SETTING:
         with source.open("rb") if source else tempfile.TemporaryFile() as file:
             kind, strand = "bytes" if source else write_value(value, file), host.strand()

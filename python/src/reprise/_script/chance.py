@@ -5,13 +5,14 @@ import os
 import random
 import re
 import sys
-from collections.abc import Callable
+import threading
+from collections.abc import Callable, Container
 from types import FrameType
 from typing import Any
 
-from . import host
+from . import generators, host
 from .hooks import when_imported, wrap
-from .strands import MAIN, here
+from .strands import MAIN, POOL, Strand, here
 
 # Without a seed, the functions of these modules that match draw from the system, in compiled code.
 _COMPILED = {
@@ -22,6 +23,11 @@ _COMPILED = {
 }
 
 _globals_name = MAIN
+_workers_seeds: set[int] = set()
+seeded: set[str] = set()
+"""Names the global generators that the script has seeded itself."""
+loading: Strand | None = None
+"""Names the seeds of a spawned process while it imports the script, and so has no strand."""
 
 
 def _seed(*names: object) -> int:
@@ -34,39 +40,75 @@ def fresh_seed() -> int:
     while frame and str(frame.f_globals.get("__name__")).partition(".")[0] in ("reprise", "random"):
         frame = frame.f_back
     module = frame and frame.f_globals.get("__name__")
-    if here.strand is None or module == "tempfile":  # Its names must not be guessed.
+    strand = here.strand or (loading if threading.current_thread() is threading.main_thread() else None)
+    if strand is None or module == "tempfile":  # Its names must not be guessed.
         return int.from_bytes(os.urandom(16))
-    return _seed(here.strand.name, module, here.strand.next(f"seed {module}"))
+    seed = _seed(strand.name, module, strand.next(f"seed {module}"))
+    if strand.name.rpartition("/")[2].startswith(POOL):
+        _workers_seeds.add(seed)
+    return seed
 
 
 def seed_random(name: str) -> None:
     random.seed(_seed(name, "random"))
+    seeded.discard("random")
+
+
+def _seed_numpy(name: str) -> None:
+    if numpy_random := sys.modules.get("numpy.random"):
+        numpy_random.seed(list(_seed(name, "numpy").to_bytes(16)))
+        seeded.discard("numpy")
 
 
 def globals_name() -> str:
     return _globals_name
 
 
-def seed_globals(name: str) -> None:
-    """Seeds the generators behind ``random.random`` and ``numpy.random.random``, for a process or its next task."""
+def seed_globals(name: str, but: Container[str] = ()) -> None:
+    """Seeds the generators behind ``random.random`` and ``numpy.random.random`` from the job's seed."""
     global _globals_name
     _globals_name = name
-    seed_random(name)
-    if numpy_random := sys.modules.get("numpy.random"):
-        _seed_numpy(numpy_random)
+    if "random" not in but:
+        seed_random(name)
+    if "numpy" not in but:
+        _seed_numpy(name)
 
 
-def _seed_numpy(numpy_random: Any) -> None:
-    numpy_random.seed(list(_seed(_globals_name, "numpy").to_bytes(16)))
+def begin_process(name: str) -> None:
+    """Is also for each task of a pool's only worker. What the script has seeded goes on as under plain Python."""
+    seed_globals(name, but=seeded if host.FORMAT >= 3 else ())
+
+
+def is_workers_own(generator: Any) -> bool:
+    """Says whether a pool's worker has made it without a seed, outside its tasks."""
+    seeds = (
+        getattr(each, "entropy", getattr(each, generators.SEED, 0)) for _, each in generators.members("", generator)
+    )
+    return any(isinstance(seed, int) and seed in _workers_seeds for seed in seeds)
+
+
+def _note_seed(name: str, seed: object) -> None:
+    (seeded.discard if seed is None else seeded.add)(name)
+
+
+def _seed_numpy_as_asked(seed_global: Callable[..., None], seed: object = None) -> None:
+    seed_global(seed)
+    _note_seed("numpy", seed)
 
 
 def _change_numpy(numpy_random: Any) -> None:
     numpy_random.bit_generator.randbits = lambda _bits: fresh_seed()
-    _seed_numpy(numpy_random)
+    wrap(numpy_random, "seed", _seed_numpy_as_asked)
+    numpy_random.seed.__module__, numpy_random.seed.__qualname__ = "numpy.random", "seed"  # for pickle
+    _seed_numpy(_globals_name)
 
 
 def _seed_if_unseeded(seed: Callable[..., None], generator: random.Random, a: object = None, version: int = 2) -> None:
-    seed(generator, fresh_seed() if a is None else a, version)
+    fresh = fresh_seed() if a is None else None
+    seed(generator, a if fresh is None else fresh, version)
+    vars(generator).update({generators.SPLITS: 0, generators.SEED: fresh})
+    if generator is vars(random)["_inst"]:
+        _note_seed("random", a)
 
 
 def small_seed() -> int:

@@ -1,17 +1,17 @@
-"""Tells a step's arguments from others. Pickles will not do: those of equal objects differ by names, ids and caches."""
+"""Tells values apart: two with different hashes differ. It takes ``reach`` to show that two are the same."""
 
 import dataclasses
 import hashlib
 import sys
 from argparse import Namespace
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Mapping
 from datetime import date, time, timedelta
 from enum import Enum
 from functools import partial
 from numbers import Number
 from pathlib import PurePath
-from types import BuiltinFunctionType, FunctionType, SimpleNamespace
+from types import BuiltinFunctionType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
 from . import host
@@ -19,8 +19,7 @@ from . import host
 _MAX_DEPTH, _MAX_COPIED_BYTES = 12, 1 << 20
 
 
-def fingerprint(value: Any, within: tuple[int, ...] = (), meet: Callable[[Any], None] | None = None) -> bytes:
-    """``meet`` is told of each object in the value, other than numbers, text and arrays of those."""
+def fingerprint(value: Any, within: tuple[int, ...] = ()) -> bytes:
     parts = [type(value).__qualname__.encode()]
     if isinstance(value, bytes | bytearray):
         parts.append(bytes(value))
@@ -36,19 +35,23 @@ def fingerprint(value: Any, within: tuple[int, ...] = (), meet: Callable[[Any], 
             return whole.digest()
         parts.append(value.tobytes())
     elif len(within) < _MAX_DEPTH and id(value) not in within:
-        if meet:
-            meet(value)
-        items = [fingerprint(each, (*within, id(value)), meet) for each in _contents(value)]
+        items = [fingerprint(each, (*within, id(value))) for each in _contents(value)]
         parts += sorted(items) if isinstance(value, set | frozenset) else items
     return hashlib.sha256(b"\0".join(parts)).digest()
 
 
+def variables_of(module: str) -> Mapping[str, Any]:
+    """Leaves a lazy module unloaded."""
+    found = sys.modules.get(module)
+    return object.__getattribute__(found, "__dict__") if issubclass(type(found), ModuleType) else {}
+
+
 def is_own_module(name: str) -> bool:
-    source = getattr(sys.modules.get(name), "__file__", None)
-    return bool(source and host.is_own(source))
+    source = variables_of(name).get("__file__")
+    return isinstance(source, str) and host.is_own(source)
 
 
-def _is(value: object, module: str, *names: str) -> bool:
+def is_instance(value: object, module: str, *names: str) -> bool:
     return any(isinstance(value, getattr(sys.modules.get(module), name, ())) for name in names)
 
 
@@ -73,21 +76,23 @@ def _contents(value: Any) -> Any:
 
 
 def _of_libraries(value: Any) -> list[Any]:
-    if _is(value, "numpy", "ndarray"):
+    if is_instance(value, "numpy", "ndarray"):
         return [value.tolist()]
-    if _is(value, "pandas", "DataFrame", "Series"):
+    if is_instance(value, "pandas", "DataFrame", "Series"):
         return [value.to_numpy(), *map(list, value.axes)]
-    if _is(value, "scipy.sparse", "sparray", "spmatrix"):
+    if is_instance(value, "scipy.sparse", "sparray", "spmatrix"):
         return [value.shape, value.nonzero(), value.tocoo().data]
-    if _is(value, "pyscf.gto", "Mole"):
+    if is_instance(value, "pyscf.gto", "Mole"):
         return [value.atom, value.unit, value.basis, value.charge, value.spin]
-    if _is(value, "qiskit.circuit", "ParameterExpression") or _is(value, "qiskit.quantum_info", "Pauli"):
+    if is_instance(value, "qiskit.circuit", "ParameterExpression") or is_instance(
+        value, "qiskit.quantum_info", "Pauli"
+    ):
         return [str(value)]
-    if _is(value, "qiskit.quantum_info", "SparsePauliOp"):
+    if is_instance(value, "qiskit.quantum_info", "SparsePauliOp"):
         return [value.to_list()]
-    if _is(value, "qiskit.quantum_info", "Statevector", "DensityMatrix", "Operator"):
+    if is_instance(value, "qiskit.quantum_info", "Statevector", "DensityMatrix", "Operator"):
         return [value.data]
-    if _is(value, "qiskit.circuit", "QuantumCircuit"):
+    if is_instance(value, "qiskit.circuit", "QuantumCircuit"):
         return [value.num_qubits, *(_instruction(value, each) for each in value.data)]
     return []
 

@@ -1,6 +1,7 @@
 """Changes a module once it is imported, so that a script pays only for the libraries that it uses."""
 
 import functools
+import os
 import sys
 from collections.abc import Callable, Sequence
 from importlib.machinery import ModuleSpec, PathFinder
@@ -42,3 +43,7 @@ def wrap(owner: object, name: str, wrapper: Callable[..., Any]) -> None:
         return wrapper(original, *args, **keywords)
 
     setattr(owner, name, wrapped)
+    if owner is os:
+        for able in os.supports_fd, os.supports_dir_fd, os.supports_follow_symlinks, os.supports_effective_ids:
+            if original in able:
+                able.add(wrapped)

@@ -22,8 +22,10 @@ from ..errors import ApiError, NotFound, RepriseError
 from .strands import MAIN, Strand, here
 
 SETTING: Json = json.loads(os.environ.get("REPRISE_SCRIPT", "{}"))
-"""Has the ``job`` and its ``seed``. It is empty outside ``reprise run``."""
+"""Has the ``job``, its ``seed``, and whether this process only ``helps`` it. It is empty outside ``reprise run``."""
 JOB = int(SETTING["job"]["id"]) if SETTING else 0
+FORMAT: int = SETTING.get("format", 0)
+"""That of the job's record. A job keeps the seeds and strands of the format in which it began."""
 
 _SOCKET = os.environ.get("REPRISE_SCRIPT_SOCKET", "")
 _LIBRARIES = (str(Path(__file__).parents[2]), str(Path(os.__file__).parent), "<")

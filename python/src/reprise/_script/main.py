@@ -5,27 +5,15 @@ import platform
 import sys
 import traceback
 import types
-from contextlib import suppress
 from pathlib import Path
 
 from .._farewell import error_text
-from . import host
+from . import contents, host
+from .outside import packages
 from .strands import MAIN, Strand, here
 from .tasks import install
 
 _MAX_TRACEBACK_LENGTH = 64 << 10
-
-
-def _packages() -> dict[str, str]:
-    """Reads only the names of folders, which takes a hundredth of the time of importlib.metadata."""
-    found: dict[str, str] = {}
-    for folder in sys.path:
-        with suppress(OSError):
-            for entry in Path(folder).glob("*-*.*-info"):
-                name, version, *_ = entry.stem.split("-")
-                found.setdefault(name.lower(), version)
-    found.pop("reprise", None)
-    return dict(sorted(found.items()))
 
 
 def _text(anything: object) -> str:
@@ -37,7 +25,8 @@ def main() -> None:
     path, pid = Path(sys.argv[0]), os.getpid()
     sys.path[0] = str(path.parent)
     machine = {"python": platform.python_version(), "platform": f"{sys.platform}/{platform.machine()}"}
-    host.tell("hello", body=machine | {"packages": _packages(), "folder": _text(path.parent)})
+    host.tell("hello", body=machine | {"packages": packages(), "folder": _text(path.parent)})
+    contents.homes[:] = str(path.parent), str(Path.cwd())
     here.strand = Strand(MAIN)
     install()
     script = sys.modules["__main__"] = sys.modules["__mp_main__"] = types.ModuleType("__main__")

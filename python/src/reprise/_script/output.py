@@ -5,9 +5,12 @@ import os
 import select
 import struct
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
-from .strands import MAIN, here
+from . import host
+from .strands import MAIN, entered, here
 
 _HEADER = struct.Struct(">9sHH")
 _MARK = b"\x00\xffreprise"
@@ -27,6 +30,18 @@ class _Marking(io.FileIO):
         for piece in (text[start : start + most] for start in range(0, len(text), most)):
             super().write(_HEADER.pack(_MARK, len(name), len(piece)) + name + piece if name else piece)
         return len(text)
+
+
+@contextmanager
+def printing_as(name: str, line: str = "") -> Iterator[None]:
+    """Enters a strand of this same thread. The host is told, as lines may go on across that, and programs mark none."""
+    outer = host.strand().name
+    host.tell("turn", strand=outer, name=name)
+    try:
+        with entered(name, line):
+            yield
+    finally:
+        host.tell("turn", strand=name, name=outer)
 
 
 def install() -> None:

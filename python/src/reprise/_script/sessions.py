@@ -128,7 +128,12 @@ class ScriptSession(Session):
         return ScriptBatch(self, tag)
 
     def batches(self) -> list[Batch]:
-        tags = self._submitted if self._tag else tags_in(self.job.records("sent"))
+        if not self._tag:
+            tags = tags_in(self.job.records("sent"))
+        elif host.FORMAT < 3:
+            tags = self._submitted
+        else:
+            tags = host.tell("batches", session=self._tag, key=self._key())["answer"] or []
         return [self._batch(tag) for tag in tags]
 
     def _tell(self, request: Json, tag: int = 0) -> None:

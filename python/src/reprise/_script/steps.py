@@ -1,122 +1,209 @@
-"""Saves a function's result in the job's record."""
+"""Saves a function's result in the job's record, with what it takes to show that another call is the same."""
 
 import base64
+import importlib
 import pickle
-import random
-import sys
 import tempfile
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, suppress
-from typing import Any
+import threading
+import traceback
+from collections.abc import Callable, Container, Iterable, Mapping
+from contextlib import suppress
+from io import BytesIO
+from typing import IO, Any
 
-from . import chance, host
+from .._wire import Json
+from . import format2, generators, host, outside, results
 from .fingerprints import fingerprint
-from .strands import entered
+from .output import printing_as
+from .reach import ARGUMENT, Reach
 
-_GLOBAL_GENERATORS = {"random": "_inst", "numpy.random.mtrand": "_rand"}
 # A longer result is stored as a file.
 _MAX_INLINE_BYTES = 64 << 10
 
 
 def run(function: Callable[..., Any], args: tuple[Any, ...], keywords: Mapping[str, Any]) -> Any:
     """Returns a copy of the result, so that the script goes on alike whether it was computed or read."""
-    strand, name = host.strand(), getattr(function, "__name__", type(function).__name__)
-    place, inner = (strand.name, strand.next("request")), strand.child(name)
-    what = {"step": name, "arguments": fingerprint((args, dict(keywords))).hex()}
-    if (saved := host.ask("step", what, place, name=inner)).answer is not None:
-        result, states = _load(saved)
-        _restore(states, function, args, keywords)
-        return result
-    before = _states(function, args, keywords)
-    with entered(inner):
-        result = function(*args, **keywords)
-    drawn = {key: state for key, state in _states(function, args, keywords).items() if state != before.get(key)}
-    with tempfile.SpooledTemporaryFile(_MAX_INLINE_BYTES) as file:
-        try:
-            pickle.dump((result, drawn), file, protocol=5)
-        except (pickle.PicklingError, TypeError, AttributeError) as error:
-            raise TypeError(f"the result of step {name} cannot be saved ({error}); return what pickle takes") from error
-        del result
-        size = file.tell()
-        file.flush()
-        file.seek(0)
-        if size > _MAX_INLINE_BYTES:
-            host.ask("step", what, place, name=inner, body=True, file=file)
-        else:
-            host.ask("step", what, place, name=inner, body=base64.b64encode(file.read()).decode())
-        file.seek(0)
-        return pickle.load(file)[0]
-
-
-def _load(saved: host.Asked) -> Any:
-    if saved.stored is None:
-        return pickle.loads(base64.b64decode(saved.answer))
-    with host.fetched(saved) as file:
-        return pickle.load(file)
-
-
-@contextmanager
-def drawing_apart(function: Any, name: str) -> Iterator[None]:
-    """Seeds the generators that a function shares with the script for one call, and then puts them back.
-
-    A mapped call then draws the same wherever it runs, and other numbers than the rest do.
-    """
-    before, outer = _states(function, (), {}), chance.globals_name()
-    for key, generator in _generators(function, (), {}):
-        seed = host.digest(f"{name} {fingerprint(pickle.loads(before[key])).hex()}")
-        if isinstance(generator, random.Random):
-            generator.seed(seed)
-        elif hasattr(generator, "bit_generator"):
-            generator.bit_generator.state = type(generator.bit_generator)(int.from_bytes(seed)).state
-        else:
-            generator.seed(list(seed))
-    chance.seed_globals(name)  # NumPy's may be yet to be imported.
-    try:
-        yield
-    finally:
-        chance.seed_globals(outer)
-        _restore(before, function, (), {})
-
-
-def _restore(states: Mapping[str, bytes], function: Any, args: tuple[Any, ...], keywords: Mapping[str, Any]) -> None:
-    if "numpy.random.mtrand" in states:
-        __import__("numpy.random")
-    for key, generator in _generators(function, args, keywords):
-        if key in states:
-            _set_state(generator, pickle.loads(states[key]))
-
-
-def _generators(function: Any, args: tuple[Any, ...], keywords: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
-    """Yields those that a step is likely to draw from. A resume that skips it must leave them as it did."""
-    reachable = {name: getattr(sys.modules.get(name), own, None) for name, own in _GLOBAL_GENERATORS.items()}
-    reachable |= {f"global {name}": each for name, each in getattr(function, "__globals__", {}).copy().items()}
-    reachable |= {f"argument {name}": each for name, each in (*enumerate(args), *keywords.items())}
-    for owner in args[:1]:  # as for a method
-        reachable |= {f"attribute {name}": each for name, each in dict(getattr(owner, "__dict__", {})).items()}
-    for n, cell in enumerate(getattr(function, "__closure__", None) or ()):
-        with suppress(ValueError):  # It has no value yet.
-            reachable[f"closure {n}"] = cell.cell_contents
-    numpy_random = sys.modules.get("numpy.random")
-    kinds = (random.Random, *(getattr(numpy_random, name, random.Random) for name in ("Generator", "RandomState")))
-    for key, each in reachable.items():
-        if issubclass(type(each), kinds) and not isinstance(each, random.SystemRandom):
-            yield key, each
-
-
-def _states(function: Any, args: tuple[Any, ...], keywords: Mapping[str, Any]) -> dict[str, bytes]:
-    return {key: pickle.dumps(_state(each)) for key, each in _generators(function, args, keywords)}
-
-
-def _state(generator: Any) -> object:
-    if isinstance(generator, random.Random):
-        return generator.getstate()
-    return generator.bit_generator.state if hasattr(generator, "bit_generator") else generator.get_state(legacy=False)
-
-
-def _set_state(generator: Any, state: Any) -> None:
-    if isinstance(generator, random.Random):
-        generator.setstate(state)
-    elif hasattr(generator, "bit_generator"):
-        generator.bit_generator.state = state
+    if host.FORMAT < 3:
+        return format2.run(function, args, keywords)
+    call = _Call(function, args, dict(keywords))
+    saved = call.ask()
+    if not saved.answer:
+        return call.compute()
+    if offer := saved.answer.get("offer"):
+        difference, what = call.differs_from_helpers(offer), f"A helper's call of {call.name} runs again here"
     else:
-        generator.set_state(state)
+        difference, what = call.differs_from_recorded(saved.answer), f"Step {call.name} runs again"
+    if difference:
+        host.tell("note", name=f"{what}, as {difference}.")
+        return call.compute()
+    if call.lacks_changes(saved.answer):
+        return call.compute(saved)
+    return call.take(call.ask(takes=True))
+
+
+class _Call:
+    """Its entry's answer has:
+
+    - ``parts``, as in Reach, and what became of those that it ``changed``;
+    - ``drew``, the keys of the generators that it changed, and hashes of the states in which it found them: ``given``
+      for those of its arguments, and ``chance`` for all;
+    - ``holds``, the keys of the generators that are in its result;
+    - ``used``, what it took from a helper's machine;
+    - ``again``, the reason why it can never be skipped;
+    - ``value``, unless that is in a file: its result or what it ``raised``, and its generators' states.
+    """
+
+    def __init__(self, function: Callable[..., Any], args: tuple[Any, ...], keywords: dict[str, Any]) -> None:
+        strand, self.name = host.strand(), getattr(function, "__name__", type(function).__name__)
+        self._function, self._args, self._keywords = function, args, keywords
+        self._place, self._strand = (strand.name, strand.next("request")), strand.child(self.name)
+        self._what = {"step": self.name, "arguments": fingerprint((args, keywords)).hex()}
+        self._reach = Reach(function, args, keywords)
+        self._generators = generators.of_libraries() | self._reach.generators
+        self._given = self._chance(key for key in self._generators if key.startswith(ARGUMENT))
+
+    def ask(self, **fields: Any) -> host.Asked:
+        return host.ask("step", self._what, self._place, name=self._strand, **fields)
+
+    def _chance(self, keys: Iterable[str]) -> str:
+        return _joined(generators.digest(self._generators[key]) for key in keys)
+
+    def _differs(self, saved: Json, unless: Container[str] = ()) -> str:
+        if again := saved.get("again") or _hidden_in(self._reach):
+            return str(again)
+        if keys := [key for key in _changes(saved["parts"], self._reach.parts) if key not in unless]:
+            return f"{_named(keys)} differs"
+        if self._given != saved.get("given", "") or not self._has_generators(saved):
+            return "its generators differ"
+        return ""
+
+    def _has_generators(self, saved: Json) -> bool:
+        """The call may have been the first to import a library that has one."""
+        for key in (*saved.get("drew", ()), *saved.get("holds", ())):
+            if key not in self._generators and ":" in key:
+                with suppress(ImportError):
+                    importlib.import_module(key.partition(":")[0])
+                self._generators |= generators.of_libraries()
+            if key not in self._generators:
+                return False
+        return True
+
+    def differs_from_recorded(self, saved: Json) -> str:
+        """What a failed call has itself changed, such as a count of tries, does not make it another call."""
+        return self._differs(saved, saved.get("changed", ()) if "raised" in saved else ())
+
+    def differs_from_helpers(self, saved: Json) -> str:
+        if "raised" in saved:
+            return "it raised an exception there"
+        if "changed" in saved:
+            return f"it changes {_named(saved['changed'])}"
+        if difference := self._differs(saved):
+            return difference
+        if self._chance(sorted({*self._reach.generators, *saved.get("drew", ())})) != saved.get("chance", ""):
+            return "its generators differ"
+        thing = outside.difference(saved["used"])
+        return thing and f"the {thing} differs"
+
+    def lacks_changes(self, saved: Json) -> bool:
+        return any(self._reach.parts.get(key) != last for key, last in saved.get("changed", {}).items())
+
+    def take(self, saved: host.Asked) -> Any:
+        if saved.stored is None:
+            result, states = self._load(BytesIO(base64.b64decode(saved.answer["value"])))
+        else:
+            with host.fetched(saved) as file:
+                result, states = self._load(file)
+        for key, state in states.items():
+            generators.restore(self._generators[key], state)
+        if lines := saved.answer.get("raised"):
+            raise result from RuntimeError(f"the step raised this when it ran:\n{lines}")
+        return result
+
+    def compute(self, saved: host.Asked | None = None) -> Any:
+        """A call that is known to be the ``saved`` one, and makes the same changes again, has the saved result."""
+        before = {key: generators.state(each) for key, each in self._generators.items()}
+        helps, is_alone = host.SETTING.get("helps"), threading.active_count() == 1
+        digests = {key: generators.digest(each) for key, each in self._generators.items()} if helps else {}
+        try:
+            with printing_as(self._strand), outside.watched() as used:
+                held, raised = [self._function(*self._args, **self._keywords)], None
+        except Exception as error:
+            held, raised = [error], error
+        answer, states = self._effects(before, is_alone=is_alone and threading.active_count() == 1)
+        if saved and saved.answer["changed"] == answer.get("changed"):
+            return self.take(saved)
+        if raised is not None:
+            with suppress(Exception):  # A resume runs the step again if its exception cannot be made again.
+                if _text_of(pickle.loads(pickle.dumps(raised))) == _text_of(raised):
+                    lines = "".join(traceback.format_exception(raised))[-4096:].encode(errors="replace").decode()
+                    self._save(held, states, answer | {"raised": lines})
+            raise raised
+        if helps:
+            keys = sorted({*self._reach.generators, *states})
+            answer |= {"used": used, "chance": _joined(digests.get(key, b"") for key in keys)}
+        if why := answer.get("again") or ("changed" in answer and f"it changes {_named(answer['changed'])}"):
+            host.tell("note", name=f"A resume would run step {self.name} again, as {why}.")
+        return self._save(held, states, answer)
+
+    def _effects(self, before: Mapping[str, bytes], *, is_alone: bool) -> tuple[Json, dict[str, bytes]]:
+        first, last = self._reach, Reach(self._function, self._args, self._keywords)
+        self._generators = generators.of_libraries() | first.generators
+        states = {key: generators.state(each) for key, each in self._generators.items()}
+        states = {key: state for key, state in states.items() if state != before.get(key)}
+        again = _hidden_in(first) or _hidden_in(last)
+        if not set(map(id, last.generators.values())) <= set(map(id, self._generators.values())):
+            again = "it makes a generator that later calls may draw from"
+        drawn = states.keys() & before.keys()
+        if drawn and not is_alone and "random" not in first.words and drawn.isdisjoint(first.generators):
+            again = "another thread may have drawn from a generator that it could reach"
+        changed = _changes(first.parts, last.parts)
+        answer = {"parts": first.parts, "changed": changed, "given": self._given, "drew": [*states], "again": again}
+        return {key: each for key, each in answer.items() if each}, states
+
+    def _save(self, held: list[Any], states: Mapping[str, bytes], answer: Json) -> Any:
+        """Takes the result out of ``held``, so that it is not in memory beside its copy."""
+        with tempfile.SpooledTemporaryFile(_MAX_INLINE_BYTES) as file:
+            try:
+                pickler = results.Pickler(file, self._generators)
+                pickler.dump((held.pop(), states))
+            except (pickle.PicklingError, TypeError, AttributeError) as error:
+                advice = "return what pickle takes"
+                raise TypeError(f"the result of step {self.name} cannot be saved ({error}); {advice}") from error
+            if pickler.named:
+                answer |= {"holds": sorted(pickler.named)}
+            del pickler
+            size = file.tell()
+            file.flush()
+            file.seek(0)
+            if "again" in answer:
+                self.ask(body=answer)
+            elif size > _MAX_INLINE_BYTES:
+                self.ask(body=answer, file=file)
+            else:
+                self.ask(body=answer | {"value": base64.b64encode(file.read()).decode()})
+            file.seek(0)
+            return self._load(file)[0]
+
+    def _load(self, file: IO[bytes]) -> Any:
+        return results.Unpickler(file, self._generators).load()
+
+
+def _hidden_in(reach: Reach) -> str:
+    return reach.hidden and f"{reach.hidden} cannot be compared"
+
+
+def _changes(first: Mapping[str, str], last: Mapping[str, str]) -> dict[str, str | None]:
+    return {key: last.get(key) for key, _ in sorted(first.items() ^ last.items())}
+
+
+def _named(keys: Iterable[str]) -> str:
+    return min(keys).removeprefix("__main__.")
+
+
+def _text_of(error: BaseException) -> list[str]:
+    return traceback.format_exception_only(error)
+
+
+def _joined(digests: Iterable[bytes]) -> str:
+    whole = b"".join(digests).hex()
+    return whole and host.digest(whole).hex()[:20]

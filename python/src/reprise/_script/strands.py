@@ -10,6 +10,8 @@ from contextlib import contextmanager
 MAIN = "main"
 # As sharedMark in internal/script.
 SHARED = "shared:"
+# It is in the names of a pool's own threads and processes.
+POOL = "pool:"
 _MAX_KIND, _MAX_NAME = 40, 200
 
 

@@ -1,0 +1,36 @@
+"""Lists each folder in the order of its names. A file system's own order differs between two copies of the folder."""
+
+import glob
+import os
+from collections.abc import Callable, Iterator
+from typing import Any, Self
+
+from .hooks import wrap
+
+
+class _Entries(Iterator[Any]):
+    """Stands for what ``os.scandir`` returns."""
+
+    def __init__(self, scan: Callable[..., Any], *args: Any, **keywords: Any) -> None:
+        with scan(*args, **keywords) as entries:
+            self._entries = iter(sorted(entries, key=lambda entry: entry.name))
+
+    def __next__(self) -> Any:
+        return next(self._entries)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._entries = iter([])
+
+
+def install() -> None:
+    wrap(os, "listdir", lambda listdir, *args, **keywords: sorted(listdir(*args, **keywords)))
+    scandir = os.scandir
+    wrap(os, "scandir", _Entries)
+    if getattr(globber := vars(glob).get("_StringGlobber", object), "scandir", None) is scandir:  # Python 3.13
+        globber.scandir = staticmethod(os.scandir)

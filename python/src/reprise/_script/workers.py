@@ -1,0 +1,56 @@
+"""Seeds a worker's generators for each task, so that the task draws the same whichever of a pool's workers takes it."""
+
+import sys
+from collections import Counter
+from functools import partial
+from typing import Any
+
+from .._fork import PerProcess
+from . import chance, generators, host
+from .reach import Reach
+
+_GLOBALS = {"random": ("random", "_inst"), "numpy": ("numpy.random.mtrand", "_rand")}
+
+
+class _Worker(PerProcess):
+    def _enter_process(self) -> None:
+        self._seeded: set[str] | None = None
+        self._functions: set[object] = set()
+        self._origins: dict[int, tuple[Any, str]] = {}
+        """Has each generator that tasks share, with what its seeds follow from: as a rule, its first state."""
+
+    def begin_task(self, name: str, function: Any) -> None:
+        if self._seeded is None:
+            self._seeded = set(chance.seeded)
+            for module, variable in map(_GLOBALS.__getitem__, self._seeded):
+                self._add(vars(sys.modules[module])[variable], variable, is_own=False)
+        if (code := _code_of(function)) not in self._functions:
+            self._functions.add(code)
+            self._add_variables(Reach(function))
+        chance.seed_globals(name, but=self._seeded)
+        for generator, origin in self._origins.values():
+            generators.reseed(generator, host.digest(f"{origin} {name}"))
+
+    def _add_variables(self, reach: Reach) -> None:
+        """A variable with several generators, such as a list, is taken to have one for each task."""
+        wholes = {key: each for key, each in reach.generators.items() if "/" not in key.partition("#")[2]}
+        counts = Counter(key.partition("#")[0] for key in wholes)
+        everyones = set(map(id, generators.of_libraries().values()))
+        for key, each in wholes.items():
+            part = key.partition("#")[0]
+            is_one_of_many = counts[part] > 1 and not chance.is_workers_own(each)
+            if part != "self" and not is_one_of_many and id(each) not in everyones:
+                self._add(each, key, is_own=chance.is_workers_own(each))
+
+    def _add(self, generator: Any, name: str, *, is_own: bool) -> None:
+        for key, each in generators.members(name, generator):
+            if id(each) not in self._origins:
+                origin = f"{host.SETTING['seed']} {key}" if is_own else generators.digest(each).hex()
+                self._origins[id(each)] = each, origin
+
+
+def _code_of(function: Any) -> object:
+    return _code_of(function.func) if isinstance(function, partial) else getattr(function, "__code__", type(function))
+
+
+begin_task = _Worker().begin_task

@@ -1,0 +1,64 @@
+"""A job has the last value that its script saved under each name, and all of it."""
+
+import io
+import math
+import tempfile
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import reprise
+
+
+def test_the_last_save_counts_however_often_an_earlier_start_saved(scripts, client):
+    first, _ = scripts.to_the_end("""
+        resumed = (notes / "once").exists()
+        reprise.save("fewer", 1), reprise.save("other", resumed), reprise.save("stepped", resumed)
+        reprise.step(lambda: reprise.save("stepped", "last"))()
+        reprise.save(*(("new", 2) if resumed else ("fewer", 2)))
+        client.devices(), crash()
+    """)
+    assert dict(client.job(first.job).outputs) == {"fewer": 1, "other": True, "stepped": "last", "new": 2}
+
+
+def test_values_come_back_as_they_were_saved(scripts, client):
+    run = scripts.run("""
+        import io
+        reprise.save("floats", [float("inf"), "NaN"])
+        print("text", file=(text := io.StringIO()))
+        reprise.save("text", text)
+        for name in "h2", "lih":
+            (path := pathlib.Path(__file__).parent / name / "a.csv").parent.mkdir()
+            with path.open("w") as file:
+                file.write(name)
+                reprise.save(path)
+    """)
+    saved = {"floats": [math.inf, "NaN"], "text": "text\n", "h2/a.csv": b"h2", "lih/a.csv": b"lih"}
+    assert dict(client.job(run.job).outputs) == saved
+
+
+@pytest.mark.parametrize("make", [tempfile.TemporaryFile, tempfile.SpooledTemporaryFile, io.BytesIO])
+def test_an_open_file_is_saved_whole(tmp_path, monkeypatch, make):
+    monkeypatch.chdir(tmp_path)
+    with make() as file:
+        file.write(b"model")
+        reprise.save("model", file)
+        assert (file.tell(), (tmp_path / "model").read_bytes()) == (5, b"model")
+
+
+@pytest.mark.parametrize("value", [np.ma.masked_less([1, -9], 0), {"a": [pd.Series([1], ["x"])]}, {1: "a", "1": "b"}])
+def test_a_value_is_not_saved_in_part(tmp_path, monkeypatch, value):
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises((TypeError, ValueError), match="would be saved"):
+        reprise.save("value", value)
+
+
+def test_two_files_do_not_become_one_output(tmp_path, monkeypatch):
+    for name in "abc":
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "twice.csv").write_text(name)
+    monkeypatch.chdir(tmp_path / "c")
+    reprise.save(tmp_path / "a/twice.csv")
+    with pytest.raises(ValueError, match="would replace"):
+        reprise.save("../b/twice.csv")

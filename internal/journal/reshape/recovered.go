@@ -41,7 +41,6 @@ func revokeAtLeast(topology *journalpb.Topology, wanted *journalpb.Revocation) {
 }
 
 // Heed returns the next topology, which also refuses what the latest notice of each other lineage does, or nil if it has heeded them all.
-// Each is heeded once, so that a revocation can still be taken back.
 func Heed(current *journalpb.Topology, own string, notices []*journalpb.Topology) (next *journalpb.Topology) {
 	for _, notice := range notices {
 		same := func(h *journalpb.Heeded) bool { return h.Lineage == notice.Lineage }

@@ -2,13 +2,12 @@ package reshape
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-// revoke is complete once every node that is up has heard of it.
+// revoke only ever refuses more, whatever the order of requests. It is complete once every node that is up has heard of it.
 func (p *plan) revoke(request *reprisev1.RevokeCertificates) error {
 	id, err := p.member(request.GetNode())
 	if err != nil {
@@ -17,12 +16,7 @@ func (p *plan) revoke(request *reprisev1.RevokeCertificates) error {
 	if err := request.EndingBefore.CheckValid(); err != nil {
 		return fmt.Errorf("ending_before: %w", err)
 	}
-	wanted := &journalpb.Revocation{Node: uint32(id), EndingBefore: request.EndingBefore.Seconds}
-	if at := slices.IndexFunc(p.next.Revoked, func(r *journalpb.Revocation) bool { return r.Node == wanted.Node }); at < 0 {
-		p.next.Revoked = append(p.next.Revoked, wanted)
-	} else {
-		p.next.Revoked[at] = wanted // An earlier time takes back a mistake.
-	}
+	revokeAtLeast(p.next, &journalpb.Revocation{Node: uint32(id), EndingBefore: request.EndingBefore.Seconds})
 	for _, node := range p.status.Nodes {
 		if node.Up && node.Node != id.String() && node.TopologyVersion < p.next.Version {
 			p.await("%s has yet to hear of it", node.Node)

@@ -130,6 +130,13 @@ func packProblems(node *reprisev1.NodeStatus) (problems []string) {
 
 // FileProblems names the nodes that are up, but are not yet known to have all the jobs' files that they should.
 func FileProblems(status *reprisev1.GetClusterResponse) (problems []string) {
+	for _, node := range lackingFiles(status) {
+		problems = append(problems, node.Node+" has yet to fetch some jobs' files; keep the other disks until it has")
+	}
+	return problems
+}
+
+func lackingFiles(status *reprisev1.GetClusterResponse) (nodes []*reprisev1.NodeStatus) {
 	const askedApartMs = 500 // The nodes do not answer at one instant.
 	journals := slices.DeleteFunc(slices.Clone(status.Nodes), func(node *reprisev1.NodeStatus) bool { return !node.Up || roleOf(node) != model.Journal })
 	for _, node := range journals {
@@ -138,10 +145,10 @@ func FileProblems(status *reprisev1.GetClusterResponse) (problems []string) {
 			assumed, holds := giver.FilesAssumedMs[node.Node]
 			return holds && assumed+askedApartMs > node.FilesOpenMs || slices.Contains(giver.FilesAwaitedBy, node.Node)
 		}) {
-			problems = append(problems, node.Node+" has yet to fetch some jobs' files; keep the other disks until it has")
+			nodes = append(nodes, node)
 		}
 	}
-	return problems
+	return nodes
 }
 
 // GridLag returns by how many epochs a node's grid is behind if that makes it of no use, and otherwise 0.

@@ -65,6 +65,15 @@ func (p *plan) awaitAllSettled() bool {
 	return settled
 }
 
+// awaitFiles ends every move of replicas, since the operator may then give up the next disk. A full node can fetch nothing, and is the next to be replaced.
+func (p *plan) awaitFiles() {
+	for _, node := range lackingFiles(p.status) {
+		if !isFull(node) {
+			p.await("%s has yet to fetch some jobs' files", node.Node)
+		}
+	}
+}
+
 // move takes one step of a lane towards those replicas: at most one joins and one leaves.
 func (p *plan) move(lane int, target []uint32) {
 	config, status := p.next.Lanes[lane], p.lane(lane)

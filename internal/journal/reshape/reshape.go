@@ -34,6 +34,7 @@ func Step(current *journalpb.Topology, status *reprisev1.GetClusterResponse, req
 		err = p.addLanes(int(change.Lanes))
 	case *reprisev1.ChangeTopologyRequest_Replicas:
 		err = p.setReplicas(change.Replicas)
+		p.awaitFiles()
 	case *reprisev1.ChangeTopologyRequest_AddJournal:
 		err = p.addJournal(change.AddJournal)
 	case *reprisev1.ChangeTopologyRequest_Drain:
@@ -44,6 +45,7 @@ func Step(current *journalpb.Topology, status *reprisev1.GetClusterResponse, req
 		err = p.remove(change.Remove)
 	case *reprisev1.ChangeTopologyRequest_Balance:
 		p.balance()
+		p.awaitFiles()
 	case *reprisev1.ChangeTopologyRequest_Revoke:
 		err = p.revoke(change.Revoke)
 	case *reprisev1.ChangeTopologyRequest_RenewKeys:
@@ -160,6 +162,7 @@ func (p *plan) drain(drain *reprisev1.DrainNode) error {
 		if err = p.nameSuccessor(uint32(id), drain.Successor); err == nil {
 			err = p.drainJournal(uint32(id))
 		}
+		p.awaitFiles()
 		p.next.Silent = without(p.next.Silent, uint32(id)) // It now stays drained if it returns.
 	case model.Worker:
 		err = p.drainWorker(id)

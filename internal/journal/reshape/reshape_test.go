@@ -22,6 +22,8 @@ type grid struct {
 	topology *journalpb.Topology
 	voters   [][]uint32
 	down     []uint32
+	// lackFiles have yet to fetch some.
+	lackFiles []string
 }
 
 // newGrid has its lanes on the first three of its journal nodes.
@@ -50,7 +52,7 @@ func (g *grid) settle() {
 func (g *grid) status() *reprisev1.GetClusterResponse {
 	status := new(reprisev1.GetClusterResponse)
 	for _, node := range g.topology.Nodes {
-		status.Nodes = append(status.Nodes, &reprisev1.NodeStatus{Node: name(node.Id), Up: !slices.Contains(g.down, node.Id)})
+		status.Nodes = append(status.Nodes, &reprisev1.NodeStatus{Node: name(node.Id), Up: !slices.Contains(g.down, node.Id), FilesAwaitedBy: g.lackFiles})
 	}
 	for i, config := range g.topology.Lanes {
 		lane := &reprisev1.LaneStatus{Lane: uint32(i), Leader: name(config.Replicas[0]), TopologyVersion: g.topology.Version}
@@ -191,4 +193,20 @@ func TestADrainWaitsForASpareThatIsSilent(t *testing.T) {
 	g.change(drain, "journal-4 could take lane 0")
 	g.down = nil
 	g.change(drain, "")
+}
+
+func TestAMoveEndsOnlyOnceTheNewcomerHasTheFiles(t *testing.T) {
+	for _, request := range []*reprisev1.ChangeTopologyRequest{
+		{Change: &reprisev1.ChangeTopologyRequest_Drain{Drain: &reprisev1.DrainNode{Node: "journal-1"}}},
+		{Change: &reprisev1.ChangeTopologyRequest_Balance{}},
+		onNodes(2, 3, 4),
+	} {
+		g := newGrid(t, 4, 3)
+		if g.lackFiles = []string{"journal-4"}; request.GetDrain() != nil {
+			g.down = []uint32{journal(1)}
+		}
+		g.change(request, "journal-4 has yet to fetch")
+		g.lackFiles = nil
+		g.change(request, "")
+	}
 }

@@ -1,6 +1,6 @@
 # Five fresh seeds break promises
 
-**Open, and untraced.** Each may be a fault of the product or of the simulator. None has a marked test.
+**Fixed.** They had four causes: [an election by old voters](a-replica-was-elected-by-voters-that-were-gone.md), [a partial restore](a-partial-restore-called-the-archive-empty.md), and the simulator's checks of [jobs' numbers](the-simulator-numbered-jobs-by-old-lanes.md) and of [newcomers](the-simulator-blamed-a-newcomer-for-full-workers.md).
 
 At 03c025ff, 11,350 seeds from 940000000 on ran, and these failed. Repeat one with `reprise sim --first-seed N --seeds 1 --verbose`.
 

@@ -90,7 +90,7 @@ func Open(cfg Config) (*Record, error) {
 		err = r.resume(saved, journal)
 	case journal && !saved.Blank:
 		err = fmt.Errorf("its data folder holds the journal of another cluster: that has the id %q, and the configuration says %q; "+
-			"check both, or start it with an empty folder", id, cfg.ID)
+			"check both, or keep that folder and give the node another", id, cfg.ID)
 	default:
 		err = forget(cfg.Disk)
 	}

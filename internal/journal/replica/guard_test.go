@@ -234,7 +234,7 @@ func TestARecoveredLaneGoesOnAndExposesTheReplicaThatKnewMore(t *testing.T) {
 		leader.Start()
 		c.sim.Run(2 * time.Second)
 		c.violations = nil // it applied its own past again before it could be told
-		if err := leader.Err(); err == nil || !strings.Contains(err.Error(), "start the node with an empty one") {
+		if err := leader.Err(); err == nil || !strings.Contains(err.Error(), "may be their only copy, so do not empty it") {
 			t.Fatalf("the old leader's error: %v", err)
 		}
 		leader.Disk().Wipe()

@@ -194,8 +194,8 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 		g.receiveRepair(body.Repair)
 		g.copyFrom(p, body.Repair)
 	case *meshpb.ReplicaMessage_Diverged:
-		g.env.Fail(fmt.Errorf("lane %d went on without entries that this node holds as committed, up to index %d, after a majority "+
-			"of its disks lost data; keep a copy of this node's data folder, then start the node with an empty one", g.config.Lane, g.committed.index))
+		g.env.Fail(fmt.Errorf("lane %d went on without entries that this node holds as committed, up to index %d; this node's "+
+			`data folder may be their only copy, so do not empty it, but follow "A lane with two histories" in docs/recovery.md`, g.config.Lane, g.committed.index))
 	}
 }
 

@@ -184,8 +184,8 @@ func (g *Group) doubt(c census) string {
 		}
 	}
 	if seen := g.witnessed(); c.floor.log.before(seen) {
-		return fmt.Sprintf("other nodes saw this lane commit entry %d, and the logs of %s end at %d; restore their disks, %s",
-			seen.index, names(convert(c.members.GetVoters(), nodeID)), c.floor.log.index, recoveryAdvice)
+		return fmt.Sprintf("other nodes saw this lane commit entry %d of term %d, and the logs of %s end at %d of term %d; restore their disks, %s",
+			seen.index, seen.term, names(convert(c.members.GetVoters(), nodeID)), c.floor.log.index, c.floor.log.term, recoveryAdvice)
 	}
 	if p := g.betterInformed(); p != nil {
 		return fmt.Sprintf("waiting for the later topology that %s has", p.node)

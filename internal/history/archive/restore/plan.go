@@ -265,7 +265,7 @@ func (r *Recovery) checkContinues(ctx context.Context, s survey, b backup) error
 	defer kept.Close()
 	seal, _, err := kept.SealOf(ctx, b.at, model.ControlLane, end.First)
 	if err == nil && seal.Epoch != 0 && int64(seal.Time) != end.Times[0] {
-		err = refusal{fmt.Errorf("archive %s holds another history than %s; if that is the one to keep, start the nodes with empty folders, and otherwise add --rewind", kept.Location(), model.NodeID(best.Node))}
+		err = refusal{fmt.Errorf("archive %s holds another history than %s; if that is the one to keep, move the nodes' folders aside and start them with empty ones, and otherwise add --rewind", kept.Location(), model.NodeID(best.Node))}
 	}
 	return err
 }
